@@ -1,0 +1,3 @@
+//! The `trellis` program.
+
+fn main() {}

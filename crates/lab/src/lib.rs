@@ -1,0 +1,1 @@
+//! The trellis-lab program: load, faults, liars, checker and simulator.

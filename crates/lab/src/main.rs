@@ -1,0 +1,3 @@
+//! The `trellis-lab` program.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Payments, batches, headers, apply, the trust map and receipts.

@@ -1,0 +1,1 @@
+//! Threads, links, the HTTP API, metrics and the console.

@@ -1,0 +1,1 @@
+//! A whole node as a state machine.

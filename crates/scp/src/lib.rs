@@ -1,0 +1,1 @@
+//! The Stellar Consensus Protocol: nomination and ballots over opaque values.

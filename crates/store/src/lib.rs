@@ -1,0 +1,1 @@
+//! The log, the outputs, the vote journal and the indexes, over a replaceable disk.
