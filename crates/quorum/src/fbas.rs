@@ -1,17 +1,39 @@
 //! A federated Byzantine agreement system: every node's quorum set.
 
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+use crate::circuit::{Circuit, GateId};
 use crate::{MAX_NODES, NodeId, NodeSet, QuorumSet};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 pub struct Fbas {
     quorum_sets: Vec<QuorumSet>,
+    circuit: Circuit,
+    nodes: NodeSet,
+    /// By gate: who has it as a quorum set, if anyone.
+    holders: Vec<Option<Box<Holders>>>,
+}
+
+/// The nodes that share one quorum set, and the gates to evaluate for it.
+#[derive(Clone)]
+struct Holders {
+    nodes: NodeSet,
+    cone: Vec<GateId>,
 }
 
 impl Fbas {
     /// Node `i` has the `i`th quorum set. A watcher is a node that no quorum set names.
     pub fn new(quorum_sets: Vec<QuorumSet>) -> Fbas {
         assert!(quorum_sets.len() <= MAX_NODES);
-        Fbas { quorum_sets }
+        let circuit = Circuit::new(&quorum_sets);
+        let nodes: NodeSet = (0..quorum_sets.len() as u16).map(NodeId).collect();
+        let mut holders = vec![None; circuit.gates.len()];
+        for (node, &root) in nodes.iter().zip(&circuit.roots) {
+            let first = || Box::new(Holders { nodes: NodeSet::EMPTY, cone: circuit.cone(root) });
+            holders[root].get_or_insert_with(first).nodes.insert(node);
+        }
+        Fbas { quorum_sets, circuit, nodes, holders }
     }
 
     pub fn node_count(&self) -> usize {
@@ -19,7 +41,7 @@ impl Fbas {
     }
 
     pub fn nodes(&self) -> NodeSet {
-        (0..self.node_count() as u16).map(NodeId).collect()
+        self.nodes
     }
 
     pub fn quorum_set(&self, node: NodeId) -> &QuorumSet {
@@ -28,26 +50,32 @@ impl Fbas {
 
     /// Whether `set` holds one of `node`'s slices.
     pub fn satisfies(&self, node: NodeId, set: &NodeSet) -> bool {
-        self.quorum_set(node).is_satisfied_by(set)
+        let cone = self.holders[self.circuit.roots[node.index()]].as_ref().map_or(&[][..], |holders| &holders.cone);
+        self.circuit.with_signals(set, |mut signals| cone.iter().fold(false, |_, gate| signals.evaluate(*gate)))
     }
 
     /// Whether `set` is v-blocking for `node`.
     pub fn blocks(&self, node: NodeId, set: &NodeSet) -> bool {
-        self.quorum_set(node).is_blocked_by(set)
+        !self.satisfies(node, &(NodeSet::FULL - *set))
     }
 
     /// The union of all quorums inside `set`, which is empty if there is none.
     ///
     /// The members of `settled` have already seen a quorum of their own, and so need nobody.
     pub fn greatest_quorum(&self, set: &NodeSet, settled: &NodeSet) -> NodeSet {
-        let mut quorum = *set;
-        loop {
-            let kept = quorum.iter().filter(|node| settled.contains(*node) || self.satisfies(*node, &quorum)).collect();
-            if kept == quorum {
-                return quorum;
+        self.circuit.with_signals(&(*set & self.nodes), |mut signals| {
+            loop {
+                let mut shrank = false;
+                for (gate, holders) in self.holders.iter().enumerate() {
+                    if let (false, Some(holders)) = (signals.evaluate(gate), holders) {
+                        shrank |= signals.turn_off(&holders.nodes, settled);
+                    }
+                }
+                if !shrank {
+                    return signals.nodes();
+                }
             }
-            quorum = kept;
-        }
+        })
     }
 
     /// Whether `set` contains a quorum that satisfies `node`, which need not be in it.
@@ -64,5 +92,26 @@ impl Fbas {
             reached = reached | self.quorum_set(next).members();
         }
         reached
+    }
+}
+
+// All else in an `Fbas` is derived from its quorum sets.
+impl PartialEq for Fbas {
+    fn eq(&self, other: &Fbas) -> bool {
+        self.quorum_sets == other.quorum_sets
+    }
+}
+
+impl Eq for Fbas {}
+
+impl Hash for Fbas {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.quorum_sets.hash(state);
+    }
+}
+
+impl fmt::Debug for Fbas {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Fbas").field(&self.quorum_sets).finish()
     }
 }

@@ -22,54 +22,75 @@ pub struct NodeSet([u64; WORDS]);
 
 impl NodeSet {
     pub const EMPTY: NodeSet = NodeSet([0; WORDS]);
+    pub(crate) const FULL: NodeSet = NodeSet([u64::MAX; WORDS]);
 
+    #[inline]
     pub fn contains(&self, node: NodeId) -> bool {
-        self.word(node.index() / 64) >> (node.index() % 64) & 1 == 1
+        self.0[node.index() / 64] >> (node.index() % 64) & 1 == 1
     }
 
+    #[inline]
     pub fn insert(&mut self, node: NodeId) {
         self.0[node.index() / 64] |= 1 << (node.index() % 64);
     }
 
+    #[inline]
     pub fn remove(&mut self, node: NodeId) {
         self.0[node.index() / 64] &= !(1 << (node.index() % 64));
     }
 
+    #[inline]
     pub fn with(mut self, node: NodeId) -> NodeSet {
         self.insert(node);
         self
     }
 
+    #[inline]
     pub fn without(mut self, node: NodeId) -> NodeSet {
         self.remove(node);
         self
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         *self == NodeSet::EMPTY
     }
 
+    #[inline]
     pub fn is_subset(&self, other: &NodeSet) -> bool {
         (*self - *other).is_empty()
     }
 
     /// The members in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.0.into_iter().enumerate().flat_map(|(index, word)| {
-            std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)))
-                .take_while(|rest| *rest != 0)
-                .map(move |rest| NodeId(index as u16 * 64 + rest.trailing_zeros() as u16))
+        let (words, mut index, mut rest) = (self.0, 0, self.0[0]);
+        std::iter::from_fn(move || {
+            while rest == 0 {
+                rest = *words.get(index + 1)?;
+                index += 1;
+            }
+            let node = NodeId((index * 64) as u16 + rest.trailing_zeros() as u16);
+            rest &= rest - 1;
+            Some(node)
         })
     }
 
-    pub(crate) fn word(&self, index: usize) -> u64 {
-        self.0[index]
+    pub(crate) fn words(&self) -> &[u64; WORDS] {
+        &self.0
     }
 
+    pub(crate) fn from_words(words: &[u64]) -> NodeSet {
+        let mut set = NodeSet::EMPTY;
+        set.0[..words.len()].copy_from_slice(words);
+        set
+    }
+
+    #[inline]
     fn combine(self, other: NodeSet, words: impl Fn(u64, u64) -> u64) -> NodeSet {
         NodeSet(std::array::from_fn(|index| words(self.0[index], other.0[index])))
     }
@@ -77,6 +98,7 @@ impl NodeSet {
 
 impl BitOr for NodeSet {
     type Output = NodeSet;
+    #[inline]
     fn bitor(self, other: NodeSet) -> NodeSet {
         self.combine(other, |a, b| a | b)
     }
@@ -84,6 +106,7 @@ impl BitOr for NodeSet {
 
 impl BitAnd for NodeSet {
     type Output = NodeSet;
+    #[inline]
     fn bitand(self, other: NodeSet) -> NodeSet {
         self.combine(other, |a, b| a & b)
     }
@@ -91,6 +114,7 @@ impl BitAnd for NodeSet {
 
 impl Sub for NodeSet {
     type Output = NodeSet;
+    #[inline]
     fn sub(self, other: NodeSet) -> NodeSet {
         self.combine(other, |a, b| a & !b)
     }

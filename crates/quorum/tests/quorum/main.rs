@@ -1,0 +1,2 @@
+mod circuit_matches_definitions;
+mod random;
