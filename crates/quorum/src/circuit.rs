@@ -4,7 +4,7 @@
 //! for it. Each distinct set becomes one gate, so 130 quorum sets over 45 firms shrink to under 90 gates. Nodes and
 //! gates are bits in one array of *signals*, and a gate costs one bit count for each word that it reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::{NodeSet, QuorumSet};
@@ -58,16 +58,15 @@ impl Circuit {
         Circuit { gates: interner.gates, roots, wiring, terms, node_words }
     }
 
-    /// `gate` and all that it reads at any depth, in the order of evaluation.
-    pub fn cone(&self, gate: GateId) -> Vec<GateId> {
-        let mut cone = vec![gate];
-        let mut next = 0;
-        while let Some(&gate) = cone.get(next) {
-            cone.extend(&self.gates[gate].inner);
-            next += 1;
+    /// `gates` and all that they read at any depth, in the order of evaluation.
+    pub fn cone(&self, gates: impl IntoIterator<Item = GateId>) -> Vec<GateId> {
+        let mut waiting: BTreeSet<GateId> = gates.into_iter().collect();
+        let mut cone = Vec::new();
+        while let Some(gate) = waiting.pop_last() {
+            waiting.extend(&self.gates[gate].inner);
+            cone.push(gate);
         }
-        cone.sort_unstable();
-        cone.dedup();
+        cone.reverse();
         cone
     }
 

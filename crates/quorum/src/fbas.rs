@@ -30,7 +30,7 @@ impl Fbas {
         let nodes: NodeSet = (0..quorum_sets.len() as u16).map(NodeId).collect();
         let mut holders = vec![None; circuit.gates.len()];
         for (node, &root) in nodes.iter().zip(&circuit.roots) {
-            let first = || Box::new(Holders { nodes: NodeSet::EMPTY, cone: circuit.cone(root) });
+            let first = || Box::new(Holders { nodes: NodeSet::EMPTY, cone: circuit.cone([root]) });
             holders[root].get_or_insert_with(first).nodes.insert(node);
         }
         Fbas { quorum_sets, circuit, nodes, holders }
@@ -92,6 +92,15 @@ impl Fbas {
             reached = reached | self.quorum_set(next).members();
         }
         reached
+    }
+
+    pub(crate) fn circuit(&self) -> &Circuit {
+        &self.circuit
+    }
+
+    /// The gate of each distinct quorum set, with the nodes that have it.
+    pub(crate) fn distinct_quorum_sets(&self) -> impl Iterator<Item = (GateId, NodeSet)> {
+        self.holders.iter().enumerate().filter_map(|(gate, holders)| Some((gate, holders.as_ref()?.nodes)))
     }
 }
 

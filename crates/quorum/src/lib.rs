@@ -5,6 +5,7 @@
 //! quorum set cannot be satisfied without it. A node counts toward its own threshold only where its quorum
 //! set names it.
 
+pub mod analysis;
 mod circuit;
 mod fbas;
 mod node_set;

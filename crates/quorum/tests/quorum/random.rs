@@ -34,4 +34,20 @@ impl Draw {
         }
         Fbas::new((0..nodes).map(|_| sets[self.0.random_range(0..sets.len())].clone()).collect())
     }
+
+    /// Firms of one to three validators, each relying on some firms' majorities, with each node's firm.
+    pub fn firms(&mut self, nodes: usize) -> (Fbas, Vec<usize>) {
+        let (mut firm_of, mut voices) = (Vec::new(), Vec::new());
+        while firm_of.len() < nodes {
+            let size = self.0.random_range(1..=3).min(nodes - firm_of.len());
+            voices.push(QuorumSet::flat(size / 2 + 1, (firm_of.len()..firm_of.len() + size).map(|i| NodeId(i as u16))));
+            firm_of.extend(vec![voices.len() - 1; size]);
+        }
+        let choose = |_| {
+            let trusted: Vec<_> = voices.iter().filter(|_| self.0.random_bool(0.85)).cloned().collect();
+            QuorumSet::nested(self.threshold(trusted.len()), trusted)
+        };
+        let sets: Vec<_> = (0..voices.len()).map(choose).collect();
+        (Fbas::new(firm_of.iter().map(|firm| sets[*firm].clone()).collect()), firm_of)
+    }
 }
