@@ -1,1 +1,29 @@
-//! The Stellar Consensus Protocol: nomination and ballots over opaque values.
+//! The Stellar Consensus Protocol for one slot, over opaque values, with no I/O and no clock.
+//!
+//! Everything rests on *federated voting*. A node votes for a claim; it *accepts* the claim once a quorum has
+//! voted for it or a blocking set has accepted it; it *confirms* the claim once a quorum has accepted it.
+//!
+//! - **Nomination** narrows the field. Nodes echo their leaders' values, and the confirmed ones are *candidates*.
+//! - **Ballots** pick one. A ballot is first *prepared*, which aborts all lower ballots with other values, and then
+//!   *committed*. A ballot that hangs is left behind for one with a higher counter.
+//!
+//! A node accepts commit for one value at most, and externalizes only what a whole quorum has accepted. So two nodes
+//! whose quorums share an honest node never disagree. Preparing is there to keep honest nodes from accepting
+//! different values, which would leave the slot stuck.
+//!
+//! [`Slot`] is the way in. `journal/scp-rules.md` gives the reasons for each departure from the published protocol.
+
+mod balloting;
+mod config;
+mod nominating;
+mod paths;
+mod rounds;
+mod slot;
+mod statement;
+mod trust;
+
+pub use balloting::Phase;
+pub use config::{Config, Timing};
+pub use paths::{Path, Paths};
+pub use slot::{Saved, Slot};
+pub use statement::{Ballot, BallotStatement, INFINITY, Insane, MAX_NOMINATED, Nomination, Statement, Value};

@@ -1,0 +1,90 @@
+//! Leaving a ballot for a higher counter, in step with the others.
+
+use super::{Balloting, Phase};
+use crate::BallotStatement::{Confirm, Externalize, Prepare};
+use crate::trust::Trust;
+use crate::{Ballot, BallotStatement, INFINITY, Path};
+
+const FIRST_CEILING: u32 = 1000;
+
+/// The highest counter that we move to of our own accord. It rises by one a second, so nobody can use up the counters.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ceiling {
+    first: u32,
+    since_ms: u64,
+}
+
+impl Ceiling {
+    pub fn new(counter: u32, now_ms: u64) -> Ceiling {
+        Ceiling { first: counter.max(FIRST_CEILING), since_ms: now_ms }
+    }
+
+    fn at(self, now_ms: u64) -> u32 {
+        let seconds = now_ms.saturating_sub(self.since_ms) / 1000;
+        self.first.saturating_add(seconds.try_into().unwrap_or(INFINITY))
+    }
+}
+
+impl Balloting {
+    /// Moves to the lowest counter at which those ahead of us no longer block us.
+    pub(super) fn catch_up(&mut self, trust: &Trust, now_ms: u64) -> Option<BallotStatement> {
+        let reached_by_blockers =
+            |counter: &u32| trust.is_blocking(&self.tally.who(|s| s.ballot().counter >= *counter));
+        let ahead = self.tally.counters_above(self.counter()).into_iter().rev();
+        let next = self.bumped(ahead.take_while(reached_by_blockers).last()?, now_ms)?;
+        self.paths.insert(Path::CounterCaughtUp);
+        Some(next)
+    }
+
+    /// Waiting for a quorum keeps a node that is cut off from running ahead of the rest.
+    pub(super) fn arm_timer(&mut self, trust: &Trust, now_ms: u64) {
+        let counter = self.counter();
+        if self.deadline.is_none()
+            && (1..INFINITY).contains(&counter)
+            && self.tally.quorum_says(trust, |s| s.ballot().counter >= counter)
+        {
+            self.deadline = Some(now_ms.saturating_add(self.timing.ballot_ms(counter)));
+        }
+    }
+
+    pub fn expire(&mut self, trust: &Trust, now_ms: u64) {
+        if self.deadline.take_if(|deadline| *deadline <= now_ms).is_some() {
+            self.paths.insert(Path::BallotTimedOut);
+            self.bump(trust, now_ms);
+        }
+    }
+
+    /// Call this when the first candidate appears. Had our quorum all opened ballot 1 on that value, the statements
+    /// that confirmed it would have confirmed the ballot too. If they did not, we do not wait for the timer.
+    pub fn drop_early_ballot(&mut self, trust: &Trust, now_ms: u64) {
+        if self.phase() == Phase::Prepare && self.confirmed_prepared.is_none() {
+            self.paths.insert(Path::EarlyBallotDropped);
+            self.bump(trust, now_ms);
+        }
+    }
+
+    fn bump(&mut self, trust: &Trust, now_ms: u64) {
+        match self.bumped(self.counter().saturating_add(1), now_ms) {
+            Some(next) => self.say(trust, next),
+            // At the ceiling: the next run of the rules sets the timer again.
+            None => self.stale = true,
+        }
+    }
+
+    /// Our statement at `counter`, or as near to it as the ceiling allows, if that is a step up.
+    fn bumped(&self, counter: u32, now_ms: u64) -> Option<BallotStatement> {
+        let counter = Some(counter.min(self.ceiling.at(now_ms))).filter(|counter| *counter > self.counter())?;
+        let mut next = self.own?;
+        match &mut next {
+            Prepare { ballot, high_counter, .. } => {
+                let high = self.confirmed_prepared;
+                let value = high.map(|high| high.value).or(self.composite).unwrap_or(ballot.value);
+                *ballot = Ballot { counter, value };
+                *high_counter = high.map_or(0, |high| high.counter);
+            }
+            Confirm { ballot, .. } => ballot.counter = counter,
+            Externalize { .. } => return None,
+        }
+        Some(next)
+    }
+}

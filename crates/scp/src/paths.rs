@@ -1,0 +1,85 @@
+//! The rare turns that a slot can take, recorded so that a simulation can tell whether it ever took them.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Path {
+    RoundAboveOne,
+    /// Round 1 ended before its time, because the votes were split beyond repair.
+    RoundCutShort,
+    NominationAcceptedByBlockingSet,
+    SeveralCandidates,
+    CounterAboveOne,
+    BallotTimedOut,
+    CounterCaughtUp,
+    /// An early ballot was given up for the first candidate.
+    EarlyBallotDropped,
+    PrepareAcceptedByBlockingSet,
+    PreparedPrimeSet,
+    CommitVoteAwaitedBody,
+    CommitVoteWithdrawn,
+    CommitAcceptedByBlockingSet,
+}
+
+impl Path {
+    pub const ALL: [Path; 13] = [
+        Path::RoundAboveOne,
+        Path::RoundCutShort,
+        Path::NominationAcceptedByBlockingSet,
+        Path::SeveralCandidates,
+        Path::CounterAboveOne,
+        Path::BallotTimedOut,
+        Path::CounterCaughtUp,
+        Path::EarlyBallotDropped,
+        Path::PrepareAcceptedByBlockingSet,
+        Path::PreparedPrimeSet,
+        Path::CommitVoteAwaitedBody,
+        Path::CommitVoteWithdrawn,
+        Path::CommitAcceptedByBlockingSet,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Path::RoundAboveOne => "nomination round above 1",
+            Path::RoundCutShort => "nomination round cut short",
+            Path::NominationAcceptedByBlockingSet => "nomination accepted by a blocking set",
+            Path::SeveralCandidates => "several candidates",
+            Path::CounterAboveOne => "ballot counter above 1",
+            Path::BallotTimedOut => "ballot timed out",
+            Path::CounterCaughtUp => "counter caught up with a blocking set",
+            Path::EarlyBallotDropped => "early ballot dropped",
+            Path::PrepareAcceptedByBlockingSet => "prepare accepted by a blocking set",
+            Path::PreparedPrimeSet => "two values accepted as prepared",
+            Path::CommitVoteAwaitedBody => "commit vote awaited the body",
+            Path::CommitVoteWithdrawn => "commit vote withdrawn",
+            Path::CommitAcceptedByBlockingSet => "commit accepted by a blocking set",
+        }
+    }
+
+    fn bit(self) -> u16 {
+        1 << self as u16
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Paths(u16);
+
+impl Paths {
+    pub fn insert(&mut self, path: Path) {
+        self.0 |= path.bit();
+    }
+
+    pub fn contains(&self, path: Path) -> bool {
+        self.0 & path.bit() != 0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Path> + use<> {
+        let paths = *self;
+        Path::ALL.into_iter().filter(move |path| paths.contains(*path))
+    }
+}
+
+impl std::ops::BitOr for Paths {
+    type Output = Paths;
+    fn bitor(self, other: Paths) -> Paths {
+        Paths(self.0 | other.0)
+    }
+}

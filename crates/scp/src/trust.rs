@@ -1,0 +1,53 @@
+//! Federated voting's questions, asked from one node's point of view.
+
+use std::sync::Arc;
+
+use trellis_quorum::{Fbas, NodeId, NodeSet};
+
+use crate::Config;
+
+/// On what grounds a claim can be accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Grounds {
+    Quorum,
+    BlockingSet,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Trust {
+    fbas: Arc<Fbas>,
+    pub node: NodeId,
+    pub voting: bool,
+    /// The nodes whose statements count. We are among them only if we vote.
+    pub counted: NodeSet,
+}
+
+impl Trust {
+    pub fn new(config: &Config) -> Trust {
+        let closure = config.fbas.closure(config.node);
+        let counted = if config.voting { closure } else { closure.without(config.node) };
+        Trust { fbas: config.fbas.clone(), node: config.node, voting: config.voting, counted }
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        node.index() < self.fbas.node_count()
+    }
+
+    /// The members of `settled` have externalized, so they no longer need slices of their own.
+    pub fn is_quorum(&self, nodes: &NodeSet, settled: &NodeSet) -> bool {
+        !nodes.is_empty() && self.fbas.has_quorum_for(self.node, nodes, settled)
+    }
+
+    pub fn is_blocking(&self, nodes: &NodeSet) -> bool {
+        !nodes.is_empty() && self.fbas.blocks(self.node, nodes)
+    }
+
+    /// `voted` includes those who have accepted.
+    pub fn grounds(&self, voted: &NodeSet, accepted: &NodeSet, settled: &NodeSet) -> Option<Grounds> {
+        if self.is_quorum(voted, settled) {
+            Some(Grounds::Quorum)
+        } else {
+            self.is_blocking(accepted).then_some(Grounds::BlockingSet)
+        }
+    }
+}
