@@ -122,6 +122,16 @@ fn every_party_that_an_outage_would_strand_is_found() {
 }
 
 #[test]
+fn every_quorum_of_few_parties_is_found() {
+    for (seed, fbas, parties) in networks() {
+        let brute = BruteForce::new(&fbas, &parties);
+        let found = analysis::find_small_quorum(&fbas, &parties, 3, &|| true).unwrap();
+        let smallest = brute.smallest(|nodes| !brute.halts(!nodes)).filter(|size| *size <= 3);
+        assert_eq!(found.map(|quorum| parties.among(&quorum).len()), smallest, "seed {seed}");
+    }
+}
+
+#[test]
 fn running_out_of_time_is_never_taken_for_safety() {
     let everyone = trellis_quorum::QuorumSet::flat(7, (0..10).map(NodeId));
     let fbas = Fbas::new(vec![everyone; 10]);
