@@ -20,6 +20,11 @@ impl<W> Minimum<W> {
     pub fn exact(&self) -> Option<usize> {
         self.best.as_ref().filter(|_| self.proven).map(|(size, _)| *size)
     }
+
+    pub fn map<T>(self, witness: impl FnOnce(W) -> T) -> Minimum<T> {
+        let Minimum { at_least, best, proven } = self;
+        Minimum { at_least, best: best.map(|(size, found)| (size, witness(found))), proven }
+    }
 }
 
 /// `find` looks for a set of at most the given size. Questions near the minimum are the hard ones, so each gets a
