@@ -1,1 +1,52 @@
-//! Payments, batches, headers, apply, the trust map and receipts.
+//! What a ledger is, and how one follows from the last.
+//!
+//! Wallets sign [`Payment`]s. A validator packs them into the [`Batch`]es of its lane. A leader lists batches in a
+//! [`Proposal`], whose hash is all that agreement sees. [`State::close`] applies the agreed proposal and yields a
+//! [`Header`], which each validator signs as its [`Seal`]. Seals and an inclusion proof make a [`Receipt`].
+//!
+//! `docs/protocol.md` gives every byte.
+
+mod address;
+mod apply;
+mod batch;
+mod genesis;
+mod hash;
+mod header;
+mod hex_text;
+mod keys;
+mod ledger;
+pub mod merkle;
+mod output;
+mod payment;
+mod payment_builder;
+mod proposal;
+mod receipt;
+mod rules;
+mod signatures;
+mod spent;
+mod state;
+pub mod trust;
+
+pub use address::AddressError;
+pub use apply::{Applied, Confirmation, Diverged};
+pub use batch::{Batch, BatchError, MAX_BATCH_BYTES, MAX_NOTICES};
+pub use genesis::{Asset, Charter, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
+pub use hash::{Domain, Hash};
+pub use header::{Header, Seal};
+pub use hex_text::HexError;
+pub use keys::{PublicKey, SecretKey, Signature};
+pub use ledger::{Ledger, LedgerMismatch, Results};
+pub use output::{AssetId, OUTPUT_BYTES, Output};
+pub use payment::{MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment, PaymentView, SupplyChange};
+pub use payment_builder::PaymentBuilder;
+pub use proposal::{InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, Value};
+pub use receipt::{Receipt, ReceiptError};
+pub use rules::Rejection;
+pub use signatures::{Checked, check_batches, check_payments};
+pub use spent::SpentBits;
+pub use state::State;
+
+/// The canonical bytes of anything that is hashed, signed, sent or stored.
+pub fn encode<T: borsh::BorshSerialize + ?Sized>(item: &T) -> Vec<u8> {
+    borsh::to_vec(item).expect("writing to memory cannot fail")
+}

@@ -1,0 +1,129 @@
+//! Turning an agreed proposal into the next ledger.
+
+use crate::genesis::OUTPUTS;
+use crate::{
+    Batch, Checked, Domain, Genesis, Hash, Header, Ledger, OUTPUT_BYTES, Output, PaymentView, Proposal, Results, State,
+    merkle,
+};
+
+const LEAF: Domain = Domain::new("trellis/merkle-leaf");
+
+/// A payment that a ledger applied. Its outputs are numbered on from `first_output`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmation {
+    pub id: Hash,
+    pub first_output: u64,
+}
+
+impl Confirmation {
+    pub(crate) fn leaf(&self) -> Hash {
+        let mut bytes = [0; 40];
+        bytes[..32].copy_from_slice(&self.id.0);
+        bytes[32..].copy_from_slice(&self.first_output.to_le_bytes());
+        LEAF.hash(&bytes)
+    }
+}
+
+/// What a ledger did, for the store to write and for clients to hear.
+#[derive(Clone, Debug, Default)]
+pub struct Applied {
+    /// The new outputs, laid end to end.
+    pub created: Vec<u8>,
+    pub confirmations: Vec<Confirmation>,
+}
+
+/// Replaying a ledger did not lead to its header. The state is unusable afterwards.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("ledger {sequence} does not follow from this node's state")]
+pub struct Diverged {
+    pub sequence: u64,
+}
+
+impl State {
+    /// Applies each payment of a valid proposal that the rules allow, in order, and passes over the rest.
+    ///
+    /// `checked` has an entry for each payment of `batches`. After an error from `read`, the state is unusable.
+    pub fn close<E>(
+        &mut self,
+        genesis: &Genesis,
+        proposal: Proposal,
+        batches: Vec<Batch>,
+        checked: &[Checked],
+        mut read: impl FnMut(u64) -> Result<Output, E>,
+    ) -> Result<(Ledger, Applied), E> {
+        assert_eq!(checked.len(), batches.iter().map(Batch::payment_count).sum::<usize>());
+        let mut results = Results::none_applied(checked.len());
+        let mut applied = Applied::with_room_for(checked.len());
+        for (position, (payment, checked)) in batches.iter().flat_map(Batch::payments).zip(checked).enumerate() {
+            if checked.signed && self.judge(genesis, payment, proposal.value.close_time_ms, &mut read)?.is_ok() {
+                self.take(payment, checked.id, &mut applied).expect("the rules allowed this payment");
+                results.set_applied(position);
+            }
+        }
+        self.advance(&proposal, &batches, &results, &applied);
+        Ok((Ledger { header: self.tip.clone(), proposal, batches, results }, applied))
+    }
+
+    /// Applies a ledger whose header is already trusted and whose body matches it. Its results say which payments
+    /// count, so this needs neither signatures nor the outputs being spent.
+    pub fn replay(&mut self, ledger: &Ledger) -> Result<Applied, Diverged> {
+        let diverged = Diverged { sequence: ledger.header.sequence };
+        let mut applied = Applied::with_room_for(ledger.batches.iter().map(Batch::payment_count).sum());
+        for (payment, _) in ledger.payments().filter(|(_, applied)| *applied) {
+            self.take(payment, payment.id(&self.network), &mut applied).ok_or(diverged.clone())?;
+        }
+        self.advance(&ledger.proposal, &ledger.batches, &ledger.results, &applied);
+        if self.tip == ledger.header { Ok(applied) } else { Err(diverged) }
+    }
+
+    /// Moves the money. Even when replaying, it refuses to spend an output twice.
+    fn take(&mut self, payment: PaymentView, id: Hash, applied: &mut Applied) -> Option<()> {
+        for input in payment.inputs() {
+            if input >= self.tip.output_count || self.books.spent.is_spent(input) {
+                return None;
+            }
+            self.books.spent.spend(input);
+        }
+        for change in payment.supply_changes() {
+            let supply = self.books.supply.get_mut(usize::from(change.asset))?;
+            *supply = supply.checked_add(change.issued)?.checked_sub(change.redeemed)?;
+        }
+        applied.confirmations.push(Confirmation { id, first_output: self.tip.output_count + applied.output_count() });
+        applied.created.extend_from_slice(payment.output_bytes());
+        Some(())
+    }
+
+    fn advance(&mut self, proposal: &Proposal, batches: &[Batch], results: &Results, applied: &Applied) {
+        let books = &mut self.books;
+        books.lanes.extend(batches.iter().map(|batch| (batch.lane(), batch.number())));
+        books.governance.apply(&self.network, proposal.value.close_time_ms, batches);
+        let output_count = self.tip.output_count + applied.output_count();
+        self.tip = Header {
+            sequence: self.tip.sequence + 1,
+            parent: self.tip.hash(),
+            value: proposal.value.hash(),
+            close_time_ms: proposal.value.close_time_ms,
+            results: results.hash(),
+            confirmed_count: applied.confirmations.len() as u32,
+            confirmed: merkle::root(applied.confirmations.iter().map(Confirmation::leaf).collect()),
+            created: OUTPUTS.hash(&applied.created),
+            output_count,
+            state: books.commit(output_count),
+            trust_map: books.governance.roster().hash(),
+        };
+    }
+}
+
+impl Applied {
+    fn with_room_for(payments: usize) -> Applied {
+        // Most payments make two outputs: the payee's and the change.
+        Applied {
+            created: Vec::with_capacity(payments * 5 / 2 * OUTPUT_BYTES),
+            confirmations: Vec::with_capacity(payments),
+        }
+    }
+
+    pub fn output_count(&self) -> u64 {
+        (self.created.len() / OUTPUT_BYTES) as u64
+    }
+}

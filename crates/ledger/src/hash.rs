@@ -1,0 +1,41 @@
+//! Hashing, with a key for each purpose so that no two kinds of thing can share a hash.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encode;
+use crate::hex_text::hex_text;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Hash(pub [u8; 32]);
+
+hex_text!(Hash, 32, "hash");
+
+/// A purpose: keyed BLAKE3, whose key is the purpose's name padded with zeros.
+#[derive(Clone, Copy)]
+pub struct Domain([u8; 32]);
+
+impl Domain {
+    pub const fn new(name: &str) -> Domain {
+        let mut key = [0; 32];
+        key.split_at_mut(name.len()).0.copy_from_slice(name.as_bytes());
+        Domain(key)
+    }
+
+    pub fn hash(&self, bytes: &[u8]) -> Hash {
+        Hash(blake3::keyed_hash(&self.0, bytes).into())
+    }
+
+    /// The hash of `parts` laid end to end.
+    pub fn hash_parts(&self, parts: &[&[u8]]) -> Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for part in parts {
+            hasher.update(part);
+        }
+        Hash(hasher.finalize().into())
+    }
+
+    /// The hash of `item`'s canonical bytes.
+    pub fn hash_of<T: BorshSerialize + ?Sized>(&self, item: &T) -> Hash {
+        self.hash(&encode(item))
+    }
+}

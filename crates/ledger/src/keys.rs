@@ -1,0 +1,53 @@
+//! Ed25519 under the ZIP-215 rules, by which batch and single verification always agree.
+//!
+//! Every signature in Trellis is over a 32-byte [`Hash`] whose domain says what is being signed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Hash;
+use crate::hex_text::hex_text;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+hex_text!(PublicKey, 32, "public key");
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Signature(pub [u8; 64]);
+
+hex_text!(Signature, 64, "signature");
+
+impl PublicKey {
+    pub fn verifies(&self, digest: &Hash, signature: &Signature) -> bool {
+        ed25519_zebra::VerificationKey::try_from(self.0)
+            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
+            .is_ok()
+    }
+}
+
+#[derive(Clone)]
+pub struct SecretKey(ed25519_zebra::SigningKey);
+
+impl SecretKey {
+    pub fn from_seed(seed: [u8; 32]) -> SecretKey {
+        SecretKey(seed.into())
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    pub fn sign(&self, digest: &Hash) -> Signature {
+        Signature(self.0.sign(&digest.0).to_bytes())
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "SecretKey(of {:?})", self.public())
+    }
+}

@@ -1,0 +1,88 @@
+//! A closed ledger with all of its body, as it is stored, served and fetched.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Batch, Confirmation, Domain, Hash, Header, PaymentView, Proposal};
+
+const RESULTS: Domain = Domain::new("trellis/results");
+
+/// One bit for each payment of a ledger, in order, lowest bit first: set if it was applied.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Results(pub Vec<u8>);
+
+impl Results {
+    pub(crate) fn none_applied(payments: usize) -> Results {
+        Results(vec![0; payments.div_ceil(8)])
+    }
+
+    pub(crate) fn set_applied(&mut self, position: usize) {
+        self.0[position / 8] |= 1 << (position % 8);
+    }
+
+    pub fn is_applied(&self, position: usize) -> bool {
+        self.0.get(position / 8).is_some_and(|bits| bits >> (position % 8) & 1 == 1)
+    }
+
+    pub fn hash(&self) -> Hash {
+        RESULTS.hash(&self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ledger {
+    pub header: Header,
+    pub proposal: Proposal,
+    pub batches: Vec<Batch>,
+    pub results: Results,
+}
+
+/// The part of a ledger's body that is not what its header says.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum LedgerMismatch {
+    #[error("its value is not the one in its header")]
+    Value,
+    #[error("its manifest is not the one in its value")]
+    Manifest,
+    #[error("its batches are not those of its manifest")]
+    Batches,
+    #[error("its results are not those in its header")]
+    Results,
+}
+
+impl Ledger {
+    /// Whether the header commits to every byte of the body. If so, whoever trusts the header can trust the rest.
+    pub fn check_body(&self) -> Result<(), LedgerMismatch> {
+        if self.proposal.value.hash() != self.header.value {
+            Err(LedgerMismatch::Value)
+        } else if !self.proposal.is_whole() {
+            Err(LedgerMismatch::Manifest)
+        } else if !self.batches.iter().map(Batch::hash).eq(self.proposal.manifest.iter().copied()) {
+            Err(LedgerMismatch::Batches)
+        } else if self.results.hash() != self.header.results {
+            Err(LedgerMismatch::Results)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Every payment in ledger order, with whether it was applied.
+    pub fn payments(&self) -> impl Iterator<Item = (PaymentView<'_>, bool)> {
+        let payments = self.batches.iter().flat_map(Batch::payments);
+        payments.enumerate().map(|(position, payment)| (payment, self.results.is_applied(position)))
+    }
+
+    /// The applied payments, each with the number of its first output.
+    pub fn applied(&self) -> impl Iterator<Item = (PaymentView<'_>, u64)> {
+        let applied = || self.payments().filter_map(|(payment, applied)| applied.then_some(payment));
+        let created: u64 = applied().map(|payment| payment.outputs().len() as u64).sum();
+        applied().scan(self.header.output_count.saturating_sub(created), |next, payment| {
+            let first_output = *next;
+            *next += payment.outputs().len() as u64;
+            Some((payment, first_output))
+        })
+    }
+
+    pub fn confirmations(&self, network: &Hash) -> Vec<Confirmation> {
+        self.applied().map(|(payment, first_output)| Confirmation { id: payment.id(network), first_output }).collect()
+    }
+}

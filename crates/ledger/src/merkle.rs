@@ -1,0 +1,49 @@
+//! A binary Merkle tree. A node without a sibling moves up a level unchanged.
+
+use crate::{Domain, Hash};
+
+const NODE: Domain = Domain::new("trellis/merkle-node");
+
+/// The root over `leaves`; all zeros if there are none.
+pub fn root(mut leaves: Vec<Hash>) -> Hash {
+    while leaves.len() > 1 {
+        leaves = level_above(&leaves);
+    }
+    leaves.pop().unwrap_or_default()
+}
+
+/// The siblings on the way from the leaf at `index` to the root.
+pub fn path(mut leaves: Vec<Hash>, mut index: usize) -> Vec<Hash> {
+    let mut path = Vec::new();
+    while leaves.len() > 1 {
+        path.extend(leaves.get(index ^ 1));
+        leaves = level_above(&leaves);
+        index /= 2;
+    }
+    path
+}
+
+/// The root that `path` leads to from leaf `index` of `count`, unless the path has the wrong shape.
+pub fn follow(leaf: Hash, mut index: usize, mut count: usize, path: &[Hash]) -> Option<Hash> {
+    if index >= count {
+        return None;
+    }
+    let (mut hash, mut siblings) = (leaf, path.iter());
+    while count > 1 {
+        if index % 2 == 1 {
+            hash = join(siblings.next()?, &hash);
+        } else if index + 1 < count {
+            hash = join(&hash, siblings.next()?);
+        }
+        (index, count) = (index / 2, count.div_ceil(2));
+    }
+    siblings.next().is_none().then_some(hash)
+}
+
+fn level_above(level: &[Hash]) -> Vec<Hash> {
+    level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| join(&pair[0], right))).collect()
+}
+
+fn join(left: &Hash, right: &Hash) -> Hash {
+    NODE.hash([left.0, right.0].as_flattened())
+}

@@ -1,0 +1,203 @@
+//! A payment, read in place from the bytes that its wallet signed.
+//!
+//! ```text
+//! version, then five counts (one byte each): inputs, outputs, supply changes, signers, reference bytes
+//! expiry | inputs | outputs | supply changes | signers | reference      <- all of this is the body
+//! one signature for each signer
+//! ```
+//! The counts come first so that every field's place is known at once, and nothing is ever copied out.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+
+use crate::output::array_at;
+use crate::{AssetId, Domain, Hash, OUTPUT_BYTES, Output, PublicKey, Signature};
+
+pub(crate) const VERSION: u8 = 1;
+pub const MAX_SIGNERS: usize = 16;
+pub const MAX_REFERENCE_BYTES: usize = 64;
+pub(crate) const MAX_SUPPLY_CHANGES: usize = 4;
+/// No payment whose counts are in range is longer.
+pub const MAX_PAYMENT_BYTES: usize = 16 * 1024;
+
+const FIXED_BYTES: usize = 14;
+const SUPPLY_CHANGE_BYTES: usize = 18;
+pub(crate) const ID: Domain = Domain::new("trellis/payment");
+
+/// The bytes are not a payment at all, so they have no id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    #[error("the payment is not valid base64; encode its bytes with the standard alphabet and padding")]
+    Base64,
+    #[error("the payment ends before the fields that its counts announce; send all of its bytes")]
+    Truncated,
+    #[error("the payment has bytes after its last signature; remove them")]
+    TrailingBytes,
+    #[error("the payment has format version {0}, but this node reads version {VERSION}; upgrade the older of the two")]
+    Version(u8),
+    #[error("the payment has too many {0}; split it into smaller ones")]
+    TooMany(&'static str),
+}
+
+/// Money that the asset's issuer brings into being, or takes out of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+pub struct SupplyChange {
+    pub asset: AssetId,
+    pub issued: u64,
+    pub redeemed: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PaymentView<'a> {
+    bytes: &'a [u8],
+}
+
+impl<'a> PaymentView<'a> {
+    /// Takes one payment off the front of `bytes`, and returns it with what follows.
+    pub fn split_first(bytes: &'a [u8]) -> Result<(PaymentView<'a>, &'a [u8]), Malformed> {
+        let &[version, _, _, changes, signers, reference, ..] = bytes else { return Err(Malformed::Truncated) };
+        if version != VERSION {
+            return Err(Malformed::Version(version));
+        }
+        for (count, most, what) in [
+            (changes, MAX_SUPPLY_CHANGES, "supply changes"),
+            (signers, MAX_SIGNERS, "signers"),
+            (reference, MAX_REFERENCE_BYTES, "reference bytes"),
+        ] {
+            if usize::from(count) > most {
+                return Err(Malformed::TooMany(what));
+            }
+        }
+        let length = PaymentView { bytes }.signatures_at() + 64 * usize::from(signers);
+        let (bytes, rest) = bytes.split_at_checked(length).ok_or(Malformed::Truncated)?;
+        Ok((PaymentView { bytes }, rest))
+    }
+
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// What the signers sign. It leaves the signatures out, so damaging those cannot make a different payment.
+    pub fn id(self, network: &Hash) -> Hash {
+        ID.hash_parts(&[&network.0, &self.bytes[..self.signatures_at()]])
+    }
+
+    /// The last close time at which a ledger can take the payment.
+    pub fn expiry_ms(self) -> u64 {
+        u64::from_le_bytes(array_at(self.bytes, 6))
+    }
+
+    pub fn inputs(self) -> impl ExactSizeIterator<Item = u64> + Clone + 'a {
+        self.bytes[FIXED_BYTES..self.outputs_at()].as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes))
+    }
+
+    pub fn outputs(self) -> impl ExactSizeIterator<Item = Output> + Clone + 'a {
+        self.output_bytes().as_chunks().0.iter().map(Output::from_bytes)
+    }
+
+    /// The outputs, laid end to end as they are stored.
+    pub fn output_bytes(self) -> &'a [u8] {
+        &self.bytes[self.outputs_at()..self.changes_at()]
+    }
+
+    pub fn supply_changes(self) -> impl ExactSizeIterator<Item = SupplyChange> + Clone + 'a {
+        self.bytes[self.changes_at()..self.signers_at()].as_chunks::<SUPPLY_CHANGE_BYTES>().0.iter().map(|bytes| {
+            SupplyChange {
+                asset: u16::from_le_bytes(array_at(bytes, 0)),
+                issued: u64::from_le_bytes(array_at(bytes, 2)),
+                redeemed: u64::from_le_bytes(array_at(bytes, 10)),
+            }
+        })
+    }
+
+    pub fn signers(self) -> impl ExactSizeIterator<Item = PublicKey> + Clone + 'a {
+        self.bytes[self.signers_at()..self.reference_at()].as_chunks().0.iter().map(|bytes| PublicKey(*bytes))
+    }
+
+    /// Means something to the parties, and nothing to the ledger.
+    pub fn reference(self) -> &'a [u8] {
+        &self.bytes[self.reference_at()..self.signatures_at()]
+    }
+
+    pub fn signatures(self) -> impl ExactSizeIterator<Item = Signature> + Clone + 'a {
+        self.bytes[self.signatures_at()..].as_chunks().0.iter().map(|bytes| Signature(*bytes))
+    }
+
+    /// Whether every signer signed `id`. For more than a few payments, [`crate::check_payments`] is cheaper.
+    pub fn is_signed(self, id: &Hash) -> bool {
+        self.signers().zip(self.signatures()).all(|(signer, signature)| signer.verifies(id, &signature))
+    }
+
+    pub fn to_payment(self) -> Payment {
+        Payment(Bytes::copy_from_slice(self.bytes))
+    }
+
+    fn outputs_at(self) -> usize {
+        FIXED_BYTES + 8 * usize::from(self.bytes[1])
+    }
+
+    fn changes_at(self) -> usize {
+        self.outputs_at() + OUTPUT_BYTES * usize::from(self.bytes[2])
+    }
+
+    fn signers_at(self) -> usize {
+        self.changes_at() + SUPPLY_CHANGE_BYTES * usize::from(self.bytes[3])
+    }
+
+    fn reference_at(self) -> usize {
+        self.signers_at() + 32 * usize::from(self.bytes[4])
+    }
+
+    fn signatures_at(self) -> usize {
+        self.reference_at() + usize::from(self.bytes[5])
+    }
+}
+
+/// Bytes that are known to be exactly one payment. In JSON they are base64.
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+pub struct Payment(Bytes);
+
+impl Payment {
+    pub fn parse(bytes: impl Into<Bytes>) -> Result<Payment, Malformed> {
+        let bytes = bytes.into();
+        match PaymentView::split_first(&bytes)? {
+            (_, []) => Ok(Payment(bytes)),
+            _ => Err(Malformed::TrailingBytes),
+        }
+    }
+
+    pub fn from_base64(text: &str) -> Result<Payment, Malformed> {
+        Payment::parse(BASE64_STANDARD.decode(text).map_err(|_| Malformed::Base64)?)
+    }
+
+    pub fn to_base64(&self) -> String {
+        BASE64_STANDARD.encode(&self.0)
+    }
+
+    pub fn view(&self) -> PaymentView<'_> {
+        PaymentView { bytes: &self.0 }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+}
+
+impl borsh::BorshDeserialize for Payment {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Payment> {
+        Payment::parse(Vec::<u8>::deserialize_reader(reader)?).map_err(std::io::Error::other)
+    }
+}
+
+impl serde::Serialize for Payment {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.to_base64())
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for Payment {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Payment, D::Error> {
+        Payment::from_base64(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

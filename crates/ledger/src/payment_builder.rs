@@ -1,0 +1,56 @@
+//! Writing a payment. It checks only that the fields fit; whether a ledger would take it is the rules' business.
+
+use crate::payment::{ID, VERSION};
+use crate::{Hash, Malformed, Output, Payment, PublicKey, SecretKey, Signature, SupplyChange, encode};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PaymentBuilder {
+    pub expiry_ms: u64,
+    pub inputs: Vec<u64>,
+    pub outputs: Vec<Output>,
+    pub supply_changes: Vec<SupplyChange>,
+    pub signers: Vec<PublicKey>,
+    pub reference: Vec<u8>,
+}
+
+impl PaymentBuilder {
+    /// What each signer must sign.
+    pub fn id(&self, network: &Hash) -> Result<Hash, Malformed> {
+        Ok(ID.hash_parts(&[&network.0, &self.body()?]))
+    }
+
+    /// Joins the body with signatures made elsewhere, in the order of `signers`.
+    pub fn with_signatures(&self, signatures: &[Signature]) -> Result<Payment, Malformed> {
+        let mut bytes = self.body()?;
+        bytes.extend(signatures.iter().flat_map(|signature| signature.0));
+        Payment::parse(bytes)
+    }
+
+    /// Makes `keys` the signers, and signs with each.
+    pub fn sign(mut self, network: &Hash, keys: &[&SecretKey]) -> Result<Payment, Malformed> {
+        self.signers = keys.iter().map(|key| key.public()).collect();
+        let id = self.id(network)?;
+        self.with_signatures(&keys.iter().map(|key| key.sign(&id)).collect::<Vec<_>>())
+    }
+
+    fn body(&self) -> Result<Vec<u8>, Malformed> {
+        let mut body = Vec::with_capacity(256);
+        body.push(VERSION);
+        for (count, what) in [
+            (self.inputs.len(), "inputs"),
+            (self.outputs.len(), "outputs"),
+            (self.supply_changes.len(), "supply changes"),
+            (self.signers.len(), "signers"),
+            (self.reference.len(), "reference bytes"),
+        ] {
+            body.push(u8::try_from(count).map_err(|_| Malformed::TooMany(what))?);
+        }
+        body.extend(self.expiry_ms.to_le_bytes());
+        body.extend(self.inputs.iter().flat_map(|input| input.to_le_bytes()));
+        body.extend(self.outputs.iter().flat_map(Output::to_bytes));
+        body.extend(self.supply_changes.iter().flat_map(encode));
+        body.extend(self.signers.iter().flat_map(|signer| signer.0));
+        body.extend(&self.reference);
+        Ok(body)
+    }
+}

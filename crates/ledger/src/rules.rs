@@ -1,0 +1,154 @@
+//! Whether a ledger can take a payment. Admission and apply both ask here, so they cannot disagree.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AssetId, Genesis, Output, PaymentView, State};
+
+/// Why a ledger cannot take a payment. Ledgers record only that they did not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub enum Rejection {
+    #[error("the payment spends nothing; give it at least one input")]
+    NoInputs,
+    #[error("the payment lists output {input} twice; list each input once")]
+    RepeatedInput { input: u64 },
+    #[error("the payment creates an output of amount 0; leave that output out")]
+    ZeroAmount,
+    #[error("the network has no asset {asset}; use one from its genesis")]
+    UnknownAsset { asset: AssetId },
+    #[error("issuing or redeeming asset {asset} needs its issuer among the signers")]
+    MissingIssuer { asset: AssetId },
+    #[error("the payment changes the supply of asset {asset} twice; make that one change")]
+    RepeatedSupplyChange { asset: AssetId },
+    #[error("the payment's expiry has passed; sign a new one")]
+    Expired,
+    #[error("the payment's expiry is further ahead than the charter's lifetime; send it later")]
+    TooEarly,
+    #[error("output {input} does not exist yet, as far as this node knows; send the payment again shortly")]
+    UnknownInput { input: u64 },
+    #[error("output {input} is already spent by another payment; choose other inputs")]
+    SpentInput { input: u64 },
+    #[error("the owner of output {input} is not among the signers")]
+    WrongOwner { input: u64 },
+    #[error("the inputs and outputs of asset {asset} do not balance; there are no fees, so return the change")]
+    Unbalanced { asset: AssetId },
+    #[error("issuing this would take the supply of asset {asset} past 2^64; redeem some first")]
+    SupplyOverflow { asset: AssetId },
+}
+
+impl Rejection {
+    /// Whether no later ledger can take the payment either.
+    pub fn is_for_good(self) -> bool {
+        !matches!(self, Rejection::TooEarly | Rejection::UnknownInput { .. } | Rejection::SupplyOverflow { .. })
+    }
+}
+
+impl State {
+    /// Judges `payment`, signatures apart, for a ledger that closes at `close_time_ms`.
+    ///
+    /// `read` is asked only for outputs that exist and are unspent. The outer error is its own.
+    pub fn judge<E>(
+        &self,
+        genesis: &Genesis,
+        payment: PaymentView,
+        close_time_ms: u64,
+        mut read: impl FnMut(u64) -> Result<Output, E>,
+    ) -> Result<Result<(), Rejection>, E> {
+        let before_reading = check_shape(genesis, payment)
+            .and_then(|()| check_time(genesis, payment, close_time_ms))
+            .and_then(|()| self.check_unspent(payment));
+        if before_reading.is_err() {
+            return Ok(before_reading);
+        }
+        let mut balance = Balance::default();
+        for input in payment.inputs() {
+            let output = read(input)?;
+            if !payment.signers().any(|signer| signer == output.owner) {
+                return Ok(Err(Rejection::WrongOwner { input }));
+            }
+            balance.add(output.asset, output.amount.into());
+        }
+        Ok(balance.settle(payment).and_then(|()| self.check_supply(payment)))
+    }
+
+    fn check_unspent(&self, payment: PaymentView) -> Result<(), Rejection> {
+        // A spent input is looked for first, because it is the answer that lasts.
+        if let Some(input) = payment.inputs().find(|input| self.spent().is_spent(*input)) {
+            return Err(Rejection::SpentInput { input });
+        }
+        let unknown = payment.inputs().find(|input| *input >= self.tip.output_count);
+        unknown.map_or(Ok(()), |input| Err(Rejection::UnknownInput { input }))
+    }
+
+    fn check_supply(&self, payment: PaymentView) -> Result<(), Rejection> {
+        let overflow =
+            payment.supply_changes().find(|change| self.supply(change.asset).checked_add(change.issued).is_none());
+        overflow.map_or(Ok(()), |change| Err(Rejection::SupplyOverflow { asset: change.asset }))
+    }
+}
+
+fn check_shape(genesis: &Genesis, payment: PaymentView) -> Result<(), Rejection> {
+    if payment.inputs().len() == 0 {
+        return Err(Rejection::NoInputs);
+    }
+    if let Some(input) = first_repeat(payment.inputs()) {
+        return Err(Rejection::RepeatedInput { input });
+    }
+    let known = |asset: AssetId| genesis.assets.get(usize::from(asset)).ok_or(Rejection::UnknownAsset { asset });
+    for output in payment.outputs() {
+        known(output.asset)?;
+        if output.amount == 0 {
+            return Err(Rejection::ZeroAmount);
+        }
+    }
+    for change in payment.supply_changes() {
+        let issuer = known(change.asset)?.issuer;
+        if !payment.signers().any(|signer| signer == issuer) {
+            return Err(Rejection::MissingIssuer { asset: change.asset });
+        }
+    }
+    let repeated = first_repeat(payment.supply_changes().map(|change| change.asset));
+    repeated.map_or(Ok(()), |asset| Err(Rejection::RepeatedSupplyChange { asset }))
+}
+
+fn check_time(genesis: &Genesis, payment: PaymentView, close_time_ms: u64) -> Result<(), Rejection> {
+    match payment.expiry_ms().checked_sub(close_time_ms) {
+        None => Err(Rejection::Expired),
+        Some(left) if left > genesis.charter.max_lifetime_ms => Err(Rejection::TooEarly),
+        Some(_) => Ok(()),
+    }
+}
+
+/// The lists here have a few items, and 255 at most, so comparing every pair beats building a set.
+fn first_repeat<T: PartialEq>(mut items: impl Iterator<Item = T> + Clone) -> Option<T> {
+    while let Some(item) = items.next() {
+        if items.clone().any(|later| later == item) {
+            return Some(item);
+        }
+    }
+    None
+}
+
+/// What is left of each asset. A few hundred 64-bit amounts cannot wrap 128 bits.
+#[derive(Default)]
+struct Balance(Vec<(AssetId, i128)>);
+
+impl Balance {
+    fn add(&mut self, asset: AssetId, amount: i128) {
+        match self.0.iter_mut().find(|(held, _)| *held == asset) {
+            Some((_, total)) => *total += amount,
+            None => self.0.push((asset, amount)),
+        }
+    }
+
+    fn settle(mut self, payment: PaymentView) -> Result<(), Rejection> {
+        for output in payment.outputs() {
+            self.add(output.asset, -i128::from(output.amount));
+        }
+        for change in payment.supply_changes() {
+            self.add(change.asset, i128::from(change.issued) - i128::from(change.redeemed));
+        }
+        let left = self.0.into_iter().find(|(_, total)| *total != 0);
+        left.map_or(Ok(()), |(asset, _)| Err(Rejection::Unbalanced { asset }))
+    }
+}

@@ -1,0 +1,130 @@
+//! The trust map as agreement uses it: by number.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
+
+use super::{Firm, Member, Node, Role, TrustMap, TrustSet};
+use crate::{Hash, Header, PublicKey, Seal};
+
+/// Nodes are numbered in the map's order, so a [`NodeId`] means nothing under another map.
+#[derive(Debug)]
+pub struct Roster {
+    map: TrustMap,
+    hash: Hash,
+    /// Each node's firm, and its place in that firm.
+    places: Vec<(usize, usize)>,
+    ids: BTreeMap<PublicKey, NodeId>,
+    validators: NodeSet,
+    fbas: Arc<Fbas>,
+}
+
+impl Roster {
+    /// `map` must have passed [`TrustMap::check`].
+    pub fn new(map: TrustMap) -> Roster {
+        let places: Vec<(usize, usize)> = (map.firms.iter().enumerate())
+            .flat_map(|(index, firm)| (0..firm.nodes.len()).map(move |place| (index, place)))
+            .collect();
+        let (mut ids, mut validators, mut named) = (BTreeMap::new(), NodeSet::EMPTY, BTreeMap::new());
+        for (id, &(firm, place)) in (0..).map(NodeId).zip(&places) {
+            let (firm, node) = (&map.firms[firm], &map.firms[firm].nodes[place]);
+            ids.insert(node.key, id);
+            if node.role == Role::Validator {
+                validators.insert(id);
+                for name in [&firm.name, &node.name] {
+                    named.entry(name.as_str()).or_insert(NodeSet::EMPTY).insert(id);
+                }
+            }
+        }
+        let of_firms: Vec<QuorumSet> = map.firms.iter().map(|firm| quorum_set(&firm.trusts, &named)).collect();
+        let fbas = Arc::new(Fbas::new(places.iter().map(|(firm, _)| of_firms[*firm].clone()).collect()));
+        Roster { hash: map.hash(), map, places, ids, validators, fbas }
+    }
+
+    pub fn map(&self) -> &TrustMap {
+        &self.map
+    }
+
+    /// The map's hash.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Watchers are in it too, as nodes that nobody names.
+    pub fn fbas(&self) -> &Arc<Fbas> {
+        &self.fbas
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn validators(&self) -> NodeSet {
+        self.validators
+    }
+
+    pub fn id(&self, key: &PublicKey) -> Option<NodeId> {
+        self.ids.get(key).copied()
+    }
+
+    pub fn validator(&self, key: &PublicKey) -> Option<NodeId> {
+        self.id(key).filter(|id| self.validators.contains(*id))
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        let (firm, place) = self.places[id.index()];
+        &self.map.firms[firm].nodes[place]
+    }
+
+    pub fn firm_index(&self, id: NodeId) -> usize {
+        self.places[id.index()].0
+    }
+
+    pub fn firm(&self, id: NodeId) -> &Firm {
+        &self.map.firms[self.firm_index(id)]
+    }
+
+    /// The validators and watchers of the firm at `index`.
+    pub fn nodes_of(&self, index: usize) -> NodeSet {
+        self.map.firms[index].nodes.iter().filter_map(|node| self.id(&node.key)).collect()
+    }
+
+    pub fn quorum_set_of(&self, firm: &str) -> Option<&QuorumSet> {
+        Some(self.fbas.quorum_set(self.id(&self.map.firm(firm)?.nodes.first()?.key)?))
+    }
+
+    pub fn names(&self, nodes: &NodeSet) -> Vec<String> {
+        nodes.iter().map(|id| self.node(id).name.clone()).collect()
+    }
+
+    /// The validators that have a valid seal on `header` among `seals`. Only a signer's first seal is looked at.
+    pub fn sealers(&self, network: &Hash, header: &Header, seals: &[Seal]) -> NodeSet {
+        let digest = header.seal_digest(network);
+        let (mut seen, mut valid) = (NodeSet::EMPTY, NodeSet::EMPTY);
+        for seal in seals {
+            let Some(id) = self.validator(&seal.signer).filter(|id| !seen.contains(*id)) else { continue };
+            seen.insert(id);
+            if seal.signer.verifies(&digest, &seal.signature) {
+                valid.insert(id);
+            }
+        }
+        valid
+    }
+}
+
+/// `named` gives the validators that each firm's name, and each validator's name, stands for.
+fn quorum_set(set: &TrustSet, named: &BTreeMap<&str, NodeSet>) -> QuorumSet {
+    let mut numbered = QuorumSet::nested(set.need as usize, Vec::new());
+    for member in &set.members {
+        match member {
+            Member::Group(group) => numbered.inner.push(quorum_set(group, named)),
+            Member::Validator(name) => numbered.nodes = numbered.nodes | named[name.as_str()],
+            Member::Firm(name) => {
+                let validators = named[name.as_str()];
+                numbered.inner.push(QuorumSet::flat(validators.len() / 2 + 1, validators.iter()));
+            }
+        }
+    }
+    numbered
+}
