@@ -1,1 +1,34 @@
-//! A whole node as a state machine.
+//! A whole node as a state machine, with no socket, clock or thread in it.
+//!
+//! A driver makes one with `Replica::start(config, storage, recovered, now)`, and then takes turns:
+//!
+//! 1. `handle(now, input)` for each [`Input`] that has arrived, and `submit(now, payment, id)` for each payment
+//!    whose signatures it has checked;
+//! 2. `advance(now)` once, which runs the protocol, syncs the disk if need be, and returns the [`Effect`]s;
+//! 3. carry those out, and sleep until the next input or `deadline()`.
+//!
+//! Between calls, everything that the replica can be asked about is durable.
+
+mod answer;
+mod config;
+mod envelope;
+mod evidence;
+mod history;
+mod io;
+mod journal;
+mod message;
+mod status;
+mod storage;
+mod testimony;
+
+pub use answer::{Answer, TryLater};
+pub use config::{Config, Tuning};
+pub use envelope::Envelope;
+pub use evidence::Evidence;
+pub use history::{HistoryReply, HistoryRequest, serve};
+pub use io::{Effect, Halt, Input, Now};
+pub use journal::{Journal, JournalEntry, Vote};
+pub use message::{Channel, Message, Undecodable, WIRE_VERSION};
+pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status};
+pub use storage::{History, LOOSE_BATCH_LEDGERS, Recovered, Storage, StorageError};
+pub use testimony::Testimony;

@@ -1,0 +1,44 @@
+//! What a client is told about a payment. A wrong final answer makes someone pay twice.
+
+use trellis_ledger::Rejection;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// Final. Its outputs are numbered on from `first_output`.
+    Confirmed {
+        ledger: u64,
+        first_output: u64,
+    },
+    /// Final: no ledger has taken it, and none will.
+    Rejected(Rejection),
+    /// Final: no ledger has taken it, and by the close times it is too late for any to.
+    Expired,
+    /// This node has taken it on.
+    Pending,
+    /// This node cannot tell. A node that keeps indexes can.
+    Unknown,
+    TryLater(TryLater),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TryLater {
+    #[error("this node is starting or catching up; try another")]
+    NotInSync,
+    #[error("this node has more payments waiting than ledgers are taking; try again shortly, or try another")]
+    Overloaded,
+    #[error("this node has closed no ledger for a while, so it may be cut off from its quorum; try another")]
+    Stalled,
+    #[error("this watcher reaches none of its firm's validators; try another node")]
+    NoValidator,
+    #[error("another payment that spends output {input} is pending here; try again after the next ledger")]
+    InputPending { input: u64 },
+    /// The rules refuse it now, but may not later.
+    #[error(transparent)]
+    NotYet(Rejection),
+}
+
+impl Answer {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Answer::Confirmed { .. } | Answer::Rejected(_) | Answer::Expired)
+    }
+}

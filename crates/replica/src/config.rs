@@ -1,0 +1,49 @@
+//! A replica's settings. None of them can affect safety, except the one that says so.
+
+use trellis_ledger::SecretKey;
+use trellis_scp::Timing;
+
+#[derive(Clone)]
+pub struct Config {
+    pub key: SecretKey,
+    /// Must be fresh at every start: the nonce of the start-up handshake comes from it.
+    pub seed: [u8; 32],
+    /// Lets a validator with amnesia vote from this slot on, without its fence. It may then contradict itself, and so
+    /// counts as a liar in those slots. For an operator whose network cannot go on without this node.
+    pub override_amnesia_from: Option<u64>,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Copy)]
+pub struct Tuning {
+    pub timing: Timing,
+    /// Start the first ballot on the leader's value: five message delays instead of seven.
+    pub early_ballot: bool,
+    /// Check a statement's signature even when it comes straight from its signer.
+    pub verify_direct_statements: bool,
+    /// A lane cuts a batch once it holds this much.
+    pub cut_bytes: usize,
+    /// A lane cuts a batch once its oldest payment has waited this long.
+    pub cut_age_ms: u64,
+    /// A lane also cuts just in time for the leader's proposal, with this much to spare. `None` never does.
+    pub cut_margin_ms: Option<u64>,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            timing: Timing {
+                first_round_ms: 700,
+                round_increment_ms: 300,
+                first_ballot_ms: 1_000,
+                ballot_increment_ms: 500,
+                max_ms: 10_000,
+            },
+            early_ballot: false,
+            verify_direct_statements: true,
+            cut_bytes: 64 << 10,
+            cut_age_ms: 250,
+            cut_margin_ms: None,
+        }
+    }
+}

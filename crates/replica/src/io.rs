@@ -1,0 +1,73 @@
+//! What goes into a replica, and what comes out.
+
+use std::sync::Arc;
+
+use trellis_ledger::trust::Roster;
+use trellis_ledger::{Batch, Checked, Diverged, Hash, Ledger, PublicKey};
+
+use crate::{Answer, HistoryRequest, Message, StorageError};
+
+/// The time, by two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Never goes backward. All timers run on it.
+    pub steady_ms: u64,
+    /// Since the Unix epoch. Only close times and batch numbers come from it.
+    pub wall_ms: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// `from` is the key that the link proved. It need not be in the trust map that this node knows so far.
+    Message {
+        from: PublicKey,
+        message: Message,
+    },
+    /// Messages on every channel can now reach this peer.
+    LinkUp(PublicKey),
+    LinkDown(PublicKey),
+    /// The outcome of [`Effect::Check`].
+    Checked {
+        batch: Hash,
+        checked: Vec<Checked>,
+    },
+}
+
+/// Whatever an effect depends on is already durable.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Send {
+        to: Vec<PublicKey>,
+        message: Message,
+    },
+    /// Run [`trellis_ledger::check_batches`] on this, together with others for as long as nobody is waiting.
+    /// Each must be answered by an [`Input::Checked`].
+    Check(Batch),
+    /// A ledger is about to need every batch that is still unchecked.
+    HurryChecks,
+    /// Send `to` what [`crate::serve`] gives, below live work in priority.
+    Serve {
+        to: PublicKey,
+        request: HistoryRequest,
+    },
+    /// The last word of this node on payments that it had answered with [`Answer::Pending`].
+    Answers(Vec<(Hash, Answer)>),
+    /// The next ledger. Clients may see it only once [`crate::Replica::is_serving`].
+    Closed(Arc<Ledger>),
+    /// The nodes to keep links with: first at the start, then whenever the trust map changes.
+    Roster(Arc<Roster>),
+}
+
+/// Why a replica stopped. It must not be used afterwards.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Halt {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("{0}, though this node's quorum sealed it; audit the data folder, and start again from an empty one")]
+    Diverged(#[from] Diverged),
+    #[error(
+        "this node closed ledger {sequence} as {ours}, but its quorum sealed {theirs}; \
+         audit the data folder, and start again from an empty one"
+    )]
+    Outsealed { sequence: u64, ours: Hash, theirs: Hash },
+}

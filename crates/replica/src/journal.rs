@@ -1,0 +1,51 @@
+//! The vote journal: what a validator must remember so that it never contradicts itself.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::PublicKey;
+use trellis_scp::Saved;
+
+use crate::{Envelope, Evidence};
+
+/// The newest statement that this node signed, and what SCP needs to go on from it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub envelope: Envelope,
+    pub saved: Saved,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum JournalEntry {
+    Vote(Box<Vote>),
+    /// The newest statement of a peer, to show it if it comes back with an old disk.
+    Heard(Envelope),
+    /// This node may have signed things that it cannot remember.
+    Amnesia,
+    /// Whatever it forgot was in slots up to this one, so it may sign above.
+    Fence(u64),
+    Evidence(Box<Evidence>),
+}
+
+/// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Journal {
+    pub vote: Option<Vote>,
+    pub heard: BTreeMap<PublicKey, Envelope>,
+    pub amnesia: bool,
+    pub fence: u64,
+    /// One piece against a node is enough.
+    pub evidence: BTreeMap<PublicKey, Evidence>,
+}
+
+impl Journal {
+    pub fn apply(&mut self, entry: JournalEntry) {
+        match entry {
+            JournalEntry::Vote(vote) => self.vote = Some(*vote),
+            JournalEntry::Heard(envelope) => drop(self.heard.insert(envelope.node, envelope)),
+            JournalEntry::Amnesia => self.amnesia = true,
+            JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, self.fence.max(slot)),
+            JournalEntry::Evidence(evidence) => drop(self.evidence.insert(evidence.liar(), *evidence)),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Everything that one node can say to another. Links are authenticated, so the sender is always known.
+//!
+//! Any message may be lost, repeated or overtaken. That costs time, and nothing else.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal};
+
+use crate::{Envelope, HistoryReply, HistoryRequest, Testimony};
+
+/// Changes whenever the encoding or the meaning of a message does.
+pub const WIRE_VERSION: u16 = 1;
+
+/// Messages of one channel never wait behind those of a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Channel {
+    Votes,
+    Lanes,
+    History,
+}
+
+impl Channel {
+    pub const ALL: [Channel; 3] = [Channel::Votes, Channel::Lanes, Channel::History];
+
+    /// No honest message on this channel is longer.
+    pub const fn max_message_bytes(self) -> usize {
+        match self {
+            Channel::Votes | Channel::Lanes => 512 << 10,
+            Channel::History => 52 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// The sender's own statement, or one that it relays.
+    Statement(Envelope),
+    Proposal(Proposal),
+    /// The sender has applied this ledger. A watcher has no seal. `can_lead` is false until a validator votes and
+    /// has followed the lanes for a whole slot.
+    Closed {
+        header: Header,
+        seal: Option<Seal>,
+        can_lead: bool,
+    },
+    /// Seals that were asked for, or are relayed.
+    Seals {
+        header: Header,
+        seals: Vec<Seal>,
+    },
+    /// The sender's slot is overdue. It wants the receiver's word on that slot again, and for a while also whatever
+    /// the receiver hears from the nodes in `unheard`.
+    Waiting {
+        slot: u64,
+        unheard: Vec<PublicKey>,
+    },
+    WantProposal(Hash),
+    WantBatches(Vec<Hash>),
+    WantSeals(u64),
+    /// `asker` has just started. The receiver testifies, and passes the question on to `unreached`.
+    Ask {
+        asker: PublicKey,
+        nonce: Hash,
+        unreached: Vec<PublicKey>,
+    },
+    Testimony(Box<Testimony>),
+    /// Measures the way to a leader, so that a batch can be cut just in time to reach it.
+    Ping(u64),
+    Pong(u64),
+    Batch(Batch),
+    /// Payments that a watcher admitted, for a validator of its firm to pack.
+    Handoff(Vec<Payment>),
+    HistoryRequest(HistoryRequest),
+    HistoryReply(Box<HistoryReply>),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("undecodable message: {0}")]
+pub struct Undecodable(#[from] std::io::Error);
+
+impl Message {
+    pub fn channel(&self) -> Channel {
+        match self {
+            Message::Batch(_) | Message::Handoff(_) => Channel::Lanes,
+            Message::HistoryReply(_) => Channel::History,
+            _ => Channel::Votes,
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        trellis_ledger::encode(self)
+    }
+
+    /// This also hashes any batches, so a node does it before the replica's thread.
+    pub fn decode(bytes: &[u8]) -> Result<Message, Undecodable> {
+        Ok(borsh::from_slice(bytes)?)
+    }
+}

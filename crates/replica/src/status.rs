@@ -1,0 +1,79 @@
+//! A replica's account of itself, for operators and tests. Nodes are given by name.
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::Header;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It has not yet heard from a quorum since it started.
+    Starting,
+    CatchingUp,
+    /// It is a validator that may have forgotten its own votes, so it follows in silence until it is past them.
+    Amnesia,
+    Voting,
+    /// It is a watcher, or is not in the trust map.
+    Following,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// `None` while its key is not in the trust map.
+    pub name: Option<String>,
+    pub firm: Option<String>,
+    pub stage: Stage,
+    /// Whether it answers clients.
+    pub serving: bool,
+    pub tip: Header,
+    /// Each asset's supply at the tip.
+    pub supplies: Vec<u64>,
+    pub slot: SlotStatus,
+    pub catch_up: Option<CatchUpStatus>,
+    /// It signs nothing up to this slot.
+    pub fence: u64,
+    /// Nodes that it has a link with.
+    pub linked: Vec<String>,
+    /// Validators that keep up with the ledgers, as far as it can tell, itself included.
+    pub present: Vec<String>,
+    /// Peers that it passes over for now, and why.
+    pub passed_over: Vec<(String, String)>,
+    /// Payments that it has taken on and not yet answered for good.
+    pub pending_payments: u64,
+    pub counters: Counters,
+}
+
+/// The slot after the tip.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotStatus {
+    pub phase: String,
+    pub round: u32,
+    pub ballot_counter: u32,
+    pub leader: Option<String>,
+    /// How long ago its proposal was due.
+    pub open_ms: u64,
+    /// Whose word it lacks for its next step; while starting, whose testimony.
+    pub waiting_for: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatchUpStatus {
+    pub from: u64,
+    pub target: u64,
+    pub left_ms: Option<u64>,
+}
+
+/// Since this start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Ledgers that it saw agreed, and applied with every signature checked.
+    pub ledgers_agreed: u64,
+    /// Those of them that took one ballot.
+    pub first_ballot_ledgers: u64,
+    /// Ledgers that it fetched as history, and replayed on the word of their seals.
+    pub ledgers_fetched: u64,
+    pub payments_confirmed: u64,
+    pub statements_signed: u64,
+    pub batches_cut: u64,
+    /// Batches that it had to ask for.
+    pub batches_fetched: u64,
+}

@@ -1,0 +1,82 @@
+//! What a replica needs of its disk.
+//!
+//! Writes are buffered until the matching sync. The replica syncs before it lets out anything that depends on a
+//! write, so an implementation never has to sync of its own accord.
+
+use std::sync::Arc;
+
+use trellis_ledger::{Applied, Batch, Genesis, Header, Ledger, Output, Proposal, Seal, State};
+
+use crate::{Journal, JournalEntry};
+
+/// A batch that is in no ledger must come back from a restart until this many more ledgers have been appended.
+pub const LOOSE_BATCH_LEDGERS: u64 = 8;
+
+/// Any of these stops the replica. Reopening the store repairs what can be repaired.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    #[error("the disk is full ({0}); nothing confirmed is lost: make room, then start the node again")]
+    Full(String),
+    #[error("{0} is damaged; it is repaired from the log or from peers when the node starts again")]
+    Damaged(String),
+    #[error("the disk failed ({0}); check it, then start the node again")]
+    Failed(String),
+}
+
+pub trait Storage: Send {
+    /// Asked only for outputs that exist and are unspent.
+    fn output(&mut self, number: u64) -> Result<Output, StorageError>;
+
+    /// Appends a batch to the log as it arrives, ahead of any ledger that names it.
+    fn keep_batch(&mut self, batch: &Batch) -> Result<(), StorageError>;
+
+    /// Appends a proposal for the open slot. It must come back from a restart until that slot's ledger is appended.
+    fn keep_proposal(&mut self, proposal: &Proposal) -> Result<(), StorageError>;
+
+    /// Appends the next ledger, with those of its batches that were not kept before, and the outputs that it created.
+    /// `state` is the state that it leaves, for checkpoints and compaction.
+    fn append_ledger(&mut self, ledger: &Ledger, applied: &Applied, state: &State) -> Result<(), StorageError>;
+
+    /// Adds to the seals of a ledger that was appended earlier. A signer's later seal replaces its earlier one.
+    fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError>;
+
+    /// Makes all of the above durable, and only then visible through [`History`].
+    fn sync_log(&mut self) -> Result<(), StorageError>;
+
+    /// Appends to the vote journal and syncs it. If there was no usable journal, the first entry is
+    /// [`JournalEntry::Amnesia`], and it must never be possible to find the new journal without that entry.
+    fn write_journal(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError>;
+
+    fn history(&self) -> Arc<dyn History>;
+}
+
+/// The durable ledgers, readable from any thread. `None` means that this node does not hold the thing.
+pub trait History: Send + Sync {
+    fn genesis(&self) -> Arc<Genesis>;
+
+    /// The bytes that `Genesis::chunks[index]` is the hash of.
+    fn genesis_chunk(&self, index: u64) -> Result<Option<Vec<u8>>, StorageError>;
+
+    /// The sequence of the last durable ledger.
+    fn tip(&self) -> u64;
+
+    /// Ledger 0 has a header, but no body.
+    fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError>;
+
+    fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
+
+    /// As they were appended. A signer may have sent a bad signature of its own, so readers verify them.
+    fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError>;
+}
+
+/// What a store found on its disk, all of it durable by now.
+pub struct Recovered {
+    /// The state that the last ledger of the log leaves.
+    pub state: State,
+    /// Batches that no ledger has taken, each with the sequence of the last ledger at the time that it was kept.
+    pub batches: Vec<(Batch, u64)>,
+    /// Proposals kept for the slot after the last ledger.
+    pub proposals: Vec<Proposal>,
+    /// `None` if it is missing or damaged, which means amnesia. Only founding a network writes a first, empty one.
+    pub journal: Option<Journal>,
+}

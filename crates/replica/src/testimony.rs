@@ -1,0 +1,39 @@
+//! What a validator tells a node that has just started.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::{Domain, Hash, PublicKey, SecretKey, Signature};
+
+use crate::Envelope;
+
+const SIGNED: Domain = Domain::new("trellis/testimony");
+
+/// Signed, because it may reach the asker through another node. The nonce shows that it was made after the start.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Testimony {
+    pub witness: PublicKey,
+    pub asker: PublicKey,
+    pub nonce: Hash,
+    /// The highest slot in which the witness has accepted commit or has applied a ledger. `None` if it has amnesia.
+    pub height: Option<u64>,
+    /// The witness has not yet heard a quorum itself, so its own disk may be old.
+    pub starting: bool,
+    /// The newest statement that the witness holds under the asker's key.
+    pub heard: Option<Envelope>,
+    pub signature: Signature,
+}
+
+impl Testimony {
+    /// Replaces the signature with the witness's own.
+    pub fn signed(mut self, network: &Hash, witness: &SecretKey) -> Testimony {
+        self.signature = witness.sign(&self.signed_digest(network));
+        self
+    }
+
+    pub fn is_signed(&self, network: &Hash) -> bool {
+        self.witness.verifies(&self.signed_digest(network), &self.signature)
+    }
+
+    fn signed_digest(&self, network: &Hash) -> Hash {
+        SIGNED.hash_of(&(network, self.witness, self.asker, self.nonce, self.height, self.starting, &self.heard))
+    }
+}
