@@ -96,7 +96,7 @@ impl State {
     fn advance(&mut self, proposal: &Proposal, batches: &[Batch], results: &Results, applied: &Applied) {
         let books = &mut self.books;
         books.lanes.extend(batches.iter().map(|batch| (batch.lane(), batch.number())));
-        books.governance.apply(&self.network, proposal.value.close_time_ms, batches);
+        books.governance.apply(&self.network, self.tip.sequence + 1, proposal.value.close_time_ms, batches);
         let output_count = self.tip.output_count + applied.output_count();
         self.tip = Header {
             sequence: self.tip.sequence + 1,

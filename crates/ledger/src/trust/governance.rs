@@ -1,53 +1,208 @@
-//! The trust map in force, as part of the ledger's state.
+//! The trust map in force, and the edits on their way to changing it, as part of the ledger's state.
+//!
+//! A ledger takes a signed edit as *pending*. Each validator runs the gate on it, off the ledger's path, and endorses
+//! it for the map that it checked. Here endorsements are only counted, so no ledger depends on a solver. The edit
+//! takes effect once its endorsers contain a quorum, and every other endorsement lapses with the old map.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_quorum::{NodeId, NodeSet};
 
-use super::{Roster, TrustMap};
-use crate::{Batch, Hash};
+use super::{Edit, EditError, Roster, SignedEdit, TrustMap};
+use crate::{Batch, Domain, Hash, PublicKey};
+
+/// An edit that is not endorsed in this time lapses, however far off its expiry. Signatures may take days to gather,
+/// but a refused edit must not lie in wait for a map under which it happens to pass.
+pub const MAX_PENDING_MS: u64 = 10 * 60 * 1000;
+/// How many edits from one lane a ledger looks at. Their signatures are checked at apply, so a liar's must be few.
+pub const MAX_LANE_EDITS: usize = 2;
+
+const MOTIONS: Domain = Domain::new("trellis/trust-motions");
 
 /// What a batch can carry besides payments.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Notice {
     /// The batch's author has checked an edit against a map, and found it safe.
-    Endorsement { edit: Hash, map: Hash },
+    Endorsement {
+        edit: Hash,
+        map: Hash,
+    },
+    Edit(Box<SignedEdit>),
+}
+
+/// An edit that a ledger has taken, and how it stands.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Motion {
+    pub id: Hash,
+    pub edit: Arc<Edit>,
+    /// The ledger that took it.
+    pub taken_in: u64,
+    pub lapses_ms: u64,
+    pub stage: Stage,
+    signers: BTreeSet<PublicKey>,
+    /// By their numbers under the map in force.
+    endorsers: BTreeSet<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stage {
+    Pending,
+    /// This ledger left the map that the edit asked for.
+    Enacted {
+        ledger: u64,
+    },
+    /// Its time ran out, or those who signed it lost their say. It can never take effect.
+    Lapsed,
+}
+
+impl Motion {
+    /// The validators that have endorsed it for the map in force.
+    pub fn endorsers(&self) -> NodeSet {
+        self.endorsers.iter().copied().map(NodeId).collect()
+    }
+
+    fn end(&mut self, stage: Stage) {
+        self.stage = stage;
+        self.signers.clear();
+        self.endorsers.clear();
+    }
 }
 
 #[derive(Clone)]
 pub struct Governance {
     roster: Arc<Roster>,
+    /// Each firm's latest edit. That of an expelled firm stays, so its serials are still used up if it returns.
+    motions: BTreeMap<String, Motion>,
 }
 
 impl Governance {
     pub(crate) fn new(map: TrustMap) -> Governance {
-        Governance { roster: Arc::new(Roster::new(map)) }
+        Governance { roster: Arc::new(Roster::new(map)), motions: BTreeMap::new() }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
         &self.roster
     }
 
-    /// Takes in the notices of one ledger.
-    pub(crate) fn apply(&mut self, _network: &Hash, _close_time_ms: u64, _batches: &[Batch]) {}
+    /// Each firm's latest edit, by the firm's name.
+    pub fn motions(&self) -> &BTreeMap<String, Motion> {
+        &self.motions
+    }
+
+    /// The pending edits, oldest first.
+    pub fn pending(&self) -> Vec<&Motion> {
+        let mut pending: Vec<&Motion> = self.motions.values().filter(|motion| motion.stage == Stage::Pending).collect();
+        pending.sort_by_key(|motion| motion.taken_in);
+        pending
+    }
+
+    /// Whether `edit` is for this network, in time, and newer than its firm's last. This checks no signature.
+    pub fn check_fresh(&self, network: &Hash, close_time_ms: u64, edit: &Edit) -> Result<(), EditError> {
+        let latest = self.motions.get(&edit.firm).map_or(0, |motion| motion.edit.serial);
+        if edit.network != *network {
+            Err(EditError::Network)
+        } else if edit.serial <= latest {
+            Err(EditError::Serial { firm: edit.firm.clone(), latest })
+        } else if edit.expiry_ms < close_time_ms {
+            Err(EditError::Expired)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether a ledger that closes at `close_time_ms` would take `signed` as pending.
+    pub fn check_edit(&self, network: &Hash, close_time_ms: u64, signed: &SignedEdit) -> Result<(), EditError> {
+        self.check_fresh(network, close_time_ms, &signed.edit)?;
+        signed.verify(&self.roster).map(drop)
+    }
+
+    /// Takes in the notices of one ledger. At most one edit takes effect.
+    pub(crate) fn apply(&mut self, network: &Hash, sequence: u64, close_time_ms: u64, batches: &[Batch]) {
+        self.lapse(|motion| motion.lapses_ms < close_time_ms);
+        self.take_edits(network, sequence, close_time_ms, batches);
+        self.count_endorsements(batches);
+        self.enact_oldest_endorsed(sequence);
+    }
+
+    fn lapse(&mut self, is_over: impl Fn(&Motion) -> bool) {
+        let over = self.motions.values_mut().filter(|motion| motion.stage == Stage::Pending && is_over(motion));
+        over.for_each(|motion| motion.end(Stage::Lapsed));
+    }
+
+    fn take_edits(&mut self, network: &Hash, sequence: u64, close_time_ms: u64, batches: &[Batch]) {
+        let mut looked_at: BTreeMap<PublicKey, usize> = BTreeMap::new();
+        for (lane, notice) in notices(batches) {
+            let Notice::Edit(signed) = notice else { continue };
+            let looked_at = looked_at.entry(lane).or_default();
+            if *looked_at == MAX_LANE_EDITS || self.check_fresh(network, close_time_ms, &signed.edit).is_err() {
+                continue;
+            }
+            *looked_at += 1;
+            let Ok(signers) = signed.verify(&self.roster) else { continue };
+            let motion = Motion {
+                id: signed.edit.id(),
+                edit: Arc::new(signed.edit.clone()),
+                taken_in: sequence,
+                lapses_ms: signed.edit.expiry_ms.min(close_time_ms.saturating_add(MAX_PENDING_MS)),
+                stage: Stage::Pending,
+                signers,
+                endorsers: BTreeSet::new(),
+            };
+            self.motions.insert(signed.edit.firm.clone(), motion);
+        }
+    }
+
+    fn count_endorsements(&mut self, batches: &[Batch]) {
+        let pending = self.motions.values_mut().filter(|motion| motion.stage == Stage::Pending);
+        let mut pending: BTreeMap<Hash, &mut Motion> = pending.map(|motion| (motion.id, motion)).collect();
+        for (lane, notice) in notices(batches) {
+            if let Notice::Endorsement { edit, map } = notice
+                && *map == self.roster.hash()
+                && let Some(motion) = pending.get_mut(edit)
+            {
+                motion.endorsers.extend(self.roster.validator(&lane).map(|validator| validator.0));
+            }
+        }
+    }
+
+    fn enact_oldest_endorsed(&mut self, sequence: u64) {
+        let pending = self.motions.values_mut().filter(|motion| motion.stage == Stage::Pending);
+        let endorsed = pending.filter(|motion| self.roster.holds_a_quorum(&motion.endorsers()));
+        let Some(motion) = endorsed.min_by_key(|motion| motion.taken_in) else { return };
+        let Ok(map) = motion.edit.applied_to(self.roster.map()) else { return motion.end(Stage::Lapsed) };
+        motion.end(Stage::Enacted { ledger: sequence });
+        if map == *self.roster.map() {
+            return;
+        }
+        let roster = Arc::new(Roster::new(map));
+        self.motions.values_mut().for_each(|motion| motion.endorsers.clear());
+        self.lapse(|motion| motion.edit.check_authority(&roster, &motion.signers).is_err());
+        self.roster = roster;
+    }
 
     /// Commits to everything here but the map itself.
     pub(crate) fn pending_hash(&self) -> Hash {
-        Hash::default()
+        MOTIONS.hash_of(&self.motions)
     }
+}
+
+fn notices(batches: &[Batch]) -> impl Iterator<Item = (PublicKey, &Notice)> {
+    batches.iter().flat_map(|batch| batch.notices().iter().map(|notice| (batch.lane(), notice)))
 }
 
 impl BorshSerialize for Governance {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.roster.map().serialize(writer)
+        (self.roster.map(), &self.motions).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Governance> {
-        let map = TrustMap::deserialize_reader(reader)?;
+        let (map, motions) = <(TrustMap, _)>::deserialize_reader(reader)?;
         map.check().map_err(io::Error::other)?;
-        Ok(Governance::new(map))
+        Ok(Governance { motions, ..Governance::new(map) })
     }
 }

@@ -145,6 +145,11 @@ impl TrustMap {
 
     /// Whether the map is well formed. Whether it is safe is a separate, costlier question.
     pub fn check(&self) -> Result<(), MapError> {
+        self.check_after(&TrustMap { firms: Vec::new() })
+    }
+
+    /// As [`TrustMap::check`], but without verifying again the proofs of possession that `checked` holds.
+    pub(super) fn check_after(&self, checked: &TrustMap) -> Result<(), MapError> {
         if self.firms.is_empty() || self.firms.iter().map(|firm| firm.nodes.len()).sum::<usize>() > MAX_NODES {
             return Err(MapError::Size);
         }
@@ -159,7 +164,9 @@ impl TrustMap {
                     return Err(MapError::RepeatedKey(name.clone()));
                 }
             }
-            check_nodes(firm)?;
+            if checked.firm(&firm.name).is_none_or(|old| old.nodes != firm.nodes) {
+                check_nodes(firm)?;
+            }
             self.check_trust_set(&firm.name, &firm.trusts, 1, &mut BTreeSet::new())?;
         }
         Ok(())

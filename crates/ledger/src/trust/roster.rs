@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use trellis_quorum::analysis::Parties;
 use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
 
 use super::{Firm, Member, Node, Role, TrustMap, TrustSet};
@@ -96,6 +97,20 @@ impl Roster {
 
     pub fn names(&self, nodes: &NodeSet) -> Vec<String> {
         nodes.iter().map(|id| self.node(id).name.clone()).collect()
+    }
+
+    /// The firms with a node in `nodes`.
+    pub fn firm_names(&self, nodes: &NodeSet) -> Vec<String> {
+        self.parties().among(nodes).into_iter().map(|firm| self.map.firms[firm].name.clone()).collect()
+    }
+
+    /// The firms, in the map's order, as the analysis counts them.
+    pub fn parties(&self) -> Parties {
+        Parties::new(self.places.iter().map(|(firm, _)| *firm).collect())
+    }
+
+    pub fn holds_a_quorum(&self, nodes: &NodeSet) -> bool {
+        !self.fbas.greatest_quorum(&(*nodes & self.validators), &NodeSet::EMPTY).is_empty()
     }
 
     /// The validators that have a valid seal on `header` among `seals`. Only a signer's first seal is looked at.

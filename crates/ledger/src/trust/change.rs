@@ -1,0 +1,116 @@
+//! What an edit can do to the trust map.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{Edit, EditError, Firm, Member, Node, Role, TrustMap, TrustSet};
+use crate::PublicKey;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// The firm's new quorum set.
+    Trust(TrustSet),
+    /// Adds a node, or gives the firm's node of that name a new address, key or role.
+    PutNode(Node),
+    RetireNode(String),
+    RotateAdmin(PublicKey),
+    Admit(Firm),
+    Expel(String),
+}
+
+impl Change {
+    /// A key that becomes an admin key, and so must sign to show that its owner holds it and agrees.
+    pub fn incoming_admin(&self) -> Option<PublicKey> {
+        match self {
+            Change::RotateAdmin(key) => Some(*key),
+            Change::Admit(firm) => Some(firm.admin),
+            _ => None,
+        }
+    }
+
+    /// Whether a quorum of firms must approve with their admin keys.
+    pub fn needs_the_members(&self) -> bool {
+        matches!(self, Change::Admit(_) | Change::Expel(_))
+    }
+}
+
+impl Edit {
+    /// The well-formed map that this edit makes of `map`. Whether that one is safe is for the gate to say.
+    pub fn applied_to(&self, map: &TrustMap) -> Result<TrustMap, EditError> {
+        let position = |name: &String| {
+            map.firms.iter().position(|firm| firm.name == *name).ok_or_else(|| EditError::UnknownFirm(name.clone()))
+        };
+        let mut edited = map.clone();
+        let firm = &mut edited.firms[position(&self.firm)?];
+        match &self.change {
+            Change::Trust(trusts) => firm.trusts = trusts.clone(),
+            Change::PutNode(node) => match firm.nodes.iter_mut().find(|old| old.name == node.name) {
+                Some(old) => *old = node.clone(),
+                None => firm.nodes.push(node.clone()),
+            },
+            Change::RetireNode(name) => {
+                let unknown = || EditError::UnknownNode { firm: self.firm.clone(), node: name.clone() };
+                firm.nodes.remove(firm.nodes.iter().position(|node| node.name == *name).ok_or_else(unknown)?);
+                edited.firms.iter_mut().for_each(|firm| firm.trusts.forget(name));
+            }
+            Change::RotateAdmin(key) => firm.admin = *key,
+            Change::Admit(newcomer) => edited.firms.push(newcomer.clone()),
+            Change::Expel(name) => {
+                let expelled = edited.firms.remove(position(name)?);
+                for name in expelled.nodes.iter().map(|node| &node.name).chain([name]) {
+                    edited.firms.iter_mut().for_each(|firm| firm.trusts.forget(name));
+                }
+            }
+        }
+        edited.check_after(map)?;
+        Ok(edited)
+    }
+}
+
+impl TrustSet {
+    /// Strikes out a firm or validator that is leaving. Thresholds stay as high as they can, since lowering one would
+    /// count the leaver as agreeing to everything.
+    fn forget(&mut self, leaver: &str) {
+        self.members.retain_mut(|member| match member {
+            Member::Firm(name) | Member::Validator(name) => name != leaver,
+            Member::Group(group) => {
+                group.forget(leaver);
+                !group.members.is_empty()
+            }
+        });
+        self.need = self.need.min(self.members.len() as u32);
+    }
+}
+
+/// As in `2 of (m01, m02-1, 1 of (m03, m04))`.
+impl fmt::Display for TrustSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let member = |member: &Member| match member {
+            Member::Firm(name) | Member::Validator(name) => name.clone(),
+            Member::Group(group) => group.to_string(),
+        };
+        write!(f, "{} of ({})", self.need, self.members.iter().map(member).collect::<Vec<_>>().join(", "))
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Change::Trust(trusts) => write!(f, "rely on {trusts}"),
+            Change::PutNode(Node { name, role, key, address, .. }) => {
+                let role = if *role == Role::Validator { "validator" } else { "watcher" };
+                write!(f, "run {role} {name} at {address} with key {key}")
+            }
+            Change::RetireNode(name) => write!(f, "retire {name}"),
+            Change::RotateAdmin(key) => write!(f, "make {key} its admin key"),
+            Change::Admit(Firm { name, admin, trusts, nodes }) => {
+                write!(f, "admit {name}, with admin key {admin}, to rely on {trusts}")?;
+                nodes.iter().try_for_each(|node| write!(f, " and {}", Change::PutNode(node.clone())))
+            }
+            Change::Expel(name) => write!(f, "expel {name}"),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! A small network whose governance the tests drive by hand, one ledger at a time.
+
+mod gate_refuses_harm;
+mod only_endorsed_edits_take_effect;
+
+use trellis_quorum::NodeSet;
+
+use super::*;
+use crate::{Batch, Charter, Domain, Hash, SecretKey};
+
+const NETWORK: Hash = Hash([7; 32]);
+const TOP: [&str; 7] = ["m01", "m02", "m03", "m04", "m05", "m06", "m07"];
+
+fn key(name: &str) -> SecretKey {
+    SecretKey::from_seed(Domain::new("test").hash(name.as_bytes()).0)
+}
+
+fn validator(firm: &str, name: &str, key_name: &str) -> Node {
+    Node::new(firm, name, Role::Validator, "localhost:1", &key(key_name))
+}
+
+fn trust(need: u32, firms: &[&str]) -> Change {
+    Change::Trust(TrustSet::of_firms(need, firms))
+}
+
+fn admit(name: &str, trusts: TrustSet) -> Change {
+    let node = format!("{name}-1");
+    Change::Admit(Firm {
+        name: name.into(),
+        admin: key(name).public(),
+        trusts,
+        nodes: vec![validator(name, &node, &node)],
+    })
+}
+
+fn edit(firm: &str, serial: u64, change: Change) -> SignedEdit {
+    Edit { network: NETWORK, firm: firm.into(), serial, expiry_ms: u64::MAX, change }.unsigned().signed_by(&key(firm))
+}
+
+struct Small {
+    charter: Charter,
+    governance: Governance,
+    sequence: u64,
+    now_ms: u64,
+}
+
+impl Small {
+    fn new() -> Small {
+        let file = NetworkFile::parse(include_str!("../../../../../networks/small.toml")).unwrap();
+        let governance = Governance::new(file.to_map(key, |_| "localhost:1".into()).unwrap());
+        Small { charter: file.charter, governance, sequence: 0, now_ms: 1000 }
+    }
+
+    fn roster(&self) -> &Roster {
+        self.governance.roster()
+    }
+
+    /// Closes a ledger with one batch for each notice, in the lane of the key with that name.
+    fn close(&mut self, notices: impl IntoIterator<Item = (String, Notice)>) {
+        let batch =
+            |(lane, notice): (String, _)| Batch::sign(&NETWORK, &key(&lane), 1, vec![notice], Vec::new()).unwrap();
+        self.sequence += 1;
+        self.governance.apply(
+            &NETWORK,
+            self.sequence,
+            self.now_ms,
+            &notices.into_iter().map(batch).collect::<Vec<_>>(),
+        );
+    }
+
+    fn submit(&mut self, signed: &SignedEdit) {
+        self.close([("m01-1".into(), Notice::Edit(signed.clone().into()))]);
+    }
+
+    /// Endorsements from every node of `firms`, watchers too, for the map in force.
+    fn endorsements(&self, signed: &SignedEdit, firms: &[&str]) -> Vec<(String, Notice)> {
+        let nodes = firms.iter().flat_map(|firm| &self.roster().map().firm(firm).unwrap().nodes);
+        let endorsement = Notice::Endorsement { edit: signed.edit.id(), map: self.roster().hash() };
+        nodes.map(|node| (node.name.clone(), endorsement.clone())).collect()
+    }
+
+    fn enact(&mut self, signed: &SignedEdit) {
+        self.submit(signed);
+        self.close(self.endorsements(signed, &TOP));
+        assert_eq!(self.stage(signed), Some(Stage::Enacted { ledger: self.sequence }));
+    }
+
+    fn stage(&self, signed: &SignedEdit) -> Option<Stage> {
+        self.governance.motions().values().find(|motion| motion.id == signed.edit.id()).map(|motion| motion.stage)
+    }
+
+    fn check(&self, signed: &SignedEdit) -> Result<(), EditError> {
+        self.governance.check_edit(&NETWORK, self.now_ms, signed)
+    }
+
+    fn gate(&self) -> Gate<'_> {
+        Gate { charter: &self.charter, keep_going: &|| true }
+    }
+
+    fn without(&self, absent: &[&str]) -> NodeSet {
+        self.roster()
+            .validators()
+            .iter()
+            .filter(|id| !absent.contains(&self.roster().node(*id).name.as_str()))
+            .collect()
+    }
+
+    fn judge(&self, firm: &str, change: Change, absent: &[&str]) -> Verdict {
+        self.gate().judge(self.roster(), &edit(firm, 1, change).edit, &self.without(absent))
+    }
+}
