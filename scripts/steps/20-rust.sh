@@ -1,0 +1,2 @@
+build
+cargo test --release --workspace --locked --no-fail-fast
