@@ -1,1 +1,6 @@
 //! The trellis-lab program: load, faults, liars, checker and simulator.
+
+pub mod faults;
+pub mod network;
+pub mod report;
+pub mod workload;

@@ -1,3 +1,25 @@
 //! The `trellis-lab` program.
 
-fn main() {}
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use trellis_lab::report;
+
+/// Puts a Trellis network under load and faults, and checks that it kept its promises.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn run(cli: Cli) -> anyhow::Result<ExitCode> {
+    match cli.command {}
+}
+
+fn main() -> ExitCode {
+    report::exit_code(Cli::try_parse().map_or_else(|error| error.exit(), run))
+}

@@ -1,0 +1,131 @@
+//! A fault as a workload asks for it: when, what, and to whom.
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{Selector, check_amount, check_positive, check_share};
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub at_s: f64,
+    pub action: Action,
+    pub target: Selector,
+    /// `None` lasts until the last phase ends.
+    pub for_s: Option<f64>,
+    /// At least 1.
+    pub times: u32,
+    /// 0 unless it repeats.
+    pub every_s: f64,
+    pub catch_up_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Kill(DiskFate),
+    Pause,
+    Partition { one_way: bool },
+    Lag { delay_ms: u64, loss: f64 },
+    Lie(LieMode),
+    Trust { need: f64, trusts: Selector, must_apply: bool },
+}
+
+/// What a killed node finds on its disk when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DiskFate {
+    Kept,
+    Synced,
+    Empty,
+    Old { age_s: f64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LieMode {
+    Equivocate,
+    Withhold,
+    Invalid,
+    BadHistory,
+    Flood,
+}
+
+#[derive(Deserialize)]
+pub(super) struct FaultEntry {
+    at_s: f64,
+    target: Selector,
+    for_s: Option<f64>,
+    times: Option<u32>,
+    every_s: Option<f64>,
+    catch_up_s: Option<f64>,
+    /// Read in a second step, because serde cannot refuse unknown keys in a flattened enum.
+    #[serde(flatten)]
+    action: toml::Table,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+enum ActionEntry {
+    Kill { disk: Option<DiskEntry>, disk_age_s: Option<f64> },
+    Pause {},
+    Partition { one_way: Option<bool> },
+    Lag { delay_ms: Option<u64>, loss: Option<f64> },
+    Lie { mode: LieMode },
+    Trust { need: f64, trusts: Selector, must_apply: Option<bool> },
+}
+
+#[derive(Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+enum DiskEntry {
+    Kept,
+    Synced,
+    Empty,
+    Old,
+}
+
+impl TryFrom<FaultEntry> for Fault {
+    type Error = anyhow::Error;
+
+    fn try_from(entry: FaultEntry) -> anyhow::Result<Fault> {
+        let FaultEntry { at_s, target, for_s, times, every_s, catch_up_s, action } = entry;
+        let (times, every_s) = (times.unwrap_or(1), every_s.unwrap_or(0.0));
+        for (name, amount) in [("at_s", Some(at_s)), ("for_s", for_s), ("catch_up_s", catch_up_s)] {
+            check_amount(name, amount.unwrap_or(0.0))?;
+        }
+        ensure!(times > 0, "times is 0; give 1 or more, or remove the fault");
+        if times > 1 {
+            check_positive("every_s", every_s)?;
+        }
+        let action = action.try_into::<ActionEntry>()?.try_into()?;
+        Ok(Fault { at_s, action, target, for_s, times, every_s, catch_up_s })
+    }
+}
+
+impl TryFrom<ActionEntry> for Action {
+    type Error = anyhow::Error;
+
+    fn try_from(entry: ActionEntry) -> anyhow::Result<Action> {
+        Ok(match entry {
+            ActionEntry::Kill { disk, disk_age_s } => {
+                ensure!(disk_age_s.is_none() || disk == Some(DiskEntry::Old), "disk_age_s needs disk = \"old\"");
+                check_amount("disk_age_s", disk_age_s.unwrap_or(0.0))?;
+                Action::Kill(match disk.unwrap_or(DiskEntry::Kept) {
+                    DiskEntry::Kept => DiskFate::Kept,
+                    DiskEntry::Synced => DiskFate::Synced,
+                    DiskEntry::Empty => DiskFate::Empty,
+                    DiskEntry::Old => DiskFate::Old { age_s: disk_age_s.context("disk = \"old\" needs disk_age_s")? },
+                })
+            }
+            ActionEntry::Pause {} => Action::Pause,
+            ActionEntry::Partition { one_way } => Action::Partition { one_way: one_way.unwrap_or(false) },
+            ActionEntry::Lag { delay_ms, loss } => {
+                let loss = loss.unwrap_or(0.0);
+                check_share("loss", loss)?;
+                Action::Lag { delay_ms: delay_ms.unwrap_or(0), loss }
+            }
+            ActionEntry::Lie { mode } => Action::Lie(mode),
+            ActionEntry::Trust { need, trusts, must_apply } => {
+                check_share("need", need)?;
+                Action::Trust { need, trusts, must_apply: must_apply.unwrap_or(false) }
+            }
+        })
+    }
+}

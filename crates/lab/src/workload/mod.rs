@@ -1,0 +1,115 @@
+//! A workload file, as `workloads/README.md` defines it: wallets, phases of traffic, and faults.
+
+mod fault;
+mod phase;
+mod scale;
+mod selector;
+mod traffic;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+use serde::Deserialize;
+
+pub use fault::{Action, DiskFate, Fault, LieMode};
+pub use phase::{Burst, Phase};
+pub use scale::Scale;
+pub use selector::{Pick, Selector};
+pub use traffic::{Entry, Flaw, Popularity, Shape, Traffic};
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub seed: u64,
+    pub wallets: Wallets,
+    pub phases: Vec<Phase>,
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wallets {
+    pub count: u32,
+    pub outputs: u32,
+    #[serde(default)]
+    pub businesses: u32,
+    #[serde(default)]
+    pub business_outputs: u32,
+    pub assets: BTreeMap<String, f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    seed: u64,
+    wallets: Wallets,
+    #[serde(default)]
+    traffic: toml::Table,
+    phase: Vec<phase::PhaseEntry>,
+    #[serde(default)]
+    fault: Vec<fault::FaultEntry>,
+}
+
+impl Workload {
+    /// Reads a workload, and applies the scale factors to it.
+    pub fn parse(text: &str, scale: Scale) -> anyhow::Result<Workload> {
+        let File { seed, wallets, traffic, phase, fault } = toml::from_str(text)?;
+        let phases = phase.into_iter().map(|entry| entry.over(&traffic)).collect::<anyhow::Result<_>>()?;
+        let faults = (fault.into_iter().zip(1..))
+            .map(|(entry, number)| entry.try_into().with_context(|| format!("in [[fault]] number {number}")))
+            .collect::<anyhow::Result<_>>()?;
+        let mut workload = Workload { seed, wallets, phases, faults };
+        scale.apply(&mut workload)?;
+        workload.check()?;
+        Ok(workload)
+    }
+
+    pub fn duration_s(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.duration_s).sum()
+    }
+
+    /// Each phase, with its start in seconds from the start of the run.
+    pub fn timed_phases(&self) -> impl Iterator<Item = (f64, &Phase)> {
+        self.phases.iter().scan(0.0, |end_s, phase| {
+            let start_s = *end_s;
+            *end_s += phase.duration_s;
+            Some((start_s, phase))
+        })
+    }
+
+    /// The most wallets that any phase treats as hot.
+    fn largest_hot(&self) -> u32 {
+        self.phases.iter().map(|phase| phase.traffic.senders.hot.max(phase.traffic.receivers.hot)).max().unwrap_or(0)
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        let Wallets { count, businesses, assets, .. } = &self.wallets;
+        ensure!(!self.phases.is_empty(), "a workload needs at least one [[phase]]");
+        ensure!(
+            *count >= 2 && count >= businesses,
+            "[wallets] needs a count of at least 2, and of at least businesses"
+        );
+        check_weights("[wallets] assets", assets.values().copied())
+    }
+}
+
+fn check_weights(name: &str, weights: impl Iterator<Item = f64> + Clone) -> anyhow::Result<()> {
+    weights.clone().try_for_each(|weight| check_amount(name, weight))?;
+    ensure!(weights.sum::<f64>() > 0.0, "{name} needs at least one weight above 0");
+    Ok(())
+}
+
+fn check_amount(name: &str, amount: f64) -> anyhow::Result<()> {
+    ensure!(amount.is_finite() && amount >= 0.0, "{name} is {amount}; give a number of 0 or more");
+    Ok(())
+}
+
+fn check_positive(name: &str, amount: f64) -> anyhow::Result<()> {
+    ensure!(amount.is_finite() && amount > 0.0, "{name} is {amount}; give a number above 0");
+    Ok(())
+}
+
+fn check_share(name: &str, share: f64) -> anyhow::Result<()> {
+    ensure!((0.0..=1.0).contains(&share), "{name} is {share}; give a share from 0 to 1");
+    Ok(())
+}
