@@ -1,6 +1,7 @@
 //! The trellis-lab program: load, faults, liars, checker and simulator.
 
 pub mod faults;
+pub mod liars;
 pub mod network;
 pub mod report;
 pub mod workload;

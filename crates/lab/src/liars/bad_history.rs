@@ -1,0 +1,58 @@
+//! Serves altered headers, ledgers and genesis chunks to those who are catching up.
+
+use rand::RngExt;
+use rand::seq::IndexedMutRandom;
+use trellis_ledger::{Header, Ledger, PublicKey, Seal};
+use trellis_replica::{HistoryReply, Message};
+
+use super::{Liar, Voice};
+
+pub(super) struct BadHistory;
+
+impl Liar for BadHistory {
+    fn say(&mut self, voice: &mut Voice, to: &[PublicKey], mut message: Message) {
+        if let Message::HistoryReply(reply) = &mut message {
+            match &mut **reply {
+                HistoryReply::Genesis(genesis) => genesis.output_count += 1,
+                HistoryReply::GenesisChunk(_, bytes) => bytes.iter_mut().take(1).for_each(|byte| *byte ^= 1),
+                HistoryReply::Headers { headers, seals } => alter_headers(voice, headers, seals),
+                HistoryReply::Ledgers(ledgers) => alter_ledgers(voice, ledgers),
+                _ => {}
+            }
+        }
+        voice.send(to, message);
+    }
+}
+
+fn alter_headers(voice: &mut Voice, headers: &mut Vec<Header>, seals: &mut Vec<Seal>) {
+    let at = voice.dice.random_range(0..headers.len().max(1));
+    let Some(header) = headers.get_mut(at) else { return };
+    match voice.dice.random_range(0..4) {
+        0 => header.state = voice.made_up_hash(),
+        1 => header.sequence = u64::MAX,
+        2 => headers.clear(),
+        _ => {
+            // A chain that links up, under the one seal that it can make and the true ones that no longer fit.
+            header.results = voice.made_up_hash();
+            for next in at + 1..headers.len() {
+                headers[next].parent = headers[next - 1].hash();
+            }
+            seals.splice(..0, headers.last().map(|last| Seal::sign(&voice.network, &voice.key, last)));
+        }
+    }
+}
+
+fn alter_ledgers(voice: &mut Voice, ledgers: &mut Vec<Ledger>) {
+    let Some(ledger) = ledgers.choose_mut(&mut voice.dice) else { return };
+    match voice.dice.random_range(0..6) {
+        0 => ledger.results.0.push(1),
+        1 => {
+            ledger.results.0.iter_mut().for_each(|bits| *bits ^= 1);
+            ledger.header.results = ledger.results.hash();
+        }
+        2 => ledger.batches.extend(voice.batch(Vec::new())),
+        3 => ledger.proposal.value.close_time_ms += 1,
+        4 => ledgers.reverse(),
+        _ => ledgers.clear(),
+    }
+}

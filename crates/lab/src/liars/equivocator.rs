@@ -1,0 +1,51 @@
+//! Tells half of its peers the truth, and the other half the same about a rival proposal of its own.
+
+use trellis_ledger::{Proposal, PublicKey};
+use trellis_replica::Message;
+use trellis_scp::Value;
+
+use super::swap::{exchanged, value_of};
+use super::{Liar, Voice};
+
+#[derive(Default)]
+pub(super) struct Equivocator {
+    /// The slot, the first value that the replica named in it, and the rival.
+    pair: Option<(u64, Value, Value)>,
+}
+
+impl Equivocator {
+    fn pair(&mut self, voice: &mut Voice, slot: u64, first: Value, like: Option<&Proposal>) -> Option<(Value, Value)> {
+        if self.pair.is_none_or(|(paired, ..)| paired < slot) {
+            let rival = match like {
+                Some(own) => voice.proposal(slot, own.value.close_time_ms + 1, own.manifest.clone()),
+                None => voice.proposal(slot, voice.parent_of(slot)?.close_time_ms + 1, Vec::new()),
+            }?;
+            self.pair = Some((slot, first, value_of(&rival)));
+            let (_, deceived) = voice.halves(&voice.peers(), slot);
+            voice.publish(&deceived, Message::Proposal(rival));
+        }
+        self.pair.filter(|(paired, ..)| *paired == slot).map(|(_, first, rival)| (first, rival))
+    }
+}
+
+impl Liar for Equivocator {
+    fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
+        match &message {
+            Message::Proposal(own) if own.value.proposer == voice.me() => {
+                self.pair(voice, own.value.sequence, value_of(own), Some(own));
+                voice.send(to, message);
+            }
+            Message::Statement(said) if said.node == voice.me() => {
+                let first = said.statement.values().next();
+                let Some((first, rival)) = first.and_then(|first| self.pair(voice, said.slot, first, None)) else {
+                    return voice.send(to, message);
+                };
+                let (trusting, deceived) = voice.halves(to, said.slot);
+                let other = voice.statement(said.slot, said.serial, exchanged(&said.statement, first, rival));
+                voice.send(&deceived, other);
+                voice.send(&trusting, message);
+            }
+            _ => voice.send(to, message),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Sends, with each statement, many stale and far-future ones, and asks for things that never were.
+
+use std::collections::VecDeque;
+
+use rand::RngExt;
+use trellis_ledger::PublicKey;
+use trellis_replica::{HistoryRequest, Message};
+
+use super::swap::exchanged;
+use super::voice::remember;
+use super::{Liar, Voice};
+
+#[derive(Default)]
+pub(super) struct Flooder {
+    /// Old statements, its own and others'.
+    stale: VecDeque<Message>,
+    /// The replica's last statement to draw a flood. Resending draws none, or two flooders would feed each other.
+    flooded: (u64, u32),
+}
+
+impl Liar for Flooder {
+    fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
+        if let Message::Statement(said) = &message
+            && said.node == voice.me()
+            && said.position() > self.flooded
+        {
+            self.flooded = said.position();
+            let (peers, far) = (voice.peers(), voice.dice.random_range(2..1_000_000));
+            let made_up = voice.made_up_hash();
+            let first = said.statement.values().next().unwrap_or(trellis_scp::Value(made_up.0));
+            let statement = exchanged(&said.statement, first, trellis_scp::Value(made_up.0));
+            let slots = [0, said.slot.saturating_sub(1), said.slot + 1, said.slot + 2, said.slot + far, u64::MAX];
+            let mut flood = Vec::from(slots.map(|slot| voice.statement(slot, far as u32, statement.clone())));
+            flood.extend(self.stale.iter().step_by(8).cloned());
+            flood.extend([
+                Message::Waiting { slot: slots[far as usize % slots.len()], unheard: peers.clone() },
+                Message::WantProposal(made_up),
+                Message::WantBatches(vec![made_up]),
+                Message::WantSeals(u64::MAX),
+                Message::Pong(u64::MAX),
+                Message::HistoryRequest(HistoryRequest::Headers { from: u64::MAX }),
+                Message::HistoryRequest(HistoryRequest::Ledgers { from: u64::MAX, count: u32::MAX }),
+            ]);
+            flood.into_iter().for_each(|message| voice.send(&peers, message));
+        }
+        voice.send(to, message);
+    }
+
+    fn hear(&mut self, _voice: &mut Voice, _from: PublicKey, message: &Message) {
+        if let Message::Statement(_) = message {
+            remember(&mut self.stale, message.clone());
+        }
+    }
+}

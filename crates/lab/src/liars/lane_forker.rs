@@ -1,0 +1,23 @@
+//! Signs two batches under one number, and sends each to half of its peers.
+
+use trellis_ledger::{Batch, PublicKey};
+use trellis_replica::Message;
+
+use super::{Liar, Voice};
+
+pub(super) struct LaneForker;
+
+impl Liar for LaneForker {
+    fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
+        let batch = match &message {
+            Message::Batch(batch) if batch.lane() == voice.me() => batch,
+            _ => return voice.send(to, message),
+        };
+        let (some, others) = voice.halves(to, batch.number());
+        let all_but_one = batch.payments().skip(1).flat_map(|payment| payment.bytes()).copied().collect();
+        if let Ok(twin) = Batch::sign(&voice.network, &voice.key, batch.number(), Vec::new(), all_but_one) {
+            voice.publish(&others, Message::Batch(twin));
+        }
+        voice.send(&some, message);
+    }
+}

@@ -1,0 +1,110 @@
+//! Validators that lie. Each is an honest replica with a [`Liar`] between it and its links, so the same ones serve
+//! in the simulator and on real processes.
+//!
+//! A liar acts only when its replica speaks or is spoken to. So it needs no clock, and what it sends is bounded by
+//! what passes through it.
+
+mod bad_history;
+mod bad_proposer;
+mod equivocator;
+mod false_sealer;
+mod false_witness;
+mod flatterer;
+mod flooder;
+mod garbler;
+mod lane_forker;
+mod polluter;
+mod swap;
+mod voice;
+mod withholder;
+
+use trellis_ledger::{Hash, PublicKey, SecretKey};
+use trellis_replica::Message;
+
+pub use voice::{Outgoing, Voice};
+
+pub trait Liar: Send {
+    /// The replica wants to send `message`. Only what is given to `voice` goes out.
+    fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
+        voice.send(to, message);
+    }
+
+    /// The replica is about to receive `message`.
+    fn hear(&mut self, _voice: &mut Voice, _from: PublicKey, _message: &Message) {}
+}
+
+/// The first five are the modes of a workload's `lie`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lie {
+    Equivocate,
+    Withhold,
+    Invalid,
+    BadHistory,
+    Flood,
+    Flatter,
+    Garble,
+    ForkLane,
+    BadProposal,
+    FalseSeal,
+    FalseWitness,
+}
+
+impl Lie {
+    pub const ALL: [Lie; 11] = [
+        Lie::Equivocate,
+        Lie::Withhold,
+        Lie::Invalid,
+        Lie::BadHistory,
+        Lie::Flood,
+        Lie::Flatter,
+        Lie::Garble,
+        Lie::ForkLane,
+        Lie::BadProposal,
+        Lie::FalseSeal,
+        Lie::FalseWitness,
+    ];
+
+    fn liar(self) -> Box<dyn Liar> {
+        match self {
+            Lie::Equivocate => Box::new(equivocator::Equivocator::default()),
+            Lie::Withhold => Box::new(withholder::Withholder::default()),
+            Lie::Invalid => Box::new(polluter::Polluter::default()),
+            Lie::BadHistory => Box::new(bad_history::BadHistory),
+            Lie::Flood => Box::new(flooder::Flooder::default()),
+            Lie::Flatter => Box::new(flatterer::Flatterer::default()),
+            Lie::Garble => Box::new(garbler::Garbler::default()),
+            Lie::ForkLane => Box::new(lane_forker::LaneForker),
+            Lie::BadProposal => Box::new(bad_proposer::BadProposer::default()),
+            Lie::FalseSeal => Box::new(false_sealer::FalseSealer),
+            Lie::FalseWitness => Box::new(false_witness::FalseWitness::default()),
+        }
+    }
+}
+
+/// What a driver holds. It passes every message to and from the replica through here, history replies included, and
+/// sends what comes back.
+pub struct Lying {
+    liar: Box<dyn Liar>,
+    voice: Voice,
+}
+
+impl Lying {
+    pub fn new(lie: Lie, network: Hash, key: SecretKey, seed: u64) -> Lying {
+        Lying { liar: lie.liar(), voice: Voice::new(network, key, seed) }
+    }
+
+    /// What to send instead of `message`.
+    pub fn outgoing(&mut self, to: &[PublicKey], message: Message) -> Vec<Outgoing> {
+        self.voice.notice_said(to, &message);
+        self.liar.say(&mut self.voice, to, message);
+        self.voice.take_outgoing()
+    }
+
+    /// What to send on hearing `message`. The replica receives it unchanged.
+    pub fn incoming(&mut self, from: PublicKey, message: &Message) -> Vec<Outgoing> {
+        self.voice.notice_heard(from, message);
+        self.liar.hear(&mut self.voice, from, message);
+        self.voice.take_outgoing()
+    }
+}

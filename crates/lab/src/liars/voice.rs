@@ -1,0 +1,131 @@
+//! What every liar has at hand: its key, dice, a short memory, and a way to speak.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use trellis_ledger::{Batch, Domain, Hash, Header, Proposal, PublicKey, SecretKey};
+use trellis_replica::{Envelope, Message};
+use trellis_scp::Statement;
+
+/// How many headers, and how many forgeries, a liar remembers.
+const MEMORY: usize = 32;
+const HALVES: Domain = Domain::new("trellis-lab/halves");
+
+#[derive(Clone, Debug)]
+pub struct Outgoing {
+    pub to: Vec<PublicKey>,
+    pub message: Message,
+}
+
+pub struct Voice {
+    pub network: Hash,
+    pub key: SecretKey,
+    pub dice: ChaCha8Rng,
+    peers: BTreeSet<PublicKey>,
+    headers: VecDeque<Header>,
+    /// The highest batch number seen in any lane. Numbers follow the clock, so one above it is fresh.
+    batch_number: u64,
+    /// Forged proposals and batches, which the replica knows nothing of and so cannot serve.
+    published: VecDeque<Message>,
+    outgoing: Vec<Outgoing>,
+}
+
+impl Voice {
+    pub(super) fn new(network: Hash, key: SecretKey, seed: u64) -> Voice {
+        Voice {
+            network,
+            key,
+            dice: ChaCha8Rng::seed_from_u64(seed),
+            peers: BTreeSet::new(),
+            headers: VecDeque::new(),
+            batch_number: 0,
+            published: VecDeque::new(),
+            outgoing: Vec::new(),
+        }
+    }
+
+    pub fn send(&mut self, to: &[PublicKey], message: Message) {
+        if !to.is_empty() {
+            self.outgoing.push(Outgoing { to: to.to_vec(), message });
+        }
+    }
+
+    /// Sends a forged proposal or batch, and from now on serves it to whoever asks.
+    pub fn publish(&mut self, to: &[PublicKey], forgery: Message) {
+        remember(&mut self.published, forgery.clone());
+        self.send(to, forgery);
+    }
+
+    pub fn me(&self) -> PublicKey {
+        self.key.public()
+    }
+
+    /// Everyone that it has spoken with.
+    pub fn peers(&self) -> Vec<PublicKey> {
+        self.peers.iter().copied().collect()
+    }
+
+    /// Divides `peers` in two, the same way each time for one `occasion`.
+    pub fn halves(&self, peers: &[PublicKey], occasion: u64) -> (Vec<PublicKey>, Vec<PublicKey>) {
+        peers.iter().partition(|peer| HALVES.hash_of(&(peer, occasion)).0[0] % 2 == 0)
+    }
+
+    pub fn statement(&self, slot: u64, serial: u32, statement: Statement) -> Message {
+        Message::Statement(Envelope::sign(&self.network, &self.key, slot, serial, statement))
+    }
+
+    /// The header that `slot` builds on, if the replica has announced it.
+    pub fn parent_of(&self, slot: u64) -> Option<&Header> {
+        self.headers.iter().rev().find(|header| header.sequence + 1 == slot)
+    }
+
+    pub fn proposal(&self, slot: u64, close_time_ms: u64, manifest: Vec<Hash>) -> Option<Proposal> {
+        Some(Proposal::sign(&self.key, self.parent_of(slot)?, close_time_ms, manifest))
+    }
+
+    /// A batch for its own lane, numbered above all before it.
+    pub fn batch(&mut self, payments: Vec<u8>) -> Option<Batch> {
+        self.batch_number = self.batch_number.checked_add(1)?;
+        Batch::sign(&self.network, &self.key, self.batch_number, Vec::new(), payments).ok()
+    }
+
+    pub fn made_up_hash(&mut self) -> Hash {
+        Hash(self.dice.random())
+    }
+
+    pub(super) fn notice_said(&mut self, to: &[PublicKey], message: &Message) {
+        self.peers.extend(to);
+        match message {
+            Message::Closed { header, .. } if self.headers.back() != Some(header) => {
+                remember(&mut self.headers, header.clone());
+            }
+            Message::Batch(batch) => self.batch_number = self.batch_number.max(batch.number()),
+            _ => {}
+        }
+    }
+
+    pub(super) fn notice_heard(&mut self, from: PublicKey, message: &Message) {
+        self.peers.insert(from);
+        if let Message::Batch(batch) = message {
+            self.batch_number = self.batch_number.max(batch.number());
+        }
+        let wanted = self.published.iter().filter(|forgery| match (message, forgery) {
+            (Message::WantProposal(hash), Message::Proposal(proposal)) => proposal.value.hash() == *hash,
+            (Message::WantBatches(hashes), Message::Batch(batch)) => hashes.contains(&batch.hash()),
+            _ => false,
+        });
+        self.outgoing.extend(wanted.map(|forgery| Outgoing { to: vec![from], message: forgery.clone() }));
+    }
+
+    pub(super) fn take_outgoing(&mut self) -> Vec<Outgoing> {
+        std::mem::take(&mut self.outgoing)
+    }
+}
+
+pub(super) fn remember<T>(memory: &mut VecDeque<T>, item: T) {
+    if memory.len() == MEMORY {
+        memory.pop_front();
+    }
+    memory.push_back(item);
+}
