@@ -2,6 +2,8 @@
 //!
 //! Exit codes: 0 when what was asked holds or was done, 1 when it does not hold, 2 for bad input.
 
+mod trust;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -18,10 +20,16 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Analyse and edit whom the firms trust
+    #[command(subcommand)]
+    Trust(trust::Command),
+}
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Trust(command) => trust::run(command),
+    }
 }
 
 fn main() -> ExitCode {

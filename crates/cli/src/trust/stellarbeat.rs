@@ -1,0 +1,60 @@
+//! The stellarbeat "nodes" layout, which existing quorum tools read and write.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use trellis_quorum::{Fbas, MAX_NODES, NodeId, QuorumSet};
+
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Node {
+    pub public_key: String,
+    pub name: Option<String>,
+    pub organization_id: Option<String>,
+    pub home_domain: Option<String>,
+    quorum_set: Option<Set>,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Set {
+    threshold: usize,
+    #[serde(default)]
+    validators: Vec<String>,
+    #[serde(default)]
+    inner_quorum_sets: Vec<Set>,
+}
+
+impl Node {
+    pub fn organization(&self) -> Option<&String> {
+        self.organization_id.as_ref().or(self.home_domain.as_ref())
+    }
+}
+
+pub fn to_fbas(nodes: &[Node]) -> Result<Fbas> {
+    ensure!(nodes.len() <= MAX_NODES, "it lists {} nodes, and at most {MAX_NODES} can be analysed", nodes.len());
+    let mut ids = BTreeMap::new();
+    for (id, node) in (0..).map(NodeId).zip(nodes) {
+        ensure!(ids.insert(node.public_key.as_str(), id).is_none(), "it lists the key {} twice", node.public_key);
+    }
+    let never = || QuorumSet::flat(1, []);
+    Ok(Fbas::new(
+        nodes.iter().map(|node| node.quorum_set.as_ref().map_or_else(never, |set| set.numbered(&ids))).collect(),
+    ))
+}
+
+impl Set {
+    /// A key that is not listed never counts, and one that is named twice counts twice.
+    fn numbered(&self, ids: &BTreeMap<&str, NodeId>) -> QuorumSet {
+        let mut set =
+            QuorumSet::nested(self.threshold, self.inner_quorum_sets.iter().map(|set| set.numbered(ids)).collect());
+        for id in self.validators.iter().filter_map(|key| ids.get(key.as_str()).copied()) {
+            if set.nodes.contains(id) {
+                set.inner.push(QuorumSet::flat(1, [id]));
+            }
+            set.nodes.insert(id);
+        }
+        set
+    }
+}
