@@ -66,6 +66,11 @@ impl NodeSet {
         (*self - *other).is_empty()
     }
 
+    #[inline]
+    pub fn meets(&self, other: &NodeSet) -> bool {
+        !(*self & *other).is_empty()
+    }
+
     /// The members in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = NodeId> + use<> {
         let (words, mut index, mut rest) = (self.0, 0, self.0[0]);

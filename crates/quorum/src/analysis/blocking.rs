@@ -63,15 +63,15 @@ struct Target {
 impl<'a> Search<'a> {
     fn new(fbas: &'a Fbas, parties: &Parties, core: &NodeSet, keep_going: KeepGoing<'a>) -> Search<'a> {
         let prices = Prices::new(fbas, parties);
-        let roots: Vec<_> = fbas.distinct_quorum_sets().filter(|(_, holders)| meet(holders, core)).collect();
+        let roots: Vec<_> = fbas.distinct_quorum_sets().filter(|(_, holders)| holders.meets(core)).collect();
         let twins = parties.twins(fbas, core);
         let target = |party| {
             let party = parties.members(party);
-            Target { party, with_twins: twins.iter().copied().find(|twins| meet(twins, &party)).unwrap_or(party) }
+            Target { party, with_twins: twins.iter().copied().find(|twins| twins.meets(&party)).unwrap_or(party) }
         };
         let mut targets: Vec<Target> = parties.among(core).into_iter().map(target).collect();
         targets.sort_by_cached_key(|target| {
-            Reverse(roots.iter().filter(|(root, _)| meet(&prices.members[*root], &target.party)).count())
+            Reverse(roots.iter().filter(|(root, _)| prices.members[*root].meets(&target.party)).count())
         });
         let cone = fbas.circuit().cone(roots.iter().map(|(root, _)| *root));
         Search { fbas, prices, roots, cone, targets, keep_going }
@@ -98,13 +98,9 @@ impl<'a> Search<'a> {
     fn next_target(&mut self, up: &NodeSet, spared: &NodeSet, failures: usize) -> Option<Target> {
         self.prices.blocking(&self.cone, up, spared);
         let within_reach =
-            self.roots.iter().filter(|(root, holders)| self.prices.of_gate[*root] <= failures && meet(holders, up));
+            self.roots.iter().filter(|(root, holders)| self.prices.of_gate[*root] <= failures && holders.meets(up));
         let useful = within_reach.fold(NodeSet::EMPTY, |all, (root, _)| all | self.prices.members[*root]);
         let useful = useful & (*up - *spared);
-        self.targets.iter().find(|target| meet(&target.party, &useful)).copied()
+        self.targets.iter().find(|target| target.party.meets(&useful)).copied()
     }
-}
-
-fn meet(one: &NodeSet, other: &NodeSet) -> bool {
-    !(*one & *other).is_empty()
 }

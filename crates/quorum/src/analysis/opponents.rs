@@ -19,28 +19,63 @@ pub(super) struct Opponents {
 impl Opponents {
     pub fn find(fbas: &Fbas, prices: &mut Prices<'_>, liars: usize, go: KeepGoing<'_>) -> Result<Opponents, OutOfTime> {
         let roots: Vec<_> = fbas.distinct_quorum_sets().collect();
-        prices.satisfying_twice();
-        let mut may_oppose = Vec::new();
-        for (left, _) in &roots {
+        let mut opponents = Opponents { may_oppose: vec![vec![true; roots.len()]; roots.len()], roots };
+        while opponents.strike_overlapping(prices, liars, go)? | opponents.strike_unsupported(prices, liars, go)? {}
+        Ok(opponents)
+    }
+
+    /// Leaves in `prices` what it takes to satisfy each gate on both sides.
+    pub fn price_both_sides(&self, prices: &mut Prices<'_>) {
+        let opposing: Vec<NodeSet> = (0..self.roots.len()).map(|root| self.nodes_opposing(root)).collect();
+        prices.satisfying_twice(|nodes| {
+            self.roots
+                .iter()
+                .zip(&opposing)
+                .any(|((_, holders), opposing)| holders.meets(nodes) && opposing.meets(nodes))
+        });
+    }
+
+    fn strike_overlapping(
+        &mut self,
+        prices: &mut Prices<'_>,
+        liars: usize,
+        go: KeepGoing<'_>,
+    ) -> Result<bool, OutOfTime> {
+        self.price_both_sides(prices);
+        let mut struck = false;
+        for root in 0..self.roots.len() {
             check(go)?;
-            may_oppose.push(roots.iter().map(|(right, _)| prices.opposing(*left, *right) <= liars).collect());
+            let gate = self.roots[root].0;
+            struck |= self.strike(root, |other| prices.opposing(gate, other) > liars);
         }
-        let mut opponents = Opponents { roots, may_oppose };
-        let all_gates: Vec<GateId> = (0..fbas.circuit().gates.len()).collect();
-        let mut stale = vec![true; opponents.roots.len()];
-        while let Some(root) = stale.iter().position(|stale| *stale) {
+        Ok(struck)
+    }
+
+    fn strike_unsupported(
+        &mut self,
+        prices: &mut Prices<'_>,
+        liars: usize,
+        go: KeepGoing<'_>,
+    ) -> Result<bool, OutOfTime> {
+        let all_gates = Vec::from_iter(0..prices.of_gate.len());
+        let mut struck = false;
+        for root in 0..self.roots.len() {
             check(go)?;
-            stale[root] = false;
-            prices.satisfying(&all_gates, &opponents.nodes_opposing(root));
-            for other in 0..opponents.roots.len() {
-                if opponents.may_oppose[root][other] && prices.of_gate[opponents.roots[other].0] > liars {
-                    opponents.may_oppose[root][other] = false;
-                    opponents.may_oppose[other][root] = false;
-                    (stale[root], stale[other]) = (true, true);
-                }
+            prices.satisfying(&all_gates, &self.nodes_opposing(root));
+            struck |= self.strike(root, |other| prices.of_gate[other] > liars);
+        }
+        Ok(struck)
+    }
+
+    /// Strikes out the opponents of `root` that cost too much, and tells whether there were any.
+    fn strike(&mut self, root: usize, mut too_dear: impl FnMut(GateId) -> bool) -> bool {
+        let mut struck = false;
+        for (other, (gate, _)) in self.roots.iter().enumerate() {
+            if self.may_oppose[root][other] && too_dear(*gate) {
+                (self.may_oppose[root][other], self.may_oppose[other][root], struck) = (false, false, true);
             }
         }
-        Ok(opponents)
+        struck
     }
 
     /// The honest nodes that could be on either side at all.

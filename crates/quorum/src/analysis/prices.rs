@@ -54,10 +54,13 @@ impl<'a> Prices<'a> {
         self.price_each(cone, of_node, |threshold, inputs| (inputs + 1).saturating_sub(threshold));
     }
 
-    /// Prices satisfying each gate on both sides of a split.
-    pub fn satisfying_twice(&mut self) {
+    /// Prices satisfying each gate on both sides of a split. Unless the honest nodes that a gate names `can_be_torn`
+    /// between the sides, the liars must satisfy it for one side all by themselves.
+    pub fn satisfying_twice(&mut self, can_be_torn: impl Fn(&NodeSet) -> bool) {
+        self.satisfying(&Vec::from_iter(0..self.gates.len()), &NodeSet::EMPTY);
         for gate in 0..self.gates.len() {
-            self.of_gate[gate] = self.opposing(gate, gate);
+            let by_liars_alone = if can_be_torn(&self.members[gate]) { 0 } else { self.of_gate[gate] };
+            self.of_gate[gate] = self.opposing(gate, gate).max(by_liars_alone);
         }
     }
 

@@ -167,7 +167,7 @@ impl<'a> Search<'a> {
                 self.formula.require([!*one, !*other]);
             }
         }
-        prices.satisfying_twice();
+        opponents.price_both_sides(prices);
         for gate in (0..prices.of_gate.len()).filter(|gate| prices.of_gate[*gate] > 0) {
             let some_liar = self.parties.among(&prices.members[gate]).into_iter().map(|party| self.lies[party]);
             self.formula.require(some_liar.chain([!left.satisfies[gate], !right.satisfies[gate]]));
