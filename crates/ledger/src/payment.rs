@@ -155,7 +155,8 @@ impl<'a> PaymentView<'a> {
 }
 
 /// Bytes that are known to be exactly one payment. In JSON they are base64.
-#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, utoipa::ToSchema)]
+#[schema(value_type = String, format = Byte)]
 pub struct Payment(Bytes);
 
 impl Payment {

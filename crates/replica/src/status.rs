@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_ledger::Header;
+use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// It has not yet heard from a quorum since it started.
@@ -43,7 +44,7 @@ pub struct Status {
 }
 
 /// The slot after the tip.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SlotStatus {
     pub phase: String,
     pub round: u32,
@@ -55,7 +56,7 @@ pub struct SlotStatus {
     pub waiting_for: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CatchUpStatus {
     pub from: u64,
     pub target: u64,
@@ -63,7 +64,7 @@ pub struct CatchUpStatus {
 }
 
 /// Since this start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Counters {
     /// Ledgers that it saw agreed, and applied with every signature checked.
     pub ledgers_agreed: u64,

@@ -1,0 +1,62 @@
+//! Why a request failed. An error is about the request, and is never an answer about a payment's id.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    /// Whether the same request may succeed later, or at another node.
+    pub retry: bool,
+    /// What is wrong and what to do about it, for people.
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The path, query or body is not of the documented form.
+    BadRequest,
+    /// The bytes are not a payment, so they have no id.
+    MalformedPayment,
+    /// A signature in these bytes fails. That says nothing about a well-signed payment with the same id.
+    BadSignature,
+    Unauthorized,
+    /// There is no such route.
+    NotFound,
+    MethodNotAllowed,
+    /// This node does not hold that yet. It may lag.
+    NotYet,
+    /// This node keeps no indexes. Ask a watcher.
+    NoIndex,
+    /// The request's body took too long to arrive.
+    TooSlow,
+    TooLarge,
+    UnsupportedMediaType,
+    RateLimited,
+    /// This node is starting, catching up, indexing or busy.
+    TryLater,
+}
+
+impl ErrorCode {
+    pub fn http_status(self) -> u16 {
+        match self {
+            ErrorCode::BadRequest | ErrorCode::MalformedPayment | ErrorCode::BadSignature => 400,
+            ErrorCode::Unauthorized => 401,
+            ErrorCode::NotFound | ErrorCode::NotYet | ErrorCode::NoIndex => 404,
+            ErrorCode::MethodNotAllowed => 405,
+            ErrorCode::TooSlow => 408,
+            ErrorCode::TooLarge => 413,
+            ErrorCode::UnsupportedMediaType => 415,
+            ErrorCode::RateLimited => 429,
+            ErrorCode::TryLater => 503,
+        }
+    }
+
+    pub fn because(self, message: impl ToString) -> ApiError {
+        use ErrorCode::{NoIndex, NotYet, RateLimited, TooSlow, TryLater};
+        let retry = matches!(self, NotYet | NoIndex | TooSlow | RateLimited | TryLater);
+        ApiError { code: self, retry, message: message.to_string() }
+    }
+}

@@ -1,0 +1,94 @@
+//! Ledgers, the payments in them, and receipts.
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::{AssetId, Hash, Header, PaymentView, Receipt, Seal};
+use utoipa::ToSchema;
+
+use super::{Address, Amount, OutputInfo};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LedgerInfo {
+    pub as_of: u64,
+    /// The header's hash.
+    pub hash: Hash,
+    pub header: Header,
+}
+
+/// Consecutive headers, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeaderPage {
+    pub as_of: u64,
+    pub headers: Vec<Header>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SealedHeader {
+    pub as_of: u64,
+    pub header: Header,
+    /// All that the node holds, as it received them. Check them before relying on them.
+    pub seals: Vec<Seal>,
+}
+
+/// A confirmed payment, decoded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentInfo {
+    pub id: Hash,
+    pub expiry_ms: u64,
+    pub inputs: Vec<u64>,
+    pub outputs: Vec<OutputInfo>,
+    pub supply_changes: Vec<SupplyChangeInfo>,
+    pub signers: Vec<Address>,
+    /// In hexadecimal.
+    pub reference: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SupplyChangeInfo {
+    pub asset: AssetId,
+    pub issued: Amount,
+    pub redeemed: Amount,
+}
+
+impl PaymentInfo {
+    pub fn new(network: &Hash, payment: PaymentView, first_output: u64) -> PaymentInfo {
+        let supply_changes = payment.supply_changes().map(|change| SupplyChangeInfo {
+            asset: change.asset,
+            issued: Amount(change.issued),
+            redeemed: Amount(change.redeemed),
+        });
+        PaymentInfo {
+            id: payment.id(network),
+            expiry_ms: payment.expiry_ms(),
+            inputs: payment.inputs().collect(),
+            outputs: (first_output..).zip(payment.outputs()).map(OutputInfo::from).collect(),
+            supply_changes: supply_changes.collect(),
+            signers: payment.signers().map(Address).collect(),
+            reference: hex::encode(payment.reference()),
+        }
+    }
+}
+
+/// Some of the payments that one ledger applied, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentPage {
+    pub as_of: u64,
+    pub payments: Vec<PaymentInfo>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentReply {
+    pub as_of: u64,
+    pub ledger: u64,
+    pub close_time_ms: u64,
+    pub payment: PaymentInfo,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReceiptReply {
+    pub as_of: u64,
+    pub receipt: Receipt,
+    /// The hash of the trust map under which the ledger was agreed, and so under which its seals count.
+    pub trust_map: Hash,
+}

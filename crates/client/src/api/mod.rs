@@ -1,0 +1,33 @@
+//! What the HTTP API takes and gives. The node serializes these very types, and its OpenAPI document comes from them.
+//!
+//! Amounts are strings of digits in the asset's smallest unit, because JSON numbers lose digits above 2^53. Every
+//! read has an `as_of`: the sequence of the ledger that it reflects.
+
+mod address;
+mod answer;
+mod error;
+mod ledger;
+mod node;
+mod text;
+
+pub use address::{
+    Balance, Balances, HistoryEntry, HistoryPage, Movement, OutputInfo, OutputPage, OutputReply, OutputStatus,
+};
+pub use answer::{Answer, AnswerLine, Delay, PaymentStatus, SubmitMany, SubmitOne};
+pub use error::{ApiError, ErrorCode};
+pub use ledger::{
+    HeaderPage, LedgerInfo, PaymentInfo, PaymentPage, PaymentReply, ReceiptReply, SealedHeader, SupplyChangeInfo,
+};
+pub use node::{AssetInfo, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus, Network, NodeStatus};
+pub use text::{Address, Amount};
+
+/// The most payments in one request.
+pub const MAX_SUBMIT_PAYMENTS: usize = 4_096;
+/// The longest body of any request.
+pub const MAX_BODY_BYTES: usize = 2 << 20;
+/// A longer `wait_ms` is cut to this.
+pub const MAX_WAIT_MS: u64 = 60_000;
+/// A larger `limit` is cut to this.
+pub const MAX_PAGE: u32 = 1_000;
+/// The header by which replies that are not JSON name the ledger that they reflect.
+pub const AS_OF_HEADER: &str = "trellis-as-of";

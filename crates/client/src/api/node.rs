@@ -1,0 +1,99 @@
+//! The network, and one node's view of it.
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::{AssetId, Charter, Hash, Header, PublicKey};
+use trellis_replica::{CatchUpStatus, Counters, SlotStatus, Stage};
+use utoipa::ToSchema;
+
+use super::{Address, Amount};
+
+/// What a wallet needs before it signs anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Network {
+    pub as_of: u64,
+    /// That ledger's close time. Reckon a payment's expiry from it, not from your own clock.
+    pub close_time_ms: u64,
+    /// The hash of the genesis, to which every payment is bound.
+    pub network: Hash,
+    pub name: String,
+    pub charter: Charter,
+    pub assets: Vec<AssetInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AssetInfo {
+    pub id: AssetId,
+    pub code: String,
+    pub decimals: u8,
+    pub issuer: Address,
+    pub supply: Amount,
+}
+
+/// A node's account of itself. It is the one read that a node gives while it is not serving.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    pub network: Hash,
+    /// The program's version.
+    pub version: String,
+    /// Missing while its key is not in the trust map.
+    pub name: Option<String>,
+    pub firm: Option<String>,
+    pub stage: Stage,
+    /// Whether it answers clients.
+    pub serving: bool,
+    /// The newest ledger that it serves. Missing while it is not serving.
+    pub tip: Option<Header>,
+    /// How far its disk has come. That is progress and no read: while it is not serving, this can be lower than before.
+    pub applied: u64,
+    pub slot: SlotStatus,
+    pub catch_up: Option<CatchUpStatus>,
+    /// It signs nothing up to this slot.
+    pub fence: u64,
+    /// Nodes that it has a link with.
+    pub linked: Vec<String>,
+    /// Validators that keep up with the ledgers, as far as it can tell, itself included.
+    pub present: Vec<String>,
+    /// Peers that it passes over for now, and why.
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub passed_over: Vec<(String, String)>,
+    /// Payments that it has taken on and not yet answered for good.
+    pub pending_payments: u64,
+    pub counters: Counters,
+    /// Missing if it keeps no indexes.
+    pub index: Option<IndexStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct IndexStatus {
+    /// The last ledger that is in the indexes.
+    pub indexed: u64,
+    /// Whether it answers questions about addresses.
+    pub serving: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceList {
+    pub as_of: u64,
+    pub evidence: Vec<EvidenceInfo>,
+}
+
+/// Two things that one validator signed, and that no honest one could both have signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceInfo {
+    pub liar: PublicKey,
+    /// Missing if the key has left the trust map.
+    pub name: Option<String>,
+    pub slot: u64,
+    pub kind: EvidenceKind,
+    /// The two, written out for people.
+    pub said: Vec<String>,
+    /// The two with their signatures, in their canonical bytes, in hexadecimal. Anyone can check them.
+    pub proof: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EvidenceKind {
+    Statements,
+    Seals,
+}

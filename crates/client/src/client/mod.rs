@@ -1,0 +1,8 @@
+//! A client of one node, over HTTP/2. It never retries: only the caller knows which node to try next.
+
+mod lines;
+mod routes;
+mod transport;
+
+pub use lines::{Answers, LedgerStream};
+pub use transport::{Client, ClientError, ClientOptions};

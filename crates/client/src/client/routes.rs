@@ -1,0 +1,178 @@
+//! One method for each route.
+
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use trellis_ledger::trust::TrustMap;
+use trellis_ledger::{AssetId, Genesis, Hash, Ledger, Payment, PublicKey};
+
+use super::lines::Lines;
+use super::{Answers, Client, ClientError, LedgerStream};
+use crate::api::{
+    Answer, Balances, EvidenceList, HeaderPage, HistoryPage, LedgerInfo, Network, NodeStatus, OutputPage, OutputReply,
+    PaymentPage, PaymentReply, ReceiptReply, SealedHeader, SubmitOne,
+};
+
+type Reply<T> = Result<T, ClientError>;
+
+const NO_WAIT: Duration = Duration::ZERO;
+
+/// Payments. With a `wait`, the node holds its reply for up to that long while a payment is pending.
+impl Client {
+    pub async fn submit(&self, payment: &Payment, wait: Duration) -> Reply<Answer> {
+        self.post_waiting(&format!("/v1/payments?wait_ms={}", wait.as_millis()), &SubmitOne::from(payment), wait).await
+    }
+
+    /// The cheapest way to submit, also for a single payment.
+    pub async fn submit_many(&self, payments: &[Payment], wait: Duration) -> Reply<Answers> {
+        let bytes = match payments {
+            [only] => only.bytes().clone(),
+            _ => payments.iter().map(|payment| &payment.bytes()[..]).collect::<Vec<_>>().concat().into(),
+        };
+        self.submit_bytes(bytes, payments.len(), wait).await
+    }
+
+    /// Submits `count` payments laid end to end. If the bytes do not divide into payments, all are refused.
+    pub async fn submit_bytes(&self, bytes: Bytes, count: usize, wait: Duration) -> Reply<Answers> {
+        let (path, deadline) = (format!("/v1/submissions?wait_ms={}", wait.as_millis()), self.deadline(wait));
+        let body = self.send(&path, Some(("application/octet-stream", bytes)), deadline).await?;
+        Ok(Answers::new(Lines::new(self, body), count, deadline))
+    }
+
+    pub async fn status(&self, id: &Hash, wait: Duration) -> Reply<Answer> {
+        self.parse(&self.get_bytes(&format!("/v1/payments/{id}?wait_ms={}", wait.as_millis()), wait).await?)
+    }
+
+    /// A confirmed payment, decoded.
+    pub async fn payment(&self, id: &Hash) -> Reply<PaymentReply> {
+        self.get(&format!("/v1/payments/{id}/details")).await
+    }
+
+    /// A receipt whose seals satisfy the quorum set of `firm`, by default the node's own. Given the payment's
+    /// `ledger`, a node needs no index to make it.
+    pub async fn receipt(&self, id: &Hash, ledger: Option<u64>, firm: Option<&str>) -> Reply<ReceiptReply> {
+        self.get(&format!("/v1/payments/{id}/receipt?{}{}", pair("ledger", ledger), pair("firm", firm))).await
+    }
+}
+
+/// Ledgers. One that the node does not hold yet is the error `NotYet`.
+impl Client {
+    pub async fn latest_ledger(&self) -> Reply<LedgerInfo> {
+        self.get("/v1/ledgers/latest").await
+    }
+
+    pub async fn ledger_info(&self, sequence: u64) -> Reply<LedgerInfo> {
+        self.get(&format!("/v1/ledgers/{sequence}")).await
+    }
+
+    /// The whole ledger, whose body is checked against its header. Ledger 0 has no body.
+    pub async fn ledger(&self, sequence: u64) -> Reply<Ledger> {
+        let ledger: Ledger = self.decode(&self.ledger_bytes(sequence).await?)?;
+        ledger.check_body().map_err(|error| self.garbled(error))?;
+        Ok(ledger)
+    }
+
+    /// The ledger's canonical bytes, unchecked.
+    pub async fn ledger_bytes(&self, sequence: u64) -> Reply<Bytes> {
+        self.get_bytes(&format!("/v1/ledgers/{sequence}/raw"), NO_WAIT).await
+    }
+
+    pub async fn ledger_payments(&self, sequence: u64, from: u32, limit: u32) -> Reply<PaymentPage> {
+        self.get(&format!("/v1/ledgers/{sequence}/payments?from={from}&limit={limit}")).await
+    }
+
+    /// Empty if `from` is past the node's tip.
+    pub async fn headers(&self, from: u64, limit: u32) -> Reply<HeaderPage> {
+        self.get(&format!("/v1/ledgers?from={from}&limit={limit}")).await
+    }
+
+    pub async fn seals(&self, sequence: u64) -> Reply<SealedHeader> {
+        self.get(&format!("/v1/ledgers/{sequence}/seals")).await
+    }
+
+    /// The trust map that the ledger left, under which the next was agreed. Its header commits to the map's hash.
+    pub async fn trust_map_after(&self, sequence: u64) -> Reply<TrustMap> {
+        self.get(&format!("/v1/ledgers/{sequence}/trust-map")).await
+    }
+
+    /// Starts at `from`, or else at the node's tip.
+    pub async fn stream_ledgers(&self, from: Option<u64>) -> Reply<LedgerStream> {
+        let path = format!("/v1/ledgers/stream?{}", pair("from", from));
+        Ok(LedgerStream(Lines::new(self, self.send(&path, None, self.deadline(NO_WAIT)).await?)))
+    }
+}
+
+/// Outputs and addresses. Only a node that keeps indexes knows about addresses.
+impl Client {
+    pub async fn output(&self, number: u64) -> Reply<OutputReply> {
+        self.get(&format!("/v1/outputs/{number}")).await
+    }
+
+    pub async fn balances(&self, owner: &PublicKey) -> Reply<Balances> {
+        self.get(&format!("/v1/addresses/{}/balances", owner.address())).await
+    }
+
+    /// Unspent outputs whose numbers are at least `from`.
+    pub async fn outputs(&self, owner: &PublicKey, asset: Option<AssetId>, from: u64, limit: u32) -> Reply<OutputPage> {
+        let (address, asset) = (owner.address(), pair("asset", asset));
+        self.get(&format!("/v1/addresses/{address}/outputs?{asset}from={from}&limit={limit}")).await
+    }
+
+    /// Newest first, starting with the entry before the `cursor`.
+    pub async fn history(&self, owner: &PublicKey, cursor: Option<&str>, limit: u32) -> Reply<HistoryPage> {
+        self.get(&format!("/v1/addresses/{}/history?{}limit={limit}", owner.address(), pair("cursor", cursor))).await
+    }
+
+    /// Oldest first, starting with the entry after the `cursor`: the way to follow an address.
+    pub async fn history_after(&self, owner: &PublicKey, cursor: Option<&str>, limit: u32) -> Reply<HistoryPage> {
+        let (address, cursor) = (owner.address(), pair("cursor", cursor));
+        self.get(&format!("/v1/addresses/{address}/history?order=oldest&{cursor}limit={limit}")).await
+    }
+
+    /// CSV, for the ledgers that closed from `from_ms` up to but not including `to_ms`.
+    pub async fn statement(&self, owner: &PublicKey, from_ms: Option<u64>, to_ms: Option<u64>) -> Reply<String> {
+        let (address, from, to) = (owner.address(), pair("from_ms", from_ms), pair("to_ms", to_ms));
+        let bytes = self.get_bytes(&format!("/v1/addresses/{address}/statement?{from}{to}"), NO_WAIT).await?;
+        String::from_utf8(bytes.into()).map_err(|error| self.garbled(error))
+    }
+}
+
+/// The network and the node.
+impl Client {
+    pub async fn network(&self) -> Reply<Network> {
+        self.get("/v1/network").await
+    }
+
+    /// Compare its hash with the one that you know before relying on it.
+    pub async fn genesis(&self) -> Reply<Genesis> {
+        self.decode(&self.get_bytes("/v1/genesis", NO_WAIT).await?)
+    }
+
+    /// The bytes that `Genesis::chunks[index]` is the hash of.
+    pub async fn genesis_chunk(&self, index: u64) -> Reply<Bytes> {
+        self.get_bytes(&format!("/v1/genesis/chunks/{index}"), NO_WAIT).await
+    }
+
+    pub async fn node_status(&self) -> Reply<NodeStatus> {
+        self.get("/v1/node").await
+    }
+
+    pub async fn evidence(&self) -> Reply<EvidenceList> {
+        self.get("/v1/evidence").await
+    }
+
+    /// In Prometheus's text format.
+    pub async fn metrics(&self) -> Reply<String> {
+        Ok(String::from_utf8_lossy(&self.get_bytes("/metrics", NO_WAIT).await?).into())
+    }
+
+    fn decode<T: BorshDeserialize>(&self, bytes: &[u8]) -> Reply<T> {
+        borsh::from_slice(bytes).map_err(|error| self.garbled(error))
+    }
+}
+
+/// One optional part of a query, ready for another to follow.
+fn pair(name: &str, value: Option<impl std::fmt::Display>) -> String {
+    value.map(|value| format!("{name}={value}&")).unwrap_or_default()
+}

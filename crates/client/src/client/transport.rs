@@ -1,0 +1,234 @@
+//! Getting a request to a node and its reply back, or a typed reason why not.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::http::uri::{Authority, Scheme};
+use hyper::{Method, Request, Response, Uri};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use rustls::RootCertStore;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
+
+use crate::api::{ApiError, ErrorCode};
+
+/// The largest ledger that a charter can allow, with room for its header and manifest.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+/// A connection on which a ping goes unanswered for this long is dropped, so that the next request makes a new one.
+const PING: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// The node refused the request.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    /// The node may have got the request all the same.
+    #[error("cannot reach {url} ({cause}); check that the node is running, or try another")]
+    Unreachable { url: String, cause: String },
+    /// The node may have got the request all the same.
+    #[error("{url} did not answer in time; try again, or try another node")]
+    Silent { url: String },
+    #[error("{url} did not answer as a Trellis node of this version does ({cause})")]
+    Garbled { url: String, cause: String },
+    #[error("{0}")]
+    Settings(String),
+}
+
+impl ClientError {
+    /// Whether the same request may succeed later, or at another node.
+    pub fn may_retry(&self) -> bool {
+        match self {
+            ClientError::Api(error) => error.retry,
+            ClientError::Settings(_) => false,
+            ClientError::Unreachable { .. } | ClientError::Silent { .. } | ClientError::Garbled { .. } => true,
+        }
+    }
+
+    pub fn code(&self) -> Option<ErrorCode> {
+        if let ClientError::Api(error) = self { Some(error.code) } else { None }
+    }
+}
+
+#[derive(Clone)]
+pub struct ClientOptions {
+    pub token: Option<String>,
+    /// Certificates, in PEM, to trust instead of the system's.
+    pub roots_pem: Option<Vec<u8>>,
+    /// How long a node may take, on top of any wait that it was asked for.
+    pub timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> ClientOptions {
+        ClientOptions { token: None, roots_pem: None, timeout: Duration::from_secs(10) }
+    }
+}
+
+/// Cheap to clone; clones share one connection, which is made at the first request and again whenever it breaks.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    url: String,
+    scheme: Scheme,
+    authority: Authority,
+    authorization: Option<HeaderValue>,
+    timeout: Duration,
+    http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+}
+
+impl Client {
+    /// `url` is `http://host:port` or `https://host:port`. A bare `host:port` means the first.
+    pub fn new(url: &str) -> Result<Client, ClientError> {
+        Client::with_options(url, ClientOptions::default())
+    }
+
+    pub fn with_options(url: &str, options: ClientOptions) -> Result<Client, ClientError> {
+        let bad_url = || ClientError::Settings(format!("{url:?} is no node's URL; write it as http://host:port"));
+        let parts = url.parse::<Uri>().map_err(|_| bad_url())?.into_parts();
+        let (scheme, authority) = (parts.scheme.unwrap_or(Scheme::HTTP), parts.authority.ok_or_else(bad_url)?);
+        let authorization = options.token.map(|token| HeaderValue::try_from(format!("Bearer {token}"))).transpose();
+        let authorization =
+            authorization.map_err(|_| ClientError::Settings("the token has control characters in it".into()))?;
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .http2_only(true)
+            .http2_keep_alive_interval(PING)
+            .http2_keep_alive_timeout(PING)
+            .build(connector(&scheme, options.roots_pem.as_deref(), options.timeout)?);
+        let url = format!("{scheme}://{authority}");
+        Ok(Client(Arc::new(Shared { url, scheme, authority, authorization, timeout: options.timeout, http })))
+    }
+
+    pub fn url(&self) -> &str {
+        &self.0.url
+    }
+
+    /// Reads any route that answers in JSON. `path` includes the query.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.parse(&self.get_bytes(path, Duration::ZERO).await?)
+    }
+
+    /// Sends JSON to any route that takes it.
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+        self.post_waiting(path, body, Duration::ZERO).await
+    }
+
+    pub(super) async fn post_waiting<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        wait: Duration,
+    ) -> Result<T, ClientError> {
+        let body = serde_json::to_vec(body).map_err(|error| ClientError::Settings(error.to_string()))?;
+        let deadline = self.deadline(wait);
+        let reply = self.send(path, Some(("application/json", body.into())), deadline).await?;
+        self.parse(&self.read(reply, deadline).await?)
+    }
+
+    pub(super) async fn get_bytes(&self, path: &str, wait: Duration) -> Result<Bytes, ClientError> {
+        let deadline = self.deadline(wait);
+        self.read(self.send(path, None, deadline).await?, deadline).await
+    }
+
+    pub(super) fn deadline(&self, wait: Duration) -> Instant {
+        Instant::now() + self.0.timeout + wait
+    }
+
+    /// A POST if there is a body, which comes with its media type. Gives the body of a successful reply.
+    pub(super) async fn send(
+        &self,
+        path: &str,
+        body: Option<(&'static str, Bytes)>,
+        deadline: Instant,
+    ) -> Result<Incoming, ClientError> {
+        let Shared { scheme, authority, authorization, http, .. } = &*self.0;
+        let uri = Uri::builder().scheme(scheme.clone()).authority(authority.clone()).path_and_query(path).build();
+        let mut request = Request::new(Full::default());
+        *request.uri_mut() = uri.map_err(|_| ClientError::Settings(format!("{path:?} is not a path")))?;
+        request.headers_mut().extend(authorization.clone().map(|value| (AUTHORIZATION, value)));
+        if let Some((media_type, bytes)) = body {
+            *request.method_mut() = Method::POST;
+            request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
+            *request.body_mut() = Full::new(bytes);
+        }
+        let reply: Response<Incoming> = self.in_time(deadline, http.request(request)).await?;
+        if reply.status().is_success() {
+            return Ok(reply.into_body());
+        }
+        Err(ClientError::Api(self.parse(&self.read(reply.into_body(), deadline).await?)?))
+    }
+
+    async fn read(&self, body: Incoming, deadline: Instant) -> Result<Bytes, ClientError> {
+        Ok(self.in_time(deadline, Limited::new(body, MAX_REPLY_BYTES).collect()).await?.to_bytes())
+    }
+
+    pub(super) async fn in_time<T, E: Into<Box<dyn Error + Send + Sync>>>(
+        &self,
+        deadline: Instant,
+        step: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, ClientError> {
+        let done = timeout_at(deadline, step).await.map_err(|_| ClientError::Silent { url: self.url().into() })?;
+        done.map_err(|error| {
+            let error = error.into();
+            let mut cause: &dyn Error = &*error;
+            while let Some(source) = cause.source() {
+                cause = source;
+            }
+            self.unreachable(cause)
+        })
+    }
+
+    pub(super) fn parse<T: DeserializeOwned>(&self, json: &[u8]) -> Result<T, ClientError> {
+        serde_json::from_slice(json).map_err(|error| self.garbled(error))
+    }
+
+    pub(super) fn unreachable(&self, cause: impl ToString) -> ClientError {
+        ClientError::Unreachable { url: self.url().into(), cause: cause.to_string() }
+    }
+
+    pub(super) fn garbled(&self, cause: impl ToString) -> ClientError {
+        ClientError::Garbled { url: self.url().into(), cause: cause.to_string() }
+    }
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Client({})", self.url())
+    }
+}
+
+fn connector(
+    scheme: &Scheme,
+    roots_pem: Option<&[u8]>,
+    timeout: Duration,
+) -> Result<HttpsConnector<HttpConnector>, ClientError> {
+    let unusable = |error: &dyn Error| ClientError::Settings(format!("cannot set up TLS: {error}"));
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let tls = if *scheme == Scheme::HTTPS && roots_pem.is_none() {
+        HttpsConnectorBuilder::new().with_provider_and_native_roots(provider).map_err(|error| unusable(&error))?
+    } else {
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(roots_pem.unwrap_or_default()) {
+            roots.add(certificate.map_err(|error| unusable(&error))?).map_err(|error| unusable(&error))?;
+        }
+        let config = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let config = config.map_err(|error| unusable(&error))?.with_root_certificates(roots).with_no_client_auth();
+        HttpsConnectorBuilder::new().with_tls_config(config)
+    };
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(timeout));
+    Ok(tls.https_or_http().enable_http2().wrap_connector(tcp))
+}
