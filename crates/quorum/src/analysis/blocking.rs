@@ -67,7 +67,10 @@ impl<'a> Search<'a> {
         let twins = parties.twins(fbas, core);
         let target = |party| {
             let party = parties.members(party);
-            Target { party, with_twins: twins.iter().copied().find(|twins| twins.meets(&party)).unwrap_or(party) }
+            Target {
+                party,
+                with_twins: twins.iter().filter(|twins| twins.meets(&party)).fold(party, |all, twins| all | *twins),
+            }
         };
         let mut targets: Vec<Target> = parties.among(core).into_iter().map(target).collect();
         targets.sort_by_cached_key(|target| {

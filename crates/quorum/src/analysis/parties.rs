@@ -45,8 +45,8 @@ impl Parties {
         parties
     }
 
-    /// Classes of one-node parties within `nodes` that the quorum sets of `nodes` cannot tell apart. Swapping two
-    /// twins changes nothing, so a search need only decide how many of a class fail, not which.
+    /// Classes of `nodes` that their quorum sets cannot tell apart, and that are of one party or each a party alone.
+    /// Swapping two twins changes nothing, so a search need only decide how many of a class do a thing, not which.
     pub(super) fn twins(&self, fbas: &Fbas, nodes: &NodeSet) -> Vec<NodeSet> {
         let circuit = fbas.circuit();
         let mut named_by = vec![Vec::new(); fbas.node_count()];
@@ -54,8 +54,9 @@ impl Parties {
             (circuit.gates[gate].nodes & *nodes).iter().for_each(|node| named_by[node.index()].push(gate));
         }
         let mut classes: BTreeMap<_, NodeSet> = BTreeMap::new();
-        for node in nodes.iter().filter(|node| self.members(self.party_of(*node)).len() == 1) {
-            classes.entry((circuit.roots[node.index()], &named_by[node.index()])).or_default().insert(node);
+        for node in nodes.iter() {
+            let party = Some(self.party_of(node)).filter(|party| self.members(*party).len() > 1);
+            classes.entry((party, circuit.roots[node.index()], &named_by[node.index()])).or_default().insert(node);
         }
         classes.into_values().collect()
     }

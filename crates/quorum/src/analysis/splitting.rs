@@ -66,6 +66,7 @@ pub fn find_split(fbas: &Fbas, parties: &Parties, liars: usize, go: KeepGoing<'_
     search.limit_liars(liars)?;
     let sides = [search.side()?, search.side()?];
     search.keep_apart(&sides);
+    search.order_twins(&sides);
     search.add_lemmas(&sides, &opponents, &mut prices);
     Ok(search.solve(&sides)?.map(|split| split.trimmed(fbas, parties)))
 }
@@ -106,11 +107,6 @@ impl<'a> Search<'a> {
         let honest: Vec<Lit> = self.lies.iter().map(|lies| !*lies).collect();
         let enough = self.formula.at_least(honest.len() - liars, &honest)?;
         self.formula.require([enough]);
-        for twins in self.parties.twins(self.fbas, &self.fbas.nodes()) {
-            for (earlier, later) in twins.iter().zip(twins.iter().skip(1)) {
-                self.formula.require([!self.lies(later), self.lies(earlier)]);
-            }
-        }
         Ok(())
     }
 
@@ -148,6 +144,19 @@ impl<'a> Search<'a> {
             let so_far = self.formula.variable();
             self.formula.require([!so_far, earlier_on_left, *on_left]);
             earlier_on_left = so_far;
+        }
+    }
+
+    /// Among twins the liars come first, then those on the left, then those on the right.
+    fn order_twins(&mut self, [left, right]: &[Side; 2]) {
+        for twins in self.parties.twins(self.fbas, &self.fbas.nodes()) {
+            for pair in twins.iter().zip(twins.iter().skip(1)) {
+                let [earlier, later] =
+                    [pair.0, pair.1].map(|node| [self.lies(node), left.holds[node.index()], right.holds[node.index()]]);
+                for (rank, has_rank) in later.into_iter().enumerate() {
+                    self.formula.require(earlier[..=rank].iter().copied().chain([!has_rank]));
+                }
+            }
         }
     }
 
