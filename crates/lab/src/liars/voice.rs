@@ -68,7 +68,7 @@ impl Voice {
 
     /// Divides `peers` in two, the same way each time for one `occasion`.
     pub fn halves(&self, peers: &[PublicKey], occasion: u64) -> (Vec<PublicKey>, Vec<PublicKey>) {
-        peers.iter().partition(|peer| HALVES.hash_of(&(peer, occasion)).0[0] % 2 == 0)
+        peers.iter().partition(|peer| HALVES.hash_of(&(peer, occasion)).0[0].is_multiple_of(2))
     }
 
     pub fn statement(&self, slot: u64, serial: u32, statement: Statement) -> Message {
