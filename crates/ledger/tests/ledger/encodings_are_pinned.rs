@@ -1,0 +1,133 @@
+//! Makes `docs/vectors.json`, and fails if the file differs. Other implementations are held to that file, so a
+//! difference is a change of protocol. If it is meant, run this test with `WRITE_VECTORS=1`, and update
+//! `docs/protocol.md` and the SDK.
+
+use serde_json::{Value, json};
+use trellis_ledger::trust::{Change, Edit, Notice, TrustSet};
+use trellis_ledger::*;
+
+use crate::batch_checks_agree_with_single::edge_cases;
+use crate::merkle_paths_prove_one_leaf::leaves;
+use crate::world::*;
+use crate::{receipts_cannot_be_forged, rules_name_each_rejection};
+
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+
+fn keys() -> Vec<Value> {
+    let entry = |name| {
+        let (seed, public) = (hex::encode(key(name).seed()), key(name).public());
+        json!({ "name": name, "seed": seed, "public": public, "address": public.address() })
+    };
+    ["alice", "bob", "desk", "mint"].map(entry).into()
+}
+
+fn signatures() -> Vec<Value> {
+    let (digest, alice) = (Hash([7; 32]), key("alice"));
+    let plain = [
+        ("an ordinary signature", alice.public(), alice.sign(&digest), true),
+        ("another key's signature", key("bob").public(), alice.sign(&digest), false),
+    ];
+    let entry = |(what, key, signature, valid): (&str, PublicKey, Signature, bool)| {
+        assert_eq!(key.verifies(&digest, &signature), valid);
+        json!({ "what": what, "key": key, "digest": digest, "signature": signature, "valid": valid })
+    };
+    plain.into_iter().chain(edge_cases()).map(entry).collect()
+}
+
+fn output_json(output: Output) -> Value {
+    json!({ "owner": output.owner.address(), "asset": output.asset, "amount": output.amount.to_string() })
+}
+
+fn payment_json(world: &World, payment: &Payment) -> Value {
+    let view = payment.view();
+    let change = |SupplyChange { asset, issued, redeemed }| json!({ "asset": asset, "issued": issued.to_string(), "redeemed": redeemed.to_string() });
+    json!({
+        "expiry_ms": view.expiry_ms(),
+        "inputs": view.inputs().collect::<Vec<_>>(),
+        "outputs": view.outputs().map(output_json).collect::<Vec<_>>(),
+        "supply_changes": view.supply_changes().map(change).collect::<Vec<_>>(),
+        "signers": view.signers().map(|signer| signer.address()).collect::<Vec<_>>(),
+        "reference": hex::encode(view.reference()),
+        "id": world.id(payment),
+        "bytes": hex::encode(payment.bytes()),
+    })
+}
+
+fn trees() -> Vec<Value> {
+    let entry = |count| {
+        let paths: Vec<_> = (0..count).map(|index| merkle::path(leaves(count), index)).collect();
+        json!({ "leaves": leaves(count), "root": merkle::root(leaves(count)), "paths": paths })
+    };
+    [0, 1, 2, 5].map(entry).into()
+}
+
+/// Good payments; every kind of bad one; nothing; a trust edit; and the endorsements that enact it.
+fn ledgers() -> Vec<Value> {
+    let mut world = World::new();
+    let mut ledgers = vec![world.close(&world.three_payments())];
+
+    let (bad, _): (Vec<_>, Vec<_>) = rules_name_each_rejection::cases(&world).into_iter().unzip();
+    let redeem = PaymentBuilder { supply_changes: change(USD, 0, 500), ..draft(&[1], &[]) };
+    let redeem = world.sign(redeem, &["alice", "mint"]);
+    let thrice = [damaged(&redeem), redeem.clone(), redeem];
+    ledgers
+        .push(world.close_batches(vec![world.batch("west-1", vec![], &bad), world.batch("north-1", vec![], &thrice)]));
+    ledgers.push(world.close_batches(Vec::new()));
+
+    let change = Change::Trust(TrustSet::of_firms(3, ["north", "east", "south", "west"]));
+    let edit = Edit { network: world.network, firm: "west".into(), serial: 1, expiry_ms: EXPIRY_MS, change };
+    let endorsement = Notice::Endorsement { edit: edit.id(), map: world.state.roster().hash() };
+    let notices = vec![Notice::Edit(Box::new(edit.unsigned().signed_by(&key("west")))), endorsement.clone()];
+    ledgers.push(world.close_batches(vec![world.batch("west-1", notices, &[])]));
+    let endorsing = VALIDATORS.map(|name| world.batch(name, vec![endorsement.clone()], &[]));
+    ledgers.push(world.close_batches(endorsing.into()));
+    assert_ne!(world.state.tip().trust_map, world.genesis.map.hash());
+
+    let entry = |ledger: &Ledger| {
+        let payments = ledger.payments().map(|(payment, applied)| (payment.id(&world.network), applied));
+        json!({
+            "bytes": hex::encode(encode(ledger)),
+            "header": ledger.header,
+            "hash": ledger.header.hash(),
+            "seal_digest": ledger.header.seal_digest(&world.network),
+            "payments": payments.map(|(id, applied)| json!({ "id": id, "applied": applied })).collect::<Vec<_>>(),
+        })
+    };
+    ledgers.iter().map(entry).collect()
+}
+
+fn receipts() -> Vec<Value> {
+    let entry = |(what, receipt, firm, verdict): (&str, Receipt, &str, Result<(), ReceiptError>)| json!({ "what": what, "firm": firm, "valid": verdict.is_ok(), "receipt": receipt });
+    receipts_cannot_be_forged::cases().into_iter().map(entry).collect()
+}
+
+fn vectors() -> Value {
+    let world = World::new();
+    json!({
+        "hashes": [{ "domain": "trellis/payment", "input": "616263", "hash": Domain::new("trellis/payment").hash(b"abc") }],
+        "keys": keys(),
+        "signatures": signatures(),
+        "genesis": {
+            "document": world.genesis,
+            "bytes": hex::encode(encode(&world.genesis)),
+            "hash": world.network,
+            "outputs": world.outputs.iter().copied().map(output_json).collect::<Vec<_>>(),
+            "header": world.state.tip(),
+        },
+        "payments": world.three_payments().map(|payment| payment_json(&world, &payment)),
+        "trees": trees(),
+        "ledgers": ledgers(),
+        "receipts": receipts(),
+    })
+}
+
+#[test]
+fn the_published_vectors_are_what_the_code_makes() {
+    if std::env::var_os("WRITE_VECTORS").is_some() {
+        std::fs::write(FILE, format!("{:#}\n", vectors())).unwrap();
+    }
+    let published: Value = serde_json::from_str(&std::fs::read_to_string(FILE).unwrap()).unwrap();
+    for (section, made) in vectors().as_object().unwrap() {
+        assert!(published[section] == *made, "the encoding behind {section:?} has changed; see the top of this file");
+    }
+}

@@ -1,0 +1,11 @@
+//! The ledger's promises, tested through its public interface.
+
+mod addresses_catch_typos;
+mod batch_checks_agree_with_single;
+mod bytes_are_parsed_strictly;
+mod encodings_are_pinned;
+mod ledgers_spend_once;
+mod merkle_paths_prove_one_leaf;
+mod receipts_cannot_be_forged;
+mod rules_name_each_rejection;
+mod world;
