@@ -51,7 +51,8 @@ impl Balloting {
 
     /// Confirms the highest ballot that a quorum has prepared, moves up to it, and votes to commit it if we may.
     pub(super) fn confirm_prepared(&mut self, trust: &Trust, validated: &BTreeSet<Value>) -> Option<BallotStatement> {
-        let own @ Prepare { ballot: old, prepared, prepared_prime, mut commit_counter, .. } = self.own? else {
+        let own @ Prepare { ballot: old, prepared, prepared_prime, mut commit_counter, mut high_counter } = self.own?
+        else {
             return None;
         };
         // What a quorum has accepted, we have accepted by now, so nothing above `prepared` can pass.
@@ -61,7 +62,10 @@ impl Balloting {
         let high = self.confirmed_prepared?;
 
         let ballot = old.max(high);
-        let high_counter = if ballot.value == high.value { high.counter } else { 0 };
+        // If the values differ, what we last confirmed for our own still stands. Dropping it would look like old news.
+        if ballot.value == high.value {
+            high_counter = high.counter;
+        }
         // Voting to prepare our own ballot was a vote to abort those below it, so commit can start no lower.
         let may_commit = high.covers(old) && !own.prepared().any(|prepared| prepared.aborts(high));
         if commit_counter == 0 && may_commit {

@@ -1,0 +1,61 @@
+use trellis_scp::Path;
+
+use crate::node::{Node, early};
+
+#[test]
+fn the_first_vote_opens_the_ballot_and_later_votes_leave_it() {
+    let mut node = Node::new(early()).led_by(&[1, 2]);
+    node.hears(&[1], "NOMINATE x").says("NOMINATE x + PREPARE 1x");
+    node.hears(&[2], "NOMINATE y").is_quiet().times_out().says("NOMINATE xy + PREPARE 1x");
+}
+
+#[test]
+fn an_equivocating_leader_costs_no_timeout() {
+    let mut node = Node::new(early()).led_by(&[4, 1]);
+    node.hears(&[4], "NOMINATE y + PREPARE 1y").says("NOMINATE y + PREPARE 1y");
+    node.hears(&[1, 2], "NOMINATE x + PREPARE 1x").says("NOMINATE yx + PREPARE 1y");
+    node.hears(&[3], "NOMINATE yx + PREPARE 1y").says("NOMINATE yx/x + PREPARE 1y");
+    node.hears(&[1, 2], "NOMINATE x/x").hears(&[3], "NOMINATE yx/x").says("NOMINATE yx/x + PREPARE 2x");
+    node.took(&[Path::RoundAboveOne, Path::RoundCutShort, Path::CounterAboveOne, Path::EarlyBallotDropped]);
+}
+
+#[test]
+fn those_who_guessed_right_move_on_with_those_who_did_not_and_only_once() {
+    let mut node = Node::new(early()).having_said("NOMINATE x/x + PREPARE 1x");
+    node.hears(&[1, 2], "NOMINATE x/x + PREPARE 1x").hears(&[3], "NOMINATE yx/x + PREPARE 1y");
+    node.says("NOMINATE x/x + PREPARE 2x").hears(&[4], "NOMINATE x/x").is_quiet();
+}
+
+#[test]
+fn a_first_ballot_opened_by_a_candidate_is_kept() {
+    Node::new(early()).hears_at_once(&[1, 2, 3], "NOMINATE x/x").says("NOMINATE /x + PREPARE 1x");
+}
+
+#[test]
+fn a_late_candidate_does_not_disturb_a_node_that_accepted_commit() {
+    let mut node = Node::new(early()).having_said("NOMINATE x/x + CONFIRM 1x p=1 c=1 h=1");
+    node.hears(&[1, 2, 3], "NOMINATE x/x").is_quiet();
+}
+
+#[test]
+fn nomination_rides_along_while_ballot_one_is_winning() {
+    for (ballot, timed_out) in
+        [("PREPARE 1x p=1x c=1 h=1", "PREPARE 2x p=1x c=1 h=1"), ("CONFIRM 1x p=1 c=1 h=1", "CONFIRM 2x p=1 c=1 h=1")]
+    {
+        let mut node = Node::new(early()).having_said(ballot).led_by(&[0]);
+        assert!(!node.hears(&[1, 2, 3], "PREPARE 1x").is_quiet().slot.wants_proposal());
+        node.hears(&[1, 2], "NOMINATE /y").is_quiet().times_out().says(&format!("NOMINATE /y + {timed_out}"));
+    }
+}
+
+#[test]
+fn nomination_is_never_held_back_unless_a_timer_will_release_it() {
+    let mut node = Node::new(early()).having_said("PREPARE 1x p=1x c=1 h=1");
+    node.hears(&[1, 2], "NOMINATE /y").says("NOMINATE /y + PREPARE 1x p=1x c=1 h=1");
+}
+
+#[test]
+fn nomination_is_not_held_back_after_ballot_one() {
+    let mut node = Node::new(early()).having_said("PREPARE 2x p=2x c=2 h=2");
+    node.hears(&[1, 2, 3], "PREPARE 2x").hears(&[1, 2], "NOMINATE /y").says("NOMINATE /y + PREPARE 2x p=2x c=2 h=2");
+}
