@@ -22,6 +22,8 @@ pub enum ErrorCode {
     MalformedPayment,
     /// A signature in these bytes fails. That says nothing about a well-signed payment with the same id.
     BadSignature,
+    /// No ledger would take this trust edit: it is stale, or lacks a signature.
+    BadEdit,
     Unauthorized,
     /// There is no such route.
     NotFound,
@@ -42,7 +44,7 @@ pub enum ErrorCode {
 impl ErrorCode {
     pub fn http_status(self) -> u16 {
         match self {
-            ErrorCode::BadRequest | ErrorCode::MalformedPayment | ErrorCode::BadSignature => 400,
+            ErrorCode::BadRequest | ErrorCode::MalformedPayment | ErrorCode::BadSignature | ErrorCode::BadEdit => 400,
             ErrorCode::Unauthorized => 401,
             ErrorCode::NotFound | ErrorCode::NotYet | ErrorCode::NoIndex => 404,
             ErrorCode::MethodNotAllowed => 405,

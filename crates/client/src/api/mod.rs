@@ -9,6 +9,7 @@ mod error;
 mod ledger;
 mod node;
 mod text;
+mod trust;
 
 pub use address::{
     Balance, Balances, HistoryEntry, HistoryPage, Movement, OutputInfo, OutputPage, OutputReply, OutputStatus,
@@ -20,6 +21,7 @@ pub use ledger::{
 };
 pub use node::{AssetInfo, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus, Network, NodeStatus};
 pub use text::{Address, Amount};
+pub use trust::{EditInfo, EditList, EditState, EditSubmitted, MapChangePage, TrustMapReply};
 
 /// The most payments in one request.
 pub const MAX_SUBMIT_PAYMENTS: usize = 4_096;

@@ -3,6 +3,7 @@
 mod lines;
 mod routes;
 mod transport;
+mod trust;
 
 pub use lines::{Answers, LedgerStream};
 pub use transport::{Client, ClientError, ClientOptions};

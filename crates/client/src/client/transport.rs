@@ -18,6 +18,7 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
+use trellis_ledger::trust::FollowError;
 
 use crate::api::{ApiError, ErrorCode};
 
@@ -41,6 +42,8 @@ pub enum ClientError {
     Garbled { url: String, cause: String },
     #[error("{0}")]
     Settings(String),
+    #[error(transparent)]
+    MapChange(#[from] FollowError),
 }
 
 impl ClientError {
@@ -49,6 +52,7 @@ impl ClientError {
         match self {
             ClientError::Api(error) => error.retry,
             ClientError::Settings(_) => false,
+            ClientError::MapChange(error) => !matches!(error, FollowError::UnknownFirm(_)),
             ClientError::Unreachable { .. } | ClientError::Silent { .. } | ClientError::Garbled { .. } => true,
         }
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::NodeSet;
+use utoipa::ToSchema;
 
 use super::{Change, MapError, Roster};
 use crate::{Domain, Hash, PublicKey, SecretKey, Signature, encode};
@@ -14,7 +15,7 @@ pub const MAX_EDIT_BYTES: usize = 48 * 1024;
 
 const EDIT: Domain = Domain::new("trellis/trust-edit");
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Edit {
     pub network: Hash,
@@ -28,13 +29,13 @@ pub struct Edit {
 }
 
 /// An admin key's signature on an edit's id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Approval {
     pub signer: PublicKey,
     pub signature: Signature,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SignedEdit {
     pub edit: Edit,
@@ -112,7 +113,7 @@ impl SignedEdit {
     }
 
     /// The keys that signed, if they are enough. Only keys with a say may sign, which bounds the work.
-    pub(super) fn verify(&self, roster: &Roster) -> Result<BTreeSet<PublicKey>, EditError> {
+    pub fn verify(&self, roster: &Roster) -> Result<BTreeSet<PublicKey>, EditError> {
         if encode(&self.edit).len() > MAX_EDIT_BYTES {
             return Err(EditError::TooLarge);
         }

@@ -1,5 +1,6 @@
 //! A small network whose governance the tests drive by hand, one ledger at a time.
 
+mod follower_verifies_each_change;
 mod gate_refuses_harm;
 mod only_endorsed_edits_take_effect;
 

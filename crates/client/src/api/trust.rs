@@ -1,0 +1,79 @@
+//! The trust map, and edits to it.
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::Hash;
+use trellis_ledger::trust::{Edit, MapChange, Refusal, TrustMap};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TrustMapReply {
+    pub as_of: u64,
+    pub hash: Hash,
+    pub map: TrustMap,
+}
+
+/// Consecutive changes of the trust map, oldest first. An empty page means that there are no more up to `as_of`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MapChangePage {
+    pub as_of: u64,
+    pub changes: Vec<MapChange>,
+}
+
+/// The node will put the edit in a ledger. That is no promise that it takes effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EditSubmitted {
+    pub as_of: u64,
+    pub id: Hash,
+}
+
+/// The latest edit of each firm that a ledger has taken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EditList {
+    pub as_of: u64,
+    pub edits: Vec<EditInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EditInfo {
+    pub id: Hash,
+    pub edit: Edit,
+    pub state: EditState,
+    /// The ledger that took it as pending.
+    pub taken_in: u64,
+    /// The close time after which it lapses, unless it is in force by then.
+    pub lapses_ms: u64,
+    /// The ledger that left the map it asked for.
+    pub enacted_in: Option<u64>,
+    /// The validators that have endorsed it for the map in force.
+    pub endorsers: Vec<String>,
+    /// Why this node does not, or did not, endorse it.
+    pub refusal: Option<Refusal>,
+    /// The same, for people.
+    pub reason: Option<String>,
+}
+
+/// Only `enacted` and `lapsed` are final. The others are this node's own view of a pending edit, and may change with
+/// the map or with who is present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EditState {
+    Checking,
+    /// The check ran out of time, which is no endorsement.
+    Undecided,
+    Refused,
+    /// It passed the check, and waits for a quorum of endorsements.
+    Endorsed,
+    Enacted,
+    Lapsed,
+}
+
+impl EditList {
+    pub fn find(&self, id: &Hash) -> Option<&EditInfo> {
+        self.edits.iter().find(|info| info.id == *id)
+    }
+
+    /// The lowest serial that a new edit of `firm` can have.
+    pub fn next_serial(&self, firm: &str) -> u64 {
+        self.edits.iter().find(|info| info.edit.firm == firm).map_or(1, |info| info.edit.serial.saturating_add(1))
+    }
+}
