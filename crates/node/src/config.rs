@@ -1,0 +1,137 @@
+//! The one file that configures a node.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::Hash;
+
+use crate::api::ApiConfig;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The hash of the genesis.
+    pub network: Hash,
+    pub key_file: PathBuf,
+    pub data: PathBuf,
+    pub override_amnesia_from: Option<u64>,
+    #[serde(default)]
+    pub links: LinksConfig,
+    #[serde(default)]
+    pub api: ApiConfig,
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinksConfig {
+    /// `None` listens on the address that the trust map gives this node.
+    pub listen: Option<SocketAddr>,
+    /// `host:port` of nodes to dial whatever their keys.
+    pub seeds: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    pub level: LogLevel,
+    pub json: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read or write the configuration {}: {}", .0.display(), .1)]
+    File(PathBuf, std::io::Error),
+    #[error("{} is not a node's configuration: {}", .0.display(), .1)]
+    Syntax(PathBuf, toml::de::Error),
+    #[error("the configuration cannot be written as TOML: {0}")]
+    Unwritable(#[from] toml::ser::Error),
+    #[error("the seed {0:?} needs the form host:port")]
+    Seed(String),
+}
+
+/// What a written file says of each setting: its table, its key, a comment, and an example for when it is unset.
+const NOTES: &[(&str, &str, &str, &str)] = &[
+    ("", "network", "The hash of the genesis. Data folders and peers of any other network are refused.", ""),
+    ("", "key_file", "This node's private key. Relative paths start from the folder of this file.", ""),
+    ("", "data", "The ledgers, the outputs and the vote journal. One node uses it at a time.", ""),
+    (
+        "",
+        "override_amnesia_from",
+        "Only for a network that cannot go on without this node, after it lost its vote journal: vote from this\n\
+         slot on regardless. It may contradict its earlier votes, and so counts as a liar. Remove it afterwards.",
+        "1000",
+    ),
+    ("links", "listen", "Where peers connect. By default, this node's address in the trust map.", "\"0.0.0.0:7400\""),
+    ("links", "seeds", "Nodes to dial besides the trust map's, for a node that is new or has been away for long.", ""),
+    ("api", "listen", "Where clients connect, and where the console and the metrics are.", ""),
+    ("log", "level", "One of error, warn, info and debug.", ""),
+    ("log", "json", "Write each line as a JSON object.", ""),
+];
+
+impl NodeConfig {
+    /// The defaults, with the key and the data beside the file.
+    pub fn new(network: Hash) -> NodeConfig {
+        NodeConfig {
+            network,
+            key_file: "node.key".into(),
+            data: "data".into(),
+            override_amnesia_from: None,
+            links: LinksConfig::default(),
+            api: ApiConfig::default(),
+            log: LogConfig::default(),
+        }
+    }
+
+    /// Relative paths in the file are taken from its folder.
+    pub fn load(path: &Path) -> Result<NodeConfig, ConfigError> {
+        let text = std::fs::read_to_string(path).map_err(|error| ConfigError::File(path.into(), error))?;
+        let mut config: NodeConfig = toml::from_str(&text).map_err(|error| ConfigError::Syntax(path.into(), error))?;
+        let has_port = |seed: &str| seed.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if let Some(seed) = config.links.seeds.iter().find(|seed| !has_port(seed)) {
+            return Err(ConfigError::Seed(seed.clone()));
+        }
+        let folder = path.parent().unwrap_or(Path::new(""));
+        for path in [&mut config.key_file, &mut config.data] {
+            *path = folder.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Writes it with a comment on each setting.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let mut text = String::from("# The configuration of one Trellis node.\n");
+        for table in format!("\n{}", toml::to_string(self)?).split("\n[") {
+            let (name, settings) = table.split_once('\n').unwrap_or((table, ""));
+            if !name.is_empty() {
+                text += &format!("\n[{name}\n");
+            }
+            text += &annotate(name.trim_end_matches(']'), settings);
+        }
+        std::fs::write(path, text).map_err(|error| ConfigError::File(path.into(), error))
+    }
+}
+
+fn annotate(table: &str, settings: &str) -> String {
+    let mut lines: Vec<&str> = settings.lines().filter(|line| !line.is_empty()).collect();
+    let mut text = String::new();
+    for (_, key, comment, example) in NOTES.iter().filter(|(of, ..)| *of == table) {
+        let set = lines.iter().position(|line| line.starts_with(&format!("{key} = ")));
+        let line = set.map_or_else(|| format!("# {key} = {example}"), |at| lines.remove(at).into());
+        text += &format!("\n# {}\n{line}\n", comment.replace('\n', "\n# "));
+    }
+    text.extend(lines.iter().map(|line| format!("{line}\n")));
+    text
+}
