@@ -1,8 +1,10 @@
-//! How programs talk to a node: the HTTP API's JSON types in [`api`], and a [`Client`] that speaks them.
+//! How programs talk to a node: the HTTP API's JSON types in [`api`], a [`Client`] that speaks them, and a
+//! [`wallet`] built on that.
 //!
 //! `docs/api.md` describes the routes, and every node serves their OpenAPI document at `/openapi.json`.
 
 pub mod api;
 mod client;
+pub mod wallet;
 
 pub use client::{Answers, Client, ClientError, ClientOptions, LedgerStream};

@@ -200,7 +200,7 @@ impl Client {
         ClientError::Unreachable { url: self.url().into(), cause: cause.to_string() }
     }
 
-    pub(super) fn garbled(&self, cause: impl ToString) -> ClientError {
+    pub(crate) fn garbled(&self, cause: impl ToString) -> ClientError {
         ClientError::Garbled { url: self.url().into(), cause: cause.to_string() }
     }
 }

@@ -1,0 +1,128 @@
+//! One asset of a wallet: payers queue here for outputs, and the purse is kept in step with the nodes.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{MutexGuard, Notify};
+use trellis_ledger::{AssetId, Payment, PublicKey};
+
+use super::clock::Clock;
+use super::journal::Record;
+use super::nodes::PATIENCE;
+use super::purse::{Choice, Coin, Need, Purse};
+use super::{Nodes, Outcome};
+use crate::ClientError;
+use crate::api::{ErrorCode, MAX_PAGE};
+
+/// Money that others paid in is noticed this often, and whenever the wallet is short.
+const LISTING_LIFE: Duration = Duration::from_secs(30);
+const MAX_PAGES: usize = 1_024;
+
+pub(super) struct Account {
+    owner: PublicKey,
+    asset: AssetId,
+    purse: Mutex<Purse>,
+    /// Payers are served in order, so that small payments cannot starve a large one.
+    turn: tokio::sync::Mutex<Turn>,
+    waiting: AtomicUsize,
+    settled: Notify,
+    /// A rejection showed that the purse holds something that the ledger does not.
+    doubted: AtomicBool,
+    /// The latest ledger known to have confirmed one of its payments.
+    confirmed_in: AtomicU64,
+}
+
+#[derive(Default)]
+pub(super) struct Turn {
+    pub clock: Clock,
+    listed: Option<Instant>,
+}
+
+impl Account {
+    pub fn new(owner: PublicKey, asset: AssetId) -> Account {
+        let (purse, turn, waiting, settled, doubted, confirmed_in) = Default::default();
+        Account { owner, asset, purse, turn, waiting, settled, doubted, confirmed_in }
+    }
+
+    pub async fn queue(&self) -> MutexGuard<'_, Turn> {
+        struct Waiting<'a>(&'a AtomicUsize);
+        impl Drop for Waiting<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, SeqCst);
+            }
+        }
+        self.waiting.fetch_add(1, SeqCst);
+        let _waiting = Waiting(&self.waiting);
+        self.turn.lock().await
+    }
+
+    pub fn choose(&self, spend: u64, keep: u64, room: usize) -> Choice {
+        let waiting = self.waiting.load(SeqCst) + 1;
+        self.purse.lock().choose(&Need { spend, keep, room, waiting }, Instant::now())
+    }
+
+    /// Returns when a payment has settled since it last returned.
+    pub async fn change_came_back(&self) {
+        self.settled.notified().await;
+    }
+
+    pub fn reserve(&self, record: &Record) {
+        self.purse.lock().reserve(&record.coins, &self.returning(&record.payment));
+    }
+
+    pub fn settle(&self, record: &Record, outcome: Outcome) {
+        let mut first = None;
+        match outcome {
+            Outcome::Confirmed { ledger, first_output } => {
+                self.confirmed_in.fetch_max(ledger, SeqCst);
+                first = Some(first_output);
+            }
+            Outcome::Rejected { .. } => self.doubted.store(true, SeqCst),
+            Outcome::Expired => {}
+        }
+        self.purse.lock().settle(&record.coins, &self.returning(&record.payment), first);
+        self.settled.notify_one();
+    }
+
+    fn returning(&self, payment: &Payment) -> Vec<Coin> {
+        let own = (0..).zip(payment.view().outputs()).filter(|(_, output)| output.owner == self.owner);
+        own.map(|(number, output)| Coin { amount: output.amount, number }).collect()
+    }
+
+    pub fn needs_listing(&self, turn: &Turn) -> bool {
+        self.doubted.load(SeqCst) || turn.listed.is_none_or(|listed| listed.elapsed() > LISTING_LIFE)
+    }
+
+    /// Replaces the free outputs by those that a node lists.
+    pub async fn list(&self, turn: &mut Turn, nodes: &Nodes) -> Result<(), ClientError> {
+        turn.listed = None;
+        self.doubted.store(false, SeqCst);
+        self.purse.lock().forget_free();
+        let (began, confirmed_in) = (Instant::now(), self.confirmed_in.load(SeqCst));
+        let (owner, asset, mut from) = (&self.owner, Some(self.asset), 0);
+        for _ in 0..MAX_PAGES {
+            let page = nodes.ask(|node| async move {
+                let page = node.outputs(owner, asset, from, MAX_PAGE).await?;
+                // An old listing lacks the wallet's own change. It can cost a refusal but no money, so it will do in
+                // the end, and a node that named a ledger far in the future cannot block the wallet.
+                if page.as_of < confirmed_in && began.elapsed() < PATIENCE / 2 {
+                    return Err(ErrorCode::NotYet.because("the node's index lags").into());
+                }
+                Ok(page)
+            });
+            let page = page.await?;
+            let mut purse = self.purse.lock();
+            page.outputs.iter().for_each(|output| purse.add(Coin { amount: output.amount.0, number: output.number }));
+            let Some(next) = page.next else { break };
+            from = next;
+        }
+        turn.listed = Some(Instant::now());
+        Ok(())
+    }
+
+    /// Listings are to reflect at least this ledger.
+    pub fn expect_ledger(&self, sequence: u64) {
+        self.confirmed_in.fetch_max(sequence, SeqCst);
+    }
+}

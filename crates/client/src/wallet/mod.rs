@@ -1,0 +1,40 @@
+//! A wallet: one key, the outputs that it owns, and a record of what it has sent.
+//!
+//! [`Wallet::pay`] reserves outputs, signs, writes the payment to disk, and only then sends it, to one node after
+//! another, until it has a final answer. An idempotency key stands for one payment's bytes for ever: the wallet never
+//! signs a second under the same key, whatever a node says, so neither a crash nor a lying node can make it pay twice.
+//!
+//! ```no_run
+//! # async fn example(key: trellis_ledger::SecretKey, network: trellis_ledger::Hash) -> Result<(), Box<dyn std::error::Error>> {
+//! use trellis_client::Client;
+//! use trellis_client::wallet::{Nodes, Order, Outcome, Wallet};
+//!
+//! let nodes = Nodes::new(vec![Client::new("http://127.0.0.1:7401")?, Client::new("http://127.0.0.1:7403")?])?;
+//! let wallet = Wallet::open(key, network, nodes, "payments".as_ref()).await?;
+//! let payee = "trl1...".parse()?;
+//! let paid = wallet.pay("invoice-1041", &Order::pay(payee, 0, 12_50)).await?;
+//! assert!(matches!(paid.outcome, Outcome::Confirmed { .. }));
+//! # Ok(()) }
+//! ```
+
+mod account;
+mod amount;
+mod clock;
+mod error;
+mod incoming;
+mod journal;
+mod nodes;
+mod order;
+mod paying;
+mod proof;
+mod purse;
+#[cfg(test)]
+mod tests;
+
+pub use amount::{AmountError, format_amount, parse_amount};
+pub use error::WalletError;
+pub use incoming::Incoming;
+pub use nodes::Nodes;
+pub use order::{Order, Outcome, Paid, Source};
+pub use paying::{MAX_KEY_BYTES, Wallet};
+pub use proof::{MapChange, Proof, ProofError};

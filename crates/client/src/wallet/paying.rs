@@ -1,0 +1,208 @@
+//! The way of a payment through the wallet: claim its key, reserve and sign, record, deliver, settle.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedMutexGuard, watch};
+use tokio::task::{JoinHandle, spawn_blocking};
+use trellis_ledger::{Hash, Output, PaymentBuilder, SecretKey, SupplyChange};
+
+use super::account::Account;
+use super::clock::read_network;
+use super::journal::{Journal, Record};
+use super::order::MAX_PARTS;
+use super::purse::{Choice, Coin};
+use super::{Nodes, Order, Paid, WalletError};
+use crate::api::{Address, Network};
+
+pub const MAX_KEY_BYTES: usize = 200;
+
+/// Share it by reference or in an `Arc`: the more payments are asked for at once, the more go in each ledger.
+/// Dropping it stops all sending, which the next [`Wallet::open`] takes up again.
+pub struct Wallet {
+    shared: Arc<Shared>,
+    key: SecretKey,
+    claims: Mutex<HashMap<Vec<u8>, Weak<tokio::sync::Mutex<()>>>>,
+    alive: watch::Sender<()>,
+}
+
+struct Shared {
+    network: Network,
+    nodes: Nodes,
+    journal: Journal,
+    accounts: Vec<Account>,
+}
+
+/// The sole right to act under one idempotency key.
+struct Claim {
+    key: Vec<u8>,
+    _held: OwnedMutexGuard<()>,
+}
+
+impl Wallet {
+    /// `folder` holds the record of this key's payments on this network; without it, idempotency keys are forgotten.
+    /// Payments that it shows to be unanswered are sent again at once.
+    pub async fn open(key: SecretKey, network: Hash, nodes: Nodes, folder: &Path) -> Result<Wallet, WalletError> {
+        let (owner, folder) = (key.public(), folder.to_owned());
+        let described = read_network(&nodes, network).await?;
+        let journal = joined(spawn_blocking(move || Journal::open(&folder, network, owner))).await?;
+        let accounts: Vec<Account> = described.assets.iter().map(|asset| Account::new(owner, asset.id)).collect();
+        accounts.iter().for_each(|account| account.expect_ledger(described.as_of));
+        let shared = Arc::new(Shared { network: described, nodes, journal, accounts });
+        let wallet = Wallet { shared, key, claims: Mutex::default(), alive: watch::Sender::new(()) };
+        for (key, record) in wallet.shared.journal.unanswered()? {
+            wallet.shared.account(&record.order)?.reserve(&record);
+            wallet.send(wallet.claim(key).await, record);
+        }
+        Ok(wallet)
+    }
+
+    pub fn address(&self) -> Address {
+        Address(self.key.public())
+    }
+
+    /// Carries out `order` at most once under `idempotency_key`, and returns the final answer, now and on every later
+    /// call with that key. It waits out a stalled network. To stop waiting, drop the future: that leaves the payment
+    /// either never signed or on its way, and calling again with the same key is right in both cases.
+    pub async fn pay(&self, idempotency_key: &str, order: &Order) -> Result<Paid, WalletError> {
+        if !(1..=MAX_KEY_BYTES).contains(&idempotency_key.len()) {
+            return Err(WalletError::KeyLength);
+        }
+        let claim = self.claim(idempotency_key.into()).await;
+        let record = match self.shared.journal.get(&claim.key)? {
+            Some(record) if record.order != *order => return Err(WalletError::KeyReused(idempotency_key.into())),
+            Some(Record { outcome: Some(outcome), payment, .. }) => {
+                return Ok(Paid { id: payment.view().id(&self.shared.network.network), outcome });
+            }
+            Some(unanswered) => unanswered,
+            None => self.reserve_and_sign(order).await?,
+        };
+        joined(self.send(claim, record)).await
+    }
+
+    async fn claim(&self, key: Vec<u8>) -> Claim {
+        let lock = {
+            let mut claims = self.claims.lock();
+            if claims.len() == claims.capacity() {
+                claims.retain(|_, lock| lock.strong_count() > 0);
+            }
+            let lock = claims.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+            claims.insert(key.clone(), Arc::downgrade(&lock));
+            lock
+        };
+        Claim { key, _held: lock.lock_owned().await }
+    }
+
+    /// Nothing awaits between reserving and returning, so a caller that gives up leaves no output reserved.
+    async fn reserve_and_sign(&self, order: &Order) -> Result<Record, WalletError> {
+        let Shared { network, nodes, .. } = &*self.shared;
+        let (account, (spend, supply_change)) = (self.shared.account(order)?, order.cost()?);
+        let is_issuer = network.assets[usize::from(order.asset)].issuer == self.address();
+        if supply_change.is_some() && !is_issuer {
+            return Err(WalletError::NotIssuer);
+        }
+        // Issuing spends an output too, so an issuer that spent its last could never issue again.
+        let keep = u64::from(is_issuer);
+        let (mut turn, mut just_listed) = (account.queue().await, false);
+        loop {
+            let expiry_ms = turn.clock.expiry_ms(nodes, network.network).await?;
+            if account.needs_listing(&turn) {
+                account.list(&mut turn, nodes).await?;
+                just_listed = true;
+            }
+            match account.choose(spend, keep, MAX_PARTS - order.payees.len()) {
+                Choice::Spend { coins, change } => {
+                    let record = self.sign(order.clone(), supply_change, coins, &change, expiry_ms);
+                    account.reserve(&record);
+                    return Ok(record);
+                }
+                Choice::Merge { coins, total } => {
+                    let record = self.sign(Order::pay(self.address(), order.asset, total), None, coins, &[], expiry_ms);
+                    // No caller's key, being UTF-8, begins with this byte.
+                    let claim = self.claim([&[0xff], &record.payment.view().id(&network.network).0[..]].concat()).await;
+                    account.reserve(&record);
+                    self.send(claim, record);
+                }
+                Choice::Wait => account.change_came_back().await,
+                Choice::Short { available } if just_listed => {
+                    return Err(WalletError::Insufficient {
+                        asset: order.asset,
+                        needed: spend.saturating_add(keep),
+                        available,
+                    });
+                }
+                Choice::Short { .. } => {
+                    account.expect_ledger(read_network(nodes, network.network).await?.as_of);
+                    account.list(&mut turn, nodes).await?;
+                    just_listed = true;
+                }
+            }
+        }
+    }
+
+    fn sign(
+        &self,
+        order: Order,
+        supply: Option<SupplyChange>,
+        coins: Vec<Coin>,
+        change: &[u64],
+        expiry_ms: u64,
+    ) -> Record {
+        let change =
+            change.iter().map(|amount| Output { owner: self.key.public(), asset: order.asset, amount: *amount });
+        let builder = PaymentBuilder {
+            expiry_ms,
+            inputs: coins.iter().map(|coin| coin.number).collect(),
+            outputs: order.outputs().chain(change).collect(),
+            supply_changes: supply.into_iter().collect(),
+            signers: Vec::new(),
+            reference: order.reference.clone(),
+        };
+        let payment = builder.sign(&self.shared.network.network, &[&self.key]);
+        Record {
+            payment: payment.expect("the order and the purse keep every count in range"),
+            order,
+            coins,
+            outcome: None,
+        }
+    }
+
+    /// Sees a reserved payment through in a task of its own, which outlasts the caller but not the wallet.
+    fn send(&self, claim: Claim, record: Record) -> JoinHandle<Result<Paid, WalletError>> {
+        let (shared, mut alive) = (self.shared.clone(), self.alive.subscribe());
+        tokio::spawn(async move {
+            tokio::select! {
+                paid = shared.see_through(&claim, record) => paid,
+                _ = alive.changed() => Err(WalletError::Stopped),
+            }
+        })
+    }
+}
+
+impl Shared {
+    fn account(&self, order: &Order) -> Result<&Account, WalletError> {
+        self.accounts.get(usize::from(order.asset)).ok_or(WalletError::UnknownAsset(order.asset))
+    }
+
+    /// After an error the outputs stay reserved, since the payment may be on disk or with a node all the same.
+    async fn see_through(self: Arc<Shared>, claim: &Claim, record: Record) -> Result<Paid, WalletError> {
+        let id = record.payment.view().id(&self.network.network);
+        self.write(claim, record.clone()).await?;
+        let outcome =
+            self.nodes.deliver(&record.payment).await.map_err(|cause| WalletError::Undelivered { id, cause })?;
+        self.write(claim, Record { outcome: Some(outcome), ..record.clone() }).await?;
+        self.account(&record.order)?.settle(&record, outcome);
+        Ok(Paid { id, outcome })
+    }
+
+    async fn write(self: &Arc<Shared>, claim: &Claim, record: Record) -> Result<(), WalletError> {
+        let (shared, key) = (self.clone(), claim.key.clone());
+        joined(spawn_blocking(move || shared.journal.put(&key, &record))).await
+    }
+}
+
+async fn joined<T>(task: JoinHandle<Result<T, WalletError>>) -> Result<T, WalletError> {
+    task.await.unwrap_or(Err(WalletError::Stopped))
+}

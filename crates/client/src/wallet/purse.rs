@@ -1,0 +1,168 @@
+//! The wallet's outputs of one asset: which to spend, and into how many pieces to cut the change.
+//!
+//! Change can be spent only once it is confirmed, so a wallet can have no more payments in flight than it has
+//! outputs. The purse aims at twice as many outputs as it has payments in flight or waiting. Short of that, each
+//! payment cuts its change into more pieces; well above it, each sweeps up small outputs. So splitting and merging
+//! cost no payments of their own, but for an amount that needs more inputs than one payment can have.
+
+use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::order::MAX_PARTS;
+
+/// It splits no further than this.
+const MAX_POOL: usize = 8_192;
+/// It merges no further than this.
+const MIN_POOL: usize = 8;
+/// Beyond this many it forgets the smallest, until they are listed again.
+const MAX_COINS: usize = 65_536;
+/// How many spent numbers it remembers, to know a node's stale listing when it sees one.
+const MAX_REMEMBERED: usize = 65_536;
+const MAX_SWEPT: usize = 64;
+/// How long after a rush the outputs made for it are kept.
+const RUSH_MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Coin {
+    pub amount: u64,
+    pub number: u64,
+}
+
+pub(super) struct Need {
+    pub spend: u64,
+    /// The least change that must come back.
+    pub keep: u64,
+    /// How many outputs the change may take.
+    pub room: usize,
+    /// How many payments are waiting for outputs, this one included.
+    pub waiting: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Choice {
+    Spend {
+        coins: Vec<Coin>,
+        change: Vec<u64>,
+    },
+    /// The amount needs too many inputs. Make these into one output first.
+    Merge {
+        coins: Vec<Coin>,
+        total: u64,
+    },
+    /// There will be enough when change comes back.
+    Wait,
+    Short {
+        available: u64,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Purse {
+    free: BTreeSet<Coin>,
+    /// Numbers that are reserved or lately spent.
+    taken: HashSet<u64>,
+    spent: VecDeque<u64>,
+    in_flight: usize,
+    /// What the payments in flight pay back to the wallet: how many outputs, and their total.
+    returning: (usize, u128),
+    /// The highest recent demand, and when it was.
+    rush: Option<(usize, Instant)>,
+}
+
+impl Purse {
+    pub fn forget_free(&mut self) {
+        self.free.clear();
+    }
+
+    pub fn add(&mut self, coin: Coin) {
+        if !self.taken.contains(&coin.number) && self.free.insert(coin) && self.free.len() > MAX_COINS {
+            self.free.pop_first();
+        }
+    }
+
+    /// Takes the largest outputs first, which keeps the pieces about even, and so all of them useful.
+    pub fn choose(&mut self, need: &Need, now: Instant) -> Choice {
+        let needed = u128::from(need.spend) + u128::from(need.keep);
+        let (mut coins, mut sum) = (Vec::new(), 0);
+        for coin in self.free.iter().rev() {
+            if sum >= needed {
+                break;
+            }
+            coins.push(*coin);
+            sum += u128::from(coin.amount);
+        }
+        if sum < needed {
+            let available = sum + self.returning.1;
+            return if available >= needed { Choice::Wait } else { Choice::Short { available: clamp(available) } };
+        }
+        if coins.len() > MAX_PARTS {
+            coins.truncate(MAX_PARTS);
+            return Choice::Merge { total: total(&coins), coins };
+        }
+        let demand = self.in_flight + need.waiting;
+        let pool_after = self.free.len() - coins.len() + self.returning.0 + 1;
+        let surplus = pool_after.saturating_sub(MIN_POOL.max(4 * self.note_demand(demand, now)));
+        let swept = surplus.min(MAX_SWEPT).min(MAX_PARTS - coins.len()).min(self.free.len() - coins.len());
+        coins.extend(self.free.iter().take(swept));
+        let change = self.cut(total(&coins) - need.spend, need, demand, coins.len());
+        Choice::Spend { coins, change }
+    }
+
+    fn note_demand(&mut self, demand: usize, now: Instant) -> usize {
+        let higher = self.rush.filter(|(highest, at)| *highest > demand && now < *at + RUSH_MEMORY);
+        self.rush.insert(higher.unwrap_or((demand, now))).0
+    }
+
+    /// Shares the lack of outputs among those that are free, and makes no piece too small for a payment like this one.
+    fn cut(&self, change: u64, need: &Need, demand: usize, spending: usize) -> Vec<u64> {
+        let useful = need.spend.max(1);
+        let free =
+            self.free.range(Coin { amount: useful, number: 0 }..).take(MAX_POOL).count().saturating_sub(spending);
+        let lack = MAX_POOL.min(2 * demand - 1).saturating_sub(free + self.returning.0 + 1);
+        let wanted = need.room.min(1 + lack.div_ceil(free + 1)) as u64;
+        let pieces = wanted.min(change / useful).max(change.min(1));
+        (0..pieces).map(|piece| change / pieces + u64::from(piece < change % pieces)).collect()
+    }
+
+    /// Sets `coins` aside for a payment that pays `returning` back to the wallet.
+    pub fn reserve(&mut self, coins: &[Coin], returning: &[Coin]) {
+        for coin in coins {
+            self.free.remove(coin);
+            self.taken.insert(coin.number);
+        }
+        self.in_flight += 1;
+        self.returning = (self.returning.0 + returning.len(), self.returning.1 + u128::from(total(returning)));
+    }
+
+    /// Ends a reservation: with the number of the payment's first output if it was confirmed. `returning` is as it
+    /// was reserved, each numbered by its place among the payment's outputs.
+    pub fn settle(&mut self, coins: &[Coin], returning: &[Coin], first_output: Option<u64>) {
+        self.in_flight -= 1;
+        self.returning = (self.returning.0 - returning.len(), self.returning.1 - u128::from(total(returning)));
+        let Some(first_output) = first_output else {
+            for coin in coins {
+                self.taken.remove(&coin.number);
+                self.add(*coin);
+            }
+            return;
+        };
+        self.spent.extend(coins.iter().map(|coin| coin.number));
+        for number in self.spent.drain(..self.spent.len().saturating_sub(MAX_REMEMBERED)) {
+            self.taken.remove(&number);
+        }
+        for coin in returning {
+            self.add(Coin { number: first_output.saturating_add(coin.number), ..*coin });
+        }
+    }
+}
+
+fn total(coins: &[Coin]) -> u64 {
+    clamp(coins.iter().map(|coin| u128::from(coin.amount)).sum())
+}
+
+/// No supply reaches 2^64, but a lying node's listing can.
+fn clamp(amount: u128) -> u64 {
+    amount.try_into().unwrap_or(u64::MAX)
+}
