@@ -44,7 +44,7 @@ impl Journal {
             JournalEntry::Vote(vote) => self.vote = Some(*vote),
             JournalEntry::Heard(envelope) => drop(self.heard.insert(envelope.node, envelope)),
             JournalEntry::Amnesia => self.amnesia = true,
-            JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, self.fence.max(slot)),
+            JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, slot),
             JournalEntry::Evidence(evidence) => drop(self.evidence.insert(evidence.liar(), *evidence)),
         }
     }

@@ -9,20 +9,32 @@
 //!
 //! Between calls, everything that the replica can be asked about is durable.
 
+#![expect(clippy::large_enum_variant, reason = "the large variant is a statement, and most messages are")]
+
+mod agreement;
 mod answer;
+mod clients;
+mod coming_back;
 mod config;
+mod dice;
 mod envelope;
 mod evidence;
 mod history;
 mod io;
 mod journal;
+mod lanes;
 mod map_history;
 mod message;
+mod peers;
+mod replica;
+mod report;
+mod seat;
 mod status;
 mod storage;
 mod testimony;
 
 pub use answer::{Answer, TryLater};
+pub use clients::OutputState;
 pub use config::{Config, Tuning};
 pub use envelope::Envelope;
 pub use evidence::Evidence;
@@ -31,6 +43,7 @@ pub use io::{Effect, Halt, Input, Now};
 pub use journal::{Journal, JournalEntry, Vote};
 pub use map_history::MapHistory;
 pub use message::{Channel, Message, Undecodable, WIRE_VERSION};
+pub use replica::Replica;
 pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status};
 pub use storage::{History, LOOSE_BATCH_LEDGERS, Recovered, Storage, StorageError};
 pub use testimony::Testimony;

@@ -1,0 +1,181 @@
+//! The bodies behind the hashes that SCP votes on.
+//!
+//! We vote for a value only when its proposal and every batch are in our log, and synced. So whatever a quorum votes
+//! for, some honest node can still supply after any power cut.
+
+use trellis_ledger::{Batch, Hash, Proposal, PublicKey};
+
+use super::OpenSlot;
+use crate::peers::Cost;
+use crate::{Effect, Halt, Message, Now, Replica};
+
+/// We wait to vote for a close time that is further ahead of our clock than this.
+const MOST_AHEAD_MS: u64 = 1_000;
+/// What is missing is usually on its way already, so the first request waits this long.
+const GRACE_MS: u64 = 120;
+const RETRY_MS: u64 = 400;
+const LONGEST_RETRY_MS: u64 = 2_000;
+const BATCHES_A_REQUEST: usize = 32;
+/// A second proposal is enough to show that its proposer equivocates.
+const PROPOSALS_A_PROPOSER: usize = 2;
+
+pub(super) struct Body {
+    pub proposal: Proposal,
+    pub arrived_ms: u64,
+    /// `None` until we hold all of it.
+    valid: Option<bool>,
+}
+
+impl Body {
+    pub fn is_valid(&self) -> bool {
+        self.valid == Some(true)
+    }
+}
+
+/// Our asking for what one value lacks.
+pub(super) struct Fetch {
+    next_ms: u64,
+    attempts: u64,
+    lacking: usize,
+}
+
+impl OpenSlot {
+    pub(super) fn proposals_by(&self, proposer: &PublicKey) -> usize {
+        self.bodies.values().filter(|body| body.proposal.value.proposer == *proposer).count()
+    }
+
+    /// When the leader that we follow made its proposal, by its own clock.
+    pub fn proposed_close_time_ms(&self) -> Option<u64> {
+        self.bodies.values().filter(|body| body.is_valid()).map(|body| body.proposal.value.close_time_ms).max()
+    }
+}
+
+impl Replica {
+    pub(crate) fn on_proposal(&mut self, now: Now, from: &PublicKey, proposal: Proposal) {
+        let value = &proposal.value;
+        let direct = value.proposer == *from && self.seat.roster.validator(from).is_some();
+        if value.sequence > self.open.sequence && direct {
+            self.early_proposals.insert(*from, proposal);
+        } else if self.open.fetches.contains_key(&value.hash())
+            || direct && self.open.proposals_by(from) < PROPOSALS_A_PROPOSER
+        {
+            self.admit_proposal(now, proposal);
+        }
+    }
+
+    pub(crate) fn admit_proposal(&mut self, now: Now, proposal: Proposal) {
+        let hash = proposal.value.hash();
+        let is_new = proposal.value.sequence == self.open.sequence && !self.open.bodies.contains_key(&hash);
+        // A wrong manifest says nothing about the value, which someone else may still supply whole.
+        if !is_new || !proposal.is_whole() || !proposal.value.is_signed() {
+            return;
+        }
+        let valid = self.state.check_value(&proposal.value).is_err().then_some(false);
+        self.open.fetches.remove(&hash);
+        self.open.bodies.insert(hash, Body { proposal, arrived_ms: now.steady_ms, valid });
+    }
+
+    /// Works on every body that SCP is waiting for. Returns whether one became valid.
+    pub(super) fn gather_bodies(&mut self, now: Now) -> Result<bool, Halt> {
+        let mut validated = false;
+        for wanted in self.open.scp.wanted() {
+            let value = Hash(wanted.0);
+            let Some(body) = self.open.bodies.get(&value) else {
+                self.fetch(now, value, Vec::new());
+                continue;
+            };
+            if body.valid.is_some() {
+                continue;
+            }
+            let (held, missing) = self.pool.sort_out(&body.proposal.manifest);
+            let ahead_ms = body.proposal.value.close_time_ms.saturating_sub(now.wall_ms + MOST_AHEAD_MS);
+            if !missing.is_empty() && held <= self.genesis.charter.max_ledger_bytes {
+                self.fetch(now, value, missing);
+            } else if self.open.scp.externalized() == Some(wanted)
+                || self.is_due(now, now.steady_ms.saturating_add(ahead_ms))
+            {
+                validated |= self.validate(&value)?;
+            }
+        }
+        Ok(validated)
+    }
+
+    /// Settles whether a body is valid, once we hold all of it or more of it than a ledger can have.
+    pub(super) fn validate(&mut self, value: &Hash) -> Result<bool, Halt> {
+        let Some(body) = self.open.bodies.get_mut(value).filter(|body| body.valid.is_none()) else { return Ok(false) };
+        let batches = self.pool.batches(&body.proposal.manifest);
+        let valid = batches.is_some_and(|batches| self.state.check_manifest(&self.genesis, &batches).is_ok());
+        body.valid = Some(valid);
+        if valid {
+            self.storage.keep_proposal(&body.proposal)?;
+            self.must_sync_log |= self.seat.validator().is_some();
+            self.open.scp.validated(trellis_scp::Value(value.0));
+            // The signatures get checked while the votes go round.
+            self.effects.push(Effect::HurryChecks);
+        }
+        Ok(valid)
+    }
+
+    /// Asks for the `missing` batches of `value`, or if there are none, for its proposal.
+    fn fetch(&mut self, now: Now, value: Hash, missing: Vec<Hash>) {
+        let first = Fetch { next_ms: now.steady_ms + GRACE_MS, attempts: 0, lacking: missing.len() };
+        let fetch = self.open.fetches.entry(value).or_insert(first);
+        if missing.len() < std::mem::replace(&mut fetch.lacking, missing.len()) && fetch.attempts > 0 {
+            // Answers are coming in, and asking again would only have them sent twice.
+            fetch.next_ms = fetch.next_ms.max(now.steady_ms + RETRY_MS);
+        }
+        let due = fetch.next_ms <= now.steady_ms;
+        if due {
+            fetch.attempts += 1;
+            fetch.next_ms = now.steady_ms + (fetch.attempts * RETRY_MS).min(LONGEST_RETRY_MS);
+        }
+        let (next_ms, attempts) = (fetch.next_ms, fetch.attempts);
+        self.wake_at(next_ms);
+        self.open.missing.extend(&missing);
+        if !due {
+            return;
+        }
+        let holders = self.holders(&value, attempts);
+        let mut requests: Vec<Message> =
+            missing.chunks(BATCHES_A_REQUEST).map(|hashes| Message::WantBatches(hashes.to_vec())).collect();
+        if requests.is_empty() {
+            // A proposal is small, so asking two makes up for a silent one cheaply.
+            requests = vec![Message::WantProposal(value); 2];
+        }
+        for request in requests {
+            if let Some(holder) = self.dice.pick(&holders) {
+                self.send(holder, request);
+            }
+        }
+    }
+
+    /// Peers that should hold the body: those who voted for it, or have applied it. In case they all withhold it or
+    /// are out of reach, every third attempt goes to anyone.
+    fn holders(&self, value: &Hash, attempt: u64) -> Vec<PublicKey> {
+        let heard = self.memory.journal().heard.values();
+        let voters = heard
+            .filter(|envelope| envelope.slot == self.open.sequence && self.peers.is_linked(&envelope.node))
+            .filter(|envelope| envelope.statement.values().any(|named| named.0 == value.0));
+        let holders: Vec<PublicKey> =
+            voters.map(|envelope| envelope.node).chain(self.peers.keys_at_least(self.open.sequence)).collect();
+        if holders.is_empty() || attempt.is_multiple_of(3) { self.peers.keys_at_least(0).collect() } else { holders }
+    }
+
+    pub(crate) fn serve_proposal(&mut self, to: PublicKey, value: &Hash) {
+        let open = self.open.bodies.get(value).map(|body| &body.proposal);
+        let closed = || self.last_ledgers.iter().find(|ledger| ledger.header.value == *value).map(|it| &it.proposal);
+        if let Some(proposal) = open.or_else(closed) {
+            self.send(to, Message::Proposal(proposal.clone()));
+        }
+    }
+
+    pub(crate) fn serve_batches(&mut self, now: Now, to: PublicKey, hashes: &[Hash]) {
+        for hash in hashes.iter().take(BATCHES_A_REQUEST) {
+            let mut closed = self.last_ledgers.iter().flat_map(|ledger| &ledger.batches);
+            let batch: Option<Batch> = self.pool.get(hash).or_else(|| closed.find(|it| it.hash() == *hash)).cloned();
+            if let Some(batch) = batch.filter(|batch| self.peers.charge(now, &to, Cost::of_sending(batch.size()))) {
+                self.send(to, Message::Batch(batch));
+            }
+        }
+    }
+}

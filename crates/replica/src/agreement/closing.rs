@@ -1,0 +1,144 @@
+//! From a decided value to a durable ledger, and on to the next slot.
+
+use std::sync::Arc;
+
+use trellis_ledger::{Applied, Batch, Checked, Hash, Ledger, Proposal};
+
+use super::OpenSlot;
+use crate::seat::Seat;
+use crate::{Effect, Halt, Now, Replica};
+
+/// How many closed ledgers stay in memory for peers that are a step behind. Others fetch history.
+const LAST_LEDGERS: usize = 3;
+/// A proposal that reached us is taken to have been made no longer ago than this, whatever its close time says.
+const LONGEST_WAY_MS: u64 = 1_000;
+/// A batch that we have held this long before a proposal came should have reached its leader too.
+const SURELY_ARRIVED_MS: u64 = 1_000;
+
+/// All that applying the decided value needs.
+pub(super) struct Decided {
+    proposal: Proposal,
+    batches: Vec<Batch>,
+    checked: Vec<Checked>,
+    arrived_ms: u64,
+}
+
+impl Replica {
+    pub(super) fn decided_body(&mut self) -> Option<Decided> {
+        let body = self.open.bodies.get(&Hash(self.open.scp.externalized()?.0)).filter(|body| body.is_valid())?;
+        let Some(checked) = self.pool.checks(&body.proposal.manifest) else {
+            if !std::mem::replace(&mut self.open.hurried, true) {
+                self.effects.push(Effect::HurryChecks);
+            }
+            return None;
+        };
+        let batches = self.pool.batches(&body.proposal.manifest)?;
+        Some(Decided { proposal: body.proposal.clone(), batches, checked, arrived_ms: body.arrived_ms })
+    }
+
+    /// Whether the open slot needs nothing more from the network.
+    pub(crate) fn holds_decided_body(&self) -> bool {
+        let body = self.open.scp.externalized().and_then(|value| self.open.bodies.get(&Hash(value.0)));
+        body.is_some_and(|body| body.is_valid())
+    }
+
+    pub(super) fn close(&mut self, now: Now, decided: Decided) -> Result<(), Halt> {
+        let Decided { proposal, batches, checked, arrived_ms } = decided;
+        let storage = &mut self.storage;
+        let (ledger, applied) =
+            self.state.close(&self.genesis, proposal, batches, &checked, |number| storage.output(number))?;
+        self.counters.ledgers_agreed += 1;
+        self.counters.first_ballot_ledgers += u64::from(self.open.scp.decided_on_first_ballot());
+        tracing::debug!(
+            sequence = ledger.header.sequence,
+            payments = checked.len(),
+            batches = ledger.batches.len(),
+            round = self.open.scp.round(),
+            counter = self.open.scp.counter(),
+            proposal_after_due_ms = arrived_ms as i64 - self.open.due_ms as i64,
+            decided_after_due_ms = now.steady_ms as i64 - self.open.due_ms as i64,
+            "agreed a ledger"
+        );
+        self.judge_leaders(&ledger, arrived_ms);
+        self.pool.judge_lanes(&ledger, &self.peers);
+        self.can_lead = self.open.voting;
+        self.append(now, ledger, applied, Some(arrived_ms))?;
+        self.announce_tip(now)?;
+        self.update_leaders(now);
+        self.ping_leader(now);
+        Ok(())
+    }
+
+    fn judge_leaders(&mut self, ledger: &Ledger, arrived_ms: u64) {
+        let (sequence, winner) = (ledger.header.sequence, ledger.proposal.value.proposer);
+        let (first, first_key) = (self.open.leaders[0], self.key_of(self.open.leaders[0]));
+        // If the winner was on time, it was first for the others, and the fault is in our own view.
+        let late = arrived_ms >= self.open.due_ms + self.config.tuning.timing.first_round_ms / 2;
+        if first_key != winner && late && self.fit_leaders().contains(first) {
+            self.bench.add(first_key, sequence, "it missed its turn to lead");
+        }
+        let overlooked = self.pool.overlooked(ledger, arrived_ms.saturating_sub(SURELY_ARRIVED_MS));
+        let size: u64 = ledger.batches.iter().map(|batch| batch.size() as u64).sum();
+        if overlooked > size && size < self.genesis.charter.max_firm_bytes / 2 {
+            self.bench.add(winner, sequence, "its ledger left out most of what was waiting");
+        } else if self.open.proposals_by(&winner) == 1 {
+            self.bench.pardon(&winner);
+        }
+        for proposer in self.open.bodies.values().map(|body| body.proposal.value.proposer) {
+            if self.open.proposals_by(&proposer) > 1 {
+                self.bench.add(proposer, sequence, "it made two proposals for one slot");
+            }
+        }
+    }
+
+    /// Takes in a ledger that `state` has just applied, agreed or fetched, and opens the next slot.
+    pub(crate) fn append(
+        &mut self,
+        now: Now,
+        ledger: Ledger,
+        applied: Applied,
+        proposed_ms: Option<u64>,
+    ) -> Result<(), Halt> {
+        self.storage.append_ledger(&ledger, &applied, &self.state)?;
+        self.must_sync_log = true;
+        self.counters.payments_confirmed += applied.confirmations.len() as u64;
+        self.paths = self.paths | self.open.scp.paths();
+        self.tip_roster = self.seat.roster.clone();
+        if self.state.roster().hash() != self.seat.roster.hash() {
+            self.seat = Seat::new(self.state.roster().clone(), &self.key);
+            self.peers.renumber(&self.seat.roster);
+            self.effects.push(Effect::Roster(self.seat.roster.clone()));
+        }
+        self.recent.push(&ledger.header, applied.confirmations, &self.genesis.charter);
+        self.pool.sweep(&self.state);
+        self.settle_pending(now, &ledger)?;
+        self.catch_up.tip_moved(&ledger.header);
+
+        let ledger = Arc::new(ledger);
+        self.effects.push(Effect::Closed(ledger.clone()));
+        self.last_ledgers.push_front(ledger);
+        self.last_ledgers.truncate(LAST_LEDGERS);
+        self.open_next(now, proposed_ms);
+        Ok(())
+    }
+
+    fn open_next(&mut self, now: Now, proposed_ms: Option<u64>) {
+        // Timing from the close time keeps all nodes in step. The bounds keep a wrong clock, ours or the leader's,
+        // from hurrying or holding up the next slot.
+        let ledger_ms = self.genesis.charter.ledger_ms;
+        let by_clock =
+            (now.steady_ms + ledger_ms).saturating_add(self.state.tip().close_time_ms).saturating_sub(now.wall_ms);
+        let latest = proposed_ms.unwrap_or(now.steady_ms) + ledger_ms;
+        let earliest = proposed_ms.map_or(0, |_| latest.saturating_sub(LONGEST_WAY_MS));
+        let due_ms = by_clock.clamp(earliest, latest).max(now.steady_ms);
+
+        self.open = OpenSlot::new(&self.state, &self.seat, &self.config.tuning, due_ms, now);
+        self.restart_scp(now);
+        let sequence = self.open.sequence;
+        let arrived: Vec<_> =
+            self.early_proposals.extract_if(.., |_, early| early.value.sequence <= sequence).collect();
+        for (_, proposal) in arrived {
+            self.admit_proposal(now, proposal);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Who leads a slot. The order affects how soon a slot closes, never what it may decide.
+//!
+//! Every node draws the same schedule from the trust map, and then moves to the back those who would waste a round.
+//! It judges that from what it sees for itself, so no leader can mark another as absent.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::{Domain, Hash, PublicKey};
+use trellis_quorum::{NodeId, NodeSet};
+
+use crate::dice::first_word;
+use crate::seat::Seat;
+use crate::{Message, Now, Replica};
+
+const SCHEDULE: Domain = Domain::new("trellis/leaders");
+/// For how many slots a leader is passed over after its first failure. Each further one makes it four times as many.
+const FIRST_BENCH_SLOTS: u64 = 64;
+const LONGEST_BENCH_SLOTS: u64 = 4_096;
+
+/// Firms are drawn by how many firms trust them, so running more validators wins a firm no more turns. Nothing that a
+/// proposer can choose goes into the draw.
+pub(super) fn schedule(network: &Hash, sequence: u64, seat: &Seat) -> Vec<NodeId> {
+    let mut weights: Vec<u64> = seat.trusted_by.iter().map(|trusting| trusting + 1).collect();
+    let mut turns = Vec::new();
+    for place in 0..weights.len() {
+        let draw = first_word(&SCHEDULE.hash_of(&(network, sequence, place as u64)));
+        let mut ticket = (draw >> 16) % weights.iter().sum::<u64>();
+        let firm =
+            weights.iter().take_while(|weight| ticket.checked_sub(**weight).map(|t| ticket = t).is_some()).count();
+        weights[firm] = 0;
+        let validators = seat.roster.nodes_of(firm) & seat.roster.validators();
+        let (first, count) = (usize::from(draw as u16), validators.len());
+        turns.extend(validators.iter().enumerate().map(|(index, node)| ((index + first) % count, place, node)));
+    }
+    // Each firm has a turn before any has a second, since a firm's validators tend to fail together.
+    turns.sort_unstable();
+    turns.into_iter().map(|(_, _, node)| node).collect()
+}
+
+/// Leaders that looked present, and then failed their turn.
+#[derive(Default)]
+pub(crate) struct Bench(BTreeMap<PublicKey, Sentence>);
+
+struct Sentence {
+    until: u64,
+    slots: u64,
+    why: &'static str,
+}
+
+impl Bench {
+    pub(super) fn add(&mut self, leader: PublicKey, sequence: u64, why: &'static str) {
+        let slots = match self.0.get(&leader) {
+            Some(served) if served.until <= sequence => (4 * served.slots).min(LONGEST_BENCH_SLOTS),
+            Some(_) => return,
+            None => FIRST_BENCH_SLOTS,
+        };
+        self.0.insert(leader, Sentence { until: sequence + slots, slots, why });
+    }
+
+    /// A leader whose value won was followed by a quorum. Pardoning it brings our view back in line with theirs.
+    pub(super) fn pardon(&mut self, leader: &PublicKey) {
+        self.0.remove(leader);
+    }
+
+    pub fn benched(&self, sequence: u64) -> impl Iterator<Item = (&PublicKey, &'static str)> {
+        self.0.iter().filter(move |(_, sentence)| sentence.until > sequence).map(|(key, sentence)| (key, sentence.why))
+    }
+}
+
+impl Replica {
+    /// The validators that keep up with the ledgers. Everyone sends everyone a seal, so this costs no message.
+    /// Asking for the ledger before the tip leaves a whole slot for seals to arrive, so that nodes agree on the answer.
+    pub(crate) fn present(&self) -> NodeSet {
+        let others = self.peers.at_least(self.tip().saturating_sub(1));
+        self.seat.me.map_or(others, |me| others.with(me)) & self.seat.roster.validators()
+    }
+
+    pub(super) fn fit_leaders(&self) -> NodeSet {
+        let mut willing = self.peers.willing_to_lead();
+        if let Some(me) = self.seat.me.filter(|_| self.can_lead) {
+            willing.insert(me);
+        }
+        let benched = self.bench.benched(self.open.sequence).filter_map(|(key, _)| self.seat.roster.id(key));
+        (willing & self.present()) - benched.collect()
+    }
+
+    pub(super) fn update_leaders(&mut self, now: Now) {
+        // Once we have a ballot the order has done its work, unless the slot is in trouble.
+        if (self.open.scp.counter() == 0 || self.open.is_troubled()) && std::mem::take(&mut self.open.leaders_stale) {
+            let (fit, present) = (self.fit_leaders(), self.present());
+            let mut leaders = self.open.schedule.clone();
+            leaders.sort_by_key(|node| (!fit.contains(*node), !present.contains(*node)));
+            self.open.leaders_untold |= leaders != self.open.leaders;
+            self.open.leaders = leaders;
+        }
+        // SCP never forgets a leader, and two live ones split the first ballot. So it hears of the order no sooner
+        // than it must, when all that will be known about who is present is known.
+        let first = self.key_of(self.open.leaders[0]);
+        if self.open.leaders_untold && (self.is_due(now, self.open.due_ms) || self.open.proposals_by(&first) > 0) {
+            self.open.scp.set_leaders(self.open.leaders.clone(), self.open.due_ms);
+            self.open.leaders_untold = false;
+        }
+    }
+
+    /// Keeps the way to the next leader measured, for [`Replica::step_lane`].
+    pub(super) fn ping_leader(&mut self, now: Now) {
+        if self.seat.validator().is_some() {
+            self.send_to(NodeSet::EMPTY.with(self.open.leaders[0]), Message::Ping(now.steady_ms));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! Our turn to propose.
+
+use trellis_ledger::Proposal;
+
+use crate::{Halt, Message, Now, Replica};
+
+impl Replica {
+    /// Returns whether we proposed.
+    pub(super) fn propose(&mut self, now: Now) -> Result<bool, Halt> {
+        // SCP would also let us lead if we once took those ahead of us for absent, and they have since turned up.
+        let rounds = self.open.scp.round() as usize;
+        let our_turn = self.open.leaders.iter().take(rounds).any(|leader| Some(*leader) == self.seat.me);
+        if !(our_turn && self.open.scp.wants_proposal() && self.open.proposed.is_none()) {
+            return Ok(false);
+        }
+        if rounds == 1 && !self.is_due(now, self.open.due_ms) {
+            return Ok(false);
+        }
+        self.cut(now)?;
+        let manifest = self.pool.choose(&self.state, &self.genesis.charter, self.dice.roll());
+        let close_time_ms = now.wall_ms.max(self.state.tip().close_time_ms.saturating_add(1));
+        let proposal = Proposal::sign(&self.config.key, self.state.tip(), close_time_ms, manifest);
+        let value = proposal.value.hash();
+        self.open.proposed = Some(value);
+        self.admit_proposal(now, proposal.clone());
+        if self.validate(&value)? {
+            self.broadcast(Message::Proposal(proposal));
+            self.open.scp.propose(trellis_scp::Value(value.0));
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,97 @@
+//! What happens when a slot is overdue: asking everyone to repeat themselves, and going around broken links.
+//!
+//! Nothing is resent or relayed in a slot that goes well. A node that is waiting pulls what it lacks.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::PublicKey;
+use trellis_quorum::{MAX_NODES, NodeSet};
+
+use crate::{Effect, Halt, Message, Now, Replica};
+
+/// A slot is overdue this long after its proposal was due. Later reminders come as far apart.
+const OVERDUE_MS: u64 = 2_000;
+/// A linked peer that has said nothing for this long, though reminded, is taken to be cut off from us.
+const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
+const LEASE_MS: u64 = 20_000;
+/// How many peers are asked to relay at a time. They are drawn afresh at each reminder.
+const RELAYS_ASKED: usize = 2;
+
+#[derive(Default)]
+pub(crate) struct Relays {
+    /// For each node, who wants its words passed on, and until when.
+    leases: BTreeMap<PublicKey, BTreeMap<PublicKey, u64>>,
+}
+
+impl Replica {
+    pub(crate) fn is_overdue(&self, now: Now, times: u64) -> bool {
+        now.steady_ms >= self.open.due_ms + times * OVERDUE_MS
+    }
+
+    pub(crate) fn step_relays(&mut self, now: Now) {
+        if self.seat.me.is_none() || self.catch_up.is_replaying() || self.holds_decided_body() {
+            return;
+        }
+        if self.is_due(now, self.open.due_ms.max(self.open.reminded_ms) + OVERDUE_MS) {
+            self.open.reminders += 1;
+            self.remind(now);
+        }
+    }
+
+    pub(crate) fn remind(&mut self, now: Now) {
+        self.open.reminded_ms = now.steady_ms;
+        self.wake_at(now.steady_ms + OVERDUE_MS);
+        let (slot, heard) = (self.open.sequence, self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS)));
+        let unheard = (self.seat.roster.validators() - heard).iter().map(|node| self.key_of(node));
+        let unheard: Vec<PublicKey> = unheard.filter(|key| *key != self.key).collect();
+        let candidates: Vec<_> = heard.iter().collect();
+        let relays: NodeSet = (0..RELAYS_ASKED).filter_map(|_| self.dice.pick(&candidates)).collect();
+        self.send_to(relays, Message::Waiting { slot, unheard });
+        self.send_to(self.peers.linked() - relays, Message::Waiting { slot, unheard: Vec::new() });
+    }
+
+    pub(crate) fn on_waiting(
+        &mut self,
+        now: Now,
+        from: PublicKey,
+        slot: u64,
+        unheard: &[PublicKey],
+    ) -> Result<(), Halt> {
+        self.peers.reached(&from, slot.saturating_sub(1));
+        // Our tip goes to everyone who asks, so that a silent node shows that its link works.
+        self.send(from, self.closed_message(self.state.tip().clone()));
+        if slot == self.open.sequence {
+            self.repeat_ourselves(from);
+        } else if let Some(header) = self.header(slot)?.filter(|_| slot < self.tip()) {
+            self.send(from, self.closed_message(header));
+        }
+        if self.seat.roster.id(&from).is_none() {
+            return Ok(());
+        }
+        for node in unheard.iter().take(MAX_NODES) {
+            if self.seat.roster.validator(node).is_none() {
+                continue;
+            }
+            self.relays.leases.entry(*node).or_default().insert(from, now.steady_ms + LEASE_MS);
+            if let Some(envelope) = self.memory.journal().heard.get(node).filter(|envelope| envelope.slot >= slot) {
+                self.send(from, Message::Statement(envelope.clone()));
+            }
+        }
+        if !unheard.is_empty() {
+            self.serve_seals(from, slot)?;
+        }
+        Ok(())
+    }
+
+    /// Passes on news of `node`, which came by way of `from`, to those who cannot hear it themselves.
+    pub(super) fn relay(&mut self, now: Now, from: &PublicKey, node: &PublicKey, message: impl FnOnce() -> Message) {
+        let Some(leases) = self.relays.leases.get_mut(node) else { return };
+        leases.retain(|_, until_ms| *until_ms > now.steady_ms);
+        let to: Vec<PublicKey> = leases.keys().filter(|to| *to != from).copied().collect();
+        if leases.is_empty() {
+            self.relays.leases.remove(node);
+        } else if !to.is_empty() {
+            self.effects.push(Effect::Send { to, message: message() });
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Sending our seal, and collecting everyone's.
+//!
+//! Seals do four jobs. They make receipts. They prove history to a node that is behind. They tell who is present. And
+//! to a node still in the slot, a seal is as good as its signer's EXTERNALIZE.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::{Header, PublicKey, Seal};
+use trellis_quorum::{MAX_NODES, NodeSet};
+use trellis_scp::Statement;
+
+use super::OpenSlot;
+use crate::peers::Cost;
+use crate::seat::Seat;
+use crate::{Effect, Evidence, Halt, Message, Now, Replica};
+
+/// Seals trickle in, and go to the log together this often.
+const SAVE_EVERY_MS: u64 = 1_000;
+
+impl OpenSlot {
+    pub(super) fn count_seal(&mut self, seat: &Seat, header: &Header, seal: &Seal) {
+        if let Some(signer) = seat.roster.validator(&seal.signer) {
+            self.scp.receive(signer, &Statement::externalized(trellis_scp::Value(header.value.0))).ok();
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn on_seals(&mut self, now: Now, from: &PublicKey, header: &Header, seals: &[Seal]) -> Result<(), Halt> {
+        if !self.seals.takes(self.tip(), header.sequence) {
+            return Ok(());
+        }
+        let hash = header.hash();
+        for seal in seals.iter().take(MAX_NODES) {
+            if !self.may_seal(&seal.signer) {
+                continue;
+            }
+            if let Some((sealed, held)) = self.seals.held(header.sequence, &seal.signer) {
+                if sealed != header {
+                    let pair = [(sealed.clone(), held), (header.clone(), *seal)];
+                    self.weigh_evidence(now, from, Evidence::Seals(Box::new(pair)));
+                }
+                continue;
+            }
+            // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it.
+            if seal.signer == *from
+                || self.peers.charge(now, from, Cost::SIGNATURE) && seal.is_for(&self.network, header)
+            {
+                self.seals.insert(header, hash, *seal);
+                if header.sequence == self.open.sequence {
+                    self.open.count_seal(&self.seat, header, seal);
+                }
+                self.relay(now, from, &seal.signer, || Message::Seals { header: header.clone(), seals: vec![*seal] });
+            }
+        }
+        self.check_tip_against_seals()
+    }
+
+    /// A ledger that changes the map is sealed by the validators of the old one.
+    fn may_seal(&self, key: &PublicKey) -> bool {
+        self.seat.roster.validator(key).or_else(|| self.tip_roster.validator(key)).is_some()
+    }
+
+    fn check_tip_against_seals(&self) -> Result<(), Halt> {
+        let (tip, roster) = (self.state.tip(), &self.tip_roster);
+        let Some(me) = roster.id(&self.key) else { return Ok(()) };
+        let mut rivals = self.seals.headers(tip.sequence).filter(|header| *header != tip);
+        match rivals.find(|rival| roster.fbas().satisfies(me, &self.seals.sealers(rival, roster))) {
+            Some(rival) => Err(Halt::Outsealed { sequence: tip.sequence, ours: tip.hash(), theirs: rival.hash() }),
+            None => Ok(()),
+        }
+    }
+
+    /// Our word that we have applied `header`'s ledger.
+    pub(crate) fn closed_message(&self, header: Header) -> Message {
+        Message::Closed { seal: self.own_seal(&header), header, can_lead: self.can_lead }
+    }
+
+    fn own_seal(&self, header: &Header) -> Option<Seal> {
+        let held = self.seals.held(header.sequence, &self.key).filter(|(sealed, _)| *sealed == header);
+        let sign = || self.may_seal(&self.key).then(|| Seal::sign(&self.network, &self.config.key, header));
+        held.map(|(_, seal)| seal).or_else(sign)
+    }
+
+    pub(crate) fn announce_tip(&mut self, now: Now) -> Result<(), Halt> {
+        let (tip, key) = (self.state.tip().clone(), self.key);
+        self.on_seals(now, &key, &tip, self.own_seal(&tip).as_slice())?;
+        let to = self.peers.keys_at_least(0).collect();
+        self.effects.push(Effect::Send { to, message: self.closed_message(tip) });
+        Ok(())
+    }
+
+    /// The header of a ledger that we have applied.
+    pub(crate) fn header(&self, sequence: u64) -> Result<Option<Header>, Halt> {
+        let mut at_hand = self.last_ledgers.iter().map(|ledger| &ledger.header).chain([self.state.tip()]);
+        match at_hand.find(|header| header.sequence == sequence) {
+            Some(header) => Ok(Some(header.clone())),
+            None => Ok(self.history.header(sequence)?),
+        }
+    }
+
+    /// All the seals that we hold on one of our ledgers. Those that came straight from their signers are unchecked.
+    pub fn seals(&mut self, sequence: u64) -> Result<Vec<Seal>, Halt> {
+        let Some(header) = self.header(sequence)? else { return Ok(Vec::new()) };
+        let in_memory = self.seals.on(sequence).filter(|(sealed, _)| **sealed == header).map(|(_, seal)| seal);
+        let all = self.history.seals(sequence)?.into_iter().chain(in_memory).chain(self.own_seal(&header));
+        Ok(all.map(|seal| (seal.signer, seal)).collect::<BTreeMap<_, _>>().into_values().collect())
+    }
+
+    /// Asks those whom we trust for their seals on a ledger, as when we hold too few for a receipt.
+    pub fn want_seals(&mut self, now: Now, sequence: u64) -> Result<(), Halt> {
+        self.seals.want(sequence);
+        let trusted = self.seat.me.map_or(NodeSet::EMPTY, |me| self.seat.roster.fbas().quorum_set(me).members());
+        // One more peer, drawn afresh, in case those are out of reach or we have no quorum set yet.
+        let others: Vec<PublicKey> = self.peers.keys_at_least(sequence).collect();
+        if let Some(other) = self.dice.pick(&others) {
+            self.send(other, Message::WantSeals(sequence));
+        }
+        self.send_to(if self.seat.me.is_some() { trusted } else { self.peers.linked() }, Message::WantSeals(sequence));
+        self.wake_at(now.steady_ms);
+        Ok(())
+    }
+
+    pub(crate) fn serve_seals(&mut self, to: PublicKey, sequence: u64) -> Result<(), Halt> {
+        if let Some(header) = self.header(sequence)? {
+            let seals = self.seals(sequence)?;
+            self.send(to, Message::Seals { header, seals });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn save_seals(&mut self, now: Now) -> Result<(), Halt> {
+        if now.steady_ms < self.seals.saved_ms + SAVE_EVERY_MS && !self.must_sync_log {
+            return Ok(());
+        }
+        self.seals.saved_ms = now.steady_ms;
+        for sequence in self.seals.unsaved_up_to(self.tip()) {
+            let Some(header) = self.header(sequence)? else { continue };
+            self.save_seals_on(&header)?;
+        }
+        self.seals.prune(self.tip());
+        Ok(())
+    }
+
+    pub(crate) fn save_seals_on(&mut self, header: &Header) -> Result<(), Halt> {
+        let seals = self.seals.take_unsaved(header);
+        if header.sequence > 0 && !seals.is_empty() {
+            self.storage.append_seals(header.sequence, &seals)?;
+        }
+        Ok(())
+    }
+}

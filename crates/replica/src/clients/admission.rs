@@ -1,0 +1,100 @@
+//! Answering clients from the tip.
+
+use trellis_ledger::{Hash, Output, Payment, Rejection};
+
+use crate::{Answer, Halt, Now, Replica, TryLater};
+
+/// With a blocking set this many ledgers ahead, a client is better off with another node.
+const TOO_FAR_BEHIND: u64 = 3;
+/// After this many reminders' time without a ledger, a client is better off with another node.
+const STALLED_AFTER: u64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutputState {
+    Unspent(Output),
+    Spent,
+    NotYet,
+}
+
+impl Replica {
+    /// The caller has checked that every signer signed `id`. After [`Answer::Pending`], an
+    /// [`Effect::Answers`](crate::Effect::Answers) follows.
+    pub fn submit(&mut self, now: Now, payment: Payment, id: Hash) -> Result<Answer, Halt> {
+        if !self.is_serving() {
+            return Ok(Answer::TryLater(TryLater::NotInSync));
+        }
+        if self.pending.answer(&id) == Some(Answer::Pending) {
+            return Ok(Answer::Pending);
+        }
+        if let Some(answer) = self.verdict(now, &payment, &id)? {
+            self.pending.conclude(&id, answer);
+            return Ok(answer);
+        }
+        let contested = || self.pending.contested_input(&payment).map(|input| TryLater::InputPending { input });
+        if let Some(why) = self.refusal(now).or_else(contested) {
+            return Ok(Answer::TryLater(why));
+        }
+        self.lane.push(now, id, &payment);
+        self.pending.insert(id, payment);
+        Ok(Answer::Pending)
+    }
+
+    /// Why a new payment would be turned away now.
+    pub fn refusal(&self, now: Now) -> Option<TryLater> {
+        let validators = (self.seat.colleagues & self.seat.roster.validators()).len().max(1) as u64;
+        if !self.is_serving() || self.is_behind_by(TOO_FAR_BEHIND) {
+            Some(TryLater::NotInSync)
+        } else if self.is_overdue(now, STALLED_AFTER) {
+            Some(TryLater::Stalled)
+        } else if self.pending.is_over(self.genesis.charter.max_firm_bytes * 3 / 2 / validators) {
+            Some(TryLater::Overloaded)
+        } else if self.seat.validator().is_none() && self.packer().is_none() {
+            Some(TryLater::NoValidator)
+        } else {
+            None
+        }
+    }
+
+    /// What to say of a payment that the next ledger could not take, or `None` if it could.
+    pub(super) fn verdict(&mut self, now: Now, payment: &Payment, id: &Hash) -> Result<Option<Answer>, Halt> {
+        let (charter, expiry_ms) = (&self.genesis.charter, payment.view().expiry_ms());
+        // Expiry is judged by close times alone. Our clock only spares a payment from being called too early.
+        let opens_ms = expiry_ms.saturating_sub(charter.max_lifetime_ms).min(now.wall_ms);
+        let soonest_ms = self.state.tip().close_time_ms.saturating_add(1).max(opens_ms);
+        let storage = &mut self.storage;
+        let Err(rejection) =
+            self.state.judge(&self.genesis, payment.view(), soonest_ms, |input| storage.output(input))?
+        else {
+            return Ok(None);
+        };
+        Ok(Some(match rejection {
+            // A copy of a confirmed payment fails in just these ways.
+            Rejection::SpentInput { .. } | Rejection::Expired => match self.recent.confirmed(id) {
+                Some(confirmed) => confirmed,
+                None if !self.recent.covers(expiry_ms, charter) => Answer::Unknown,
+                None if rejection == Rejection::Expired => Answer::Expired,
+                None => Answer::Rejected(rejection),
+            },
+            _ if rejection.is_for_good() => Answer::Rejected(rejection),
+            _ => self.recent.confirmed(id).unwrap_or(Answer::TryLater(TryLater::NotYet(rejection))),
+        }))
+    }
+
+    /// What we know of a payment by its id alone.
+    pub fn payment(&self, id: &Hash) -> Answer {
+        if !self.is_serving() {
+            return Answer::TryLater(TryLater::NotInSync);
+        }
+        self.pending.answer(id).or_else(|| self.recent.confirmed(id)).unwrap_or(Answer::Unknown)
+    }
+
+    pub fn output(&mut self, number: u64) -> Result<OutputState, Halt> {
+        Ok(if number >= self.state.tip().output_count {
+            OutputState::NotYet
+        } else if self.state.spent().is_spent(number) {
+            OutputState::Spent
+        } else {
+            OutputState::Unspent(self.storage.output(number)?)
+        })
+    }
+}

@@ -1,0 +1,9 @@
+//! What clients are told. `confirmed`, `rejected` and `expired` are final, so each is said only when it is certain.
+
+mod admission;
+mod pending;
+mod recent;
+
+pub use admission::OutputState;
+pub(crate) use pending::{Pending, Place};
+pub(crate) use recent::Recent;

@@ -1,0 +1,165 @@
+//! The payments that this node has taken on. It sees each into a ledger, packing it again if it is passed over.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use trellis_ledger::{Hash, Ledger, MAX_BATCH_BYTES, Payment, PublicKey};
+
+use crate::{Answer, Effect, Halt, Now, Replica};
+
+/// How many refusals are remembered for clients that ask by id.
+const MOST_REFUSALS: usize = 1 << 15;
+/// A batch that two ledgers with room have left out, over at least this long, is taken for lost.
+const LOST_LEDGERS: u64 = 2;
+const LOST_MS: u64 = 1_500;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Place {
+    Queue,
+    /// In our batch of this number.
+    Batch(u64),
+    HandedTo(PublicKey),
+}
+
+struct Entry {
+    payment: Payment,
+    place: Place,
+    /// The tip and the time when it got there.
+    placed_at: u64,
+    placed_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Pending {
+    entries: BTreeMap<Hash, Entry>,
+    /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
+    inputs: BTreeSet<u64>,
+    bytes: u64,
+    /// While ledgers are full, how many bytes may be pending: more would only wait longer.
+    share: Option<u64>,
+    refusals: BTreeMap<Hash, Answer>,
+    refusal_order: VecDeque<Hash>,
+}
+
+impl Pending {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(super) fn answer(&self, id: &Hash) -> Option<Answer> {
+        if self.entries.contains_key(id) { Some(Answer::Pending) } else { self.refusals.get(id).copied() }
+    }
+
+    pub(super) fn is_over(&self, most_bytes: u64) -> bool {
+        self.bytes >= self.share.map_or(most_bytes, |share| share.min(most_bytes))
+    }
+
+    pub(super) fn contested_input(&self, payment: &Payment) -> Option<u64> {
+        payment.view().inputs().find(|input| self.inputs.contains(input))
+    }
+
+    pub(super) fn insert(&mut self, id: Hash, payment: Payment) {
+        self.inputs.extend(payment.view().inputs());
+        self.bytes += payment.bytes().len() as u64;
+        self.entries.insert(id, Entry { payment, place: Place::Queue, placed_at: 0, placed_ms: 0 });
+    }
+
+    pub fn queued(&self, id: &Hash) -> Option<&Payment> {
+        self.entries.get(id).filter(|entry| entry.place == Place::Queue).map(|entry| &entry.payment)
+    }
+
+    pub fn place(&mut self, id: &Hash, place: Place, tip: u64, now: Now) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            (entry.place, entry.placed_at, entry.placed_ms) = (place, tip, now.steady_ms);
+        }
+    }
+
+    pub(super) fn conclude(&mut self, id: &Hash, answer: Answer) {
+        if let Some(entry) = self.entries.remove(id) {
+            for input in entry.payment.view().inputs() {
+                self.inputs.remove(&input);
+            }
+            self.bytes -= entry.payment.bytes().len() as u64;
+        }
+        if matches!(answer, Answer::Rejected(_) | Answer::Expired) && self.refusals.insert(*id, answer).is_none() {
+            self.refusal_order.push_back(*id);
+            if self.refusal_order.len() > MOST_REFUSALS {
+                self.refusal_order.pop_front().and_then(|oldest| self.refusals.remove(&oldest));
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// Answers what the new tip has settled, and queues again what it has passed over.
+    pub(crate) fn settle_pending(&mut self, now: Now, ledger: &Ledger) -> Result<(), Halt> {
+        let crowded = self.update_share(ledger);
+        let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
+        let (mut answers, mut doubtful) = (Vec::new(), Vec::new());
+        for (id, entry) in &self.pending.entries {
+            let waited = tip - entry.placed_at.min(tip);
+            let patience = if crowded { 3 * LOST_LEDGERS } else { LOST_LEDGERS };
+            let lost = waited >= patience && now.steady_ms >= entry.placed_ms + LOST_MS;
+            let again = match entry.place {
+                Place::Queue => false,
+                Place::Batch(number) => number <= lane_tip || lost,
+                Place::HandedTo(_) => lost,
+            };
+            // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
+            let beaten = || entry.payment.view().inputs().any(|input| self.state.spent().is_spent(input));
+            match self.recent.confirmed_by_tip(id) {
+                Some(confirmed) => answers.push((*id, confirmed)),
+                None if again || beaten() => doubtful.push((*id, entry.payment.clone())),
+                None => {}
+            }
+        }
+        for (id, payment) in doubtful {
+            match self.verdict(now, &payment, &id)? {
+                Some(answer) => answers.push((id, answer)),
+                None => self.queue_again(now, id, &payment),
+            }
+        }
+        self.finish(answers);
+        Ok(())
+    }
+
+    /// Returns whether `ledger` had no room for more of ours.
+    fn update_share(&mut self, ledger: &Ledger) -> bool {
+        let (roster, charter) = (&self.seat.roster, &self.genesis.charter);
+        let (mut all, mut firm, mut own) = (0, 0, 0);
+        for batch in &ledger.batches {
+            let size = batch.size() as u64;
+            all += size;
+            firm +=
+                if roster.id(&batch.lane()).is_some_and(|node| self.seat.colleagues.contains(node)) { size } else { 0 };
+            own += if batch.lane() == self.key { size } else { 0 };
+        }
+        let nearly = |bytes: u64, ceiling: u64| bytes + MAX_BATCH_BYTES as u64 > ceiling;
+        let crowded = nearly(all, charter.max_ledger_bytes) || nearly(firm, charter.max_firm_bytes);
+        // Two ledgers' worth keeps the next one full, and lets a lane that had less than its share grow into it.
+        let ours = own.max(firm / self.seat.colleagues.len().max(1) as u64);
+        self.pending.share = crowded.then_some(2 * ours + MAX_BATCH_BYTES as u64);
+        crowded
+    }
+
+    pub(crate) fn take_back_handoffs(&mut self, now: Now, validator: &PublicKey) {
+        let handed = self.pending.entries.iter().filter(|(_, entry)| entry.place == Place::HandedTo(*validator));
+        let handed: Vec<(Hash, Payment)> = handed.map(|(id, entry)| (*id, entry.payment.clone())).collect();
+        for (id, payment) in handed {
+            self.queue_again(now, id, &payment);
+        }
+    }
+
+    fn queue_again(&mut self, now: Now, id: Hash, payment: &Payment) {
+        self.pending.place(&id, Place::Queue, self.state.tip().sequence, now);
+        self.lane.push(now, id, payment);
+    }
+
+    pub(crate) fn finish(&mut self, answers: Vec<(Hash, Answer)>) {
+        for (id, answer) in &answers {
+            self.pending.conclude(id, *answer);
+        }
+        if !answers.is_empty() {
+            self.effects.push(Effect::Answers(answers));
+        }
+    }
+}

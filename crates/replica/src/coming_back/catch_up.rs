@@ -1,0 +1,221 @@
+//! Catching up: first a run of headers, proved by seals on its last, and then their bodies from many peers at once.
+//!
+//! A run ends where the trust map changes, so each is proved under the map that we already trust. That is how a node
+//! that was away walks forward to the current map.
+
+use std::collections::VecDeque;
+
+use trellis_ledger::{Batch, Header, Ledger, PublicKey, Seal};
+
+use trellis_quorum::NodeSet;
+
+use super::downloads::Downloads;
+use crate::history::MAX_HEADERS;
+use crate::{CatchUpStatus, Halt, HistoryReply, HistoryRequest, Message, Now, Replica};
+
+/// Nearer than this, peers still have the bodies in memory, and the open slot finishes by their seals.
+const FAR: u64 = 3;
+/// How long the open slot gets to do that.
+const PATIENCE_MS: u64 = 1_500;
+const HEADERS_TIMEOUT_MS: u64 = 2_000;
+/// A turn replays no more than this, so that the node goes on hearing its peers.
+const REPLAY_BYTES_A_TURN: usize = 16 << 20;
+
+/// A peer that we have asked for headers.
+struct Source {
+    peer: PublicKey,
+    until_ms: u64,
+    /// What it sent, linked to our tip, but not yet proved.
+    headers: Vec<Header>,
+}
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    /// Since when some peer has claimed to be past our tip.
+    behind_since_ms: Option<u64>,
+    source: Option<Source>,
+    /// The headers after our tip that seals have proved.
+    proved: VecDeque<Header>,
+    downloads: Downloads,
+    /// The tip and the time when this catching up began.
+    began: Option<(u64, u64)>,
+}
+
+impl CatchUp {
+    pub fn is_replaying(&self) -> bool {
+        !self.proved.is_empty()
+    }
+
+    pub fn tip_moved(&mut self, tip: &Header) {
+        self.behind_since_ms = None;
+        self.proved.pop_front_if(|header| header == tip);
+        if self.proved.is_empty() {
+            self.downloads.clear();
+        }
+        // Headers that were not yet proved can still be, if they go on from the new tip under the same map.
+        if let Some(source) = self.source.as_mut().filter(|source| !source.headers.is_empty())
+            && (source.headers.remove(0) != *tip || source.headers.is_empty())
+        {
+            self.source = None;
+        }
+    }
+
+    pub fn forget_requests_to(&mut self, peer: &PublicKey) {
+        self.source.take_if(|source| source.peer == *peer);
+        self.downloads.forget_requests_to(peer);
+    }
+
+    pub fn passed_over(&self, now: Now) -> impl Iterator<Item = (&PublicKey, &'static str)> {
+        self.downloads.passed_over(now)
+    }
+}
+
+impl Replica {
+    /// Whether nodes that we cannot do without are this many ledgers ahead. Liars alone cannot make it so.
+    pub(crate) fn is_behind_by(&self, ledgers: u64) -> bool {
+        let ahead = self.peers.at_least(self.tip() + ledgers);
+        !ahead.is_empty() && self.seat.is_blocking(&ahead)
+    }
+
+    pub(crate) fn step_catch_up(&mut self, now: Now) -> Result<(), Halt> {
+        if !self.catch_up.is_replaying() {
+            self.prove_headers(now);
+        }
+        if self.catch_up.is_replaying() {
+            self.replay(now)?;
+            let CatchUp { proved, downloads, .. } = &mut self.catch_up;
+            for (peer, request) in downloads.requests(now, proved, &self.peers, &mut self.dice) {
+                self.send(peer, Message::HistoryRequest(request));
+            }
+            self.wake_at(self.catch_up.downloads.next_timeout_ms(now));
+        }
+        if !self.catch_up.is_replaying() {
+            self.ask_for_headers(now);
+        }
+        Ok(())
+    }
+
+    fn ask_for_headers(&mut self, now: Now) {
+        if let Some(source) = &self.catch_up.source {
+            let (peer, until_ms) = (source.peer, source.until_ms);
+            if !self.is_due(now, until_ms) {
+                return;
+            }
+            self.catch_up.downloads.pass_over(now, peer, "it sent no headers that seals would prove");
+            self.catch_up.source = None;
+        }
+        let next = self.tip() + 1;
+        if self.peers.highest() < next {
+            self.catch_up.behind_since_ms = None;
+            return;
+        }
+        let since_ms = *self.catch_up.behind_since_ms.get_or_insert(now.steady_ms);
+        // One peer's claim is worth acting on only when our own slot is getting nowhere, since it may be a lie.
+        let stuck = !self.holds_decided_body() && self.is_due(now, since_ms.max(self.open.due_ms) + PATIENCE_MS);
+        if !(stuck || self.is_behind_by(FAR) || self.seat.me.is_none()) {
+            return;
+        }
+        if let Some(peer) = self.catch_up.downloads.choose(now, &self.peers, next, &mut self.dice) {
+            let until_ms = now.steady_ms + HEADERS_TIMEOUT_MS;
+            self.catch_up.source = Some(Source { peer, until_ms, headers: Vec::new() });
+            self.send(peer, Message::HistoryRequest(HistoryRequest::Headers { from: next }));
+            self.wake_at(until_ms);
+        }
+    }
+
+    pub(crate) fn on_history(&mut self, now: Now, from: PublicKey, reply: HistoryReply) -> Result<(), Halt> {
+        match reply {
+            HistoryReply::Headers { headers, seals } => self.on_headers(now, from, headers, &seals)?,
+            HistoryReply::Ledgers(ledgers) => {
+                self.catch_up.downloads.receive(now, from, ledgers, &self.catch_up.proved)
+            }
+            HistoryReply::Unavailable(_) => {
+                self.catch_up.forget_requests_to(&from);
+                self.catch_up.downloads.rest(now, from);
+            }
+            HistoryReply::Genesis(_) | HistoryReply::GenesisChunk(..) => {}
+        }
+        Ok(())
+    }
+
+    fn on_headers(&mut self, now: Now, from: PublicKey, mut headers: Vec<Header>, seals: &[Seal]) -> Result<(), Halt> {
+        let asked = self.catch_up.source.take_if(|source| source.peer == from && source.headers.is_empty());
+        // The open slot may have closed since we asked.
+        headers.retain(|header| header.sequence > self.tip());
+        let Some(last) = headers.last().filter(|_| asked.is_some()).cloned() else { return Ok(()) };
+        let tip = self.state.tip();
+        let linked = [tip].into_iter().chain(&headers).zip(&headers).all(|(parent, header)| {
+            header.sequence == parent.sequence + 1
+                && header.parent == parent.hash()
+                && parent.trust_map == tip.trust_map
+        });
+        if !linked || headers.len() > MAX_HEADERS {
+            self.catch_up.downloads.pass_over(now, from, "its headers do not follow from ours");
+            return Ok(());
+        }
+        self.catch_up.source = Some(Source { peer: from, until_ms: now.steady_ms + HEADERS_TIMEOUT_MS, headers });
+        self.seals.want(last.sequence);
+        self.on_seals(now, &from, &last, seals)?;
+        self.prove_headers(now);
+        if !self.catch_up.is_replaying() {
+            self.want_seals(now, last.sequence)?;
+        }
+        Ok(())
+    }
+
+    fn prove_headers(&mut self, now: Now) {
+        let Some(Source { headers, .. }) = &self.catch_up.source else { return };
+        let (Some(first), Some(last)) = (headers.first(), headers.last()) else { return };
+        let mut sealers = self.seals.sealers(last, &self.seat.roster);
+        // Our slices may need ourselves. Counting ourselves is accepting these commits, so it takes what a vote takes.
+        let free = self.memory.accepted_commit(first.sequence).is_none_or(|value| value.0 == first.value.0);
+        if let Some(me) = self.seat.validator().filter(|_| self.may_vote() && free)
+            && !self.seat.is_convinced_by(&NodeSet::EMPTY.with(me))
+        {
+            sealers.insert(me);
+        }
+        if self.seat.is_convinced_by(&sealers) {
+            tracing::info!(from = first.sequence, to = last.sequence, "fetching ledgers that we missed");
+            self.catch_up.began.get_or_insert((self.state.tip().sequence, now.steady_ms));
+            self.catch_up.proved = self.catch_up.source.take().map(|source| source.headers).unwrap_or_default().into();
+            self.can_lead = false;
+        }
+    }
+
+    fn replay(&mut self, now: Now) -> Result<(), Halt> {
+        let mut bytes = 0;
+        while let Some(ledger) = self.catch_up.downloads.take(self.tip() + 1) {
+            bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
+            self.replay_one(now, ledger)?;
+            if bytes >= REPLAY_BYTES_A_TURN {
+                self.wake_at(now.steady_ms);
+                break;
+            }
+        }
+        if !self.catch_up.is_replaying() {
+            // These seals may be the only proof of a change of map that a later node will get from us.
+            self.save_seals_on(&self.state.tip().clone())?;
+            self.announce_tip(now)?;
+            if !self.is_behind_by(FAR) {
+                self.catch_up.began = None;
+                // What was said in the slot that we have reached went by while we were not listening.
+                self.remind(now);
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_one(&mut self, now: Now, ledger: Ledger) -> Result<(), Halt> {
+        let applied = self.state.replay(&ledger)?;
+        self.counters.ledgers_fetched += 1;
+        self.append(now, ledger, applied, None)
+    }
+
+    pub(crate) fn catch_up_status(&self, now: Now) -> Option<CatchUpStatus> {
+        let (from, began_ms) =
+            self.catch_up.began.filter(|_| self.catch_up.is_replaying() || self.is_behind_by(FAR))?;
+        let target = self.catch_up.proved.back().map_or(self.tip() + FAR, |header| header.sequence);
+        let left_ms = ((now.steady_ms - began_ms) * (target - self.tip())).checked_div(self.tip() - from);
+        Some(CatchUpStatus { from, target, left_ms })
+    }
+}

@@ -1,0 +1,118 @@
+//! The vote journal as the replica holds it, and whether it can be trusted.
+
+use std::collections::BTreeSet;
+
+use trellis_ledger::PublicKey;
+use trellis_scp::Value;
+
+use crate::peers::Cost;
+use crate::{Envelope, Journal, JournalEntry, Now, Replica, Storage, StorageError, Vote};
+
+pub(crate) struct Memory {
+    journal: Journal,
+    /// Entries that must be on disk before this turn's effects leave.
+    unwritten: Vec<JournalEntry>,
+    /// Peers whose newest statement is not on disk. Those ride along with our own, and cost no sync of theirs.
+    heard_anew: BTreeSet<PublicKey>,
+}
+
+impl Memory {
+    pub fn new(journal: Option<Journal>) -> Memory {
+        let lost = journal.is_none();
+        let mut memory =
+            Memory { journal: journal.unwrap_or_default(), unwritten: Vec::new(), heard_anew: BTreeSet::new() };
+        if lost {
+            tracing::warn!(
+                "the vote journal is missing or damaged; this node will not vote until it is past all it may have said"
+            );
+            memory.record(JournalEntry::Amnesia);
+        }
+        memory
+    }
+
+    pub fn journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    pub fn record(&mut self, entry: JournalEntry) {
+        self.journal.apply(entry.clone());
+        self.unwritten.push(entry);
+    }
+
+    pub fn hear(&mut self, envelope: Envelope) {
+        self.heard_anew.insert(envelope.node);
+        self.journal.apply(JournalEntry::Heard(envelope));
+    }
+
+    pub fn write(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        if self.unwritten.is_empty() {
+            return Ok(());
+        }
+        let mut entries = std::mem::take(&mut self.unwritten);
+        let heard = std::mem::take(&mut self.heard_anew).into_iter().filter_map(|node| self.journal.heard.get(&node));
+        entries.extend(heard.cloned().map(JournalEntry::Heard));
+        storage.write_journal(&entries)
+    }
+
+    pub fn vote_in(&self, slot: u64) -> Option<&Vote> {
+        self.journal.vote.as_ref().filter(|vote| vote.envelope.slot == slot)
+    }
+
+    pub fn accepted_commit(&self, slot: u64) -> Option<Value> {
+        self.vote_in(slot)?.envelope.statement.accepted_commit()
+    }
+
+    fn last_slot(&self) -> u64 {
+        self.journal.vote.as_ref().map_or(0, |vote| vote.envelope.slot)
+    }
+
+    /// The highest slot in which we have accepted a commit or applied a ledger, if we can be sure of it. The journal
+    /// can be ahead of a log that was damaged.
+    pub(super) fn height(&self, tip: u64) -> Option<u64> {
+        let slot = self.last_slot();
+        let voted = if self.accepted_commit(slot).is_some() { slot } else { slot.saturating_sub(1) };
+        Some(tip.max(voted)).filter(|height| !self.journal.amnesia && *height >= self.journal.fence)
+    }
+}
+
+impl Replica {
+    /// Whether we can be sure of not contradicting ourselves in the open slot.
+    pub(crate) fn may_vote(&self) -> bool {
+        let (journal, slot) = (self.memory.journal(), self.open.sequence);
+        let remembers = !journal.amnesia && slot > journal.fence && slot >= self.memory.last_slot();
+        self.seat.validator().is_some() && self.handshake.heard_quorum && remembers
+    }
+
+    /// A peer shows us a statement under our own key. If it is not one that we remember, our disk is old, or the key is
+    /// in use on another machine.
+    pub(crate) fn on_own_statement(&mut self, now: Now, from: &PublicKey, shown: &Envelope) {
+        let journal = self.memory.journal();
+        let remembered = journal.vote.as_ref().is_some_and(|vote| {
+            let ours = &vote.envelope;
+            shown.position() < ours.position()
+                || shown.position() == ours.position() && shown.statement == ours.statement
+        });
+        let forgiven = journal.fence.max(self.config.override_amnesia_from.map_or(0, |slot| slot.saturating_add(1)));
+        if remembered || shown.slot <= forgiven.max(self.handshake.forgotten_slot) {
+            return;
+        }
+        if self.peers.charge(now, from, Cost::SIGNATURE) && shown.is_signed(&self.network) {
+            tracing::warn!(
+                slot = shown.slot,
+                "a peer holds a statement of ours that our journal lacks; not voting until past it"
+            );
+            self.memory.record(JournalEntry::Amnesia);
+            self.handshake.found_amnesia(shown.slot, self.dice.hash(), now);
+        }
+    }
+
+    /// Carries out the operator's override, in the one slot that it names.
+    pub(super) fn override_amnesia(&mut self) {
+        let (journal, slot) = (self.memory.journal(), self.open.sequence);
+        if self.config.override_amnesia_from == Some(slot) && (journal.amnesia || journal.fence >= slot) {
+            tracing::warn!(slot, "voting despite amnesia, by the operator's override");
+            self.memory.record(JournalEntry::Fence(slot - 1));
+            self.handshake.reconsider();
+        }
+    }
+}

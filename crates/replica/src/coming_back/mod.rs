@@ -1,0 +1,11 @@
+//! Coming back. A node cannot tell an old disk from a current one, so every start goes the same way: ask a quorum how
+//! far it has come and what it last heard from us, catch up, and only then vote and answer.
+
+mod catch_up;
+mod downloads;
+mod handshake;
+mod memory;
+
+pub(crate) use catch_up::CatchUp;
+pub(crate) use handshake::Handshake;
+pub(crate) use memory::Memory;

@@ -1,0 +1,50 @@
+//! Choosing a manifest: everything that is waiting, or when that is more than a ledger holds, an equal share for each
+//! firm that can use one.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use trellis_ledger::{Batch, Charter, Hash, MAX_MANIFEST_BATCHES, State};
+
+use super::Pool;
+
+impl Pool {
+    /// `luck` breaks ties, so that no firm always goes last.
+    pub fn choose(&self, state: &State, charter: &Charter, luck: u64) -> Vec<Hash> {
+        let mut queues = self.queues_by_firm(state);
+        let firms = queues.len();
+        let turn = |firm: usize| (firm + luck as usize % firms) % firms;
+        let mut least_served: BinaryHeap<_> = (0..firms).map(|firm| Reverse((0, turn(firm), firm))).collect();
+        let (mut manifest, mut room) = (Vec::new(), charter.max_ledger_bytes);
+        while let Some(Reverse((served, turn, firm))) = least_served.pop() {
+            let Some(batch) = queues[firm].pop() else { continue };
+            let size = batch.size() as u64;
+            // A firm whose next batch does not fit is done: taking a later one would pass that one by for good.
+            if size <= room && served + size <= charter.max_firm_bytes && manifest.len() < MAX_MANIFEST_BATCHES {
+                manifest.push(batch.hash());
+                room -= size;
+                least_served.push(Reverse((served + size, turn, firm)));
+            }
+        }
+        manifest
+    }
+
+    /// For each firm, its batches with the oldest last.
+    fn queues_by_firm(&self, state: &State) -> Vec<Vec<&Batch>> {
+        let roster = state.roster();
+        let mut queues = vec![Vec::new(); roster.map().firms.len()];
+        for batch in self.held.values().map(|held| &held.batch) {
+            let lane = batch.lane();
+            let usable = batch.number() > state.lane_tip(&lane) && !self.passes_over(&lane);
+            if let Some(author) = roster.validator(&lane).filter(|_| usable) {
+                queues[roster.firm_index(author)].push(batch);
+            }
+        }
+        for queue in &mut queues {
+            queue.sort_by_key(|batch| Reverse((batch.number(), batch.lane())));
+            // An author that equivocates has two batches of one number.
+            queue.dedup_by_key(|batch| (batch.number(), batch.lane()));
+        }
+        queues
+    }
+}

@@ -1,0 +1,9 @@
+//! Lanes: each payment travels once, from the validator that admitted it to every node, ahead of agreement.
+
+mod fair_share;
+mod own_lane;
+mod pool;
+mod receiving;
+
+pub(crate) use own_lane::{Lane, LastCall};
+pub(crate) use pool::Pool;

@@ -1,0 +1,172 @@
+//! Our own lane: when to cut a batch, and for a watcher, handing payments to a validator.
+//!
+//! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
+//! proposal waits a whole ledger. So a lane cuts at leisure, and once more just in time to reach the leader.
+
+use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment, PublicKey, check_payments};
+use trellis_scp::Phase;
+
+use super::pool::Held;
+use crate::clients::Place;
+use crate::{Answer, Halt, Message, Now, Replica, TryLater};
+
+/// How long a watcher gathers payments for one handoff.
+const HANDOFF_MS: u64 = 5;
+/// About how long a slot takes from accepting a commit to the end.
+const LAST_STEP_MS: u64 = 250;
+
+/// The proposals that a lane may cut a batch for during one slot, in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LastCall {
+    FirstLeader,
+    /// The first leader has not been heard from.
+    SecondLeader,
+    /// Ledgers come back to back, so the next proposal is one message away once this slot accepts its commit.
+    NextSlot,
+}
+
+#[derive(Default)]
+pub(crate) struct Lane {
+    /// Pending payments that are in no batch yet.
+    queue: Vec<Hash>,
+    bytes: usize,
+    oldest_ms: u64,
+    last_number: u64,
+}
+
+impl Lane {
+    pub fn push(&mut self, now: Now, id: Hash, payment: &Payment) {
+        if self.queue.is_empty() {
+            self.oldest_ms = now.steady_ms;
+        }
+        self.queue.push(id);
+        self.bytes += payment.bytes().len();
+    }
+
+    pub(super) fn numbered_up_to(&mut self, number: u64) {
+        self.last_number = self.last_number.max(number);
+    }
+}
+
+impl Replica {
+    pub(crate) fn step_lane(&mut self, now: Now) -> Result<(), Halt> {
+        let tuning = self.config.tuning;
+        let is_validator = self.seat.validator().is_some();
+        let last_call = is_validator && self.is_last_call(now);
+        if self.lane.queue.is_empty() {
+            return Ok(());
+        }
+        let longest_ms = if is_validator { tuning.cut_age_ms } else { HANDOFF_MS };
+        if last_call || self.lane.bytes >= tuning.cut_bytes || self.is_due(now, self.lane.oldest_ms + longest_ms) {
+            if is_validator { self.cut(now)? } else { self.hand_off(now) }
+        }
+        Ok(())
+    }
+
+    /// True once for each proposal that we expect, at the last moment at which a batch can still reach its leader.
+    fn is_last_call(&mut self, now: Now) -> bool {
+        let Some(margin_ms) = self.config.tuning.cut_margin_ms else { return false };
+        let open = &self.open;
+        let before = |proposal_ms: u64, place: usize| {
+            let leader = self.key_of(open.leaders[place.min(open.leaders.len() - 1)]);
+            proposal_ms.saturating_sub(self.peers.one_way_ms(&leader) + margin_ms)
+        };
+        let (call, at_ms) = match open.proposed_close_time_ms() {
+            None if open.last_call.is_none() => (LastCall::FirstLeader, before(open.due_ms, 0)),
+            None => (LastCall::SecondLeader, before(open.due_ms + self.config.tuning.timing.first_round_ms, 1)),
+            Some(close_time_ms) => {
+                let next_ms = close_time_ms.saturating_add(self.genesis.charter.ledger_ms);
+                if open.scp.phase() < Phase::Confirm || next_ms > now.wall_ms + LAST_STEP_MS {
+                    return false;
+                }
+                (LastCall::NextSlot, now.steady_ms)
+            }
+        };
+        let is_now = self.open.last_call < Some(call) && self.is_due(now, at_ms);
+        if is_now {
+            self.open.last_call = Some(call);
+        }
+        is_now
+    }
+
+    /// Empties the queue into runs of payments that each fit a batch, leaving out any that were answered meanwhile.
+    fn take_runs(&mut self) -> Vec<Vec<(Hash, Payment)>> {
+        let (mut runs, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
+        self.lane.bytes = 0;
+        for id in std::mem::take(&mut self.lane.queue) {
+            let Some(payment) = self.pending.queued(&id) else { continue };
+            bytes = bytes.saturating_add(payment.bytes().len());
+            if bytes > MAX_BATCH_BYTES {
+                runs.push(Vec::new());
+                bytes = payment.bytes().len();
+            }
+            runs.last_mut().expect("the first payment began a run").push((id, payment.clone()));
+        }
+        runs
+    }
+
+    pub(crate) fn cut(&mut self, now: Now) -> Result<(), Halt> {
+        for run in self.take_runs() {
+            // Numbers come from the clock, so they rise across a restart or a lost disk without a sync for each batch.
+            let last = self.lane.last_number.max(self.state.lane_tip(&self.key));
+            let number = now.wall_ms.max(last.saturating_add(1));
+            self.lane.last_number = number;
+            let bytes = run.iter().map(|(_, payment)| &payment.bytes()[..]).collect::<Vec<_>>().concat();
+            let batch = Batch::sign(&self.network, &self.config.key, number, Vec::new(), bytes)
+                .expect("a run is whole payments that fit a batch");
+            for (id, _) in &run {
+                self.pending.place(id, Place::Batch(number), self.state.tip().sequence, now);
+            }
+            self.storage.keep_batch(&batch)?;
+            self.broadcast(Message::Batch(batch.clone()));
+            // Each signature was checked at admission.
+            let checked = Some(run.iter().map(|(id, _)| Checked { id: *id, signed: true }).collect());
+            self.pool.insert(Held { batch, checked, kept_at: self.tip(), delivered_ms: Some(now.steady_ms) });
+            self.counters.batches_cut += 1;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn resend_lane(&mut self, to: PublicKey) {
+        let ours = self.pool.held.values().map(|held| &held.batch).filter(|batch| batch.lane() == self.key);
+        let mut batches: Vec<Batch> = ours.cloned().collect();
+        batches.sort_by_key(Batch::number);
+        for batch in batches {
+            self.send(to, Message::Batch(batch));
+        }
+    }
+
+    /// The validator of our firm that a watcher's payments go to. Keeping to one makes fewer, fuller batches.
+    pub(crate) fn packer(&self) -> Option<PublicKey> {
+        let present = self.present() & self.seat.colleagues;
+        let in_step = (present & self.peers.willing_to_lead()).iter().last();
+        in_step.or_else(|| present.iter().last()).map(|validator| self.key_of(validator))
+    }
+
+    fn hand_off(&mut self, now: Now) {
+        let Some(packer) = self.packer() else { return self.give_up_queued(TryLater::NoValidator) };
+        for run in self.take_runs() {
+            for (id, _) in &run {
+                self.pending.place(id, Place::HandedTo(packer), self.state.tip().sequence, now);
+            }
+            self.send(packer, Message::Handoff(run.into_iter().map(|(_, payment)| payment).collect()));
+        }
+    }
+
+    fn give_up_queued(&mut self, why: TryLater) {
+        let ids: Vec<Hash> = self.take_runs().into_iter().flatten().map(|(id, _)| id).collect();
+        self.finish(ids.into_iter().map(|id| (id, Answer::TryLater(why))).collect());
+    }
+
+    pub(crate) fn on_handoff(&mut self, now: Now, from: &PublicKey, payments: Vec<Payment>) -> Result<(), Halt> {
+        let from_colleague = self.seat.roster.id(from).is_some_and(|node| self.seat.colleagues.contains(node));
+        if !from_colleague || self.seat.validator().is_none() {
+            return Ok(());
+        }
+        let checked = check_payments(&self.network, &payments.iter().map(Payment::view).collect::<Vec<_>>());
+        for (payment, checked) in payments.into_iter().zip(checked).filter(|(_, checked)| checked.signed) {
+            self.submit(now, payment, checked.id)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! The batches that are in our log, and in no ledger yet. One leaves only when a ledger closes, so whatever we have
+//! voted for stays until its slot is over.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey, State};
+
+use crate::LOOSE_BATCH_LEDGERS;
+use crate::peers::Peers;
+
+/// A lane with this many more bad ledgers than good ones lately is left out of our proposals.
+const STRIKES_TO_PASS_OVER: u32 = 3;
+const MOST_STRIKES: u32 = 8;
+
+pub(super) struct Held {
+    pub batch: Batch,
+    pub checked: Option<Vec<Checked>>,
+    /// The tip when it went into the log.
+    pub kept_at: u64,
+    /// When its author sent it to us, unless we had it only from someone else or from our disk.
+    pub delivered_ms: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pool {
+    pub(super) held: BTreeMap<Hash, Held>,
+    lane_bytes: BTreeMap<PublicKey, u64>,
+    bytes: u64,
+    strikes: BTreeMap<PublicKey, u32>,
+    /// Lanes that carried a bad signature since the last ledger.
+    spoiled: BTreeSet<PublicKey>,
+}
+
+impl Pool {
+    pub(super) fn insert(&mut self, held: Held) {
+        let (lane, size) = (held.batch.lane(), held.batch.size() as u64);
+        if self.held.insert(held.batch.hash(), held).is_none() {
+            *self.lane_bytes.entry(lane).or_default() += size;
+            self.bytes += size;
+        }
+    }
+
+    pub fn record_check(&mut self, hash: &Hash, checked: Vec<Checked>) {
+        let Some(held) = self.held.get_mut(hash) else { return };
+        if checked.iter().any(|payment| !payment.signed) {
+            self.spoiled.insert(held.batch.lane());
+        }
+        held.checked = Some(checked);
+    }
+
+    pub fn get(&self, hash: &Hash) -> Option<&Batch> {
+        self.held.get(hash).map(|held| &held.batch)
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub(super) fn bytes_of(&self, lane: &PublicKey) -> u64 {
+        self.lane_bytes.get(lane).copied().unwrap_or(0)
+    }
+
+    /// How many bytes of `manifest` we hold, and which of its batches we lack.
+    pub fn sort_out(&self, manifest: &[Hash]) -> (u64, Vec<Hash>) {
+        let (mut bytes, mut missing) = (0, Vec::new());
+        for hash in manifest {
+            match self.get(hash) {
+                Some(batch) => bytes += batch.size() as u64,
+                None => missing.push(*hash),
+            }
+        }
+        (bytes, missing)
+    }
+
+    pub fn batches(&self, manifest: &[Hash]) -> Option<Vec<Batch>> {
+        manifest.iter().map(|hash| self.get(hash).cloned()).collect()
+    }
+
+    /// The checks of all of `manifest`'s payments in order, once they are all done.
+    pub fn checks(&self, manifest: &[Hash]) -> Option<Vec<Checked>> {
+        let lists: Option<Vec<&[Checked]>> =
+            manifest.iter().map(|hash| self.held.get(hash)?.checked.as_deref()).collect();
+        lists.map(|lists| lists.concat())
+    }
+
+    /// Drops what the tip's ledger took or passed by, and what has waited longer than the log would remember it.
+    pub fn sweep(&mut self, state: &State) {
+        let held = std::mem::take(&mut self.held);
+        (self.lane_bytes, self.bytes) = (BTreeMap::new(), 0);
+        for held in held.into_values() {
+            let fresh = state.tip().sequence < held.kept_at + LOOSE_BATCH_LEDGERS;
+            if fresh && held.batch.number() > state.lane_tip(&held.batch.lane()) {
+                self.insert(held);
+            }
+        }
+    }
+
+    /// Strikes each lane that carried a bad signature, or had a batch in `ledger` that it never sent us.
+    pub fn judge_lanes(&mut self, ledger: &Ledger, peers: &Peers) {
+        let mut struck = std::mem::take(&mut self.spoiled);
+        let undelivered = |batch: &&Batch| self.held.get(&batch.hash()).is_some_and(|held| held.delivered_ms.is_none());
+        struck.extend(ledger.batches.iter().filter(undelivered).map(Batch::lane).filter(|lane| peers.is_linked(lane)));
+        for lane in &struck {
+            let strikes = self.strikes.entry(*lane).or_default();
+            *strikes = (*strikes + 1).min(MOST_STRIKES) + 1;
+        }
+        self.strikes.retain(|_, strikes| {
+            *strikes -= 1;
+            *strikes > 0
+        });
+    }
+
+    pub(super) fn passes_over(&self, lane: &PublicKey) -> bool {
+        self.strikes.get(lane).is_some_and(|strikes| *strikes >= STRIKES_TO_PASS_OVER)
+    }
+
+    pub fn passed_over(&self) -> impl Iterator<Item = &PublicKey> {
+        self.strikes.keys().filter(|lane| self.passes_over(lane))
+    }
+
+    /// How many bytes `ledger` left out, of good lanes, that had reached us by `since_ms`.
+    pub fn overlooked(&self, ledger: &Ledger, since_ms: u64) -> u64 {
+        let taken: BTreeSet<&Hash> = ledger.proposal.manifest.iter().collect();
+        let waiting = self.held.iter().filter(|(hash, held)| {
+            // Only a batch's first ledger counts. Otherwise a lane that leaders rightly pass over would count against them.
+            let is_new = held.kept_at + 1 == ledger.header.sequence && !self.strikes.contains_key(&held.batch.lane());
+            is_new && !taken.contains(hash) && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms)
+        });
+        waiting.map(|(_, held)| held.batch.size() as u64).sum()
+    }
+}

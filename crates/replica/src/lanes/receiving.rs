@@ -1,0 +1,55 @@
+//! Taking in the batches of other lanes.
+
+use trellis_ledger::{Batch, PublicKey};
+
+use super::pool::Held;
+use crate::{Effect, Halt, LOOSE_BATCH_LEDGERS, Now, Replica};
+
+/// In ledgers' worth: one being agreed, one filling, and as much again for a slot that runs late.
+const POOL_LEDGERS: u64 = 4;
+const FIRM_LEDGERS: u64 = 2;
+/// Tiny batches cost more than their bytes, so their number has a bound of its own.
+const MOST_BATCHES: usize = 1 << 16;
+/// With a blocking set this far ahead, live batches would be in history by the time that we needed them.
+const FAR_BEHIND: u64 = 8;
+
+impl Replica {
+    pub(crate) fn on_batch(&mut self, now: Now, from: &PublicKey, batch: Batch) -> Result<(), Halt> {
+        let delivered_ms = (batch.lane() == *from).then_some(now.steady_ms);
+        if let Some(held) = self.pool.held.get_mut(&batch.hash()) {
+            held.delivered_ms = held.delivered_ms.or(delivered_ms);
+            return Ok(());
+        }
+        let welcome = self.open.missing.contains(&batch.hash()) || delivered_ms.is_some() && self.has_room_for(&batch);
+        if welcome && batch.is_signed_by_its_author(&self.network) {
+            self.counters.batches_fetched += u64::from(delivered_ms.is_none());
+            self.storage.keep_batch(&batch)?;
+            self.effects.push(Effect::Check(batch.clone()));
+            self.pool.insert(Held { batch, checked: None, kept_at: self.tip(), delivered_ms });
+        }
+        Ok(())
+    }
+
+    /// Each firm is sure of an equal part of the pool, and may go beyond it, up to its budget, while there is room.
+    fn has_room_for(&self, batch: &Batch) -> bool {
+        let (roster, charter) = (&self.seat.roster, &self.genesis.charter);
+        let Some(author) = roster.validator(&batch.lane()) else { return false };
+        let firm_bytes: u64 = roster.firm(author).validators().map(|node| self.pool.bytes_of(&node.key)).sum();
+        let pool_bytes = POOL_LEDGERS * charter.max_ledger_bytes;
+        let room_to_spare = self.pool.bytes() < pool_bytes && self.pool.held.len() < MOST_BATCHES;
+        let budget = if room_to_spare { u64::MAX } else { pool_bytes / roster.map().firms.len() as u64 / 2 };
+        firm_bytes < budget.min(FIRM_LEDGERS * charter.max_firm_bytes)
+            && batch.number() > self.state.lane_tip(&batch.lane())
+            && !self.is_behind_by(FAR_BEHIND)
+    }
+
+    pub(crate) fn recover_batch(&mut self, batch: Batch, kept_at: u64) {
+        if self.tip() < kept_at + LOOSE_BATCH_LEDGERS && batch.number() > self.state.lane_tip(&batch.lane()) {
+            if batch.lane() == self.key {
+                self.lane.numbered_up_to(batch.number());
+            }
+            self.effects.push(Effect::Check(batch.clone()));
+            self.pool.insert(Held { batch, checked: None, kept_at, delivered_ms: None });
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! What we know of each peer that we have a link with. It guides whom we ask and whom we wait for, never what we decide.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::PublicKey;
+use trellis_ledger::trust::Roster;
+use trellis_quorum::{NodeId, NodeSet};
+
+use crate::{Message, Now};
+
+/// The round trip assumed until one is measured.
+const UNMEASURED_MS: u64 = 300;
+/// How much one slow answer can raise the estimate. A busy peer answers late; only a longer path does so every time.
+const ROUND_TRIP_RISE_MS: u64 = 10;
+const CREDIT_A_SECOND: u64 = 500;
+const MOST_CREDIT: u64 = 2_000;
+
+/// Work that a peer makes us do, in signature checks or the like. No peer gets more than a few percent of a core.
+#[derive(Clone, Copy)]
+pub(crate) struct Cost(u64);
+
+impl Cost {
+    pub const SIGNATURE: Cost = Cost(1);
+
+    pub fn of(message: &Message) -> Cost {
+        Cost(match message {
+            // These are charged for only where they turn out to need a signature check.
+            Message::Statement(_) | Message::Closed { .. } | Message::Seals { .. } | Message::Pong(_) => 0,
+            // Anyone's are checked against headers that we trust, and we asked for them.
+            Message::HistoryReply(_) => 0,
+            Message::Batch(_) | Message::Handoff(_) | Message::Ping(_) | Message::HistoryRequest(_) => 1,
+            Message::Proposal(_) | Message::Testimony(_) | Message::Ask { .. } => 2,
+            Message::WantProposal(_) | Message::WantBatches(_) | Message::WantSeals(_) | Message::Waiting { .. } => 5,
+        })
+    }
+
+    pub fn of_passing_on(messages: usize) -> Cost {
+        Cost(messages as u64)
+    }
+
+    pub fn of_sending(bytes: usize) -> Cost {
+        Cost(bytes as u64 / (32 << 10))
+    }
+}
+
+struct Peer {
+    id: Option<NodeId>,
+    /// The last ledger that it claims to have applied.
+    closed: u64,
+    can_lead: bool,
+    heard_ms: u64,
+    round_trip_ms: Option<u64>,
+    /// In thousandths of a [`Cost`].
+    credit: u64,
+    credited_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    by_key: BTreeMap<PublicKey, Peer>,
+    linked: NodeSet,
+    highest: u64,
+}
+
+impl Peers {
+    pub fn link_up(&mut self, now: Now, key: PublicKey, roster: &Roster) {
+        let peer = self.by_key.entry(key).or_insert(Peer {
+            id: roster.id(&key),
+            closed: 0,
+            can_lead: false,
+            heard_ms: now.steady_ms,
+            round_trip_ms: None,
+            credit: MOST_CREDIT * 1_000,
+            credited_ms: now.steady_ms,
+        });
+        if let Some(id) = peer.id {
+            self.linked.insert(id);
+        }
+    }
+
+    pub fn link_down(&mut self, key: &PublicKey) {
+        self.by_key.remove(key);
+        self.linked = self.those(|_| true);
+        self.highest = self.by_key.values().map(|peer| peer.closed).max().unwrap_or(0);
+    }
+
+    pub fn renumber(&mut self, roster: &Roster) {
+        self.by_key.iter_mut().for_each(|(key, peer)| peer.id = roster.id(key));
+        self.linked = self.those(|_| true);
+    }
+
+    pub fn heard_from(&mut self, now: Now, key: &PublicKey) {
+        if let Some(peer) = self.by_key.get_mut(key) {
+            peer.heard_ms = now.steady_ms;
+        }
+    }
+
+    pub fn reached(&mut self, key: &PublicKey, sequence: u64) {
+        if let Some(peer) = self.by_key.get_mut(key) {
+            peer.closed = peer.closed.max(sequence);
+            self.highest = self.highest.max(sequence);
+        }
+    }
+
+    pub fn closed(&mut self, key: &PublicKey, sequence: u64, can_lead: bool) {
+        self.reached(key, sequence);
+        if let Some(peer) = self.by_key.get_mut(key) {
+            peer.can_lead = can_lead;
+        }
+    }
+
+    pub fn measured(&mut self, key: &PublicKey, round_trip_ms: u64) {
+        if let Some(peer) = self.by_key.get_mut(key) {
+            let most = peer.round_trip_ms.unwrap_or(2 * UNMEASURED_MS) + ROUND_TRIP_RISE_MS;
+            peer.round_trip_ms = Some(round_trip_ms.min(most));
+        }
+    }
+
+    /// Whether the peer can afford `cost`. If not, its message is dropped like one that was lost.
+    pub fn charge(&mut self, now: Now, key: &PublicKey, Cost(cost): Cost) -> bool {
+        let Some(peer) = self.by_key.get_mut(key) else { return true };
+        let earned = now.steady_ms.saturating_sub(peer.credited_ms).saturating_mul(CREDIT_A_SECOND);
+        peer.credited_ms = now.steady_ms;
+        peer.credit = peer.credit.saturating_add(earned).min(MOST_CREDIT * 1_000);
+        peer.credit.checked_sub(cost * 1_000).map(|left| peer.credit = left).is_some()
+    }
+
+    pub fn linked(&self) -> NodeSet {
+        self.linked
+    }
+
+    pub fn is_linked(&self, key: &PublicKey) -> bool {
+        self.by_key.contains_key(key)
+    }
+
+    /// The furthest ledger that any peer claims, truly or not.
+    pub fn highest(&self) -> u64 {
+        self.highest
+    }
+
+    pub fn at_least(&self, sequence: u64) -> NodeSet {
+        if self.highest < sequence { NodeSet::EMPTY } else { self.those(|peer| peer.closed >= sequence) }
+    }
+
+    /// Like [`Peers::at_least`], but with peers of a later map than ours too.
+    pub fn keys_at_least(&self, sequence: u64) -> impl Iterator<Item = PublicKey> {
+        self.by_key.iter().filter(move |(_, peer)| peer.closed >= sequence).map(|(key, _)| *key)
+    }
+
+    pub fn willing_to_lead(&self) -> NodeSet {
+        self.those(|peer| peer.can_lead)
+    }
+
+    pub fn heard_since(&self, since_ms: u64) -> NodeSet {
+        self.those(|peer| peer.heard_ms >= since_ms)
+    }
+
+    pub fn one_way_ms(&self, key: &PublicKey) -> u64 {
+        self.by_key.get(key).and_then(|peer| peer.round_trip_ms).unwrap_or(UNMEASURED_MS) / 2
+    }
+
+    fn those(&self, test: impl Fn(&Peer) -> bool) -> NodeSet {
+        self.by_key.values().filter(|peer| test(peer)).filter_map(|peer| peer.id).collect()
+    }
+}

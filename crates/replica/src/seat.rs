@@ -1,0 +1,67 @@
+//! This node's place under one trust map.
+
+use std::sync::Arc;
+
+use trellis_ledger::PublicKey;
+use trellis_ledger::trust::Roster;
+use trellis_quorum::{NodeId, NodeSet};
+
+pub(crate) struct Seat {
+    pub roster: Arc<Roster>,
+    /// `None` before the edit that admits this node, and after the one that retires it.
+    pub me: Option<NodeId>,
+    /// The nodes of our own firm.
+    pub colleagues: NodeSet,
+    /// The validators whose statements can matter to us.
+    pub closure: NodeSet,
+    /// Who gets our statements in a slot that goes well: those to whom they can matter, and those whom we trust,
+    /// who are the ones that we would ask after losing our disk.
+    pub audience: NodeSet,
+    /// For each firm, how many firms trust it.
+    pub trusted_by: Vec<u64>,
+}
+
+impl Seat {
+    pub fn new(roster: Arc<Roster>, key: &PublicKey) -> Seat {
+        let (fbas, me) = (roster.fbas(), roster.id(key));
+        let firms: Vec<NodeSet> = (0..roster.map().firms.len()).map(|firm| roster.nodes_of(firm)).collect();
+        let (mut colleagues, mut closure, mut audience) = (NodeSet::EMPTY, NodeSet::EMPTY, NodeSet::EMPTY);
+        let mut trusted_by = vec![0; firms.len()];
+        // A firm's nodes share a quorum set, so its first node speaks for them all.
+        for (nodes, first) in firms.iter().filter_map(|nodes| Some((*nodes, nodes.iter().next()?))) {
+            let (trusted, reached) = (fbas.quorum_set(first).members(), fbas.closure(first));
+            for (count, firm) in trusted_by.iter_mut().zip(&firms) {
+                *count += u64::from(!(trusted & *firm).is_empty());
+            }
+            if me.is_some_and(|me| reached.contains(me)) {
+                audience = audience | nodes;
+            }
+            if me.is_some_and(|me| nodes.contains(me)) {
+                (colleagues, closure, audience) = (nodes, reached, audience | trusted);
+            }
+        }
+        Seat { roster, me, colleagues, closure, audience, trusted_by }
+    }
+
+    /// Our number, if we are a validator.
+    pub fn validator(&self) -> Option<NodeId> {
+        self.me.filter(|me| self.roster.validators().contains(*me))
+    }
+
+    pub fn is_quorum(&self, nodes: &NodeSet) -> bool {
+        self.me.is_some_and(|me| self.roster.fbas().has_quorum_for(me, nodes, &NodeSet::EMPTY))
+    }
+
+    pub fn is_blocking(&self, nodes: &NodeSet) -> bool {
+        self.me.is_some_and(|me| self.roster.fbas().blocks(me, nodes))
+    }
+
+    /// Whether seals by `sealers` prove a ledger to us. Under a map that we are not in we have no quorum set, and any
+    /// quorum will do: the map's safety was checked before it came into force.
+    pub fn is_convinced_by(&self, sealers: &NodeSet) -> bool {
+        match self.me {
+            Some(me) => self.roster.fbas().satisfies(me, sealers),
+            None => !self.roster.fbas().greatest_quorum(sealers, &NodeSet::EMPTY).is_empty(),
+        }
+    }
+}
