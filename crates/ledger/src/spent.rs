@@ -4,9 +4,11 @@
 //! that a ledger touched are hashed again. A page that is wholly spent, or wholly unspent, takes no memory.
 
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::output::array_at;
 use crate::{Domain, Hash};
 
 const PAGE_BYTES: usize = 16 * 1024;
@@ -40,6 +42,31 @@ impl SpentBits {
             Some(Bits::Mixed(bytes)) => bytes[byte] & mask != 0,
             Some(Bits::Spent) => true,
         }
+    }
+
+    /// The numbers in `range` that are not spent. Runs of spent ones cost almost nothing to pass over.
+    pub fn unspent_in(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
+        let pages = range.start / PAGE_BITS..range.end.div_ceil(PAGE_BITS);
+        pages
+            .filter(|page| !matches!(self.pages.get(*page as usize), Some(Page { bits: Bits::Spent, .. })))
+            .flat_map(move |page| range.start.max(page * PAGE_BITS)..range.end.min((page + 1) * PAGE_BITS))
+            .filter(|number| !self.is_spent(*number))
+    }
+
+    /// How many numbers [`SpentBits::unspent_in`] yields, counted a word at a time.
+    pub fn count_unspent(&self, range: Range<u64>) -> u64 {
+        let first_word = range.start.next_multiple_of(64).min(range.end);
+        let last_word = (range.end / 64 * 64).max(first_word);
+        let edges = self.unspent_in(range.start..first_word).chain(self.unspent_in(last_word..range.end));
+        let words = (first_word..last_word).step_by(64).map(|number| {
+            let (page, byte, _) = locate(number);
+            match self.pages.get(page).map(|page| &page.bits) {
+                None | Some(Bits::Unspent) => 64,
+                Some(Bits::Mixed(bytes)) => u64::from_le_bytes(array_at(&bytes[..], byte)).count_zeros(),
+                Some(Bits::Spent) => 0,
+            }
+        });
+        edges.count() as u64 + words.map(u64::from).sum::<u64>()
     }
 
     /// `number` must be below the count last given to [`SpentBits::commit`].

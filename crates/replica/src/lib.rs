@@ -45,5 +45,5 @@ pub use map_history::MapHistory;
 pub use message::{Channel, Message, Undecodable, WIRE_VERSION};
 pub use replica::Replica;
 pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status};
-pub use storage::{History, LOOSE_BATCH_LEDGERS, Recovered, Storage, StorageError};
+pub use storage::{History, LOOSE_BATCH_LEDGERS, Missing, Recovered, Storage, StorageError};
 pub use testimony::Testimony;

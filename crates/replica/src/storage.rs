@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::{Applied, Batch, Genesis, Header, Ledger, Output, Proposal, Seal, State};
+use trellis_ledger::{Applied, Batch, Genesis, Hash, Header, Ledger, Output, Proposal, Seal, State};
 
 use crate::{Journal, JournalEntry};
 
@@ -21,6 +21,9 @@ pub enum StorageError {
     Damaged(String),
     #[error("the disk failed ({0}); check it, then start the node again")]
     Failed(String),
+    /// Only reads of old history meet this, and whoever can do without them should go on.
+    #[error("the archive cannot be used ({0}); check it, and its address in the configuration")]
+    Unreachable(String),
 }
 
 pub trait Storage: Send {
@@ -48,6 +51,25 @@ pub trait Storage: Send {
     fn write_journal(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError>;
 
     fn history(&self) -> Arc<dyn History>;
+
+    /// Up to `limit` pieces that were never fetched or were found damaged, the most pressing first.
+    fn missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError>;
+
+    /// False while a missing piece holds unspent outputs. Until then the replica can only replay sealed ledgers.
+    fn has_all_outputs(&self) -> bool;
+
+    /// `outputs` have the hash that the genesis lists for this chunk.
+    fn mend_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError>;
+
+    /// `ledger` has the header that [`Missing::Ledger`] named, and a body that matches it.
+    fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError>;
+}
+
+/// Something that a store should hold, and can get only from a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Missing {
+    Chunk(u64),
+    Ledger { sequence: u64, header: Hash },
 }
 
 /// The durable ledgers, readable from any thread. `None` means that this node does not hold the thing.
@@ -64,6 +86,9 @@ pub trait History: Send + Sync {
     fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError>;
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
+
+    /// A ledger above the tip, which a damaged one before it cut off. It is as good as any, and may be the last copy.
+    fn stranded_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
 
     /// As they were appended. A signer may have sent a bad signature of its own, so readers verify them.
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError>;

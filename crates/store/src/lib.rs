@@ -1,1 +1,52 @@
-//! The log, the outputs, the vote journal and the indexes, over a replaceable disk.
+//! A node's disk: the log, the outputs and the vote journal.
+//!
+//! ```text
+//! write_genesis(disk, &genesis, &outputs)?;   // or GenesisWriter, or link_genesis(from, to)
+//! Store::init(disk)?;                         // once, when the network is founded: the first vote journal
+//! let Opened { store, recovered, chores } = Store::open(disk, Options::new(&key))?;
+//! Replica::start(config, Box::new(store), recovered, now)
+//! ```
+//!
+//! The store starts no threads. Whatever is slow is left in [`Chores`]: a node calls `chores.run()` on a thread of
+//! its own, which returns once the store is dropped, and a simulator calls `chores.run_one()` when it likes.
+//! No chore stands between a ledger and "confirmed".
+//!
+//! The log is the truth. The indexes, the checkpoints and the outputs all follow from it, are synced only by a
+//! checkpoint, and are made again from it where they turn out to be damaged. Nothing in the log is ever overwritten
+//! or cut off: a damaged ledger is fetched from a peer and appended anew, and the index then points there.
+
+mod archive;
+mod checkpoint;
+mod chores;
+mod damage;
+mod disk;
+mod founding;
+mod journal;
+mod library;
+mod log;
+mod name;
+mod open;
+mod options;
+mod outputs;
+mod store;
+
+pub use archive::{Archive, Archiving};
+pub use chores::Chores;
+pub use disk::{Disk, File, Folder};
+pub use founding::{GenesisWriter, link_genesis, link_history, read_genesis, write_genesis};
+pub use open::{OpenError, Opened, read_history};
+pub use options::Options;
+pub use outputs::CHUNKS_PER_FILE;
+pub use store::Store;
+
+use name::Name;
+use trellis_replica::StorageError;
+
+/// Changes whenever the layout of any file does.
+const FORMAT_VERSION: u8 = 1;
+
+fn other_format(name: Name, version: u8) -> StorageError {
+    StorageError::Failed(format!(
+        "{name} has format {version}, but this program reads format {FORMAT_VERSION}; run the version that wrote it"
+    ))
+}

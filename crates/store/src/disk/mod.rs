@@ -1,0 +1,51 @@
+//! The little that the store asks of a disk: one flat folder of files.
+//!
+//! After a power cut, a file holds what it held at its last [`File::sync`], plus any part of the writes since. The
+//! folder holds the names that it held at the last [`Disk::sync_names`], plus any of the changes since, each whole or
+//! not at all. Neither sync implies the other.
+
+mod folder;
+mod named;
+
+use std::io;
+use std::sync::Arc;
+
+pub use folder::Folder;
+pub(crate) use named::{Files, Handle};
+
+/// A full disk is reported as [`io::ErrorKind::StorageFull`].
+pub trait Disk: Send + Sync {
+    /// Makes a new, empty file. The store never asks for a name that is taken.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>>;
+
+    /// Every name, in any order.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Replaces `to`, if there is one.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// It is no error if there is no such file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes all creations, renames and removals so far durable.
+    fn sync_names(&self) -> io::Result<()>;
+}
+
+/// An open file stays usable when it is renamed or removed.
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// A gap between the end of the file and `offset` reads as zeros. After an error, any part may have been written.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes the size and the content durable, but not the name.
+    fn sync(&self) -> io::Result<()>;
+
+    /// A hint that these bytes are final and may as well go to the disk now. It promises nothing.
+    fn start_write_back(&self, _offset: u64, _length: u64) {}
+}

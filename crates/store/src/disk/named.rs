@@ -1,0 +1,160 @@
+//! A disk as the rest of the store sees it: errors name their file, and small files are replaced whole.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_replica::StorageError;
+
+use super::{Disk, File};
+use crate::{FORMAT_VERSION, Name};
+
+/// A long write is handed to the disk in pieces of this size, so that others' syncs can get in between.
+const WRITE_BACK_BYTES: usize = 1 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Files(pub Arc<dyn Disk>);
+
+#[derive(Clone)]
+pub(crate) struct Handle {
+    file: Arc<dyn File>,
+    name: Name,
+}
+
+fn explain(what: impl std::fmt::Display, error: io::Error) -> StorageError {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StorageError::Full(format!("writing {what}")),
+        _ => StorageError::Failed(format!("{what}: {error}")),
+    }
+}
+
+impl Files {
+    pub fn open(&self, name: Name) -> Result<Option<Handle>, StorageError> {
+        let file = self.0.open(&name.to_string()).map_err(|error| explain(name, error))?;
+        Ok(file.map(|file| Handle { file, name }))
+    }
+
+    pub fn create(&self, name: Name) -> Result<Handle, StorageError> {
+        Ok(Handle { file: self.0.create(&name.to_string()).map_err(|error| explain(name, error))?, name })
+    }
+
+    pub fn open_or_create(&self, name: Name) -> Result<Handle, StorageError> {
+        self.open(name)?.map_or_else(|| self.create(name), Ok)
+    }
+
+    pub fn remove(&self, name: Name) -> Result<(), StorageError> {
+        self.0.remove(&name.to_string()).map_err(|error| explain(name, error))
+    }
+
+    /// The store's own files, in order.
+    pub fn list(&self) -> Result<Vec<Name>, StorageError> {
+        let mut names: Vec<Name> = self.all_names()?.iter().filter_map(|name| Name::parse(name)).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn all_names(&self) -> Result<Vec<String>, StorageError> {
+        self.0.list().map_err(|error| explain("the store's folder", error))
+    }
+
+    pub fn sync_names(&self) -> Result<(), StorageError> {
+        self.0.sync_names().map_err(|error| explain("the store's folder", error))
+    }
+
+    /// Begins a file that gets its name only from [`Files::publish`].
+    pub fn draft(&self, name: Name) -> Result<Handle, StorageError> {
+        let file = self.0.remove(&name.draft()).and_then(|()| self.0.create(&name.draft()));
+        Ok(Handle { file: file.map_err(|error| explain(name, error))?, name })
+    }
+
+    /// The name never leads to less than the whole draft, though it is durable only after [`Files::sync_names`].
+    pub fn publish(&self, draft: &Handle) -> Result<(), StorageError> {
+        draft.sync()?;
+        self.0.rename(&draft.name.draft(), &draft.name.to_string()).map_err(|error| explain(draft.name, error))
+    }
+
+    pub fn remove_drafts(&self) -> Result<(), StorageError> {
+        let mut drafts = self.all_names()?;
+        drafts.retain(|name| Name::is_draft(name));
+        drafts.sort();
+        drafts.iter().try_for_each(|name| self.0.remove(name).map_err(|error| explain(name, error)))
+    }
+
+    /// Durably replaces a file by the format's version, `item`, and a checksum of both.
+    pub fn save(&self, name: Name, item: &impl BorshSerialize) -> Result<(), StorageError> {
+        let mut bytes = trellis_ledger::encode(&(FORMAT_VERSION, item));
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let draft = self.draft(name)?;
+        draft.write_through(0, &bytes)?;
+        self.publish(&draft)?;
+        self.sync_names()
+    }
+
+    /// What [`Files::save`] wrote, unless it is missing or damaged.
+    pub fn load<T: BorshDeserialize>(&self, name: Name) -> Result<Option<T>, StorageError> {
+        let Some(file) = self.open(name)? else { return Ok(None) };
+        let bytes = file.read_all()?;
+        let sound = bytes.split_last_chunk().filter(|(body, check)| crc32fast::hash(body).to_le_bytes() == **check);
+        let item = match sound.and_then(|(body, _)| body.split_first()) {
+            Some((&FORMAT_VERSION, body)) => borsh::from_slice(body).ok(),
+            Some((&version, _)) => return Err(crate::other_format(name, version)),
+            None => None,
+        };
+        if item.is_none() {
+            tracing::warn!("{name} is damaged");
+        }
+        Ok(item)
+    }
+}
+
+impl Handle {
+    pub fn name(&self) -> Name {
+        self.name
+    }
+
+    pub fn size(&self) -> Result<u64, StorageError> {
+        self.file.size().map_err(|error| explain(self.name, error))
+    }
+
+    /// False if the file ends too soon, which is damage like any other.
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<bool, StorageError> {
+        match self.file.read_at(offset, buffer) {
+            Ok(()) => Ok(true),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+            Err(error) => Err(explain(self.name, error)),
+        }
+    }
+
+    pub fn read_vec(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StorageError> {
+        let mut bytes = vec![0; length];
+        Ok(self.read(offset, &mut bytes)?.then_some(bytes))
+    }
+
+    pub fn read_all(&self) -> Result<Vec<u8>, StorageError> {
+        Ok(self.read_vec(0, self.size()? as usize)?.unwrap_or_default())
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
+        self.file.write_at(offset, bytes).map_err(|error| explain(self.name, error))
+    }
+
+    /// Writes, and sends the bytes on their way to the disk without waiting for them.
+    pub fn write_through(&self, mut offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
+        for piece in bytes.chunks(WRITE_BACK_BYTES) {
+            self.write(offset, piece)?;
+            self.start_write_back(offset, piece.len() as u64);
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
+
+    pub fn start_write_back(&self, offset: u64, length: u64) {
+        if length > 0 {
+            self.file.start_write_back(offset, length);
+        }
+    }
+
+    pub fn sync(&self) -> Result<(), StorageError> {
+        self.file.sync().map_err(|error| explain(self.name, error))
+    }
+}

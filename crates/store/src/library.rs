@@ -1,0 +1,121 @@
+//! All that is durable in a store, shared between the replica, its chores and those who read history.
+//!
+//! A reader that meets damage is told that this node does not hold the thing, and the damage is noted for repair.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use trellis_ledger::{Genesis, Header, Ledger, Seal, State};
+use trellis_replica::{History, StorageError};
+
+use crate::chores::{Chore, Queue};
+use crate::damage::Damage;
+use crate::disk::Files;
+use crate::log::{Index, LedgerEntry, Reader};
+use crate::{Options, outputs};
+
+pub(crate) struct Library {
+    pub files: Files,
+    pub options: Options,
+    pub genesis: Arc<Genesis>,
+    pub reader: Reader,
+    pub index: Index,
+    pub damage: Mutex<Damage>,
+    pub queue: Queue,
+    first_header: Header,
+    tip: AtomicU64,
+    /// No ledger above this one was in the log when it was opened.
+    last_found: AtomicU64,
+}
+
+impl Library {
+    pub fn open(files: Files, options: Options, genesis: Genesis) -> Result<Library, StorageError> {
+        let archive = options.archiving.as_ref().map(|archiving| archiving.archive.clone());
+        Ok(Library {
+            reader: Reader { files: files.clone(), archive },
+            index: Index::open(&files)?,
+            first_header: State::at_genesis(&genesis).tip().clone(),
+            genesis: Arc::new(genesis),
+            files,
+            options,
+            damage: Mutex::default(),
+            queue: Queue::default(),
+            tip: AtomicU64::new(0),
+            last_found: AtomicU64::new(0),
+        })
+    }
+
+    pub fn set_tip(&self, sequence: u64) {
+        self.tip.store(sequence, Ordering::Release);
+    }
+
+    pub fn set_last_found(&self, sequence: u64) {
+        self.last_found.store(sequence, Ordering::Release);
+    }
+
+    /// The ledger, if the log holds all of it, whether or not it should.
+    pub fn find_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
+        self.index.ledgers.get(sequence)?.map_or(Ok(None), |entry| self.reader.ledger(&entry))
+    }
+
+    fn entry(&self, sequence: u64) -> Result<Option<LedgerEntry>, StorageError> {
+        if sequence == 0 || sequence > self.tip() {
+            return Ok(None);
+        }
+        let entry = self.index.ledgers.get(sequence)?;
+        if entry.is_none() && self.damage.lock().note_ledger(sequence) {
+            self.queue.add(Chore::Reindex);
+        }
+        Ok(entry)
+    }
+}
+
+impl History for Library {
+    fn genesis(&self) -> Arc<Genesis> {
+        self.genesis.clone()
+    }
+
+    fn genesis_chunk(&self, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        if index >= self.genesis.chunks.len() as u64 || self.damage.lock().chunks.contains(&index) {
+            return Ok(None);
+        }
+        let chunk = outputs::read_chunk(&self.files, &self.genesis, index)?;
+        if chunk.is_none() {
+            self.damage.lock().note_chunk(index);
+        }
+        Ok(chunk)
+    }
+
+    fn tip(&self) -> u64 {
+        self.tip.load(Ordering::Acquire)
+    }
+
+    fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
+        match sequence {
+            0 => Ok(Some(self.first_header.clone())),
+            _ => Ok(self.entry(sequence)?.map(|entry| entry.header)),
+        }
+    }
+
+    fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
+        let Some(entry) = self.entry(sequence)? else { return Ok(None) };
+        let ledger = self.reader.ledger(&entry)?;
+        if ledger.is_none() {
+            self.damage.lock().note_ledger(sequence);
+        }
+        Ok(ledger)
+    }
+
+    fn stranded_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
+        let stranded = sequence > self.tip() && sequence <= self.last_found.load(Ordering::Acquire);
+        if stranded { self.find_ledger(sequence) } else { Ok(None) }
+    }
+
+    fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
+        if sequence > self.tip() {
+            return Ok(Vec::new());
+        }
+        self.reader.seals(sequence, self.index.seals.get(sequence)?)
+    }
+}

@@ -1,0 +1,77 @@
+//! Every file that a store's folder can hold.
+
+use std::fmt;
+
+const DRAFT: &str = ".draft";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Name {
+    /// The genesis document.
+    Genesis,
+    /// A run of chunks of the first outputs.
+    GenesisOutputs(u64),
+    /// A segment of the log.
+    Log(u64),
+    /// Stands for a segment of the log that was moved to the archive.
+    Archived(u64),
+    LedgerIndex,
+    SealIndex,
+    /// The state that this ledger left.
+    Checkpoint(u64),
+    /// A segment of outputs, every one of them.
+    Outputs(u64),
+    /// A segment of outputs, with the spent ones left out.
+    Packed(u64),
+    /// One of the vote journal's two files.
+    Votes(u64),
+    /// An empty file, which says that this chunk of the genesis must be fetched before the node goes on.
+    WantedChunk(u64),
+    /// Likewise for a ledger that holds the only copy of an unspent output.
+    WantedLedger(u64),
+}
+
+impl Name {
+    fn parts(self) -> (&'static str, Option<u64>) {
+        match self {
+            Name::Genesis => ("genesis", None),
+            Name::GenesisOutputs(number) => ("genesis-outputs", Some(number)),
+            Name::Log(number) => ("log", Some(number)),
+            Name::Archived(number) => ("archived-log", Some(number)),
+            Name::LedgerIndex => ("ledger-index", None),
+            Name::SealIndex => ("seal-index", None),
+            Name::Checkpoint(number) => ("checkpoint", Some(number)),
+            Name::Outputs(number) => ("outputs", Some(number)),
+            Name::Packed(number) => ("packed-outputs", Some(number)),
+            Name::Votes(number) => ("votes", Some(number)),
+            Name::WantedChunk(number) => ("wanted-chunk", Some(number)),
+            Name::WantedLedger(number) => ("wanted-ledger", Some(number)),
+        }
+    }
+
+    pub fn parse(text: &str) -> Option<Name> {
+        use Name::*;
+        let Some((stem, Ok(number))) = text.rsplit_once('-').map(|(stem, number)| (stem, number.parse())) else {
+            return [Genesis, LedgerIndex, SealIndex].into_iter().find(|name| name.parts().0 == text);
+        };
+        let numbered = [GenesisOutputs, Log, Archived, Checkpoint, Outputs, Packed, Votes, WantedChunk, WantedLedger];
+        numbered.into_iter().map(|name| name(number)).find(|name| name.parts().0 == stem)
+    }
+
+    /// What the file is called until it is whole.
+    pub fn draft(self) -> String {
+        format!("{self}{DRAFT}")
+    }
+
+    pub fn is_draft(text: &str) -> bool {
+        text.strip_suffix(DRAFT).and_then(Name::parse).is_some()
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.parts() {
+            (stem, Some(number)) => write!(f, "{stem}-{number:08}"),
+            (stem, None) => f.write_str(stem),
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What differs from one store to the next.
+
+use trellis_ledger::{Domain, Hash, SecretKey};
+
+use crate::Archiving;
+
+const SALT: Domain = Domain::new("trellis/store-salt");
+
+#[derive(Clone)]
+pub struct Options {
+    /// Known to this node alone. It spreads the checkpoints of nodes that share a disk, and marks the log's records,
+    /// so that a search for the next record after a damaged one cannot be fooled by a payment that looks like one.
+    pub salt: Hash,
+    /// A segment of the log takes no further record once it is this long.
+    pub log_segment_bytes: u32,
+    /// A checkpoint is due when the log has grown by this much, or by `checkpoint_ledgers`. They bound a restart.
+    pub checkpoint_bytes: u64,
+    pub checkpoint_ledgers: u64,
+    /// How many outputs go into a segment. It must stay the same for the life of a folder.
+    pub segment_outputs: u32,
+    /// The size of each of the vote journal's two files.
+    pub journal_bytes: u64,
+    /// Without it, the folder keeps all history.
+    pub archiving: Option<Archiving>,
+}
+
+impl Options {
+    pub fn new(key: &SecretKey) -> Options {
+        Options {
+            salt: SALT.hash_of(&key.sign(&SALT.hash(&[]))),
+            log_segment_bytes: 128 << 20,
+            checkpoint_bytes: 128 << 20,
+            checkpoint_ledgers: 256,
+            segment_outputs: 1 << 20,
+            journal_bytes: 1 << 20,
+            archiving: None,
+        }
+    }
+
+    /// Sizes at which a few ledgers are enough to roll segments, take checkpoints and compact, for tests.
+    pub fn tiny(key: &SecretKey) -> Options {
+        Options {
+            log_segment_bytes: 8 << 10,
+            checkpoint_bytes: 32 << 10,
+            checkpoint_ledgers: 6,
+            segment_outputs: 16,
+            journal_bytes: 48 << 10,
+            ..Options::new(key)
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Letting the disk follow the unspent outputs.
+
+use std::collections::BTreeSet;
+
+use trellis_ledger::State;
+use trellis_replica::StorageError;
+
+use super::segment::{self, Segment};
+use super::{Layout, Recreated, recreate};
+use crate::Name;
+use crate::library::Library;
+
+/// A segment is packed once no more than one in this many of its outputs is unspent, so that all the packing of its
+/// life writes a third of its first size.
+const SPARSE: u64 = 4;
+
+/// Only what `state` has spent is dropped, so it must be one that the node cannot fall back from.
+pub(crate) fn compact(library: &Library, state: &State) -> Result<(), StorageError> {
+    let layout = Layout::of(library);
+    let names: BTreeSet<Name> = library.files.list()?.into_iter().collect();
+    let finished = layout.segment_of(state.tip().output_count);
+    for segment in (0..finished).take_while(|_| !library.queue.is_closed()) {
+        let (whole, packed) = (names.contains(&Name::Outputs(segment)), names.contains(&Name::Packed(segment)));
+        let damaged = library.damage.lock().segments.remove(&segment);
+        if !(whole || packed || damaged) {
+            continue;
+        }
+        let held = match library.files.open(Name::Packed(segment))? {
+            Some(file) => segment::packed_entries(file.size()?),
+            None => layout.per_segment,
+        };
+        let unspent = state.spent().count_unspent(layout.numbers(segment));
+        if unspent == 0 {
+            library.files.remove(Name::Packed(segment))?;
+        } else if damaged || unspent * SPARSE <= held {
+            if !pack(library, state, segment)? {
+                continue;
+            }
+        } else if !(whole && packed) {
+            continue;
+        }
+        library.files.remove(Name::Outputs(segment))?;
+        library.queue.note_replaced(segment);
+    }
+    Ok(())
+}
+
+/// False if an output is damaged and so is its ledger, which is then on its way from a peer.
+fn pack(library: &Library, state: &State, segment: u64) -> Result<bool, StorageError> {
+    let numbers = Layout::of(library).numbers(segment);
+    let source = Segment::open(&library.files, segment)?;
+    let (mut outputs, mut recreated) = (Vec::new(), None::<Recreated>);
+    for number in state.spent().unspent_in(numbers.clone()) {
+        let mut output = source.read(numbers.start, number)?.or_else(|| recreated.as_ref()?.get(number));
+        if output.is_none() {
+            recreated = recreate(library, number)?.ok();
+            output = recreated.as_ref().and_then(|recreated| recreated.get(number));
+        }
+        let Some(output) = output else { return Ok(false) };
+        outputs.push((number, output));
+    }
+    let draft = library.files.draft(Name::Packed(segment))?;
+    draft.write_through(0, &segment::pack(numbers.start, &outputs))?;
+    library.files.publish(&draft)?;
+    library.files.sync_names()?;
+    Ok(true)
+}

@@ -1,0 +1,95 @@
+//! The first outputs, which the genesis lists by the hashes of their chunks.
+//!
+//! A file has its name only once it is whole. So a start learns what is missing from the names alone, and a node that
+//! is interrupted while it fetches them loses only the files that it had begun.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+
+use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Genesis, OUTPUT_BYTES, Output};
+use trellis_replica::StorageError;
+
+use super::record::{self, RECORD_BYTES};
+use super::segment::read_record;
+use crate::Name;
+use crate::disk::{Files, Handle};
+
+pub const CHUNKS_PER_FILE: u64 = 64;
+const OUTPUTS_PER_FILE: u64 = CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS;
+
+/// The file that holds a chunk, and the chunk's offset in it.
+pub(crate) fn chunk_place(index: u64) -> (u64, u64) {
+    (index / CHUNKS_PER_FILE, index % CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS * RECORD_BYTES as u64)
+}
+
+/// The bytes that the genesis lists the hash of, unless they are missing or damaged.
+pub(crate) fn read_chunk(files: &Files, genesis: &Genesis, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
+    let (file, offset) = chunk_place(index);
+    let first = index * GENESIS_CHUNK_OUTPUTS;
+    let count = GENESIS_CHUNK_OUTPUTS.min(genesis.output_count - first) as usize;
+    let Some(file) = files.open(Name::GenesisOutputs(file))? else { return Ok(None) };
+    let Some(records) = file.read_vec(offset, count * RECORD_BYTES)? else { return Ok(None) };
+    let mut outputs = Vec::with_capacity(count * OUTPUT_BYTES);
+    for (number, bytes) in (first..).zip(records.chunks(RECORD_BYTES)) {
+        let Some(output) = record::decode(number, bytes) else { return Ok(None) };
+        outputs.extend_from_slice(&output.to_bytes());
+    }
+    Ok((Genesis::chunk_hash(&outputs) == genesis.chunks[index as usize]).then_some(outputs))
+}
+
+pub(crate) struct First {
+    files: Files,
+    chunks: u64,
+    whole: Vec<Option<Handle>>,
+    /// Files that are being fetched, each with a bit for every chunk that it has.
+    drafts: BTreeMap<u64, (Handle, u64)>,
+}
+
+impl First {
+    pub fn open(files: &Files, genesis: &Genesis) -> Result<First, StorageError> {
+        let chunks = genesis.chunks.len() as u64;
+        let whole = (0..chunks.div_ceil(CHUNKS_PER_FILE)).map(|file| files.open(Name::GenesisOutputs(file)));
+        Ok(First { files: files.clone(), chunks, whole: whole.collect::<Result<_, _>>()?, drafts: BTreeMap::new() })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.whole.iter().all(Option::is_some)
+    }
+
+    /// The chunks of the files that are not there.
+    pub fn absent_chunks(&self) -> impl Iterator<Item = u64> {
+        (0..).zip(&self.whole).filter(|(_, file)| file.is_none()).flat_map(|(file, _)| self.chunks_of(file))
+    }
+
+    pub fn read(&self, number: u64) -> Result<Option<Output>, StorageError> {
+        let file = number / OUTPUTS_PER_FILE;
+        self.whole[file as usize].as_ref().map_or(Ok(None), |whole| read_record(whole, file * OUTPUTS_PER_FILE, number))
+    }
+
+    pub fn write_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
+        let (file, offset) = chunk_place(index);
+        let mut records = Vec::new();
+        record::encode(index * GENESIS_CHUNK_OUTPUTS, outputs, &mut records);
+        if let Some(whole) = &self.whole[file as usize] {
+            return whole.write(offset, &records).and_then(|()| whole.sync());
+        }
+        let chunks = self.chunks_of(file).count();
+        let (draft, written) = match self.drafts.entry(file) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert((self.files.draft(Name::GenesisOutputs(file))?, 0)),
+        };
+        draft.write_through(offset, &records)?;
+        *written |= 1 << (index % CHUNKS_PER_FILE);
+        if written.count_ones() as usize == chunks {
+            self.files.publish(draft)?;
+            self.files.sync_names()?;
+            self.whole[file as usize] = self.drafts.remove(&file).map(|(draft, _)| draft);
+        }
+        Ok(())
+    }
+
+    fn chunks_of(&self, file: u64) -> Range<u64> {
+        file * CHUNKS_PER_FILE..self.chunks.min((file + 1) * CHUNKS_PER_FILE)
+    }
+}

@@ -1,0 +1,74 @@
+//! What a store does about an output that it cannot read, and what it asks its peers for.
+
+use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Hash, Output};
+use trellis_replica::{History, Missing, Storage, StorageError};
+
+use crate::outputs::recreate;
+use crate::{Name, Store};
+
+impl Store {
+    /// Takes the output from the log instead, and puts its file right.
+    pub(super) fn recreate(&mut self, number: u64) -> Result<Output, StorageError> {
+        if let Some(output) = self.recreated.as_ref().and_then(|recreated| recreated.get(number)) {
+            return Ok(output);
+        }
+        tracing::warn!("output {number} is damaged; making it again from the log");
+        self.sync_log()?;
+        let recreated = match recreate(&*self.library, number)? {
+            Ok(recreated) => recreated,
+            Err(lacking) => return Err(self.want(Name::WantedLedger(lacking.0), number)?),
+        };
+        let packed = self.created.write(recreated.first, &recreated.outputs)?;
+        self.library.damage.lock().segments.extend(packed);
+        let output = self.recreated.insert(recreated).get(number);
+        output.ok_or_else(|| StorageError::Damaged(format!("output {number}")))
+    }
+
+    pub(super) fn want_chunk_of(&mut self, number: u64) -> Result<StorageError, StorageError> {
+        self.library.damage.lock().note_chunk(number / GENESIS_CHUNK_OUTPUTS);
+        self.want(Name::WantedChunk(number / GENESIS_CHUNK_OUTPUTS), number)
+    }
+
+    /// Leaves word for the next start, so that it fetches the piece before it stumbles on the output again.
+    fn want(&mut self, marker: Name, number: u64) -> Result<StorageError, StorageError> {
+        self.library.files.open_or_create(marker)?;
+        self.library.files.sync_names()?;
+        self.wanted.insert(marker);
+        Ok(StorageError::Damaged(format!("output {number}")))
+    }
+
+    pub(super) fn no_longer_want(&mut self, marker: Name) -> Result<(), StorageError> {
+        if self.wanted.remove(&marker) { self.library.files.remove(marker) } else { Ok(()) }
+    }
+
+    pub(super) fn list_missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError> {
+        for marker in self.wanted.clone() {
+            if let Name::WantedLedger(sequence) = marker
+                && !self.library.damage.lock().ledgers.contains(&sequence)
+                && self.library.ledger(sequence)?.is_some()
+            {
+                self.no_longer_want(marker)?;
+            }
+        }
+        let (mut missing, ledgers): (Vec<_>, Vec<_>) = {
+            let damage = self.library.damage.lock();
+            let chunks = damage.chunks.iter().take(limit).copied().map(Missing::Chunk);
+            (chunks.collect(), damage.ledgers.iter().rev().take(limit).copied().collect())
+        };
+        for sequence in ledgers.into_iter().take(limit - missing.len()) {
+            missing.extend(self.header_hash(sequence)?.map(|header| Missing::Ledger { sequence, header }));
+        }
+        Ok(missing)
+    }
+
+    /// If the next header is lost too, asking for it notes that, and so a run of them is mended from its end.
+    fn header_hash(&self, sequence: u64) -> Result<Option<Hash>, StorageError> {
+        if sequence == self.tip.sequence {
+            return Ok(Some(self.tip.hash()));
+        }
+        match self.library.header(sequence)? {
+            Some(header) => Ok(Some(header.hash())),
+            None => Ok(self.library.header(sequence + 1)?.map(|next| next.parent)),
+        }
+    }
+}

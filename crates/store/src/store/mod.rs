@@ -1,0 +1,196 @@
+//! The replica's side of a store: appending, syncing and reading outputs.
+
+mod mend;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use trellis_ledger::{Applied, Batch, Hash, Header, Ledger, Output, Proposal, Seal, State};
+use trellis_replica::{History, Journal, JournalEntry, LOOSE_BATCH_LEDGERS, Missing, Storage, StorageError};
+
+use crate::Name;
+use crate::checkpoint::{Checkpoint, Due};
+use crate::chores::Chore;
+use crate::journal::VoteJournal;
+use crate::library::Library;
+use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, SealsRecord, Writer};
+use crate::outputs::{Created, First, Recreated};
+
+/// A batch in the log that no ledger has taken.
+#[derive(Clone, Copy)]
+pub(crate) struct Loose {
+    pub place: Place,
+    pub kept_at: u64,
+}
+
+impl Loose {
+    pub fn outlasts(&self, sequence: u64) -> bool {
+        self.kept_at + LOOSE_BATCH_LEDGERS >= sequence
+    }
+}
+
+/// What becomes visible at the next sync.
+#[derive(Default)]
+pub(crate) struct Unsynced {
+    ledgers: Vec<LedgerEntry>,
+    seals: BTreeMap<u64, Place>,
+    checkpoint: Option<Box<Checkpoint>>,
+}
+
+pub struct Store {
+    pub(crate) library: Arc<Library>,
+    pub(crate) log: Writer,
+    pub(crate) first: First,
+    pub(crate) created: Created,
+    pub(crate) journal: Option<VoteJournal>,
+    /// The last ledger appended.
+    pub(crate) tip: Header,
+    pub(crate) loose: BTreeMap<Hash, Loose>,
+    pub(crate) unsynced: Unsynced,
+    pub(crate) checkpoint_due: Due,
+    /// The outputs that were last made again, since damage seldom takes only one.
+    pub(crate) recreated: Option<Recreated>,
+    /// The markers on disk of pieces without which some output cannot be read.
+    pub(crate) wanted: BTreeSet<Name>,
+}
+
+impl Store {
+    /// Has the next sync leave a checkpoint of `state` among the chores. It must be the state of the last ledger.
+    pub fn checkpoint(&mut self, state: &State) {
+        assert_eq!(*state.tip(), self.tip, "a checkpoint is of the last ledger");
+        let tail = self.loose.values().map(|loose| loose.place.start).fold(self.log.end(), Ord::min);
+        self.unsynced.checkpoint = Some(Box::new(Checkpoint { tail, state: state.clone() }));
+        self.checkpoint_due = Due::after(&self.library.options, self.tip.sequence, self.log.appended_bytes());
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        let Due { sequence, appended_bytes } = self.checkpoint_due;
+        (self.tip.sequence >= sequence || self.log.appended_bytes() >= appended_bytes)
+            && self.unsynced.checkpoint.is_none()
+            && !self.library.queue.is_checkpointing()
+    }
+
+    fn write_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
+        let mut batches = Vec::with_capacity(ledger.batches.len());
+        for batch in &ledger.batches {
+            batches.push(match self.loose.remove(&batch.hash()) {
+                Some(loose) => loose.place,
+                None => self.log.append(Kind::Batch, &(self.tip.sequence, batch))?,
+            });
+        }
+        let (header, proposal, results) = (ledger.header.clone(), ledger.proposal.clone(), ledger.results.clone());
+        let record = LedgerRecord { header, proposal, results, batches };
+        let place = self.log.append(Kind::Ledger, &record)?;
+        self.unsynced.ledgers.push(LedgerEntry { header: record.header, place });
+        Ok(())
+    }
+}
+
+impl Storage for Store {
+    fn output(&mut self, number: u64) -> Result<Output, StorageError> {
+        let is_first = number < self.library.genesis.output_count;
+        match if is_first { self.first.read(number)? } else { self.created.read(number)? } {
+            Some(output) => Ok(output),
+            None if is_first => Err(self.want_chunk_of(number)?),
+            None => self.recreate(number),
+        }
+    }
+
+    fn keep_batch(&mut self, batch: &Batch) -> Result<(), StorageError> {
+        let kept_at = self.tip.sequence;
+        if self.loose.get(&batch.hash()).is_none_or(|loose| loose.kept_at < kept_at) {
+            let place = self.log.append(Kind::Batch, &(kept_at, batch))?;
+            self.loose.insert(batch.hash(), Loose { place, kept_at });
+            self.created.write_back.keep_pace(batch.size());
+        }
+        Ok(())
+    }
+
+    fn keep_proposal(&mut self, proposal: &Proposal) -> Result<(), StorageError> {
+        self.log.append(Kind::Proposal, proposal).map(drop)
+    }
+
+    fn append_ledger(&mut self, ledger: &Ledger, applied: &Applied, state: &State) -> Result<(), StorageError> {
+        let sequence = ledger.header.sequence;
+        assert_eq!(sequence, self.tip.sequence + 1, "ledgers are appended in order");
+        if self.library.stranded_ledger(sequence)?.is_none_or(|held| held.header != ledger.header) {
+            self.write_ledger(ledger)?;
+        }
+        self.library.queue.take_replaced().into_iter().for_each(|segment| self.created.close(segment));
+        self.created.write(self.tip.output_count, &applied.created)?;
+        self.tip = ledger.header.clone();
+        self.loose.retain(|_, loose| loose.outlasts(sequence));
+        if self.is_checkpoint_due() {
+            self.checkpoint(state);
+        }
+        Ok(())
+    }
+
+    fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError> {
+        if seals.is_empty() {
+            return Ok(());
+        }
+        let earlier = match self.unsynced.seals.get(&sequence) {
+            Some(place) => Some(*place),
+            None => self.library.index.seals.get(sequence)?,
+        };
+        let place = self.log.append(Kind::Seals, &SealsRecord { sequence, earlier, seals: seals.to_vec() })?;
+        self.unsynced.seals.insert(sequence, place);
+        Ok(())
+    }
+
+    fn sync_log(&mut self) -> Result<(), StorageError> {
+        self.log.sync()?;
+        let Unsynced { ledgers, seals, checkpoint } = std::mem::take(&mut self.unsynced);
+        let Library { index, queue, .. } = &*self.library;
+        ledgers.into_iter().try_for_each(|entry| index.note_ledger(entry))?;
+        seals.into_iter().try_for_each(|(sequence, place)| index.note_seals(sequence, place))?;
+        self.library.set_tip(self.tip.sequence);
+        queue.note_synced(self.log.end())?;
+        if let Some(checkpoint) = checkpoint {
+            queue.add(Chore::Checkpoint { checkpoint, outputs: self.created.take_unsynced() });
+        }
+        Ok(())
+    }
+
+    fn write_journal(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError> {
+        if let Some(journal) = &mut self.journal {
+            return journal.write(entries);
+        }
+        let mut journal = Journal { amnesia: true, ..Journal::default() };
+        entries.iter().for_each(|entry| journal.apply(entry.clone()));
+        self.journal = Some(VoteJournal::create(&self.library.files, self.library.options.journal_bytes, journal)?);
+        Ok(())
+    }
+
+    fn history(&self) -> Arc<dyn History> {
+        self.library.clone()
+    }
+
+    fn missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError> {
+        self.list_missing(limit)
+    }
+
+    fn has_all_outputs(&self) -> bool {
+        self.wanted.is_empty() && self.first.is_complete()
+    }
+
+    fn mend_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
+        self.first.write_chunk(index, outputs)?;
+        self.library.damage.lock().chunks.remove(&index);
+        self.no_longer_want(Name::WantedChunk(index))
+    }
+
+    fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
+        self.write_ledger(ledger)?;
+        self.sync_log()?;
+        self.library.damage.lock().ledgers.remove(&ledger.header.sequence);
+        self.no_longer_want(Name::WantedLedger(ledger.header.sequence))
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.library.queue.close();
+    }
+}
