@@ -1,6 +1,7 @@
 //! The ledger's promises, tested through its public interface.
 
 mod addresses_catch_typos;
+mod apply_matches_a_plain_model;
 mod batch_checks_agree_with_single;
 mod bytes_are_parsed_strictly;
 mod encodings_are_pinned;
@@ -8,4 +9,5 @@ mod ledgers_spend_once;
 mod merkle_paths_prove_one_leaf;
 mod receipts_cannot_be_forged;
 mod rules_name_each_rejection;
+mod state_is_kept_faithfully;
 mod world;
