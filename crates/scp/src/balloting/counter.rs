@@ -63,7 +63,7 @@ impl Balloting {
         }
     }
 
-    fn bump(&mut self, trust: &Trust, now_ms: u64) {
+    pub(super) fn bump(&mut self, trust: &Trust, now_ms: u64) {
         match self.bumped(self.counter().saturating_add(1), now_ms) {
             Some(next) => self.say(trust, next),
             // At the ceiling: the next run of the rules sets the timer again.

@@ -2,6 +2,8 @@
 
 mod commit;
 mod counter;
+#[cfg(test)]
+mod model_check;
 mod prepare;
 mod tally;
 

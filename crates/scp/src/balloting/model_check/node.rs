@@ -1,0 +1,89 @@
+//! One honest node, rebuilt for each step from what it would keep across a restart.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use trellis_quorum::{Fbas, NodeId};
+
+use super::lies::{VALUES, pairs};
+use crate::balloting::Balloting;
+use crate::trust::Trust;
+use crate::{Ballot, BallotStatement, Config, Path, Saved, Statement, Timing, Value};
+
+const TIMING: Timing =
+    Timing { first_round_ms: 1, round_increment_ms: 0, first_ballot_ms: 1, ballot_increment_ms: 0, max_ms: 1 };
+/// Far more exchanges than any recovery takes.
+const PATIENCE: u64 = 100;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Position {
+    pub said: Option<BallotStatement>,
+    confirmed_prepared: Option<Ballot>,
+}
+
+pub fn trust(fbas: &Arc<Fbas>, node: NodeId) -> Trust {
+    Trust::new(&Config { fbas: fbas.clone(), node, voting: true, timing: TIMING, early_ballot: true })
+}
+
+impl Position {
+    fn restore(self, trust: &Trust) -> Balloting {
+        let statement = Statement { nomination: None, ballot: self.said };
+        let saved = Saved { statement, confirmed_prepared: self.confirmed_prepared, passed_first_ballot: false };
+        Balloting::new(trust, TIMING, &saved, 0)
+    }
+
+    fn of(balloting: &Balloting) -> Position {
+        Position { said: balloting.own(), confirmed_prepared: balloting.confirmed_prepared() }
+    }
+
+    /// Where a node can get to when it holds `heard`, whatever nomination yields, with both bodies or neither.
+    pub fn after_hearing(self, trust: &Trust, heard: &[(NodeId, BallotStatement)]) -> Vec<Position> {
+        let mut informed = self.restore(trust);
+        heard.iter().for_each(|(from, statement)| informed.record(trust, *from, *statement));
+        let run = |composite: Option<Value>, validated: &[Value]| {
+            let mut balloting = informed.clone();
+            composite.into_iter().for_each(|value| _ = balloting.set_composite(trust, value));
+            balloting.run(trust, &validated.iter().copied().collect(), 0);
+            balloting
+        };
+        // A run that asked for neither a body nor a new value would go the same way with them.
+        let bare = run(None, &[]);
+        let asked = [Path::CommitVoteAwaitedBody, Path::CounterCaughtUp].iter().any(|path| bare.paths.contains(*path));
+        if self.said.is_some() && !asked {
+            return vec![Position::of(&bare)];
+        }
+        let composites = [None, Some(VALUES[0]), Some(VALUES[1])];
+        pairs(&composites, &[&[][..], &VALUES])
+            .map(|(composite, bodies)| Position::of(&run(composite, bodies)))
+            .collect()
+    }
+
+    /// A node may leave its counter at any moment, which covers both the timer and dropping an early ballot.
+    pub fn after_bump(self, trust: &Trust, composite: Value) -> Position {
+        let mut balloting = self.restore(trust);
+        balloting.set_composite(trust, composite);
+        balloting.bump(trust, 0);
+        Position::of(&balloting)
+    }
+}
+
+/// Whether all externalize once the liar is silent, nomination agrees on `composite`, and messages outrun timers.
+pub fn recover(trusts: &[Trust], positions: &[Position], composite: Value) -> bool {
+    let mut nodes: Vec<Balloting> = positions.iter().zip(trusts).map(|(at, trust)| at.restore(trust)).collect();
+    let statements = |nodes: &[Balloting]| nodes.iter().map(Balloting::own).collect::<Vec<_>>();
+    // Exchanges are a second apart, so that the ceiling on counters rises.
+    (0..PATIENCE).map(|exchange| exchange * 1000).any(|now_ms| {
+        let said = statements(&nodes);
+        for (node, trust) in nodes.iter_mut().zip(trusts) {
+            node.set_composite(trust, composite);
+            for (sender, statement) in trusts.iter().zip(&said) {
+                statement.iter().for_each(|statement| node.record(trust, sender.node, *statement));
+            }
+            node.run(trust, &BTreeSet::from(VALUES), now_ms);
+        }
+        if statements(&nodes) == said {
+            nodes.iter_mut().zip(trusts).for_each(|(node, trust)| node.expire(trust, now_ms));
+        }
+        said.iter().all(|statement| matches!(statement, Some(BallotStatement::Externalize { .. })))
+    })
+}
