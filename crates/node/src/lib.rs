@@ -1,7 +1,35 @@
-//! A running node: the threads, links and files around a replica, and its HTTP API.
+//! A running node: the threads, links and files around a [`trellis_replica::Replica`], and its HTTP API.
+//!
+//! ```text
+//!  peers ─► votes, lanes, history ─► inbox ─► replica ─► switchboard ─► votes, lanes, history ─► peers
+//!                                    ▲   ▲     │ │ └───► history server ─┘
+//!  clients ─► API ─► Handle ─────────┘   └ checker ◄┘
+//! ```
+//!
+//! [`DataFolder::init`] founds a node, once. [`run`] runs it.
 
 pub mod api;
+mod checker;
+mod clock;
 mod config;
+mod error;
+mod folder;
+mod handle;
+mod history_server;
+mod hooks;
+mod inbox;
 pub mod key_file;
+mod links;
+mod logging;
+mod metrics;
+mod run;
+mod threads;
+mod turns;
 
 pub use config::{ConfigError, LinksConfig, LogConfig, LogLevel, NodeConfig};
+pub use error::NodeError;
+pub use folder::{DataFolder, FolderError, FolderProblem};
+pub use handle::{Handle, Observer, Stopped, View};
+pub use hooks::{Hooks, Interceptor, Sender};
+pub use metrics::Metrics;
+pub use run::run;

@@ -1,0 +1,131 @@
+//! Checks the wallet signatures in batches, off the replica's thread and below it in priority.
+//!
+//! A signature costs a third less in a group of a thousand than in one of thirty, so batches wait for company until
+//! a ledger needs them. The replica's byte budgets bound how many can wait.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use trellis_ledger::{Batch, Hash, check_batches};
+use trellis_replica::Input;
+
+use crate::inbox::{Haste, Inbox, Item};
+use crate::threads::{Priority, Thread};
+
+const GROUP_PAYMENTS: usize = 1_024;
+const MAX_WAIT: Duration = Duration::from_millis(500);
+const MAX_WORKERS: usize = 8;
+
+pub(crate) struct Checker {
+    shared: Arc<Shared>,
+    _workers: Vec<Thread>,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    woken: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    batches: VecDeque<Batch>,
+    payments: usize,
+    /// When the first of `batches` will have waited long enough.
+    due: Option<Instant>,
+    /// Until the queue is next empty, nothing waits for company.
+    hurried: bool,
+    stopped: bool,
+}
+
+impl Queue {
+    fn is_ready(&self) -> bool {
+        self.payments >= GROUP_PAYMENTS || (self.hurried && !self.batches.is_empty())
+    }
+
+    /// A group, which is never so long that it keeps work from another core, and leaves no remnant in a hurry.
+    fn take_group(&mut self) -> Vec<Batch> {
+        let wanted = if self.payments < 2 * GROUP_PAYMENTS { usize::MAX } else { GROUP_PAYMENTS };
+        let (mut group, mut payments) = (Vec::new(), 0);
+        while payments < wanted
+            && let Some(batch) = self.batches.pop_front()
+        {
+            payments += batch.payment_count();
+            group.push(batch);
+        }
+        self.payments -= payments;
+        if self.batches.is_empty() {
+            (self.due, self.hurried) = (None, false);
+        }
+        group
+    }
+}
+
+impl Checker {
+    pub fn start(network: Hash, inbox: &Arc<Inbox>) -> io::Result<Checker> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut checker = Checker { shared: Arc::default(), _workers: Vec::new() };
+        for _ in 0..cores.min(MAX_WORKERS) {
+            let (shared, inbox) = (checker.shared.clone(), inbox.clone());
+            checker._workers.push(Thread::spawn("checker", Priority::Checks, move || shared.work(&network, &inbox))?);
+        }
+        Ok(checker)
+    }
+
+    pub fn check(&self, batch: Batch) {
+        let mut queue = self.shared.queue.lock();
+        let was_ready = queue.is_ready();
+        queue.payments += batch.payment_count();
+        queue.batches.push_back(batch);
+        queue.due.get_or_insert_with(|| Instant::now() + MAX_WAIT);
+        if queue.is_ready() && !was_ready {
+            self.shared.woken.notify_one();
+        }
+    }
+
+    pub fn hurry(&self) {
+        let mut queue = self.shared.queue.lock();
+        if !queue.batches.is_empty() {
+            queue.hurried = true;
+            self.shared.woken.notify_one();
+        }
+    }
+
+    /// When to call [`Checker::hurry`] if nothing else does. The replica's thread keeps this time, since it has a
+    /// timer running anyway, and so a worker is never woken just to set one.
+    pub fn deadline(&self) -> Option<Instant> {
+        let queue = self.shared.queue.lock();
+        queue.due.filter(|_| !queue.hurried)
+    }
+}
+
+impl Shared {
+    fn work(&self, network: &Hash, inbox: &Inbox) {
+        while let Some(group) = self.next_group() {
+            for (batch, checked) in group.iter().zip(check_batches(network, &group)) {
+                inbox.push_quietly(Item::Input(Input::Checked { batch: batch.hash(), checked }), None, Haste::Now);
+            }
+            inbox.nudge();
+        }
+    }
+
+    fn next_group(&self) -> Option<Vec<Batch>> {
+        let mut queue = self.queue.lock();
+        self.woken.wait_while(&mut queue, |queue| !queue.stopped && !queue.is_ready());
+        let group = (!queue.stopped).then(|| queue.take_group());
+        if queue.is_ready() {
+            self.woken.notify_one();
+        }
+        group
+    }
+}
+
+impl Drop for Checker {
+    fn drop(&mut self) {
+        self.shared.queue.lock().stopped = true;
+        self.shared.woken.notify_all();
+    }
+}

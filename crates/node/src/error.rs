@@ -1,0 +1,31 @@
+//! Why a node did not start, or stopped without being asked to.
+
+use std::io;
+
+use trellis_replica::{Halt, StorageError};
+use trellis_store::OpenError;
+
+use crate::FolderError;
+use crate::key_file::KeyFileError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Key(#[from] KeyFileError),
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error("cannot listen on {address}: {error}; stop whatever uses it, or change `listen` in the configuration")]
+    Listen { address: String, error: io::Error },
+    #[error(transparent)]
+    Halt(#[from] Halt),
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error("the system refused this node a resource: {0}")]
+    System(#[from] io::Error),
+}
+
+impl From<StorageError> for NodeError {
+    fn from(error: StorageError) -> NodeError {
+        NodeError::Halt(error.into())
+    }
+}

@@ -1,0 +1,135 @@
+//! A node's data folder.
+//!
+//! ```text
+//! lock      held while a node or a tool uses the folder
+//! label     the folder's format and network
+//! store/    the genesis, the log, the outputs and the vote journal
+//! index/    the API's indexes, which can be rebuilt from the store
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::Deserialize;
+use trellis_ledger::Hash;
+use trellis_store::{Disk, Folder, OpenError, Store, link_genesis, read_genesis};
+
+/// Changes whenever the layout of the folder or of any file in it does.
+const FORMAT: u32 = 1;
+const LABEL: &str = "label";
+
+#[derive(Debug, thiserror::Error)]
+#[error("the data folder {} {problem}", path.display())]
+pub struct FolderError {
+    pub path: PathBuf,
+    pub problem: FolderProblem,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FolderProblem {
+    #[error("cannot be used: {0}")]
+    Io(#[from] io::Error),
+    #[error("cannot be used: {0}")]
+    Store(#[from] OpenError),
+    #[error("is in use by another process; stop that one, or give this node a folder of its own")]
+    InUse,
+    #[error("has format {0}, and this program reads format {FORMAT}; use a matching version, or an empty folder")]
+    Format(u32),
+    #[error("belongs to the network {found}, not to {wanted}; correct `network` or `data` in the configuration")]
+    Network { found: Hash, wanted: Hash },
+    #[error("has an unreadable `label` file; if this is the right folder, delete that file")]
+    Label,
+    #[error("has been used before, and `init` is only for a network's founding; just start the node")]
+    Used,
+    #[error("cannot be founded from {}, which lacks the genesis of the network {}", .0.display(), .1)]
+    Genesis(PathBuf, Hash),
+}
+
+#[derive(Deserialize)]
+struct Label {
+    format: u32,
+    network: Hash,
+}
+
+/// Holds the folder's lock until it is dropped.
+pub struct DataFolder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataFolder {
+    /// Makes the folder if it is not there. A node that starts in an empty one joins, with amnesia.
+    pub fn open(path: &Path, network: Hash) -> Result<DataFolder, FolderError> {
+        let opened = DataFolder::lock(path).and_then(|folder| folder.check_label(network).map(|()| folder));
+        opened.map_err(|problem| FolderError { path: path.into(), problem })
+    }
+
+    /// Founds a node, once: it takes the genesis that was written to the folder `genesis`, and a first vote journal.
+    ///
+    /// That journal says that the node's key has never voted, so this must never be used to replace a lost disk.
+    pub fn init(path: &Path, network: Hash, genesis: &Path) -> Result<(), FolderError> {
+        let found = |folder: DataFolder| {
+            if path.join(LABEL).exists() {
+                return Err(FolderProblem::Used);
+            }
+            let written = if genesis.is_dir() {
+                read_genesis(Arc::new(Folder::new(genesis)?)).map_err(OpenError::from)?
+            } else {
+                None
+            };
+            if written.is_none_or(|written| written.hash() != network) {
+                return Err(FolderProblem::Genesis(genesis.into(), network));
+            }
+            link_genesis(genesis, &DataFolder::store_in(path))?;
+            Store::init(folder.disk()?)?;
+            folder.check_label(network)
+        };
+        DataFolder::lock(path).and_then(found).map_err(|problem| FolderError { path: path.into(), problem })
+    }
+
+    /// Where the data folder `path` keeps its store.
+    pub fn store_in(path: &Path) -> PathBuf {
+        path.join("store")
+    }
+
+    pub fn disk(&self) -> io::Result<Arc<dyn Disk>> {
+        Ok(Arc::new(Folder::new(DataFolder::store_in(&self.path))?))
+    }
+
+    pub fn index(&self) -> PathBuf {
+        self.path.join("index")
+    }
+
+    fn lock(path: &Path) -> Result<DataFolder, FolderProblem> {
+        Folder::new(path)?;
+        let lock = File::create(path.join("lock"))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(DataFolder { path: path.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(FolderProblem::InUse),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    fn check_label(&self, wanted: Hash) -> Result<(), FolderProblem> {
+        let label = match fs::read(self.path.join(LABEL)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(self.write_label(wanted)?),
+            read => toml::from_slice(&read?).map_err(|_| FolderProblem::Label)?,
+        };
+        match label {
+            Label { format, .. } if format != FORMAT => Err(FolderProblem::Format(format)),
+            Label { network: found, .. } if found != wanted => Err(FolderProblem::Network { found, wanted }),
+            _ => Ok(()),
+        }
+    }
+
+    fn write_label(&self, network: Hash) -> io::Result<()> {
+        let draft = self.path.join("label.draft");
+        let mut file = File::create(&draft)?;
+        write!(file, "format = {FORMAT}\nnetwork = \"{network}\"\n")?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(LABEL))?;
+        File::open(&self.path)?.sync_all()
+    }
+}

@@ -1,0 +1,116 @@
+//! How the API reaches the replica, which lives on a thread of its own.
+
+use std::sync::Arc;
+
+use tokio::sync::{Semaphore, oneshot, watch};
+use trellis_ledger::trust::Roster;
+use trellis_ledger::{Genesis, Hash, Header, Ledger};
+use trellis_replica::{Answer, Halt, History, Now, Replica, TryLater};
+
+use crate::clock::Clock;
+use crate::inbox::{Haste, Inbox, Item};
+use crate::metrics::Metrics;
+
+/// Calls that may wait for the replica at once. It also bounds how long clients can hold up a turn.
+const MAX_CALLS: usize = 256;
+
+/// What the replica last said of itself. Reading it costs the replica nothing.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// While this is false, nothing about the ledger may be shown to clients.
+    pub serving: bool,
+    /// Durable, and readable through [`Handle::history`].
+    pub tip: Header,
+    pub roster: Arc<Roster>,
+    /// Why new payments would be refused now.
+    pub refusal: Option<TryLater>,
+}
+
+impl View {
+    pub(crate) fn of(replica: &Replica, now: Now) -> View {
+        let (tip, roster) = (replica.state().tip().clone(), replica.state().roster().clone());
+        View { serving: replica.is_serving(), tip, roster, refusal: replica.refusal(now) }
+    }
+
+    pub(crate) fn differs(&self, other: &View) -> bool {
+        (self.serving, self.tip.sequence, self.refusal) != (other.serving, other.tip.sequence, other.refusal)
+    }
+}
+
+/// Told of the replica's effects on the replica's own thread, so it must not block. [`View`] is already up to date.
+pub trait Observer: Send {
+    /// The last word on payments that were answered with [`Answer::Pending`]. It may overtake that answer.
+    fn answers(&mut self, answers: Vec<(Hash, Answer)>);
+
+    /// The next ledger, whether or not the node is serving.
+    fn closed(&mut self, ledger: Arc<Ledger>);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this node is stopping; try another")]
+pub struct Stopped;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Handle {
+    inbox: Arc<Inbox>,
+    calls: Arc<Semaphore>,
+    view: watch::Receiver<View>,
+    history: Arc<dyn History>,
+    metrics: Arc<Metrics>,
+    clock: Clock,
+}
+
+impl Handle {
+    pub(crate) fn new(
+        inbox: Arc<Inbox>,
+        view: watch::Receiver<View>,
+        history: Arc<dyn History>,
+        metrics: Arc<Metrics>,
+        clock: Clock,
+    ) -> Handle {
+        Handle { inbox, calls: Arc::new(Semaphore::new(MAX_CALLS)), view, history, metrics, clock }
+    }
+
+    /// Runs `work` on the replica's thread, which on a busy node may take some milliseconds to begin, so that many
+    /// calls share one waking. Votes wait while it runs, so it must be short. A [`Halt`] stops the node.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Replica, Now) -> Result<T, Halt> + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let place = self.calls.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        let (reply, replied) = oneshot::channel();
+        let call = move |replica: &mut Replica, now| work(replica, now).map(|outcome| drop(reply.send(outcome)));
+        self.inbox.push(Item::Call(Box::new(call)), Some(place), Haste::Soon);
+        replied.await.map_err(|_| Stopped)
+    }
+
+    /// Changes after each turn that changed it, and closes when the replica stops.
+    pub fn view(&self) -> &watch::Receiver<View> {
+        &self.view
+    }
+
+    /// Reads the disk, so it blocks.
+    pub fn history(&self) -> &Arc<dyn History> {
+        &self.history
+    }
+
+    pub fn genesis(&self) -> Arc<Genesis> {
+        self.history.genesis()
+    }
+
+    pub fn now(&self) -> Now {
+        self.clock.now()
+    }
+
+    /// The API adds its own metrics with [`Metrics::register`].
+    pub fn metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    /// The body of `/metrics`, in the OpenMetrics text format.
+    pub async fn metrics_text(&self) -> Result<String, Stopped> {
+        let status = self.call(|replica, now| Ok(replica.status(now))).await?;
+        Ok(self.metrics.text(status))
+    }
+}

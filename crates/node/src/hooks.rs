@@ -1,0 +1,33 @@
+//! Where a test harness can reach into a node. `trellis` itself runs with `Hooks::default()`, which changes nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_ledger::PublicKey;
+use trellis_replica::{Message, Tuning};
+use trellis_store::Disk;
+
+#[derive(Clone, Default)]
+pub struct Hooks {
+    /// Stands in for the data folder's real disk.
+    pub disk: Option<Arc<dyn Disk>>,
+    pub tuning: Tuning,
+    pub interceptor: Option<Arc<dyn Interceptor>>,
+    /// Caps what the node sends to all its peers together.
+    pub upload_mbit_s: Option<f64>,
+}
+
+/// Takes a message and its receivers, and sends it as it is.
+pub type Sender<'a> = &'a mut dyn FnMut(Vec<PublicKey>, Message);
+
+/// Stands between a node and its links. It is called from several threads, and must not block.
+pub trait Interceptor: Send + Sync {
+    /// The node wants to send `message`. Only what is given to `send` goes out.
+    fn outgoing(&self, to: Vec<PublicKey>, message: Message, send: Sender);
+
+    /// Whether the node is to receive `message`.
+    fn incoming(&self, from: PublicKey, message: &Message, send: Sender) -> bool;
+
+    /// How long a message to this peer waits before it leaves. It never overtakes an earlier one of its channel.
+    fn delay(&self, to: &PublicKey) -> Duration;
+}

@@ -1,0 +1,99 @@
+//! Carrying one channel's messages both ways over one connection.
+//!
+//! A peer that sends faster than the replica takes, or faster than any honest peer would, is simply not read for a
+//! while. TCP then pushes back, and the loss is the sender's own.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::Semaphore;
+use trellis_replica::{Channel, Message};
+
+use super::handshake::{Connection, LinkError, Stream};
+use super::outbox::LENGTH_BYTES;
+use super::pace::Pace;
+use super::switchboard::{Link, Switchboard};
+
+/// What a message counts as, at least, against its sender's share of the inbox. It caps that sender's part of a turn.
+const SMALLEST_CHARGE_BYTES: usize = 4 << 10;
+/// A peer that relays for a whole network of 250, with ledgers back to back, stays below this.
+const MAX_MESSAGES_PER_S: f64 = 2_000.0;
+const BURST: Duration = Duration::from_secs(2);
+/// Under an upload cap, peers take turns at this much each.
+const UPLOAD_TURN_BYTES: usize = 16 << 10;
+
+pub(super) async fn carry(
+    switchboard: Arc<Switchboard>,
+    link: Arc<Link>,
+    connection: Connection,
+) -> Result<Infallible, LinkError> {
+    let channel = connection.channel;
+    let (reader, writer) = tokio::io::split(connection.settle()?);
+    tokio::select! {
+        ended = write(&switchboard, &link, channel, writer) => ended,
+        ended = read(&switchboard, &link, channel, reader) => ended,
+    }
+}
+
+async fn write(
+    switchboard: &Switchboard,
+    link: &Link,
+    channel: Channel,
+    mut writer: WriteHalf<Stream>,
+) -> Result<Infallible, LinkError> {
+    loop {
+        let (bytes, frames) = link.outbox(channel).next().await;
+        match &switchboard.upload {
+            Some(upload) if channel != Channel::Votes => {
+                for turn in bytes.chunks(UPLOAD_TURN_BYTES) {
+                    upload.wait_for(turn.len()).await;
+                    writer.write_all(turn).await?;
+                }
+            }
+            // Votes use up their share of a cap but never wait for it, as under a fair-queueing router.
+            upload => {
+                upload.iter().for_each(|upload| _ = upload.spend(bytes.len()));
+                writer.write_all(&bytes).await?;
+            }
+        }
+        writer.flush().await?;
+        switchboard.metrics.sent_bytes.add(channel, bytes.len());
+        switchboard.metrics.sent_messages.add(channel, frames);
+    }
+}
+
+async fn read(
+    switchboard: &Switchboard,
+    link: &Link,
+    channel: Channel,
+    mut reader: ReadHalf<Stream>,
+) -> Result<Infallible, LinkError> {
+    let share = Arc::new(Semaphore::new(channel.max_message_bytes()));
+    let pace = Pace::new(MAX_MESSAGES_PER_S, BURST);
+    loop {
+        pace.wait_for(1).await;
+        let length = reader.read_u32_le().await? as usize;
+        if length > channel.max_message_bytes() {
+            return Err(LinkError::Protocol("a message longer than its channel allows"));
+        }
+        switchboard.metrics.received_bytes.add(channel, LENGTH_BYTES + length);
+        switchboard.metrics.received_messages.add(channel, 1);
+        let mut body = (&mut reader).take(length as u64);
+        if channel == Channel::History && !link.take_history_request() {
+            tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
+            continue;
+        }
+        let place = share.clone().acquire_many_owned(length.max(SMALLEST_CHARGE_BYTES) as u32).await.ok();
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            if body.read_buf(&mut bytes).await? == 0 {
+                return Err(LinkError::Io(std::io::ErrorKind::UnexpectedEof.into()));
+            }
+        }
+        let message = Message::decode(&bytes).ok().filter(|message| message.channel() == channel);
+        let message = message.ok_or(LinkError::Protocol("a message that is undecodable, or on the wrong channel"))?;
+        switchboard.receive(link.peer, message, place);
+    }
+}

@@ -1,0 +1,151 @@
+//! From a bare socket to a connection whose peer, network, version and channel are known.
+
+use std::io;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use trellis_ledger::{Hash, PublicKey, SecretKey, encode};
+use trellis_replica::{Channel, WIRE_VERSION};
+
+use super::tls;
+
+/// For all of it, from the first packet to the hellos.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A peer that acknowledges nothing for this long is gone. The kernel finds that out, so links need no heartbeat.
+const SILENCE_LIMIT: Duration = Duration::from_secs(10);
+const HELLO_BYTES: usize = 32 + 8 + 1 + 1;
+/// TLS alone would ask the kernel for 4 KiB at a time.
+const READ_BUFFER_BYTES: [usize; 3] = [4 << 10, 32 << 10, 256 << 10];
+
+pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum LinkError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it did not finish its handshake in time")]
+    Slow(#[from] tokio::time::error::Elapsed),
+    #[error("it speaks wire version {0} and this node {WIRE_VERSION}; upgrade the older of the two")]
+    Version(u16),
+    #[error("it belongs to another network, {0}; check the address, and `network` in both configurations")]
+    Network(Hash),
+    #[error("its key {0} is not in this node's trust map; its firm must add it by a trust edit")]
+    Stranger(PublicKey),
+    #[error("its trust map lacks this node's key; it is behind, or this node's firm has yet to add the key")]
+    Unwelcome,
+    #[error("it broke the protocol: {0}")]
+    Protocol(&'static str),
+}
+
+impl LinkError {
+    /// Whether it is more than a peer that is down or out of reach.
+    pub fn needs_an_operator(&self) -> bool {
+        !matches!(self, LinkError::Io(_) | LinkError::Slow(_))
+    }
+}
+
+/// Each side's first words, after two bytes of wire version. The side that dialled speaks first.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Hello {
+    network: Hash,
+    /// The same on the three connections of one link.
+    session: u64,
+    channel: u8,
+    welcome: bool,
+}
+
+pub(super) struct Connection {
+    pub peer: PublicKey,
+    pub session: u64,
+    pub channel: Channel,
+    pub stream: Stream,
+}
+
+pub(super) struct Handshaker {
+    network: Hash,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Handshaker {
+    pub fn new(network: Hash, key: &SecretKey) -> io::Result<Handshaker> {
+        let (connector, acceptor) = tls::endpoints(key).map_err(io::Error::other)?;
+        Ok(Handshaker { network, connector, acceptor })
+    }
+
+    pub async fn dial(&self, address: &str, session: u64, channel: Channel) -> Result<Connection, LinkError> {
+        let socket = TcpStream::connect(address).await?;
+        let name = socket.peer_addr()?.ip().into();
+        let mut stream = Stream::from(self.connector.connect(name, prepare(socket)?).await?);
+        let peer = proven_key(&stream)?;
+        say(&mut stream, Hello { network: self.network, session, channel: channel as u8, welcome: true }).await?;
+        if !self.hear(&mut stream).await?.welcome {
+            return Err(LinkError::Unwelcome);
+        }
+        Ok(Connection { peer, session, channel, stream })
+    }
+
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        is_welcome: impl Fn(&PublicKey) -> bool,
+    ) -> Result<Connection, LinkError> {
+        let mut stream = Stream::from(self.acceptor.accept(prepare(socket)?).await?);
+        let peer = proven_key(&stream)?;
+        // Even a peer that will be refused gets a hello, from which it can tell its operator why.
+        let (heard, welcome) = (self.hear(&mut stream).await, is_welcome(&peer));
+        say(&mut stream, Hello { network: self.network, session: 0, channel: 0, welcome }).await?;
+        let Hello { session, channel, .. } = heard?;
+        let channel = *Channel::ALL.get(usize::from(channel)).ok_or(LinkError::Protocol("an unknown channel"))?;
+        if welcome { Ok(Connection { peer, session, channel, stream }) } else { Err(LinkError::Stranger(peer)) }
+    }
+
+    async fn hear(&self, stream: &mut Stream) -> Result<Hello, LinkError> {
+        let version = stream.read_u16_le().await?;
+        if version != WIRE_VERSION {
+            return Err(LinkError::Version(version));
+        }
+        let mut bytes = [0; HELLO_BYTES];
+        stream.read_exact(&mut bytes).await?;
+        let hello = Hello::try_from_slice(&bytes)?;
+        if hello.network == self.network { Ok(hello) } else { Err(LinkError::Network(hello.network)) }
+    }
+}
+
+impl Connection {
+    /// Moves the socket to the thread that calls this, and fits it to its channel.
+    pub fn settle(mut self) -> io::Result<Stream> {
+        let reader = self.stream.get_mut().0;
+        let socket = SockRef::from(reader.get_ref()).try_clone()?;
+        // A link's connections end together, so one of them can keep watch for all.
+        if self.channel == Channel::Votes {
+            socket.set_tcp_keepalive(
+                &TcpKeepalive::new().with_time(SILENCE_LIMIT / 2).with_interval(SILENCE_LIMIT / 5),
+            )?;
+        }
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_user_timeout(Some(SILENCE_LIMIT))?;
+        *reader =
+            BufReader::with_capacity(READ_BUFFER_BYTES[self.channel as usize], TcpStream::from_std(socket.into())?);
+        Ok(self.stream)
+    }
+}
+
+/// Until a connection settles it has no read buffer, so there is nothing in one to lose.
+fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(0, socket))
+}
+
+fn proven_key(stream: &Stream) -> Result<PublicKey, LinkError> {
+    tls::peer_key(stream.get_ref().1).ok_or(LinkError::Protocol("a key that is not Ed25519"))
+}
+
+async fn say(stream: &mut Stream, hello: Hello) -> io::Result<()> {
+    stream.write_all(&encode(&(WIRE_VERSION, hello))).await?;
+    stream.flush().await
+}

@@ -1,0 +1,122 @@
+//! What waits to be sent to one peer on one channel.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use trellis_ledger::PublicKey;
+use trellis_replica::{Channel, Message};
+
+/// An outbox that holds this much takes no more. A broadcast's bytes are shared by all the outboxes that hold it.
+const FULL_BYTES: [usize; 3] = [1 << 20, 16 << 20, 8 << 20];
+/// Frames that are ready together go out in one write, up to about this length.
+const WRITE_BYTES: usize = 32 << 10;
+pub(super) const LENGTH_BYTES: usize = 4;
+
+/// A message as it travels: its length in four bytes, then its encoding. Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Frame {
+    bytes: Bytes,
+    /// Set on the sender's own statement, which says all that its earlier ones of that slot did.
+    position: Option<(u64, u32)>,
+}
+
+impl Frame {
+    pub fn new(message: &Message, sender: &PublicKey) -> Frame {
+        let length = borsh::object_length(message).unwrap_or_default();
+        let mut bytes = Vec::with_capacity(LENGTH_BYTES + length);
+        (length as u32, message).serialize(&mut bytes).expect("writing to memory cannot fail");
+        let position = match message {
+            Message::Statement(envelope) if envelope.node == *sender => Some(envelope.position()),
+            _ => None,
+        };
+        Frame { bytes: bytes.into(), position }
+    }
+
+    fn supersedes(&self, other: &Frame) -> bool {
+        self.position.zip(other.position).is_some_and(|(ours, theirs)| ours.0 == theirs.0 && ours.1 > theirs.1)
+    }
+}
+
+pub(super) struct Outbox {
+    full_bytes: usize,
+    queue: Mutex<Queue>,
+    filled: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with the time before which it must not leave.
+    frames: VecDeque<(Instant, Frame)>,
+    bytes: usize,
+}
+
+impl Outbox {
+    pub fn new(channel: Channel) -> Outbox {
+        Outbox { full_bytes: FULL_BYTES[channel as usize], queue: Mutex::default(), filled: Notify::new() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queue.lock().bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes() >= self.full_bytes
+    }
+
+    /// False if there was no room for it.
+    pub fn push(&self, frame: Frame, now: Instant, delay: Duration) -> bool {
+        let mut queue = self.queue.lock();
+        // A delayed frame stands for one that is on the wire, and so beyond recall, until it is due.
+        let stale = |(due, old): &(Instant, Frame)| *due <= now && frame.supersedes(old);
+        let replaced = frame.position.and_then(|_| queue.frames.iter().rposition(stale));
+        if let Some((_, old)) = replaced.and_then(|place| queue.frames.remove(place)) {
+            queue.bytes -= old.bytes.len();
+        } else if queue.bytes >= self.full_bytes {
+            return false;
+        }
+        queue.bytes += frame.bytes.len();
+        queue.frames.push_back((now + delay, frame));
+        if queue.frames.len() == 1 {
+            self.filled.notify_one();
+        }
+        true
+    }
+
+    /// Waits for the next bytes to write, and says how many frames they are.
+    pub async fn next(&self) -> (Bytes, usize) {
+        loop {
+            match self.take_due(Instant::now()) {
+                Ok(taken) => return taken,
+                Err(Some(due)) => tokio::time::sleep_until(due).await,
+                Err(None) => self.filled.notified().await,
+            }
+        }
+    }
+
+    /// If nothing is due, the error says when something will be.
+    fn take_due(&self, now: Instant) -> Result<(Bytes, usize), Option<Instant>> {
+        let mut queue = self.queue.lock();
+        let Queue { frames, bytes } = &mut *queue;
+        let Some((_, first)) = frames.pop_front_if(|(due, _)| *due <= now) else {
+            return Err(frames.front().map(|(due, _)| *due));
+        };
+        let (mut more, mut length) = (Vec::new(), first.bytes.len());
+        while let Some((_, frame)) =
+            frames.pop_front_if(|(due, frame)| *due <= now && length + frame.bytes.len() <= WRITE_BYTES)
+        {
+            length += frame.bytes.len();
+            more.push(frame.bytes);
+        }
+        *bytes -= length;
+        if more.is_empty() {
+            return Ok((first.bytes, 1));
+        }
+        more.insert(0, first.bytes);
+        Ok((more.concat().into(), more.len()))
+    }
+}

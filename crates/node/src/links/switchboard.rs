@@ -1,0 +1,201 @@
+//! The links that are up, and the way of a message between them and the replica.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::time::Instant;
+use trellis_ledger::PublicKey;
+use trellis_replica::{Channel, Input, Message};
+
+use super::outbox::{Frame, Outbox};
+use super::pace::Pace;
+use crate::hooks::{Hooks, Interceptor};
+use crate::inbox::{Haste, Inbox, Item};
+use crate::metrics::Metrics;
+
+/// Messages on their way from the replica's thread to a channel's.
+const MAX_POSTED: usize = 16_384;
+/// Replies that wait for all peers together.
+const MAX_HISTORY_BACKLOG_BYTES: usize = 96 << 20;
+/// Two links between the same nodes that come up within this time of each other were dialled at once.
+const CROSSING: Duration = Duration::from_secs(3);
+const UPLOAD_BURST: Duration = Duration::from_millis(5);
+
+type Posted = (Vec<PublicKey>, Message, Instant);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Accepted,
+    Dialled,
+    /// Dialled because the operator said so, and so kept whatever the trust map says.
+    Seed,
+}
+
+pub(super) struct Link {
+    pub peer: PublicKey,
+    pub origin: Origin,
+    since: Instant,
+    outboxes: [Outbox; 3],
+    /// Replies are large, so one is read into memory only for each request sent.
+    history_requests: AtomicUsize,
+    ended: watch::Sender<bool>,
+}
+
+impl Link {
+    pub fn new(peer: PublicKey, origin: Origin) -> Link {
+        let (since, outboxes, ended) = (Instant::now(), Channel::ALL.map(Outbox::new), watch::Sender::new(false));
+        Link { peer, origin, since, outboxes, history_requests: AtomicUsize::new(0), ended }
+    }
+
+    pub fn outbox(&self, channel: Channel) -> &Outbox {
+        &self.outboxes[channel as usize]
+    }
+
+    pub fn take_history_request(&self) -> bool {
+        self.history_requests.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()
+    }
+
+    pub fn end(&self) {
+        self.ended.send_replace(true);
+    }
+
+    pub async fn ended(&self) {
+        let _ = self.ended.subscribe().wait_for(|ended| *ended).await;
+    }
+}
+
+pub(crate) struct Switchboard {
+    pub(super) me: PublicKey,
+    pub(super) metrics: Arc<Metrics>,
+    pub(super) upload: Option<Pace>,
+    links: RwLock<HashMap<PublicKey, Arc<Link>>>,
+    inbox: Arc<Inbox>,
+    interceptor: Option<Arc<dyn Interceptor>>,
+    /// To the threads of votes and of lanes, so that a broadcast wakes its thread once and not once a peer.
+    posts: [mpsc::Sender<Posted>; 2],
+}
+
+impl Switchboard {
+    pub(super) fn start(
+        me: PublicKey,
+        hooks: &Hooks,
+        inbox: Arc<Inbox>,
+        metrics: Arc<Metrics>,
+        carriers: &[tokio::runtime::Handle; 3],
+    ) -> Arc<Switchboard> {
+        let [(votes, posted_votes), (lanes, posted_lanes)] = [(); 2].map(|()| mpsc::channel(MAX_POSTED));
+        let upload = hooks.upload_mbit_s.map(|mbit_s| Pace::new(mbit_s * 1e6 / 8.0, UPLOAD_BURST));
+        let (links, interceptor) = (RwLock::default(), hooks.interceptor.clone());
+        let switchboard =
+            Arc::new(Switchboard { me, metrics, upload, links, inbox, interceptor, posts: [votes, lanes] });
+        for (carrier, mut posted) in carriers.iter().zip([posted_votes, posted_lanes]) {
+            let switchboard = switchboard.clone();
+            carrier.spawn(async move {
+                while let Some((to, message, at)) = posted.recv().await {
+                    switchboard.fan_out(&to, &message, at);
+                }
+            });
+        }
+        switchboard
+    }
+
+    /// Never blocks. What has no link or no room is dropped.
+    pub fn send(&self, to: Vec<PublicKey>, message: Message) {
+        match &self.interceptor {
+            Some(interceptor) => interceptor.outgoing(to, message, &mut |to, message| self.post(to, message)),
+            None => self.post(to, message),
+        }
+    }
+
+    fn post(&self, to: Vec<PublicKey>, message: Message) {
+        let (channel, now) = (message.channel(), Instant::now());
+        match self.posts.get(channel as usize) {
+            None => self.fan_out(&to, &message, now),
+            Some(post) => {
+                if post.try_send((to, message, now)).is_err() {
+                    self.metrics.dropped_messages.add(channel, 1);
+                }
+            }
+        }
+    }
+
+    fn fan_out(&self, to: &[PublicKey], message: &Message, at: Instant) {
+        let (channel, frame) = (message.channel(), Frame::new(message, &self.me));
+        let links = self.links.read();
+        for link in to.iter().filter_map(|peer| links.get(peer)) {
+            if let Message::HistoryRequest(_) = message {
+                link.history_requests.fetch_add(1, Ordering::Relaxed);
+            }
+            let delay = self.interceptor.as_ref().map_or(Duration::ZERO, |interceptor| interceptor.delay(&link.peer));
+            if !link.outbox(channel).push(frame.clone(), at, delay) {
+                self.metrics.dropped_messages.add(channel, 1);
+            }
+        }
+    }
+
+    pub(super) fn receive(&self, from: PublicKey, message: Message, place: Option<OwnedSemaphorePermit>) {
+        let post = &mut |to, message| self.post(to, message);
+        if self.interceptor.as_ref().is_none_or(|interceptor| interceptor.incoming(from, &message, post)) {
+            let haste = Haste::of(message.channel());
+            self.inbox.push_quietly(Item::Input(Input::Message { from, message }), place, haste);
+        }
+    }
+
+    /// Peers that are slow to read can use up the room of all, so one with nothing waiting always has some.
+    pub fn has_room_for_history(&self, peer: &PublicKey) -> bool {
+        let links = self.links.read();
+        let backlog = || links.values().map(|link| link.outbox(Channel::History).bytes()).sum::<usize>();
+        links
+            .get(peer)
+            .map(|link| link.outbox(Channel::History))
+            .is_none_or(|outbox| outbox.bytes() == 0 || (!outbox.is_full() && backlog() < MAX_HISTORY_BACKLOG_BYTES))
+    }
+
+    pub(super) fn link(&self, peer: &PublicKey) -> Option<Arc<Link>> {
+        self.links.read().get(peer).cloned()
+    }
+
+    pub(super) fn links(&self) -> Vec<Arc<Link>> {
+        self.links.read().values().cloned().collect()
+    }
+
+    /// Makes `link` the way to its peer, unless it loses to the one that is there.
+    ///
+    /// A peer dials only when it has no link, so a new one means that the old is dead. The exception is two nodes
+    /// that dial each other at once: both then keep the link that the lower key dialled.
+    pub(super) fn plug(&self, link: &Arc<Link>) -> bool {
+        let by_lower_key = |link: &Link| (link.origin != Origin::Accepted) == (self.me < link.peer);
+        let mut links = self.links.write();
+        if let Some(old) = links.get(&link.peer) {
+            if old.since.elapsed() < CROSSING && by_lower_key(old) && !by_lower_key(link) {
+                return false;
+            }
+            old.end();
+            self.tell(Input::LinkDown(link.peer));
+        }
+        links.insert(link.peer, link.clone());
+        self.metrics.links_opened.inc();
+        self.tell(Input::LinkUp(link.peer));
+        true
+    }
+
+    /// False if another link had taken its place.
+    pub(super) fn unplug(&self, link: &Arc<Link>) -> bool {
+        let mut links = self.links.write();
+        let current = links.get(&link.peer).is_some_and(|current| Arc::ptr_eq(current, link));
+        if current {
+            links.remove(&link.peer);
+            self.tell(Input::LinkDown(link.peer));
+        }
+        link.end();
+        current
+    }
+
+    fn tell(&self, input: Input) {
+        self.inbox.push(Item::Input(input), None, Haste::Now);
+    }
+}

@@ -1,0 +1,125 @@
+//! What a node tells Prometheus. Every name begins with `trellis_`, and counters end in `_total`.
+
+use parking_lot::Mutex;
+use prometheus_client::encoding::text::{encode_eof, encode_registry};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+use trellis_replica::{Channel, Stage, Status};
+
+type Label = [(&'static str, &'static str); 1];
+
+const PREFIX: &str = "trellis";
+const STAGES: [(Stage, &str); 5] = [
+    (Stage::Starting, "starting"),
+    (Stage::CatchingUp, "catching_up"),
+    (Stage::Amnesia, "amnesia"),
+    (Stage::Voting, "voting"),
+    (Stage::Following, "following"),
+];
+
+/// One counter for each channel.
+pub(crate) struct ByChannel([Counter; 3]);
+
+impl ByChannel {
+    fn register(registry: &mut Registry, name: &str, help: &str) -> ByChannel {
+        let family = Family::<Label, Counter>::default();
+        let counters = ["votes", "lanes", "history"].map(|channel| family.get_or_create_owned(&[("channel", channel)]));
+        registry.register(name, help, family);
+        ByChannel(counters)
+    }
+
+    pub fn add(&self, channel: Channel, amount: usize) {
+        self.0[channel as usize].inc_by(amount as u64);
+    }
+}
+
+pub struct Metrics {
+    registry: Mutex<Registry>,
+    pub(crate) received_bytes: ByChannel,
+    pub(crate) received_messages: ByChannel,
+    pub(crate) sent_bytes: ByChannel,
+    pub(crate) sent_messages: ByChannel,
+    pub(crate) dropped_messages: ByChannel,
+    pub(crate) links_opened: Counter,
+    pub(crate) links_refused: Counter,
+    pub(crate) turn_seconds: Histogram,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Metrics {
+        let mut registry = Registry::with_prefix(PREFIX);
+        let mut by_channel = |name, help| ByChannel::register(&mut registry, name, help);
+        let metrics = Metrics {
+            received_bytes: by_channel("received_bytes", "Bytes from peers, without those of TLS and TCP"),
+            received_messages: by_channel("received_messages", "Messages from peers"),
+            sent_bytes: by_channel("sent_bytes", "Bytes to peers, without those of TLS and TCP"),
+            sent_messages: by_channel("sent_messages", "Messages to peers, each receiver counted"),
+            dropped_messages: by_channel("dropped_messages", "Messages not sent because a queue was full"),
+            links_opened: Counter::default(),
+            links_refused: Counter::default(),
+            turn_seconds: Histogram::new(exponential_buckets(0.000_1, 4.0, 9)),
+            registry: Mutex::new(registry),
+        };
+        metrics.register("links_opened", "Links that came up", metrics.links_opened.clone());
+        metrics.register("links_refused", "Inbound connections that became no link", metrics.links_refused.clone());
+        metrics.register(
+            "turn_seconds",
+            "How long the replica's turns take, syncs included",
+            metrics.turn_seconds.clone(),
+        );
+        metrics
+    }
+
+    /// `name` is without the prefix.
+    pub fn register(&self, name: &str, help: &str, metric: impl Metric) {
+        self.registry.lock().register(name, help, metric);
+    }
+
+    pub(crate) fn text(&self, status: Status) -> String {
+        let mut text = String::new();
+        (encode_registry(&mut text, &self.registry.lock()))
+            .and_then(|()| encode_registry(&mut text, &of_status(&status)))
+            .and_then(|()| encode_eof(&mut text))
+            .expect("writing to memory cannot fail");
+        text
+    }
+}
+
+fn of_status(status: &Status) -> Registry {
+    let mut registry = Registry::with_prefix(PREFIX);
+    let Status { tip, slot, counters, .. } = status;
+    let behind = status.catch_up.as_ref().map_or(0, |catch_up| catch_up.target.saturating_sub(tip.sequence));
+    for (name, help, value) in [
+        ("serving", "Whether the node answers clients", f64::from(u8::from(status.serving))),
+        ("ledger_sequence", "The last ledger applied", tip.sequence as f64),
+        ("ledger_close_time_seconds", "That ledger's close time", tip.close_time_ms as f64 / 1e3),
+        ("ledgers_behind", "Ledgers still to fetch while catching up", behind as f64),
+        ("slot_open_seconds", "How long ago the next ledger's proposal was due", slot.open_ms as f64 / 1e3),
+        ("linked_peers", "Nodes that it has a link with", status.linked.len() as f64),
+        ("present_validators", "Validators that keep up with the ledgers", status.present.len() as f64),
+        ("passed_over_peers", "Peers that it passes over for now", status.passed_over.len() as f64),
+        ("pending_payments", "Payments taken on and not yet answered for good", status.pending_payments as f64),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in [
+        ("ledgers_agreed", "Ledgers that it saw agreed", counters.ledgers_agreed),
+        ("first_ballot_ledgers", "Agreed ledgers that took one ballot", counters.first_ballot_ledgers),
+        ("ledgers_fetched", "Ledgers fetched as history", counters.ledgers_fetched),
+        ("payments_confirmed", "Payments in the ledgers that it applied", counters.payments_confirmed),
+        ("statements_signed", "Statements that it signed", counters.statements_signed),
+        ("batches_cut", "Batches of its own lane", counters.batches_cut),
+        ("batches_fetched", "Batches that it had to ask for", counters.batches_fetched),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let stages = Family::<Label, Gauge>::default();
+    for (stage, name) in STAGES {
+        stages.get_or_create(&[("stage", name)]).set(i64::from(stage == status.stage));
+    }
+    registry.register("stage", "1 for the stage that the node is in", stages);
+    registry
+}

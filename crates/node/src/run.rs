@@ -1,0 +1,108 @@
+//! Starting a node's parts, and stopping them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
+use trellis_ledger::SecretKey;
+use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
+use trellis_store::{Opened, Options, Store};
+
+use crate::checker::Checker;
+use crate::clock::Clock;
+use crate::history_server::HistoryServer;
+use crate::inbox::Inbox;
+use crate::links::Links;
+use crate::metrics::Metrics;
+use crate::threads::{Priority, Thread};
+use crate::turns::Turns;
+use crate::{
+    DataFolder, FolderError, FolderProblem, Handle, Hooks, NodeConfig, NodeError, View, api, key_file, logging,
+};
+
+/// Damage that reopening does not cure must not become a busy loop.
+const REOPEN_GAP: Duration = Duration::from_secs(2);
+
+/// Runs a node until SIGTERM or SIGINT.
+pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
+    logging::start(&config.log);
+    // Three connections a peer and a file for each segment soon pass the usual soft limit of 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+
+    let key = key_file::read(&config.key_file)?;
+    let folder = DataFolder::open(&config.data, config.network)?;
+    let node = Node { config, hooks, key, folder };
+    loop {
+        let began = Instant::now();
+        // Dropping the runtime ends the API's tasks, which hold on to the store and the port.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        match runtime.block_on(node.live()) {
+            Err(NodeError::Halt(Halt::Storage(StorageError::Damaged(what)))) => {
+                tracing::error!("{what} is damaged; reopening the store to repair it");
+            }
+            ended => return ended.inspect(|()| tracing::info!("stopped")),
+        }
+        drop(runtime);
+        std::thread::sleep(REOPEN_GAP.saturating_sub(began.elapsed()));
+    }
+}
+
+struct Node {
+    config: NodeConfig,
+    hooks: Hooks,
+    key: SecretKey,
+    folder: DataFolder,
+}
+
+impl Node {
+    /// From opening the store to closing it. The API runs on the calling thread.
+    async fn live(&self) -> Result<(), NodeError> {
+        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let disk = self.hooks.disk.clone().map_or_else(|| self.folder.disk(), Ok)?;
+        let Opened { store, recovered, chores } = Store::open(disk, Options::new(&self.key))?;
+        let (found, wanted) = (recovered.state.network(), self.config.network);
+        if found != wanted {
+            let problem = FolderProblem::Network { found, wanted };
+            return Err(FolderError { path: self.config.data.clone(), problem }.into());
+        }
+        tracing::info!(key = %self.key.public(), ledger = recovered.state.tip().sequence, "starting");
+
+        let turns = self.assemble(store, recovered)?;
+        let inbox = turns.inbox.clone();
+        let (end, mut ended) = oneshot::channel();
+        let _replica = Thread::spawn("replica", Priority::Votes, move || drop(end.send(turns.run())))?;
+        let _chores =
+            Thread::spawn("chores", Priority::Background, move || chores.run()).inspect_err(|_| inbox.close())?;
+        let ended = tokio::select! {
+            ended = &mut ended => ended.unwrap_or(Ok(())),
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        };
+        inbox.close();
+        Ok(ended?)
+    }
+
+    fn assemble(&self, store: Store, recovered: trellis_replica::Recovered) -> Result<Turns, NodeError> {
+        let Node { config, hooks, key, folder } = self;
+        let (clock, inbox, metrics) = (Clock::start(), Arc::new(Inbox::default()), Arc::new(Metrics::new()));
+        let history = store.history();
+        let settings = Config {
+            key: key.clone(),
+            seed: rand::random(),
+            override_amnesia_from: config.override_amnesia_from,
+            tuning: hooks.tuning,
+        };
+        let replica = Replica::start(settings, Box::new(store), recovered, clock.now())?;
+        let links = Links::start(config, key, Some(replica.state().roster().clone()), hooks, &inbox, &metrics)?;
+        let checker = Checker::start(config.network, &inbox)?;
+        let history_server = HistoryServer::start(history.clone(), links.switchboard.clone())?;
+        let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
+        let handle = Handle::new(inbox.clone(), viewed, history, metrics.clone(), clock);
+        // Binds its port, spawns its tasks on the current runtime, and returns.
+        let observer: Box<dyn crate::Observer> = api::start(&config.api, &folder.index(), key.public(), handle)?;
+        Ok(Turns { replica, clock, inbox, links, checker, history_server, observer, view, metrics })
+    }
+}

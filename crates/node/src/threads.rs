@@ -1,0 +1,66 @@
+//! Starting the node's threads, each with a name and a priority.
+
+use std::io;
+use std::thread::{self, JoinHandle};
+
+use tokio::runtime;
+use tokio::sync::oneshot;
+
+/// The values are niceness, added to the process's own.
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    Votes = 0,
+    Checks = 3,
+    Background = 8,
+}
+
+/// Joined when it is dropped, so its owner must first tell it to end.
+pub(crate) struct Thread(Option<JoinHandle<()>>);
+
+impl Thread {
+    pub fn spawn(name: &str, priority: Priority, work: impl FnOnce() + Send + 'static) -> io::Result<Thread> {
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            // Only on Linux does niceness belong to a thread. A refusal costs speed under load, and nothing else.
+            if cfg!(target_os = "linux") {
+                let _ = rustix::process::nice(priority as i32);
+            }
+            // A node that lost a thread would look alive and do nothing, so it is better off restarted.
+            if std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)).is_err() {
+                std::process::abort();
+            }
+        })?;
+        Ok(Thread(Some(thread)))
+    }
+}
+
+impl Drop for Thread {
+    fn drop(&mut self) {
+        self.0.take().map(JoinHandle::join);
+    }
+}
+
+/// A thread that runs tasks, until it is dropped.
+pub(crate) struct TaskThread {
+    pub handle: runtime::Handle,
+    _stop: oneshot::Sender<()>,
+    _thread: Thread,
+}
+
+impl TaskThread {
+    /// `when_idle` runs each time that the thread has run out of work.
+    pub fn spawn(
+        name: &str,
+        priority: Priority,
+        when_idle: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<TaskThread> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().on_thread_park(when_idle).build()?;
+        let handle = runtime.handle().clone();
+        let (stop, stopped) = oneshot::channel();
+        let thread = Thread::spawn(name, priority, move || {
+            let _ = runtime.block_on(stopped);
+            // A name look-up cannot be cancelled, and is not worth waiting for.
+            runtime.shutdown_background();
+        })?;
+        Ok(TaskThread { handle, _stop: stop, _thread: thread })
+    }
+}

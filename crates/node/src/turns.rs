@@ -1,0 +1,120 @@
+//! The replica's thread: each turn takes all that has arrived, advances once, and hands out the effects.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::sync::watch;
+use trellis_ledger::Ledger;
+use trellis_replica::{Effect, Halt, Now, Replica, Stage};
+
+use crate::checker::Checker;
+use crate::clock::Clock;
+use crate::handle::{Observer, View};
+use crate::history_server::HistoryServer;
+use crate::inbox::{Entry, Inbox, Item};
+use crate::links::Links;
+use crate::metrics::Metrics;
+
+/// A node that is catching up reports its progress this often.
+const PROGRESS_GAP_MS: u64 = 2_000;
+
+pub(crate) struct Turns {
+    pub replica: Replica,
+    pub clock: Clock,
+    pub inbox: Arc<Inbox>,
+    pub links: Links,
+    pub checker: Checker,
+    pub history_server: HistoryServer,
+    pub observer: Box<dyn Observer>,
+    pub view: watch::Sender<View>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Turns {
+    /// Returns when the inbox is closed, or the replica halts.
+    pub fn run(mut self) -> Result<(), Halt> {
+        let (mut entries, mut reporter) = (Vec::new(), Reporter::default());
+        loop {
+            let began = Instant::now();
+            self.take_in(&mut entries)?;
+            let now = self.clock.now();
+            let effects = self.replica.advance(now)?;
+            let closed = self.carry_out(effects, now);
+            reporter.report(&self.replica, now, closed.as_deref());
+            self.metrics.turn_seconds.observe(began.elapsed().as_secs_f64());
+
+            let checks_due = self.checker.deadline();
+            let deadline = self.clock.instant(self.replica.deadline());
+            if !self.inbox.take(checks_due.map_or(deadline, |due| due.min(deadline)), &mut entries) {
+                return Ok(());
+            }
+            if checks_due.is_some_and(|due| due <= Instant::now()) {
+                self.checker.hurry();
+            }
+        }
+    }
+
+    fn take_in(&mut self, entries: &mut Vec<Entry>) -> Result<(), Halt> {
+        let now = self.clock.now();
+        entries.drain(..).try_for_each(|(item, _place)| match item {
+            Item::Input(input) => self.replica.handle(now, input),
+            Item::Call(call) => call(&mut self.replica, now),
+        })
+    }
+
+    /// Returns the last ledger that closed.
+    fn carry_out(&mut self, effects: Vec<Effect>, now: Now) -> Option<Arc<Ledger>> {
+        let view = View::of(&self.replica, now);
+        self.view.send_if_modified(|shown| view.differs(&std::mem::replace(shown, view.clone())));
+        let mut closed = None;
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message } => self.links.switchboard.send(to, message),
+                Effect::Check(batch) => self.checker.check(batch),
+                Effect::HurryChecks => self.checker.hurry(),
+                Effect::Serve { to, request } => self.history_server.serve(to, request),
+                Effect::Answers(answers) => self.observer.answers(answers),
+                Effect::Closed(ledger) => self.observer.closed(closed.insert(ledger).clone()),
+                Effect::Roster(roster) => self.links.follow(roster),
+            }
+        }
+        closed
+    }
+}
+
+/// Logs each ledger, each change of stage, and whom a node that makes no progress is waiting for.
+#[derive(Default)]
+struct Reporter {
+    stage: Option<Stage>,
+    last_ms: u64,
+    tip: u64,
+}
+
+impl Reporter {
+    fn report(&mut self, replica: &Replica, now: Now, closed: Option<&Ledger>) {
+        let quiet_ms = now.steady_ms - self.last_ms;
+        let overdue = quiet_ms >= PROGRESS_GAP_MS + replica.genesis().charter.ledger_ms;
+        let wanted = if self.stage == Some(Stage::CatchingUp) { quiet_ms >= PROGRESS_GAP_MS } else { closed.is_some() };
+        if !wanted && !overdue {
+            return;
+        }
+        let status = replica.status(now);
+        let ledger = status.tip.sequence;
+        if self.stage.replace(status.stage) != Some(status.stage) {
+            tracing::info!(stage = ?status.stage, ledger, "new stage");
+        }
+        let stuck = std::mem::replace(&mut self.tip, ledger) == ledger;
+        self.last_ms = now.steady_ms;
+        if let Some(catch_up) = status.catch_up {
+            let left_s = catch_up.left_ms.map(|left_ms| left_ms / 1_000);
+            tracing::info!(ledger, of = catch_up.target, left_s, passed_over = ?status.passed_over, "catching up");
+        } else if stuck {
+            let (phase, leader, waiting_for) =
+                (status.slot.phase, status.slot.leader, status.slot.waiting_for.join(" "));
+            tracing::warn!(after = ledger, phase, leader, waiting_for, "no new ledger");
+        } else {
+            let lag_ms = now.wall_ms.saturating_sub(status.tip.close_time_ms);
+            tracing::info!(ledger, payments = status.tip.confirmed_count, lag_ms, "closed");
+        }
+    }
+}
