@@ -3,5 +3,6 @@
 pub mod faults;
 pub mod liars;
 pub mod network;
+pub mod node;
 pub mod report;
 pub mod workload;

@@ -3,7 +3,10 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use trellis_lab::report;
+use trellis_lab::{node, report};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Puts a Trellis network under load and faults, and checks that it kept its promises.
 #[derive(Parser)]
@@ -14,10 +17,16 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// One node of a run
+    #[command(hide = true)]
+    Node(node::Arguments),
+}
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
-    match cli.command {}
+    match cli.command {
+        Command::Node(arguments) => node::run(arguments),
+    }
 }
 
 fn main() -> ExitCode {

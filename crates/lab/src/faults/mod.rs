@@ -1,41 +1,15 @@
-//! A workload's faults, turned into a schedule that every host of a run works out alike from the seed.
+//! A workload's faults on real processes.
+//!
+//! The [`Schedule`] follows from the network, the workload and its seed alone, so every host of a run works out the
+//! same one. Each host then has a [`Patient`] for each of its own nodes, which goes by the clock.
 
-use anyhow::ensure;
+mod old_disk;
+mod patient;
+mod schedule;
+mod tolerance;
 
-use crate::network::Network;
-use crate::workload::{Action, Workload};
+#[cfg(test)]
+mod tests;
 
-/// One occurrence of a fault, with its picks made. Times are seconds from the start of the run.
-#[derive(Clone, Debug)]
-pub struct Episode {
-    pub action: Action,
-    pub targets: Vec<usize>,
-    pub from_s: f64,
-    pub until_s: f64,
-    /// The checker holds each target to this, from the ledgers that it was seen to serve.
-    pub catch_up_s: Option<f64>,
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct Schedule {
-    /// In order of `from_s`.
-    pub episodes: Vec<Episode>,
-    /// Each occurrence that the slices would not tolerate, in words.
-    pub skipped: Vec<String>,
-}
-
-impl Schedule {
-    pub fn new(_network: &Network, workload: &Workload) -> anyhow::Result<Schedule> {
-        ensure!(workload.faults.is_empty(), "this build cannot carry out a workload's faults");
-        Ok(Schedule::default())
-    }
-
-    /// Clients avoid a node while it lies, and the checker holds it to nothing that it said meanwhile.
-    pub fn is_lying(&self, node: usize, at_s: f64) -> bool {
-        self.episodes.iter().any(|episode| {
-            matches!(episode.action, Action::Lie(_))
-                && (episode.from_s..episode.until_s).contains(&at_s)
-                && episode.targets.contains(&node)
-        })
-    }
-}
+pub use patient::Patient;
+pub use schedule::{Episode, Schedule};

@@ -14,7 +14,7 @@ use serde::Deserialize;
 pub use fault::{Action, DiskFate, Fault, LieMode};
 pub use phase::{Burst, Phase};
 pub use scale::Scale;
-pub use selector::{Pick, Selector};
+pub use selector::{FULL_FIRMS, Pick, Selector};
 pub use traffic::{Entry, Flaw, Popularity, Shape, Traffic};
 
 #[derive(Clone, Debug)]

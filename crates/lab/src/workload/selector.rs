@@ -13,7 +13,7 @@ const REGIONS: [&str; 7] =
     ["north-america", "south-america", "europe", "west-africa", "east-africa", "south-asia", "southeast-asia"];
 /// The sizes of the network that workloads are written for.
 const FULL_TOP: usize = 13;
-const FULL_FIRMS: usize = 45;
+pub const FULL_FIRMS: usize = 45;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(untagged, expecting = "a name, a list of selectors, or { from = ..., validators = N } or firms = N")]

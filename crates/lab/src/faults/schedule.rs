@@ -1,0 +1,116 @@
+//! Which nodes suffer what, and when.
+
+use std::collections::BTreeSet;
+
+use anyhow::ensure;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::tolerance::Tolerance;
+use crate::network::Network;
+use crate::node::{Conditions, Cut};
+use crate::workload::{Action, Fault, Workload};
+
+/// Keeps the picks apart from every other draw that is made from the workload's seed.
+const PICKS_STREAM: u64 = 0xfa17;
+
+/// One occurrence of a fault, with its picks made. Times are seconds from the start of the run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Episode {
+    pub action: Action,
+    pub targets: Vec<usize>,
+    pub from_s: f64,
+    pub until_s: f64,
+    /// The checker holds each target to this, from the ledgers that it was seen to serve.
+    pub catch_up_s: Option<f64>,
+}
+
+impl Episode {
+    fn is_on(&self, node: usize, at_s: f64) -> bool {
+        (self.from_s..self.until_s).contains(&at_s) && self.targets.contains(&node)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Schedule {
+    /// In order of `from_s`.
+    pub episodes: Vec<Episode>,
+    /// Each occurrence that is not carried out, and why, in words.
+    pub skipped: Vec<String>,
+    seed: u64,
+}
+
+impl Schedule {
+    pub fn new(network: &Network, workload: &Workload) -> anyhow::Result<Schedule> {
+        let mut rng = ChaCha8Rng::seed_from_u64(workload.seed);
+        rng.set_stream(PICKS_STREAM);
+        let (tolerance, end_s) = (Tolerance::of(network)?, workload.duration_s());
+        let mut schedule = Schedule { seed: workload.seed, ..Schedule::default() };
+        for (from_s, fault) in occurrences(workload) {
+            ensure!(!matches!(fault.action, Action::Trust { .. }), "this build cannot carry out a trust fault");
+            // A plain restart takes no time, and yet counts against what begins at the same instant.
+            let ongoing = |episode: &&Episode| from_s < episode.until_s || from_s == episode.from_s;
+            let mut together: Vec<&Episode> = schedule.episodes.iter().filter(ongoing).collect();
+            let faulty: BTreeSet<usize> = together.iter().flat_map(|episode| &episode.targets).copied().collect();
+            let episode = Episode {
+                action: fault.action.clone(),
+                targets: fault.target.nodes(network, &faulty, &mut rng)?.into_iter().collect(),
+                from_s,
+                until_s: fault.for_s.map_or(end_s, |for_s| end_s.min(from_s + for_s)),
+                catch_up_s: fault.catch_up_s,
+            };
+            together.push(&episode);
+            let phase = workload.timed_phases().take_while(|(start_s, _)| *start_s <= from_s).last();
+            let objection = match phase {
+                Some(_) if episode.targets.is_empty() => Some("no node is left to pick"),
+                Some((_, phase)) if from_s < end_s => tolerance.objection(&together, phase.may_stall),
+                _ => Some("the run is over by then"),
+            };
+            match objection {
+                None => schedule.episodes.push(episode),
+                Some(why) => {
+                    let names: Vec<&str> = episode.targets.iter().map(|node| network.name(*node)).collect();
+                    schedule.skipped.push(format!("{:?} of [{}] at {from_s} s: {why}", fault.action, names.join(", ")));
+                }
+            }
+        }
+        Ok(schedule)
+    }
+
+    /// Clients avoid a node while it lies, and the checker holds it to nothing that it said meanwhile.
+    pub fn is_lying(&self, node: usize, at_s: f64) -> bool {
+        self.actions_on(node, at_s).any(|action| matches!(action, Action::Lie(_)))
+    }
+
+    pub(super) fn actions_on(&self, node: usize, at_s: f64) -> impl Iterator<Item = &Action> {
+        self.episodes.iter().filter(move |episode| episode.is_on(node, at_s)).map(|episode| &episode.action)
+    }
+
+    /// Faults that overlap add up, except that a node tells only the later of two lies.
+    pub(super) fn conditions(&self, node: usize, at_s: f64) -> Conditions {
+        let mut conditions = Conditions::default();
+        for (number, episode) in (0..).zip(&self.episodes).filter(|(_, episode)| episode.is_on(node, at_s)) {
+            conditions.seed = self.seed ^ (number << 48) ^ ((node as u64) << 32);
+            match episode.action {
+                Action::Partition { one_way } => conditions.cuts.push(Cut { side: episode.targets.clone(), one_way }),
+                Action::Lag { delay_ms, loss } => {
+                    conditions.lag_ms += delay_ms;
+                    conditions.loss += (1.0 - conditions.loss) * loss;
+                }
+                Action::Lie(mode) => conditions.lie = Some(mode),
+                Action::Kill(_) | Action::Pause | Action::Trust { .. } => {}
+            }
+        }
+        conditions
+    }
+}
+
+/// In order of time, and of the file where two begin together.
+fn occurrences(workload: &Workload) -> Vec<(f64, &Fault)> {
+    let mut all = Vec::new();
+    for fault in &workload.faults {
+        all.extend((0..fault.times).map(|time| (fault.at_s + f64::from(time) * fault.every_s, fault)));
+    }
+    all.sort_by(|one, other| one.0.total_cmp(&other.0));
+    all
+}

@@ -1,0 +1,2 @@
+mod an_old_disk_is_one_instant;
+mod schedules_follow_the_format;

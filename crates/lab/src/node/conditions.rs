@@ -1,0 +1,27 @@
+//! The faults that a running node acts out itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::workload::LieMode;
+
+/// Each replaces the last, so the default is a healthy node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Conditions {
+    pub cuts: Vec<Cut>,
+    /// Added to the delay of all that it sends.
+    pub lag_ms: u64,
+    /// The share of its messages that never arrive.
+    pub loss: f64,
+    pub lie: Option<LieMode>,
+    /// For the losses and the lies.
+    pub seed: u64,
+}
+
+/// The node reaches only the nodes of `side`, and unless `one_way` hears only them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cut {
+    pub side: Vec<usize>,
+    pub one_way: bool,
+}

@@ -1,0 +1,83 @@
+//! `trellis-lab node`: the shipped node, with the lab's hooks. Runs start one of these for each node.
+//!
+//! It takes its [`Conditions`] as lines of JSON on its standard input, and exits when that closes, so that it cannot
+//! outlive its run. [`NodeProcess`] is the other end.
+
+mod conditions;
+mod process;
+mod tuning;
+mod volatile_disk;
+mod weather;
+
+#[cfg(test)]
+mod tests;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::Context;
+use trellis_node::{DataFolder, Hooks, NodeConfig, key_file};
+use trellis_store::{Disk, Folder};
+
+pub use conditions::{Conditions, Cut};
+pub use process::{Launch, NodeProcess};
+
+use crate::network::Network;
+use volatile_disk::VolatileDisk;
+use weather::Weather;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The network file, for its round trips
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Add no delay to links, because the network between the hosts has its own
+    #[arg(long, env = "TRELLIS_LAB_NO_LINK_DELAY")]
+    no_link_delay: bool,
+    /// Hold unsynced writes in memory, so that they die with the process
+    #[arg(long)]
+    volatile_disk: bool,
+    /// Change the replica's tuning, such as early_ballot=true,cut_age_ms=100
+    #[arg(long, env = "TRELLIS_LAB_TUNE", value_name = "KEY=VALUE", value_delimiter = ',')]
+    tune: Vec<String>,
+    /// Cap what the node sends to its peers
+    #[arg(long, env = "TRELLIS_LAB_UPLOAD_MBIT_S", value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
+    upload_mbit_s: Option<u32>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let config = NodeConfig::load(&arguments.config)?;
+    let network = std::fs::read_to_string(&arguments.network).context("cannot read the network file")?;
+    let key = key_file::read(&config.key_file)?;
+    let weather = Arc::new(Weather::new(&Network::parse(&network)?, config.network, key, !arguments.no_link_delay)?);
+    let disk: Option<Arc<dyn Disk>> = if arguments.volatile_disk {
+        Some(Arc::new(VolatileDisk::over(Folder::new(DataFolder::store_in(&config.data))?)?))
+    } else {
+        None
+    };
+    let hooks = Hooks {
+        disk,
+        tuning: tuning::tuned(&arguments.tune)?,
+        interceptor: Some(weather.clone()),
+        upload_mbit_s: arguments.upload_mbit_s.map(f64::from),
+    };
+    std::thread::spawn(move || obey_standard_input(&weather));
+    trellis_node::run(config, hooks)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn obey_standard_input(weather: &Weather) {
+    for line in std::io::stdin().lines().map_while(Result::ok) {
+        match serde_json::from_str(&line) {
+            Ok(conditions) => weather.set(conditions),
+            Err(error) => {
+                eprintln!("error: {line:?} is not a node's conditions: {error}");
+                std::process::exit(2);
+            }
+        }
+    }
+    std::process::exit(0);
+}

@@ -1,0 +1,1 @@
+mod unsynced_writes_are_lost;

@@ -1,0 +1,31 @@
+//! The replica's tuning, changed by name for experiments.
+
+use anyhow::{Context, bail};
+use trellis_replica::Tuning;
+
+/// The shipped tuning with each `key=value` applied. An optional figure is switched off by `none`.
+pub(super) fn tuned(changes: &[String]) -> anyhow::Result<Tuning> {
+    let mut tuning = Tuning::default();
+    for change in changes.iter().filter(|change| !change.is_empty()) {
+        let (key, value) = change.split_once('=').unwrap_or((change, ""));
+        set(&mut tuning, key, value).with_context(|| format!("cannot tune {change:?}"))?;
+    }
+    Ok(tuning)
+}
+
+fn set(tuning: &mut Tuning, key: &str, value: &str) -> anyhow::Result<()> {
+    match key {
+        "first_round_ms" => tuning.timing.first_round_ms = value.parse()?,
+        "round_increment_ms" => tuning.timing.round_increment_ms = value.parse()?,
+        "first_ballot_ms" => tuning.timing.first_ballot_ms = value.parse()?,
+        "ballot_increment_ms" => tuning.timing.ballot_increment_ms = value.parse()?,
+        "max_ms" => tuning.timing.max_ms = value.parse()?,
+        "early_ballot" => tuning.early_ballot = value.parse()?,
+        "verify_direct_statements" => tuning.verify_direct_statements = value.parse()?,
+        "cut_bytes" => tuning.cut_bytes = value.parse()?,
+        "cut_age_ms" => tuning.cut_age_ms = value.parse()?,
+        "cut_margin_ms" => tuning.cut_margin_ms = (value != "none").then(|| value.parse()).transpose()?,
+        _ => bail!("there is no such setting"),
+    }
+    Ok(())
+}

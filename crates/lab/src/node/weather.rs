@@ -1,0 +1,104 @@
+//! What happens to a node's messages on their way: distance, partitions, lag, loss and lies.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::{Mutex, RwLock};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use trellis_ledger::{Hash, PublicKey, SecretKey};
+use trellis_node::{Interceptor, Sender};
+use trellis_replica::Message;
+
+use super::{Conditions, Cut};
+use crate::liars::{Lie, Lying, Outgoing};
+use crate::network::{Network, test_key};
+use crate::workload::LieMode;
+
+pub(super) struct Weather {
+    network: Hash,
+    key: SecretKey,
+    /// Each peer's number, and the time that a message takes to reach it.
+    peers: HashMap<PublicKey, (usize, Duration)>,
+    now: RwLock<Current>,
+}
+
+struct Current {
+    conditions: Conditions,
+    dice: Mutex<ChaCha8Rng>,
+    liar: Option<Mutex<Lying>>,
+}
+
+impl Weather {
+    pub fn new(network: &Network, hash: Hash, key: SecretKey, link_delay: bool) -> anyhow::Result<Weather> {
+        let keys: Vec<PublicKey> = network.nodes.iter().map(|node| test_key(&node.name).public()).collect();
+        let me =
+            keys.iter().position(|known| *known == key.public()).context("the key is of no node in the network")?;
+        let round_trip = |peer: usize| network.file.round_trip_ms(network.nodes[me].firm, network.nodes[peer].firm);
+        let delay = |peer| Duration::from_millis(if link_delay { round_trip(peer) } else { 0 }) / 2;
+        let peers = keys.into_iter().enumerate().map(|(peer, key)| (key, (peer, delay(peer)))).collect();
+        let calm = Current { conditions: Conditions::default(), dice: ChaCha8Rng::seed_from_u64(0).into(), liar: None };
+        Ok(Weather { network: hash, key, peers, now: RwLock::new(calm) })
+    }
+
+    pub fn set(&self, conditions: Conditions) {
+        let mut now = self.now.write();
+        if conditions.lie != now.conditions.lie {
+            let lying = |mode| Lying::new(lie(mode), self.network, self.key.clone(), conditions.seed);
+            now.liar = conditions.lie.map(lying).map(Mutex::new);
+        }
+        now.dice = ChaCha8Rng::seed_from_u64(conditions.seed).into();
+        now.conditions = conditions;
+    }
+
+    fn is_across(&self, cut: &Cut, peer: &PublicKey) -> bool {
+        self.peers.get(peer).is_none_or(|(number, _)| !cut.side.contains(number))
+    }
+
+    fn transmit(&self, now: &Current, Outgoing { mut to, message }: Outgoing, send: Sender) {
+        let Conditions { cuts, loss, .. } = &now.conditions;
+        to.retain(|peer| !cuts.iter().any(|cut| self.is_across(cut, peer)));
+        if *loss > 0.0 {
+            let mut dice = now.dice.lock();
+            to.retain(|_| dice.random::<f64>() >= *loss);
+        }
+        send(to, message);
+    }
+}
+
+impl Interceptor for Weather {
+    fn outgoing(&self, to: Vec<PublicKey>, message: Message, send: Sender) {
+        let now = self.now.read();
+        match &now.liar {
+            None => self.transmit(&now, Outgoing { to, message }, send),
+            Some(liar) => liar.lock().outgoing(&to, message).into_iter().for_each(|lie| self.transmit(&now, lie, send)),
+        }
+    }
+
+    fn incoming(&self, from: PublicKey, message: &Message, send: Sender) -> bool {
+        let now = self.now.read();
+        if now.conditions.cuts.iter().any(|cut| !cut.one_way && self.is_across(cut, &from)) {
+            return false;
+        }
+        if let Some(liar) = &now.liar {
+            liar.lock().incoming(from, message).into_iter().for_each(|lie| self.transmit(&now, lie, send));
+        }
+        true
+    }
+
+    fn delay(&self, to: &PublicKey) -> Duration {
+        let distance = self.peers.get(to).map_or(Duration::ZERO, |(_, delay)| *delay);
+        distance + Duration::from_millis(self.now.read().conditions.lag_ms)
+    }
+}
+
+fn lie(mode: LieMode) -> Lie {
+    match mode {
+        LieMode::Equivocate => Lie::Equivocate,
+        LieMode::Withhold => Lie::Withhold,
+        LieMode::Invalid => Lie::Invalid,
+        LieMode::BadHistory => Lie::BadHistory,
+        LieMode::Flood => Lie::Flood,
+    }
+}
