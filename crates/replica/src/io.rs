@@ -5,7 +5,7 @@ use std::sync::Arc;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Batch, Checked, Diverged, Hash, Ledger, PublicKey};
 
-use crate::{Answer, HistoryRequest, Message, StorageError};
+use crate::{Answer, Finding, HistoryRequest, Inquiry, Message, StorageError};
 
 /// The time, by two clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub enum Input {
         batch: Hash,
         checked: Vec<Checked>,
     },
+    /// The outcome of [`Effect::Inquire`].
+    Found(Finding),
 }
 
 /// Whatever an effect depends on is already durable.
@@ -45,6 +47,8 @@ pub enum Effect {
     Check(Batch),
     /// A ledger is about to need every batch that is still unchecked.
     HurryChecks,
+    /// Run this on its desk's own worker, below live work in priority. Each must be answered by an [`Input::Found`].
+    Inquire(Inquiry),
     /// Send `to` what [`crate::serve`] gives, below live work in priority.
     Serve {
         to: PublicKey,

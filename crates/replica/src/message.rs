@@ -3,6 +3,7 @@
 //! Any message may be lost, repeated or overtaken. That costs time, and nothing else.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal};
 
 use crate::{Envelope, HistoryReply, HistoryRequest, Testimony};
@@ -71,6 +72,8 @@ pub enum Message {
     Handoff(Vec<Payment>),
     HistoryRequest(HistoryRequest),
     HistoryReply(Box<HistoryReply>),
+    /// A trust edit that a watcher took on, for a validator of its firm to pack.
+    Edit(Box<SignedEdit>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -80,7 +83,7 @@ pub struct Undecodable(#[from] std::io::Error);
 impl Message {
     pub fn channel(&self) -> Channel {
         match self {
-            Message::Batch(_) | Message::Handoff(_) => Channel::Lanes,
+            Message::Batch(_) | Message::Handoff(_) | Message::Edit(_) => Channel::Lanes,
             Message::HistoryReply(_) => Channel::History,
             _ => Channel::Votes,
         }

@@ -15,6 +15,7 @@ use crate::dice::Dice;
 use crate::lanes::{Lane, Pool};
 use crate::peers::{Cost, Peers};
 use crate::seat::Seat;
+use crate::trust::{Endorser, Outbox};
 use crate::{Config, Counters, Effect, Halt, History, Input, Message, Now, Recovered, Storage};
 
 /// The longest that a replica with nothing to wait for sleeps.
@@ -51,6 +52,9 @@ pub struct Replica {
     pub(crate) pending: Pending,
     pub(crate) recent: Recent,
 
+    pub(crate) outbox: Outbox,
+    pub(crate) endorser: Endorser,
+
     pub(crate) memory: Memory,
     pub(crate) handshake: Handshake,
     pub(crate) catch_up: CatchUp,
@@ -86,6 +90,8 @@ impl Replica {
             lane: Lane::default(),
             pending: Pending::default(),
             recent: Recent::load(&*history, &state, dice.roll())?,
+            outbox: Outbox::default(),
+            endorser: Endorser::default(),
             memory: Memory::new(journal),
             handshake: Handshake::new(dice.hash(), now),
             catch_up: CatchUp::default(),
@@ -121,6 +127,7 @@ impl Replica {
                 self.catch_up.forget_requests_to(&peer);
                 self.take_back_handoffs(now, &peer);
             }
+            Input::Found(finding) => self.endorser.hear(&self.state, finding),
             Input::Checked { batch, checked } => self.pool.record_check(&batch, checked),
         }
         Ok(())
@@ -150,6 +157,7 @@ impl Replica {
             Message::Pong(sent_ms) => self.peers.measured(&from, now.steady_ms.saturating_sub(sent_ms)),
             Message::Batch(batch) => self.on_batch(now, &from, batch)?,
             Message::Handoff(payments) => self.on_handoff(now, &from, payments)?,
+            Message::Edit(signed) => self.on_edit(&from, *signed),
             Message::HistoryRequest(request) => self.effects.push(Effect::Serve { to: from, request }),
             Message::HistoryReply(reply) => self.on_history(now, from, *reply)?,
         }
@@ -177,6 +185,7 @@ impl Replica {
             }
         }
         self.step_lane(now)?;
+        self.step_trust(now)?;
         self.step_relays(now);
         self.save_seals(now)?;
         // The log goes first, so that the journal never holds a vote whose body or parent could still be lost.

@@ -3,6 +3,7 @@
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
 //! proposal waits a whole ledger. So a lane cuts at leisure, and once more just in time to reach the leader.
 
+use trellis_ledger::trust::Notice;
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment, PublicKey, check_payments};
 use trellis_scp::Phase;
 
@@ -106,24 +107,26 @@ impl Replica {
     }
 
     pub(crate) fn cut(&mut self, now: Now) -> Result<(), Halt> {
-        for run in self.take_runs() {
-            // Numbers come from the clock, so they rise across a restart or a lost disk without a sync for each batch.
-            let last = self.lane.last_number.max(self.state.lane_tip(&self.key));
-            let number = now.wall_ms.max(last.saturating_add(1));
-            self.lane.last_number = number;
-            let bytes = run.iter().map(|(_, payment)| &payment.bytes()[..]).collect::<Vec<_>>().concat();
-            let batch = Batch::sign(&self.network, &self.config.key, number, Vec::new(), bytes)
-                .expect("a run is whole payments that fit a batch");
-            for (id, _) in &run {
-                self.pending.place(id, Place::Batch(number), self.state.tip().sequence, now);
-            }
-            self.storage.keep_batch(&batch)?;
-            self.broadcast(Message::Batch(batch.clone()));
-            // Each signature was checked at admission.
-            let checked = Some(run.iter().map(|(id, _)| Checked { id: *id, signed: true }).collect());
-            self.pool.insert(Held { batch, checked, kept_at: self.tip(), delivered_ms: Some(now.steady_ms) });
-            self.counters.batches_cut += 1;
+        self.take_runs().iter().try_for_each(|run| self.cut_batch(now, Vec::new(), run))
+    }
+
+    pub(crate) fn cut_batch(&mut self, now: Now, notices: Vec<Notice>, run: &[(Hash, Payment)]) -> Result<(), Halt> {
+        // Numbers come from the clock, so they rise across a restart or a lost disk without a sync for each batch.
+        let last = self.lane.last_number.max(self.state.lane_tip(&self.key));
+        let number = now.wall_ms.max(last.saturating_add(1));
+        self.lane.last_number = number;
+        let bytes = run.iter().map(|(_, payment)| &payment.bytes()[..]).collect::<Vec<_>>().concat();
+        let batch = Batch::sign(&self.network, &self.config.key, number, notices, bytes)
+            .expect("a run of whole payments, an edit, or a list of endorsements fits a batch");
+        for (id, _) in run {
+            self.pending.place(id, Place::Batch(number), self.state.tip().sequence, now);
         }
+        self.storage.keep_batch(&batch)?;
+        self.broadcast(Message::Batch(batch.clone()));
+        // Each signature was checked at admission.
+        let checked = Some(run.iter().map(|(id, _)| Checked { id: *id, signed: true }).collect());
+        self.pool.insert(Held { batch, checked, kept_at: self.tip(), delivered_ms: Some(now.steady_ms) });
+        self.counters.batches_cut += 1;
         Ok(())
     }
 
