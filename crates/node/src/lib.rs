@@ -18,6 +18,7 @@ mod handle;
 mod history_server;
 mod hooks;
 mod inbox;
+mod inquirer;
 pub mod key_file;
 mod links;
 mod logging;

@@ -14,6 +14,7 @@ use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::history_server::HistoryServer;
 use crate::inbox::Inbox;
+use crate::inquirer::Inquirer;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::threads::{Priority, Thread};
@@ -98,11 +99,12 @@ impl Node {
         let replica = Replica::start(settings, Box::new(store), recovered, clock.now())?;
         let links = Links::start(config, key, Some(replica.state().roster().clone()), hooks, &inbox, &metrics)?;
         let checker = Checker::start(config.network, &inbox)?;
+        let inquirer = Inquirer::start(&inbox)?;
         let history_server = HistoryServer::start(history.clone(), links.switchboard.clone())?;
         let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
         let handle = Handle::new(inbox.clone(), viewed, history, metrics.clone(), clock);
         // Binds its port, spawns its tasks on the current runtime, and returns.
         let observer: Box<dyn crate::Observer> = api::start(&config.api, &folder.index(), key.public(), handle)?;
-        Ok(Turns { replica, clock, inbox, links, checker, history_server, observer, view, metrics })
+        Ok(Turns { replica, clock, inbox, links, checker, inquirer, history_server, observer, view, metrics })
     }
 }

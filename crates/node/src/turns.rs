@@ -12,6 +12,7 @@ use crate::clock::Clock;
 use crate::handle::{Observer, View};
 use crate::history_server::HistoryServer;
 use crate::inbox::{Entry, Inbox, Item};
+use crate::inquirer::Inquirer;
 use crate::links::Links;
 use crate::metrics::Metrics;
 
@@ -24,6 +25,7 @@ pub(crate) struct Turns {
     pub inbox: Arc<Inbox>,
     pub links: Links,
     pub checker: Checker,
+    pub inquirer: Inquirer,
     pub history_server: HistoryServer,
     pub observer: Box<dyn Observer>,
     pub view: watch::Sender<View>,
@@ -72,6 +74,7 @@ impl Turns {
                 Effect::Send { to, message } => self.links.switchboard.send(to, message),
                 Effect::Check(batch) => self.checker.check(batch),
                 Effect::HurryChecks => self.checker.hurry(),
+                Effect::Inquire(inquiry) => self.inquirer.inquire(inquiry),
                 Effect::Serve { to, request } => self.history_server.serve(to, request),
                 Effect::Answers(answers) => self.observer.answers(answers),
                 Effect::Closed(ledger) => self.observer.closed(closed.insert(ledger).clone()),
