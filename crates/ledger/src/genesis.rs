@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use trellis_quorum::analysis::KeepGoing;
 use utoipa::ToSchema;
 
-use crate::trust::{MapError, TrustMap};
+use crate::trust::{Gate, MapError, Refusal, Roster, TrustMap, Verdict};
 use crate::{AssetId, Domain, Hash, MAX_BATCH_BYTES, OUTPUT_BYTES, Output, PublicKey};
 
 /// The first outputs are listed by the hashes of chunks of this many, so that each can be fetched and checked alone.
@@ -73,6 +74,10 @@ pub struct Genesis {
 pub enum GenesisError {
     #[error("the genesis trust map is unusable: {0}")]
     Map(#[from] MapError),
+    #[error("the genesis trust map is refused: {0}; change the quorum sets or the charter's margins")]
+    Refused(Refusal),
+    #[error("the genesis trust map could not be shown to be safe in time; simplify the quorum sets")]
+    Undecided,
     #[error("asset {0:?} needs a code of its own, of 1 to 12 capitals or digits, and at most 18 decimals")]
     Asset(String),
     #[error("a first output names asset {0}, which the genesis does not list, or takes its supply past 2^64")]
@@ -111,6 +116,16 @@ impl Genesis {
 
     pub fn asset_id(&self, code: &str) -> Option<AssetId> {
         self.assets.iter().position(|asset| asset.code == code).and_then(|position| position.try_into().ok())
+    }
+
+    /// Whether the document is well formed, and its trust map passes the gate that every edit must.
+    pub fn check_with_gate(&self, keep_going: KeepGoing<'_>) -> Result<(), GenesisError> {
+        self.check()?;
+        match (Gate { charter: &self.charter, keep_going }).judge_genesis(&Roster::new(self.map.clone())) {
+            Verdict::Endorse => Ok(()),
+            Verdict::Refuse(refusal) => Err(GenesisError::Refused(refusal)),
+            Verdict::Unknown => Err(GenesisError::Undecided),
+        }
     }
 
     /// Whether the document is well formed. Whether its trust map is safe is a separate, costlier question.

@@ -11,14 +11,16 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use serde::Deserialize;
-use trellis_ledger::Hash;
+use trellis_ledger::{GenesisError, Hash};
 use trellis_store::{Disk, Folder, OpenError, Store, link_genesis, read_genesis};
 
 /// Changes whenever the layout of the folder or of any file in it does.
 const FORMAT: u32 = 1;
 const LABEL: &str = "label";
+const GENESIS_GATE_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the data folder {} {problem}", path.display())]
@@ -45,6 +47,8 @@ pub enum FolderProblem {
     Used,
     #[error("cannot be founded from {}, which lacks the genesis of the network {}", .0.display(), .1)]
     Genesis(PathBuf, Hash),
+    #[error("cannot be founded: {0}")]
+    Refused(#[from] GenesisError),
 }
 
 #[derive(Deserialize)]
@@ -79,9 +83,10 @@ impl DataFolder {
             } else {
                 None
             };
-            if written.is_none_or(|written| written.hash() != network) {
-                return Err(FolderProblem::Genesis(genesis.into(), network));
-            }
+            let written = written.filter(|written| written.hash() == network);
+            let written = written.ok_or_else(|| FolderProblem::Genesis(genesis.into(), network))?;
+            let began = Instant::now();
+            written.check_with_gate(&|| began.elapsed() < GENESIS_GATE_LIMIT)?;
             link_genesis(genesis, &DataFolder::store_in(path))?;
             Store::init(folder.disk()?)?;
             folder.check_label(network)
