@@ -55,7 +55,7 @@ impl Store {
         let Checkpoint { tail: from, mut state } = Checkpoint::load(&files, &library.genesis.hash())?
             .unwrap_or_else(|| Checkpoint { tail: Position::default(), state: State::at_genesis(&library.genesis) });
         let checkpointed = state.tip().sequence;
-        let next_segment = sync_tail(&files, from)?;
+        let next_segment = sync_tail(&files, from)?.max(library.index.last_segment_after(checkpointed)?) + 1;
         let index_is_short = library.index.ledgers.extent()? <= checkpointed;
         let tail = Tail::scan(&library, if index_is_short { Position::default() } else { from })?;
         let mut created = Created::new(&library);
@@ -103,7 +103,7 @@ fn open_library(files: Files, options: Options) -> Result<Library, OpenError> {
     Ok(Library::open(files, options, genesis.ok_or(OpenError::NoGenesis)?)?)
 }
 
-/// Returns the number of the next segment.
+/// Returns the number of the last segment.
 fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
     let mut last = u64::from(from.segment);
     for name in files.list()? {
@@ -115,7 +115,7 @@ fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
         }
     }
     files.sync_names()?;
-    Ok(last as u32 + 1)
+    Ok(last as u32)
 }
 
 /// Applies the log's ledgers for as long as they can be read. Any beyond a gap stay where they are.

@@ -48,18 +48,20 @@ impl Index {
     /// Points at a record, unless the entry points at a later one already.
     pub fn note(&self, place: Place, found: &Found) -> Result<(), StorageError> {
         match found {
-            Found::Ledger(record) => self.note_ledger(LedgerEntry { header: record.header.clone(), place }),
-            Found::Seals { sequence } => self.note_seals(*sequence, place),
+            Found::Ledger(record) => {
+                let entry = LedgerEntry { header: record.header.clone(), place };
+                self.ledgers.put_if(entry.header.sequence, &entry, |held| held.place < place)
+            }
+            Found::Seals { sequence } => self.seals.put_if(*sequence, &place, |held| *held < place),
             Found::Batch { .. } | Found::Proposal(_) => Ok(()),
         }
     }
 
-    pub fn note_ledger(&self, entry: LedgerEntry) -> Result<(), StorageError> {
-        self.ledgers.put(entry.header.sequence, &entry, |held| held.place < entry.place)
-    }
-
-    pub fn note_seals(&self, sequence: u64, place: Place) -> Result<(), StorageError> {
-        self.seals.put(sequence, &place, |held| *held < place)
+    /// The last segment that a ledger after `sequence` is in, or was in until its file was lost.
+    pub fn last_segment_after(&self, sequence: u64) -> Result<u32, StorageError> {
+        (sequence + 1..self.ledgers.extent()?).try_fold(0, |last, sequence| {
+            Ok(self.ledgers.get(sequence)?.map_or(last, |entry| entry.place.start.segment.max(last)))
+        })
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {
@@ -90,7 +92,11 @@ impl<T: BorshSerialize + BorshDeserialize> Table<T> {
         Ok(sound.and_then(|(entry, _)| borsh::from_slice(entry).ok()))
     }
 
-    fn put(&self, sequence: u64, entry: &T, replaces: impl Fn(&T) -> bool) -> Result<(), StorageError> {
+    pub fn put(&self, sequence: u64, entry: &T) -> Result<(), StorageError> {
+        self.put_if(sequence, entry, |_| true)
+    }
+
+    fn put_if(&self, sequence: u64, entry: &T, replaces: impl Fn(&T) -> bool) -> Result<(), StorageError> {
         let mut bytes = trellis_ledger::encode(entry);
         bytes.extend(checksum(sequence, &bytes));
         assert_eq!(bytes.len(), self.width, "the index's entries have one size");

@@ -143,8 +143,8 @@ impl Storage for Store {
         self.log.sync()?;
         let Unsynced { ledgers, seals, checkpoint } = std::mem::take(&mut self.unsynced);
         let Library { index, queue, .. } = &*self.library;
-        ledgers.into_iter().try_for_each(|entry| index.note_ledger(entry))?;
-        seals.into_iter().try_for_each(|(sequence, place)| index.note_seals(sequence, place))?;
+        ledgers.into_iter().try_for_each(|entry| index.ledgers.put(entry.header.sequence, &entry))?;
+        seals.into_iter().try_for_each(|(sequence, place)| index.seals.put(sequence, &place))?;
         self.library.set_tip(self.tip.sequence);
         queue.note_synced(self.log.end())?;
         if let Some(checkpoint) = checkpoint {

@@ -1,0 +1,108 @@
+//! A history for stores to hold, the same in every run.
+
+use std::convert::Infallible;
+
+use trellis_ledger::trust::NetworkFile;
+use trellis_ledger::{
+    Applied, Asset, Batch, Checked, Genesis, Ledger, Output, PaymentBuilder, Proposal, Seal, SecretKey, State,
+};
+
+const NETWORK: &str = r#"
+[charter]
+[[firm]]
+name = "alone"
+validators = 1
+trusts = ["alone"]
+need = 1
+"#;
+
+pub fn key() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+pub struct Chain {
+    pub genesis: Genesis,
+    pub first_outputs: Vec<u8>,
+    /// Every output ever created.
+    pub outputs: Vec<Output>,
+    /// Ledger `n` is at `n - 1`.
+    pub steps: Vec<Step>,
+}
+
+pub struct Step {
+    pub ledger: Ledger,
+    pub applied: Applied,
+    pub state: State,
+    /// Arrives before the ledger, and is never taken.
+    pub passed_over: Batch,
+    pub seals: [Seal; 2],
+}
+
+impl Chain {
+    pub fn new(ledgers: u64) -> Chain {
+        Chain::with_first_outputs(10, ledgers)
+    }
+
+    pub fn with_first_outputs(count: u64, ledgers: u64) -> Chain {
+        let owner = key().public();
+        let named = |name: &str| if name == "alone-1" { key() } else { SecretKey::from_seed([2; 32]) };
+        let network = NetworkFile::parse(NETWORK).unwrap();
+        let mut genesis = Genesis {
+            name: "store tests".into(),
+            close_time_ms: 0,
+            map: network.to_map(named, |_| "127.0.0.1:1".into()).unwrap(),
+            charter: network.charter,
+            assets: vec![Asset { code: "USD".into(), decimals: 2, issuer: owner, supply: 0 }],
+            output_count: 0,
+            chunks: Vec::new(),
+        };
+        let outputs: Vec<Output> = (0..count).map(|n| Output { owner, asset: 0, amount: (1 << 40) + n }).collect();
+        let first_outputs = genesis.fund(&outputs).unwrap();
+        let mut chain = Chain { genesis, first_outputs, outputs, steps: Vec::new() };
+        (0..ledgers).for_each(|_| chain.extend());
+        chain
+    }
+
+    pub fn tip(&self) -> u64 {
+        self.steps.len() as u64
+    }
+
+    pub fn step(&self, sequence: u64) -> &Step {
+        &self.steps[sequence as usize - 1]
+    }
+
+    pub fn state(&self, sequence: u64) -> State {
+        if sequence == 0 { State::at_genesis(&self.genesis) } else { self.step(sequence).state.clone() }
+    }
+
+    /// Six payments spend the oldest outputs, but every 23rd is saved for good, so that segments thin out and some empty.
+    fn extend(&mut self) {
+        let (mut state, sequence) = (self.state(self.tip()), self.tip() + 1);
+        let network = state.network();
+        let spendable = state.spent().unspent_in(0..state.tip().output_count).filter(|number| number % 23 != 0);
+        let pay = |number: u64| {
+            let input = self.outputs[number as usize];
+            let change = number.is_multiple_of(12).then_some(input.amount / 2).filter(|half| *half > 0);
+            let amounts = [Some(input.amount - change.unwrap_or(0)), change];
+            let outputs = amounts.into_iter().flatten().map(|amount| Output { amount, ..input }).collect();
+            let payment =
+                PaymentBuilder { expiry_ms: sequence + 9, inputs: vec![number], outputs, ..PaymentBuilder::default() };
+            payment.sign(&network, &[&key()]).unwrap().bytes().to_vec()
+        };
+        let payments: Vec<Vec<u8>> = spendable.take(6).map(pay).collect();
+        let batch = |number, payments: &[Vec<u8>]| Batch::sign(&network, &key(), number, vec![], payments.concat());
+        let batches: Vec<Batch> =
+            (3 * sequence..).zip(payments.chunks(3)).flat_map(|(n, part)| batch(n, part)).collect();
+        let payments = batches.iter().flat_map(Batch::payments);
+        let checked: Vec<Checked> =
+            payments.map(|payment| Checked { id: payment.id(&network), signed: true }).collect();
+        let proposal = Proposal::sign(&key(), state.tip(), sequence, batches.iter().map(Batch::hash).collect());
+        let read = |number: u64| Ok::<_, Infallible>(self.outputs[number as usize]);
+        let Ok((ledger, applied)) = state.close(&self.genesis, proposal, batches, &checked, read);
+        assert_eq!(applied.confirmations.len(), 6);
+        self.outputs.extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
+        let mut seals = [key(), SecretKey::from_seed([3; 32])].map(|key| Seal::sign(&network, &key, &ledger.header));
+        seals.sort_by_key(|seal| seal.signer);
+        self.steps.push(Step { ledger, applied, state, passed_over: batch(3 * sequence + 2, &[]).unwrap(), seals });
+    }
+}

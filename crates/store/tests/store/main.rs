@@ -1,0 +1,10 @@
+mod archived_history_is_served;
+mod chain;
+mod crashes_lose_nothing_synced;
+mod damage_gives_no_wrong_answer;
+mod disk_follows_unspent_outputs;
+mod formats_are_pinned;
+mod genesis_arrives_in_pieces;
+mod node;
+mod tape;
+mod votes_are_never_forgotten;
