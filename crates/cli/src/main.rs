@@ -2,11 +2,21 @@
 //!
 //! Exit codes: 0 when what was asked holds or was done, 1 when it does not hold, 2 for bad input.
 
+mod devnet;
+mod files;
+mod founding;
+mod key;
+mod node;
+mod remote;
+mod status;
 mod trust;
+mod wallet;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use trellis_client::ClientError;
+use trellis_client::wallet::WalletError;
 
 #[derive(Parser)]
 #[command(
@@ -21,6 +31,25 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a whole network on this machine, with funded wallets
+    Devnet(devnet::Args),
+    /// Keep keys, pay, and check receipts
+    Wallet(wallet::Args),
+    /// Run a validator or a watcher
+    Node(node::Args),
+    /// Show whether a node is in sync, whom it hears, and whom it is waiting for
+    Status(status::Args),
+    /// Founding, step 1: make a firm's keys and its public file
+    Firm(founding::firm::Args),
+    /// Founding, step 2: assemble the genesis from all firms' public files, if it is safe
+    Genesis(founding::genesis::Args),
+    /// Founding, step 3: set up one of the genesis' nodes, once
+    Init(founding::init::InitArgs),
+    /// Set up a node for a network that is already running
+    Join(founding::init::JoinArgs),
+    /// Make or show the key of a node or an admin
+    #[command(subcommand)]
+    Key(key::Command),
     /// Analyse and edit whom the firms trust
     #[command(subcommand)]
     Trust(trust::Command),
@@ -28,15 +57,27 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Devnet(args) => devnet::run(args),
+        Command::Wallet(args) => wallet::run(args),
+        Command::Node(args) => node::run(&args),
+        Command::Status(args) => status::run(&args),
+        Command::Firm(args) => founding::firm::run(&args),
+        Command::Genesis(args) => founding::genesis::run(&args),
+        Command::Init(args) => founding::init::init(&args),
+        Command::Join(args) => founding::init::join(args),
+        Command::Key(command) => key::run(command),
         Command::Trust(command) => trust::run(command),
     }
 }
 
 fn main() -> ExitCode {
-    Arguments::try_parse().map_or_else(|usage| usage.exit(), |arguments| run(arguments.command)).unwrap_or_else(
-        |error| {
-            eprintln!("error: {error:#}");
-            ExitCode::from(2)
-        },
-    )
+    run(Arguments::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        // A node that is down or behind is no fault of the input.
+        let may_pass = |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref() {
+            Some(WalletError::Node(error)) => error.may_retry(),
+            _ => cause.downcast_ref().is_some_and(ClientError::may_retry),
+        };
+        ExitCode::from(if error.chain().any(may_pass) { 1 } else { 2 })
+    })
 }

@@ -37,4 +37,4 @@ pub use incoming::Incoming;
 pub use nodes::Nodes;
 pub use order::{Order, Outcome, Paid, Source};
 pub use paying::{MAX_KEY_BYTES, Wallet};
-pub use proof::{MapChange, Proof, ProofError};
+pub use proof::{Proof, ProofError};

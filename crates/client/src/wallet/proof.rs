@@ -1,8 +1,8 @@
 //! A receipt, with all that it takes to check it offline against nothing but the genesis.
 
 use serde::{Deserialize, Serialize};
-use trellis_ledger::trust::{Roster, TrustMap};
-use trellis_ledger::{Genesis, Hash, Header, Receipt, ReceiptError, Seal};
+use trellis_ledger::trust::{Change, FollowError, Follower, MapChange, TrustMap};
+use trellis_ledger::{Genesis, Hash, Receipt, ReceiptError};
 
 use super::Nodes;
 use crate::{Client, ClientError};
@@ -19,39 +19,31 @@ pub struct Proof {
     pub map_changes: Vec<MapChange>,
 }
 
-/// A header, sealed under the map before it, and the new map that it commits to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MapChange {
-    pub header: Header,
-    pub seals: Vec<Seal>,
-    pub map: TrustMap,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
     #[error(transparent)]
     Receipt(#[from] ReceiptError),
-    #[error("the trust map of ledger {0} is not proved by the map before it; ask another node for the receipt")]
-    MapChange(u64),
+    #[error(transparent)]
+    MapChange(#[from] FollowError),
 }
 
 impl Proof {
-    /// Checks it for a reader who trusts what `firm` trusts.
+    /// Checks it for a reader who trusts what `firm` trusts. `genesis` must have passed [`Genesis::check`].
     pub fn verify(&self, genesis: &Genesis, firm: &str) -> Result<(), ProofError> {
-        let (network, mut roster, mut since) = (genesis.hash(), Roster::new(genesis.map.clone()), 0);
-        for MapChange { header, seals, map } in &self.map_changes {
-            let sealers = roster.sealers(&network, header, seals);
-            // Before the reader's firm was admitted it had no quorum set, and it joined on the members' word.
-            let sealed = roster
-                .quorum_set_of(firm)
-                .map_or_else(|| roster.holds_a_quorum(&sealers), |set| set.is_satisfied_by(&sealers));
-            let in_order = since < header.sequence && header.sequence < self.receipt.header.sequence;
-            if !sealed || !in_order || map.hash() != header.trust_map || map.check().is_err() {
-                return Err(ProofError::MapChange(header.sequence));
-            }
-            (roster, since) = (Roster::new(map.clone()), header.sequence);
+        let mut follower = Follower::from_genesis(genesis, firm);
+        for change in self.map_changes.iter().filter(|change| change.header.sequence < self.receipt.header.sequence) {
+            follower.firm = self.standing_in_for(firm, follower.roster.map()).into();
+            follower.follow(change)?;
         }
-        Ok(self.receipt.verify(&network, &roster, firm)?)
+        Ok(self.receipt.verify(&follower.network, &follower.roster, firm)?)
+    }
+
+    /// A firm had no quorum set before it was admitted, so for that time it relies on its sponsor's.
+    fn standing_in_for<'a>(&'a self, firm: &'a str, map: &TrustMap) -> &'a str {
+        self.map_changes.iter().rev().fold(firm, |firm, change| match &change.edit.change {
+            Change::Admit(admitted) if admitted.name == firm && map.firm(firm).is_none() => &change.edit.firm,
+            _ => firm,
+        })
     }
 }
 
@@ -67,8 +59,9 @@ impl Nodes {
     ) -> Result<Proof, ClientError> {
         self.ask(|node| async move {
             let reply = node.receipt(id, ledger, Some(firm)).await?;
-            let agreed_after = reply.receipt.header.sequence.saturating_sub(1);
-            let map_changes = map_changes(&node, genesis.map.hash(), reply.trust_map, agreed_after).await?;
+            let is_first_map = reply.trust_map == genesis.map.hash();
+            let map_changes =
+                if is_first_map { Vec::new() } else { map_changes(&node, reply.receipt.header.sequence).await? };
             let proof = Proof { receipt: reply.receipt, map_changes };
             if proof.receipt.payment.view().id(&genesis.hash()) != *id {
                 return Err(node.garbled("its receipt is for another payment"));
@@ -80,18 +73,16 @@ impl Nodes {
     }
 }
 
-/// A way from the map `known` to the map `wanted`, which ledger `last` left. Each step is found by halving.
-async fn map_changes(node: &Client, mut known: Hash, wanted: Hash, last: u64) -> Result<Vec<MapChange>, ClientError> {
-    let (mut changes, mut before) = (Vec::new(), 0);
-    while known != wanted && before < last && changes.len() < MAX_MAP_CHANGES {
-        let mut after = last;
-        while after - before > 1 {
-            let middle = before.midpoint(after);
-            if node.ledger_info(middle).await?.header.trust_map == known { before = middle } else { after = middle }
+/// The changes of the trust map in the ledgers before `sequence`.
+async fn map_changes(node: &Client, sequence: u64) -> Result<Vec<MapChange>, ClientError> {
+    let mut changes: Vec<MapChange> = Vec::new();
+    while changes.len() < MAX_MAP_CHANGES {
+        let (known, after) = (changes.len(), changes.last().map_or(0, |change| change.header.sequence));
+        let page = node.map_changes(after).await?.changes;
+        changes.extend(page.into_iter().filter(|change| change.header.sequence < sequence));
+        if changes.len() == known {
+            break;
         }
-        let (sealed, map) = (node.seals(after).await?, node.trust_map_after(after).await?);
-        (known, before) = (sealed.header.trust_map, after);
-        changes.push(MapChange { header: sealed.header, seals: sealed.seals, map });
     }
     Ok(changes)
 }

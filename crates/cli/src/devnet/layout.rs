@@ -1,0 +1,62 @@
+//! Where things are in a devnet's folder.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use trellis_ledger::Hash;
+
+use crate::files;
+use crate::remote::Access;
+use crate::wallet::Home;
+
+pub const POLL: Duration = Duration::from_millis(100);
+pub const MANIFEST: &str = "devnet.json";
+
+#[derive(Serialize, Deserialize)]
+pub struct Devnet {
+    #[serde(skip)]
+    pub dir: PathBuf,
+    pub network: Hash,
+    /// The hash of the network file that it was founded from.
+    pub described_by: Hash,
+    pub nodes: Vec<DevNode>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DevNode {
+    pub name: String,
+    pub firm: String,
+    pub api: String,
+}
+
+impl Devnet {
+    pub fn load(dir: &Path) -> Result<Devnet> {
+        ensure!(dir.join(MANIFEST).exists(), "there is no devnet in {}; start one, or pass --dir", dir.display());
+        let devnet = Devnet { dir: dir.into(), ..files::read_json(&dir.join(MANIFEST), "a devnet's list of nodes")? };
+        ensure!(!devnet.nodes.is_empty(), "the devnet in {} has no nodes; delete the folder", dir.display());
+        Ok(devnet)
+    }
+
+    pub fn wallet(&self) -> Home {
+        Home::new(self.dir.join("wallet"), Access::default())
+    }
+
+    pub fn file(&self, node: &DevNode, name: &str) -> PathBuf {
+        self.dir.join("nodes").join(&node.name).join(name)
+    }
+}
+
+/// The devnet runs for as long as somebody holds this.
+pub fn lock(dir: &Path) -> Result<File> {
+    files::make_folder(dir)?;
+    let lock = File::create(dir.join("lock"))?;
+    ensure!(
+        lock.try_lock().is_ok(),
+        "a devnet is running in {} already; stop it, or pass another --dir",
+        dir.display()
+    );
+    Ok(lock)
+}

@@ -1,0 +1,33 @@
+//! Reading and writing the small files that people pass around, with errors that name them.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// `what` the file should be, with its article.
+pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+    serde_json::from_str(&read_text(path)?).with_context(|| format!("{} is not {what}", path.display()))
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+    toml::from_str(&read_text(path)?).with_context(|| format!("{} is not {what}", path.display()))
+}
+
+pub fn write_text(path: &Path, text: &str) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn write_json(path: &Path, item: &impl Serialize) -> Result<()> {
+    write_text(path, &(serde_json::to_string_pretty(item)? + "\n"))
+}
+
+pub fn make_folder(path: &Path) -> Result<()> {
+    fs::create_dir_all(path).with_context(|| format!("cannot make the folder {}", path.display()))
+}

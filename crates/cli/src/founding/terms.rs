@@ -1,0 +1,111 @@
+//! What the founders agree on besides who they are, and the genesis that follows from it.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use trellis_client::api::{Address, OutputInfo};
+use trellis_client::wallet::parse_amount;
+use trellis_ledger::trust::{Firm, Gate, Roster, TrustMap, Verdict};
+use trellis_ledger::{Asset, Charter, Genesis, Output};
+
+use crate::files;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    pub name: String,
+    /// The close time of ledger 0. No ledger closes before it.
+    #[serde(default)]
+    pub founded_ms: u64,
+    pub charter: Charter,
+    #[serde(rename = "asset")]
+    pub assets: Vec<AssetTerms>,
+    #[serde(default)]
+    pub funds: Vec<Funds>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AssetTerms {
+    pub code: String,
+    pub decimals: u8,
+    pub issuer: Address,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Funds {
+    pub owner: Address,
+    pub asset: String,
+    /// With its decimal point.
+    pub amount: String,
+}
+
+/// `genesis.json`. Only a founding node needs the outputs; the hashes in the genesis stand for them.
+#[derive(Serialize, Deserialize)]
+pub struct GenesisFile {
+    #[serde(flatten)]
+    pub genesis: Genesis,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outputs: Vec<OutputInfo>,
+}
+
+impl Terms {
+    /// The same terms and firms, in any order of firms, give the same genesis.
+    pub fn assemble(self, mut firms: Vec<Firm>) -> Result<GenesisFile> {
+        firms.sort_by(|left, right| left.name.cmp(&right.name));
+        let asset = |AssetTerms { code, decimals, issuer }| Asset { code, decimals, issuer: issuer.0, supply: 0 };
+        let mut genesis = Genesis {
+            name: self.name,
+            close_time_ms: self.founded_ms,
+            charter: self.charter,
+            assets: self.assets.into_iter().map(asset).collect(),
+            map: TrustMap { firms },
+            output_count: 0,
+            chunks: Vec::new(),
+        };
+        genesis.check()?;
+        // Issuing spends an output like any payment, so each issuer starts with one unit.
+        let seed = |(asset, terms): (_, &Asset)| Output { owner: terms.issuer, asset, amount: 1 };
+        let mut outputs: Vec<Output> = (0..).zip(&genesis.assets).map(seed).collect();
+        for Funds { owner, asset: code, amount } in self.funds {
+            let asset =
+                genesis.asset_id(&code).with_context(|| format!("[[funds]] names {code}, which is no [[asset]]"))?;
+            let amount = parse_amount(&amount, genesis.assets[usize::from(asset)].decimals)?;
+            ensure!(amount > 0, "[[funds]] gives {owner} nothing; leave that entry out");
+            outputs.push(Output { owner: owner.0, asset, amount });
+        }
+        genesis.fund(&outputs)?;
+        Ok(GenesisFile { genesis, outputs: (0..).zip(outputs).map(OutputInfo::from).collect() })
+    }
+}
+
+impl GenesisFile {
+    pub fn read(path: &Path) -> Result<GenesisFile> {
+        let file: GenesisFile = files::read_json(path, "a genesis")?;
+        file.genesis.check().with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(file)
+    }
+
+    /// The first outputs laid end to end, if they are the ones that the genesis stands for.
+    pub fn output_bytes(&self) -> Result<Vec<u8>> {
+        let output = |info: &OutputInfo| Output { owner: info.owner.0, asset: info.asset, amount: info.amount.0 };
+        let mut funded = self.genesis.clone();
+        let bytes = funded.fund(&self.outputs.iter().map(output).collect::<Vec<_>>())?;
+        ensure!(funded == self.genesis, "the first outputs are not those of the genesis; assemble it again");
+        Ok(bytes)
+    }
+
+    /// Why the network must not be founded, if the check that every later trust edit must pass finds a reason.
+    pub fn objection(&self, limit: Duration) -> Option<String> {
+        let began = Instant::now();
+        let gate = Gate { charter: &self.genesis.charter, keep_going: &|| began.elapsed() < limit };
+        match gate.judge_genesis(&Roster::new(self.genesis.map.clone())) {
+            Verdict::Endorse => None,
+            Verdict::Refuse(why) => Some(format!("{why}; change whom the firms trust, or the charter's margins")),
+            Verdict::Unknown => Some(format!("its safety was not proved in {} s", limit.as_secs())),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A wallet's folder.
+//!
+//! ```text
+//! wallet.toml                  the network, the nodes, and the firm to rely on
+//! genesis.json                 checked against the network's hash whenever it is read
+//! keys/NAME.json
+//! payments/NETWORK/ADDRESS/    every payment signed, by its idempotency key
+//! ```
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use trellis_client::wallet::{Nodes, Wallet, format_amount, parse_amount};
+use trellis_ledger::{Asset, AssetId, Genesis, Hash};
+
+use super::Keyring;
+use crate::files;
+use crate::founding::GenesisFile;
+use crate::remote::Access;
+
+const SETTINGS: &str = "wallet.toml";
+const GENESIS: &str = "genesis.json";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub network: Hash,
+    pub firm: String,
+    pub nodes: Vec<String>,
+}
+
+pub struct Home {
+    path: PathBuf,
+    access: Access,
+}
+
+/// The network as this wallet knows it. Making one sends nothing.
+pub struct Connection {
+    pub genesis: Genesis,
+    pub firm: String,
+    pub nodes: Nodes,
+}
+
+impl Home {
+    pub fn new(path: PathBuf, access: Access) -> Home {
+        Home { path, access }
+    }
+
+    pub fn keyring(&self) -> Keyring {
+        Keyring::new(self.path.join("keys"))
+    }
+
+    /// Fetches the genesis, keeps it with the settings, and returns the network's name.
+    pub async fn connect_anew(&self, settings: &Settings) -> Result<String> {
+        let genesis = self.nodes(settings)?.ask(|node| async move { node.genesis().await }).await?;
+        let found = genesis.hash();
+        ensure!(found == settings.network, "the node belongs to network {found}; check the hash and the URLs");
+        self.save(settings, &genesis)?;
+        Ok(genesis.name)
+    }
+
+    pub fn save(&self, settings: &Settings, genesis: &Genesis) -> Result<()> {
+        files::make_folder(&self.path)?;
+        files::write_json(&self.path.join(GENESIS), genesis)?;
+        files::write_text(&self.path.join(SETTINGS), &toml::to_string_pretty(settings)?)
+    }
+
+    pub fn connection(&self) -> Result<Connection> {
+        let path = self.path.join(SETTINGS);
+        ensure!(
+            path.exists(),
+            "{} knows no network yet; run `trellis wallet connect`, or pass --home",
+            self.path.display()
+        );
+        let settings: Settings = files::read_toml(&path, "a wallet's settings")?;
+        let genesis = GenesisFile::read(&self.path.join(GENESIS))?.genesis;
+        ensure!(
+            genesis.hash() == settings.network,
+            "the wallet's {GENESIS} is not its network's; run `trellis wallet connect` again"
+        );
+        Ok(Connection { nodes: self.nodes(&settings)?, firm: settings.firm, genesis })
+    }
+
+    pub async fn open(&self, name: &str, connection: &Connection) -> Result<Wallet> {
+        let (key, network) = (self.keyring().unlock(name)?, connection.genesis.hash());
+        let folder = self.path.join("payments").join(network.to_string()).join(key.public().address());
+        Ok(Wallet::open(key, network, connection.nodes.clone(), &folder).await?)
+    }
+
+    fn nodes(&self, settings: &Settings) -> Result<Nodes> {
+        Ok(Nodes::new(settings.nodes.iter().map(|url| self.access.client(url)).collect::<Result<_>>()?)?)
+    }
+}
+
+impl Connection {
+    pub fn parse_money(&self, amount: &str, code: &str) -> Result<(AssetId, u64)> {
+        let codes = || self.genesis.assets.iter().map(|asset| &*asset.code).collect::<Vec<_>>().join(", ");
+        let asset = self.genesis.asset_id(&code.to_uppercase());
+        let asset = asset.with_context(|| format!("the network has no asset {code}; it has {}", codes()))?;
+        Ok((asset, parse_amount(amount, self.genesis.assets[usize::from(asset)].decimals)?))
+    }
+}
+
+/// An amount with its decimal point, and its asset's code.
+#[derive(Serialize)]
+pub struct Money {
+    amount: String,
+    asset: String,
+}
+
+impl Money {
+    pub fn new(genesis: &Genesis, asset: AssetId, units: impl Into<i128>) -> Result<Money> {
+        let known = genesis.assets.get(usize::from(asset));
+        let Asset { code, decimals, .. } = known.with_context(|| format!("the genesis has no asset {asset}"))?;
+        Ok(Money { amount: format_amount(units, *decimals), asset: code.clone() })
+    }
+}
+
+impl std::fmt::Display for Money {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(&format!("{} {}", self.amount, self.asset))
+    }
+}
