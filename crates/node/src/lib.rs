@@ -34,3 +34,6 @@ pub use handle::{Handle, Observer, Stopped, View};
 pub use hooks::{Hooks, Interceptor, Sender};
 pub use metrics::Metrics;
 pub use run::run;
+
+#[cfg(test)]
+mod tests;

@@ -135,10 +135,10 @@ impl Connection {
     }
 }
 
-/// Until a connection settles it has no read buffer, so there is nothing in one to lose.
+/// Every read bypasses a buffer of one byte, so nothing is lost when the connection settles and gets its real one.
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(0, socket))
+    Ok(BufReader::with_capacity(1, socket))
 }
 
 fn proven_key(stream: &Stream) -> Result<PublicKey, LinkError> {

@@ -13,6 +13,9 @@ mod pace;
 mod switchboard;
 mod tls;
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,3 @@
+mod only_members_get_links;
+mod peer;
+mod queues_are_bounded;

@@ -1,0 +1,65 @@
+use trellis_ledger::Hash;
+use trellis_replica::{Channel, Message};
+
+use super::peer::{NETWORK, NOWHERE, Peer, free_address, key, linked_pair, roster};
+use crate::NodeConfig;
+use crate::links::handshake::{Handshaker, LinkError};
+
+#[test]
+fn a_message_comes_with_the_key_that_its_link_proved() {
+    let (mut one, mut two) = linked_pair();
+    one.send(&two, Message::Ping(1));
+    two.send(&one, Message::Handoff(Vec::new()));
+    assert_eq!(two.next_message(), (one.key, Message::Ping(1)));
+    assert_eq!(one.next_message(), (two.key, Message::Handoff(Vec::new())));
+}
+
+#[test]
+fn a_stranger_and_a_node_of_another_network_are_told_why_they_get_no_link() {
+    let address = free_address();
+    let _member = Peer::start(1, &roster(&[(1, &address), (2, NOWHERE)]));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let dial = |number, network| {
+        runtime.block_on(Handshaker::new(network, &key(number)).unwrap().dial(&address, 0, Channel::Votes)).err()
+    };
+    assert!(dial(2, NETWORK).is_none());
+    assert!(matches!(dial(3, NETWORK), Some(LinkError::Unwelcome)));
+    assert!(matches!(dial(2, Hash([9; 32])), Some(LinkError::Network(NETWORK))));
+}
+
+#[test]
+fn links_follow_the_trust_map_as_it_changes() {
+    let address = free_address();
+    let (alone, together) = (roster(&[(1, &address)]), roster(&[(1, &address), (2, &free_address())]));
+    let (mut one, two) = (Peer::start(1, &alone), Peer::start(2, &together));
+    one.links.follow(together);
+    one.until_linked(two.key);
+    one.links.follow(alone);
+    one.until_unlinked(two.key);
+}
+
+#[test]
+fn a_node_with_no_map_gets_a_link_through_a_seed_and_keeps_it_under_an_old_map() {
+    let address = free_address();
+    let mut seed = Peer::start(1, &roster(&[(1, &address), (2, NOWHERE)]));
+    let mut config = NodeConfig::new(NETWORK);
+    config.links.seeds = vec![address];
+    let mut newcomer = Peer::configured(2, None, &config);
+    newcomer.until_linked(seed.key);
+    seed.until_linked(newcomer.key);
+
+    newcomer.links.follow(roster(&[(3, NOWHERE)]));
+    newcomer.send(&seed, Message::Ping(1));
+    assert_eq!(seed.next_message(), (newcomer.key, Message::Ping(1)));
+}
+
+#[test]
+fn a_node_that_restarts_at_a_new_address_is_linked_again() {
+    let address = free_address();
+    let old = roster(&[(1, &address), (2, &free_address())]);
+    let (mut one, two) = (Peer::start(1, &old), Peer::start(2, &old));
+    one.until_linked(two.key);
+    drop(two);
+    let mut moved = Peer::start(2, &roster(&[(1, &address), (2, &free_address())]));
+    moved.until_linked(one.key);
+}

@@ -1,0 +1,89 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use trellis_ledger::trust::NetworkFile;
+use trellis_ledger::{Domain, Genesis, Hash, SecretKey};
+use trellis_store::{Folder, write_genesis};
+
+use crate::key_file::{self, KeyFileError};
+use crate::{ConfigError, DataFolder, FolderProblem, NodeConfig};
+
+const OURS: Hash = Hash([1; 32]);
+
+fn problem(path: &Path, network: Hash) -> Option<FolderProblem> {
+    DataFolder::open(path, network).err().map(|error| error.problem)
+}
+
+fn found_network(folder: &Path) -> Hash {
+    let file = NetworkFile::parse(include_str!("../../../../networks/small.toml")).unwrap();
+    let key = |name: &str| SecretKey::from_seed(Domain::new("test").hash(name.as_bytes()).0);
+    let map = file.to_map(key, |_| "localhost:1".into()).unwrap();
+    let (name, charter) = ("test".into(), file.charter);
+    let genesis = Genesis { name, close_time_ms: 0, charter, assets: vec![], map, output_count: 0, chunks: vec![] };
+    write_genesis(Arc::new(Folder::new(folder).unwrap()), &genesis, &[]).unwrap();
+    genesis.hash()
+}
+
+#[test]
+fn a_data_folder_serves_one_process_of_one_network_and_one_format() {
+    let root = tempfile::tempdir().unwrap();
+    let data = root.path().join("data");
+    let first = DataFolder::open(&data, OURS).unwrap();
+    assert!(matches!(problem(&data, OURS), Some(FolderProblem::InUse)));
+    drop(first);
+    assert!(matches!(problem(&data, Hash([2; 32])), Some(FolderProblem::Network { found: OURS, .. })));
+    assert!(problem(&data, OURS).is_none());
+
+    fs::write(data.join("label"), format!("format = 99\nnetwork = \"{OURS}\"")).unwrap();
+    assert!(matches!(problem(&data, OURS), Some(FolderProblem::Format(99))));
+}
+
+#[test]
+fn a_node_is_founded_once_and_only_from_its_own_genesis() {
+    let root = tempfile::tempdir().unwrap();
+    let [genesis, founded, joined] = ["genesis", "founded", "joined"].map(|name| root.path().join(name));
+    let network = found_network(&genesis);
+    let init = |data, network| DataFolder::init(data, network, &genesis).map_err(|error| error.problem);
+
+    assert!(matches!(init(&founded, OURS), Err(FolderProblem::Genesis(..))));
+    init(&founded, network).unwrap();
+    assert!(matches!(init(&founded, network), Err(FolderProblem::Used)));
+    drop(DataFolder::open(&joined, network).unwrap());
+    assert!(matches!(init(&joined, network), Err(FolderProblem::Used)));
+}
+
+#[test]
+fn a_key_file_is_private_and_never_overwritten() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, key) = (root.path().join("node.key"), key_file::generate());
+    key_file::write(&path, &key).unwrap();
+    assert!(matches!(key_file::write(&path, &key_file::generate()), Err(KeyFileError::Exists(_))));
+    assert_eq!(key_file::read(&path).unwrap().public(), key.public());
+
+    fs::write(&path, "not a key").unwrap();
+    assert!(matches!(key_file::read(&path), Err(KeyFileError::Malformed(_))));
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    assert!(matches!(key_file::read(&path), Err(KeyFileError::Exposed(_))));
+}
+
+#[test]
+fn a_written_configuration_reads_back_and_a_misspelt_one_does_not() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("node.toml");
+    let mut config = NodeConfig::new(OURS);
+    config.links.seeds = vec!["seed.example:7400".into()];
+    config.save(&path).unwrap();
+    (config.key_file, config.data) = (root.path().join("node.key"), root.path().join("data"));
+    assert_eq!(NodeConfig::load(&path).unwrap(), config);
+
+    let text = fs::read_to_string(&path).unwrap();
+    let edited = |from, to| {
+        fs::write(&path, text.replace(from, to)).unwrap();
+        NodeConfig::load(&path)
+    };
+    assert!(edited("# listen = \"0.0.0.0", "listen = \"0.0.0.0").unwrap().links.listen.is_some());
+    assert!(matches!(edited("seeds =", "seed ="), Err(ConfigError::Syntax(..))));
+    assert!(matches!(edited("example:7400", "example"), Err(ConfigError::Seed(_))));
+}

@@ -1,0 +1,1 @@
+mod bad_setups_are_refused;
