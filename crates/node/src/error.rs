@@ -16,6 +16,11 @@ pub enum NodeError {
     Folder(#[from] FolderError),
     #[error("cannot listen on {address}: {error}; stop whatever uses it, or change `listen` in the configuration")]
     Listen { address: String, error: io::Error },
+    #[error(
+        "the data folder holds no readable genesis, and there is nobody to fetch it from; \
+         list some of the network's nodes under `seeds` in the configuration"
+    )]
+    NoSeeds,
     #[error(transparent)]
     Halt(#[from] Halt),
     #[error(transparent)]

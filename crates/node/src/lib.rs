@@ -19,6 +19,7 @@ mod history_server;
 mod hooks;
 mod inbox;
 mod inquirer;
+mod join;
 pub mod key_file;
 mod links;
 mod logging;

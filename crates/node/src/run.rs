@@ -1,14 +1,15 @@
 //! Starting a node's parts, and stopping them.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
-use trellis_ledger::SecretKey;
+use trellis_ledger::{Genesis, SecretKey};
 use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
-use trellis_store::{Opened, Options, Store};
+use trellis_store::{Opened, Options, Store, read_genesis, write_genesis};
 
 use crate::checker::Checker;
 use crate::clock::Clock;
@@ -20,7 +21,7 @@ use crate::metrics::Metrics;
 use crate::threads::{Priority, Thread};
 use crate::turns::Turns;
 use crate::{
-    DataFolder, FolderError, FolderProblem, Handle, Hooks, NodeConfig, NodeError, View, api, key_file, logging,
+    DataFolder, FolderError, FolderProblem, Handle, Hooks, NodeConfig, NodeError, View, api, join, key_file, logging,
 };
 
 /// Damage that reopening does not cure must not become a busy loop.
@@ -62,7 +63,14 @@ impl Node {
     /// From opening the store to closing it. The API runs on the calling thread.
     async fn live(&self) -> Result<(), NodeError> {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let mut stopped = pin!(async {
+            tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () }
+        });
         let disk = self.hooks.disk.clone().map_or_else(|| self.folder.disk(), Ok)?;
+        if read_genesis(disk.clone())?.is_none() {
+            let Some(genesis) = self.fetch_genesis(&mut stopped).await? else { return Ok(()) };
+            write_genesis(disk.clone(), &genesis, &[])?;
+        }
         let Opened { store, recovered, chores } = Store::open(disk, Options::new(&self.key))?;
         let (found, wanted) = (recovered.state.network(), self.config.network);
         if found != wanted {
@@ -79,11 +87,29 @@ impl Node {
             Thread::spawn("chores", Priority::Background, move || chores.run()).inspect_err(|_| inbox.close())?;
         let ended = tokio::select! {
             ended = &mut ended => ended.unwrap_or(Ok(())),
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
+            () = stopped => Ok(()),
         };
         inbox.close();
         Ok(ended?)
+    }
+
+    /// `None` if the node is stopped first.
+    async fn fetch_genesis(&self, stopped: impl Future<Output = ()>) -> Result<Option<Genesis>, NodeError> {
+        if self.config.links.seeds.is_empty() {
+            return Err(NodeError::NoSeeds);
+        }
+        let (network, inbox) = (self.config.network, Arc::new(Inbox::default()));
+        tracing::info!(%network, "joining: fetching the genesis from the seeds");
+        let links = Links::start(&self.config, &self.key, None, &self.hooks, &inbox, &Arc::new(Metrics::new()))?;
+        let ((end, ended), inputs) = (oneshot::channel(), inbox.clone());
+        let fetch = move || drop(end.send(join::fetch_genesis(network, links, inputs)));
+        let _joining = Thread::spawn("joining", Priority::Votes, fetch)?;
+        let genesis = tokio::select! {
+            ended = ended => ended.ok().flatten(),
+            () = stopped => None,
+        };
+        inbox.close();
+        Ok(genesis)
     }
 
     fn assemble(&self, store: Store, recovered: trellis_replica::Recovered) -> Result<Turns, NodeError> {

@@ -110,7 +110,10 @@ impl Reporter {
         self.last_ms = now.steady_ms;
         if let Some(catch_up) = status.catch_up {
             let left_s = catch_up.left_ms.map(|left_ms| left_ms / 1_000);
-            tracing::info!(ledger, of = catch_up.target, left_s, passed_over = ?status.passed_over, "catching up");
+            let (of, pieces_left) = (catch_up.target, status.missing_pieces);
+            tracing::info!(ledger, of, left_s, pieces_left, passed_over = ?status.passed_over, "catching up");
+        } else if status.stage == Stage::CatchingUp {
+            tracing::info!(pieces_left = status.missing_pieces, passed_over = ?status.passed_over, "fetching outputs");
         } else if stuck {
             let (phase, leader, waiting_for) =
                 (status.slot.phase, status.slot.leader, status.slot.waiting_for.join(" "));

@@ -10,7 +10,7 @@ use trellis_scp::Paths;
 
 use crate::agreement::{Bench, OpenSlot, Relays, SealBook};
 use crate::clients::{Pending, Recent};
-use crate::coming_back::{CatchUp, Handshake, Memory};
+use crate::coming_back::{CatchUp, Handshake, Memory, Repair, Sources};
 use crate::dice::Dice;
 use crate::lanes::{Lane, Pool};
 use crate::peers::{Cost, Peers};
@@ -58,6 +58,8 @@ pub struct Replica {
     pub(crate) memory: Memory,
     pub(crate) handshake: Handshake,
     pub(crate) catch_up: CatchUp,
+    pub(crate) repair: Repair,
+    pub(crate) sources: Sources,
 
     pub(crate) counters: Counters,
     pub(crate) paths: Paths,
@@ -95,6 +97,8 @@ impl Replica {
             memory: Memory::new(journal),
             handshake: Handshake::new(dice.hash(), now),
             catch_up: CatchUp::default(),
+            repair: Repair::default(),
+            sources: Sources::default(),
             counters: Counters::default(),
             paths: Paths::default(),
             effects: vec![Effect::Roster(seat.roster.clone())],
@@ -125,6 +129,7 @@ impl Replica {
                 self.peers.link_down(&peer);
                 self.open.reconsider_leaders();
                 self.catch_up.forget_requests_to(&peer);
+                self.repair.forget_requests_to(&peer);
                 self.take_back_handoffs(now, &peer);
             }
             Input::Found(finding) => self.endorser.hear(&self.state, finding),
@@ -177,6 +182,7 @@ impl Replica {
 
     pub fn advance(&mut self, now: Now) -> Result<Vec<Effect>, Halt> {
         self.wake_ms = now.steady_ms + IDLE_MS;
+        self.step_repair(now)?;
         self.step_catch_up(now)?;
         loop {
             self.step_handshake(now)?;

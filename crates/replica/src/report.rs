@@ -11,7 +11,7 @@ impl Replica {
         let catch_up = self.catch_up_status(now);
         let journal = self.memory.journal();
         let stage = match self.seat.validator() {
-            _ if catch_up.is_some() => Stage::CatchingUp,
+            _ if catch_up.is_some() || !self.storage.has_all_outputs() => Stage::CatchingUp,
             _ if self.is_starting() => Stage::Starting,
             None => Stage::Following,
             Some(_) if self.may_vote() => Stage::Voting,
@@ -26,6 +26,7 @@ impl Replica {
             supplies: self.state.supplies().to_vec(),
             slot: self.slot_status(now),
             catch_up,
+            missing_pieces: self.repair.pieces_left(),
             fence: journal.fence,
             linked: roster.names(&self.peers.linked()),
             present: roster.names(&self.present()),
@@ -59,7 +60,7 @@ impl Replica {
         let name = |key: &PublicKey| roster.id(key).map_or_else(|| key.to_string(), |id| roster.node(id).name.clone());
         let lanes =
             self.pool.passed_over().map(|lane| (lane, "its lane carries bad signatures, or keeps batches from us"));
-        let all = self.bench.benched(self.open.sequence).chain(lanes).chain(self.catch_up.passed_over(now));
+        let all = self.bench.benched(self.open.sequence).chain(lanes).chain(self.sources.passed_over(now));
         all.map(|(key, why)| (name(key), why.into())).collect()
     }
 }

@@ -91,7 +91,7 @@ impl Replica {
     /// Takes the open slot as far as it can go. Returns whether that closed a ledger, and so opened another slot.
     pub(crate) fn step_slot(&mut self, now: Now) -> Result<bool, Halt> {
         // Once seals have proved this slot's ledger we say no more in it, since that proof may have counted on us.
-        if self.seat.me.is_none() || self.catch_up.is_replaying() {
+        if !self.can_follow_slots() || self.catch_up.is_replaying() {
             return Ok(false);
         }
         if self.open.voting != self.may_vote() {

@@ -64,10 +64,6 @@ impl CatchUp {
         self.source.take_if(|source| source.peer == *peer);
         self.downloads.forget_requests_to(peer);
     }
-
-    pub fn passed_over(&self, now: Now) -> impl Iterator<Item = (&PublicKey, &'static str)> {
-        self.downloads.passed_over(now)
-    }
 }
 
 impl Replica {
@@ -77,14 +73,20 @@ impl Replica {
         !ahead.is_empty() && self.seat.is_blocking(&ahead)
     }
 
+    /// Otherwise we can only replay what others have sealed.
+    pub(crate) fn can_follow_slots(&self) -> bool {
+        self.seat.me.is_some() && self.storage.has_all_outputs()
+    }
+
     pub(crate) fn step_catch_up(&mut self, now: Now) -> Result<(), Halt> {
+        self.replay_stranded(now)?;
         if !self.catch_up.is_replaying() {
             self.prove_headers(now);
         }
         if self.catch_up.is_replaying() {
             self.replay(now)?;
             let CatchUp { proved, downloads, .. } = &mut self.catch_up;
-            for (peer, request) in downloads.requests(now, proved, &self.peers, &mut self.dice) {
+            for (peer, request) in downloads.requests(now, proved, &self.peers, &mut self.sources, &mut self.dice) {
                 self.send(peer, Message::HistoryRequest(request));
             }
             self.wake_at(self.catch_up.downloads.next_timeout_ms(now));
@@ -101,7 +103,7 @@ impl Replica {
             if !self.is_due(now, until_ms) {
                 return;
             }
-            self.catch_up.downloads.pass_over(now, peer, "it sent no headers that seals would prove");
+            self.sources.pass_over(now, peer, "it sent no headers that seals would prove");
             self.catch_up.source = None;
         }
         let next = self.tip() + 1;
@@ -112,10 +114,10 @@ impl Replica {
         let since_ms = *self.catch_up.behind_since_ms.get_or_insert(now.steady_ms);
         // One peer's claim is worth acting on only when our own slot is getting nowhere, since it may be a lie.
         let stuck = !self.holds_decided_body() && self.is_due(now, since_ms.max(self.open.due_ms) + PATIENCE_MS);
-        if !(stuck || self.is_behind_by(FAR) || self.seat.me.is_none()) {
+        if !(stuck || self.is_behind_by(FAR) || !self.can_follow_slots()) {
             return;
         }
-        if let Some(peer) = self.catch_up.downloads.choose(now, &self.peers, next, &mut self.dice) {
+        if let Some(peer) = self.dice.pick(&self.sources.candidates(now, &self.peers, next)) {
             let until_ms = now.steady_ms + HEADERS_TIMEOUT_MS;
             self.catch_up.source = Some(Source { peer, until_ms, headers: Vec::new() });
             self.send(peer, Message::HistoryRequest(HistoryRequest::Headers { from: next }));
@@ -127,13 +129,19 @@ impl Replica {
         match reply {
             HistoryReply::Headers { headers, seals } => self.on_headers(now, from, headers, &seals)?,
             HistoryReply::Ledgers(ledgers) => {
-                self.catch_up.downloads.receive(now, from, ledgers, &self.catch_up.proved)
+                if let [ledger] = &ledgers[..] {
+                    self.on_old_ledger(now, from, ledger)?;
+                }
+                self.catch_up.downloads.receive(now, from, ledgers, &self.catch_up.proved, &mut self.sources);
             }
-            HistoryReply::Unavailable(_) => {
-                self.catch_up.forget_requests_to(&from);
-                self.catch_up.downloads.rest(now, from);
+            HistoryReply::Unavailable(request) => {
+                if !self.repair.refused(&from, request) {
+                    self.catch_up.forget_requests_to(&from);
+                }
+                self.sources.rest(now, from);
             }
-            HistoryReply::Genesis(_) | HistoryReply::GenesisChunk(..) => {}
+            HistoryReply::GenesisChunk(index, outputs) => self.on_chunk(now, from, index, &outputs)?,
+            HistoryReply::Genesis(_) => {}
         }
         Ok(())
     }
@@ -150,7 +158,7 @@ impl Replica {
                 && parent.trust_map == tip.trust_map
         });
         if !linked || headers.len() > MAX_HEADERS {
-            self.catch_up.downloads.pass_over(now, from, "its headers do not follow from ours");
+            self.sources.pass_over(now, from, "its headers do not follow from ours");
             return Ok(());
         }
         self.catch_up.source = Some(Source { peer: from, until_ms: now.steady_ms + HEADERS_TIMEOUT_MS, headers });
@@ -201,6 +209,24 @@ impl Replica {
                 // What was said in the slot that we have reached went by while we were not listening.
                 self.remind(now);
             }
+        }
+        Ok(())
+    }
+
+    /// Ledgers that our own log holds beyond a damaged one, which has been fetched by now. We may have the last copy.
+    fn replay_stranded(&mut self, now: Now) -> Result<(), Halt> {
+        let (began, mut bytes) = (self.tip(), 0);
+        while bytes < REPLAY_BYTES_A_TURN
+            && let Some(ledger) = self.history.stranded_ledger(self.tip() + 1)?
+            && ledger.header.parent == self.state.tip().hash()
+        {
+            bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
+            self.catch_up.downloads.take(ledger.header.sequence);
+            self.replay_one(now, ledger)?;
+        }
+        if self.tip() > began {
+            self.wake_at(now.steady_ms);
+            self.announce_tip(now)?;
         }
         Ok(())
     }

@@ -70,7 +70,7 @@ impl Handshake {
 impl Replica {
     /// Whether clients may be shown anything. It is false until we are as far as we can ever have been before.
     pub fn is_serving(&self) -> bool {
-        self.handshake.serving && self.seat.me.is_some()
+        self.handshake.serving && self.can_follow_slots()
     }
 
     pub(crate) fn is_starting(&self) -> bool {

@@ -80,7 +80,7 @@ impl Replica {
     pub(crate) fn may_vote(&self) -> bool {
         let (journal, slot) = (self.memory.journal(), self.open.sequence);
         let remembers = !journal.amnesia && slot > journal.fence && slot >= self.memory.last_slot();
-        self.seat.validator().is_some() && self.handshake.heard_quorum && remembers
+        self.seat.validator().is_some() && self.handshake.heard_quorum && remembers && self.can_follow_slots()
     }
 
     /// A peer shows us a statement under our own key. If it is not one that we remember, our disk is old, or the key is

@@ -5,7 +5,11 @@ mod catch_up;
 mod downloads;
 mod handshake;
 mod memory;
+mod repair;
+mod sources;
 
 pub(crate) use catch_up::CatchUp;
 pub(crate) use handshake::Handshake;
 pub(crate) use memory::Memory;
+pub(crate) use repair::Repair;
+pub(crate) use sources::Sources;
