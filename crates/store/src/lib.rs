@@ -14,6 +14,9 @@
 //! The log is the truth. The indexes, the checkpoints and the outputs all follow from it, are synced only by a
 //! checkpoint, and are made again from it where they turn out to be damaged. Nothing in the log is ever overwritten
 //! or cut off: a damaged ledger is fetched from a peer and appended anew, and the index then points there.
+//!
+//! What clients search by, payments' ids and owners, is apart from all that, in [`index`]. It has threads of its own,
+//! and reads the store only through its `History`.
 
 mod archive;
 mod checkpoint;
@@ -21,6 +24,7 @@ mod chores;
 mod damage;
 mod disk;
 mod founding;
+pub mod index;
 mod journal;
 mod library;
 mod log;

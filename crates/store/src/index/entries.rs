@@ -1,0 +1,158 @@
+//! Turning ledgers into entries, and reading those back.
+//!
+//! A payment's inputs are only numbers, and looking up their owners would cost a read each. But each input's owner is
+//! among the signers. So every signer's entry lists all the inputs, and a reader picks out those that it owns.
+
+use std::ops::Range;
+
+use trellis_ledger::{AssetId, Hash, Ledger, PaymentView};
+
+use super::IndexError;
+use super::keys::{
+    Fields, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, put_number, run_key, when_of,
+};
+
+/// The entries of some consecutive ledgers, on their way into one table.
+#[derive(Default)]
+pub(super) struct Draft {
+    ids: Vec<(Tag, Place)>,
+    pieces: Vec<Piece>,
+    /// The pieces' bytes.
+    bytes: Vec<u8>,
+    ledgers: Vec<When>,
+    runs: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+/// One payment's inputs, or one output, for one owner's entry.
+struct Piece {
+    owner: Tag,
+    /// Its place in `Draft::ledgers`.
+    ledger: u32,
+    bytes: Range<u32>,
+}
+
+impl Draft {
+    pub fn payments(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub fn add(&mut self, network: &Hash, salt: &Salt, ledger: &Ledger) {
+        let when = When::from(&ledger.header);
+        for (index, (payment, first_output)) in (0..).zip(ledger.applied()) {
+            let id = payment.id(network);
+            self.ids.push((salt.of_id(&id), Place { ledger: when.ledger, first_output }));
+            if index % RUN_PAYMENTS == 0 {
+                self.runs.push((run_key(when.ledger, index / RUN_PAYMENTS), Vec::new()));
+            }
+            if let Some((_, run)) = self.runs.last_mut() {
+                run.extend(id.0);
+                put_number(run, payment.reference().len() as u64);
+                run.extend(payment.reference());
+            }
+            self.add_pieces(salt, index.into(), payment, when.end - first_output);
+        }
+        self.ledgers.push(when);
+    }
+
+    /// An output's number is written as its distance from the ledger's end, which is shorter.
+    fn add_pieces(&mut self, salt: &Salt, index: u64, payment: PaymentView, first_distance: u64) {
+        for (place, signer) in payment.signers().enumerate() {
+            if !payment.signers().take(place).any(|earlier| earlier == signer) {
+                let head = [2 * index, payment.inputs().len() as u64];
+                self.add_piece(salt.of_owner(&signer), head.into_iter().chain(payment.inputs()));
+            }
+        }
+        for (place, output) in (0..).zip(payment.outputs()) {
+            let numbers = [2 * index + 1, first_distance - place, output.asset.into(), output.amount];
+            self.add_piece(salt.of_owner(&output.owner), numbers);
+        }
+    }
+
+    fn add_piece(&mut self, owner: Tag, numbers: impl IntoIterator<Item = u64>) {
+        let start = self.bytes.len() as u32;
+        numbers.into_iter().for_each(|number| put_number(&mut self.bytes, number));
+        self.pieces.push(Piece { owner, ledger: self.ledgers.len() as u32, bytes: start..self.bytes.len() as u32 });
+    }
+
+    /// Gives `write` every entry, by rising key.
+    pub fn write<E>(mut self, mut write: impl FnMut(&[u8], &[u8]) -> Result<(), E>) -> Result<(), E> {
+        let mut value = Vec::new();
+        self.ids.sort_unstable_by_key(|(tag, _)| rank(tag, 0));
+        self.ids.dedup_by_key(|(tag, _)| *tag);
+        for (tag, place) in &self.ids {
+            value.clear();
+            put_number(&mut value, place.ledger);
+            put_number(&mut value, place.first_output);
+            write(&id_key(tag), &value)?;
+        }
+        self.pieces.sort_unstable_by_key(|piece| rank(&piece.owner, piece.bytes.start));
+        for pieces in self.pieces.chunk_by(|a, b| (a.owner, a.ledger) == (b.owner, b.ledger)) {
+            value.clear();
+            for Piece { bytes, .. } in pieces {
+                value.extend(&self.bytes[bytes.start as usize..bytes.end as usize]);
+            }
+            write(&owner_key(&pieces[0].owner, self.ledgers[pieces[0].ledger as usize]), &value)?;
+        }
+        self.runs.iter().try_for_each(|(key, run)| write(key, run))
+    }
+}
+
+/// Sorts by tag and then by `tie`, in one comparison.
+fn rank(tag: &Tag, tie: u32) -> u128 {
+    let mut bytes = [0; 16];
+    bytes[..12].copy_from_slice(tag);
+    u128::from_be_bytes(bytes) | u128::from(tie)
+}
+
+/// What one payment has to do with one owner.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Posting {
+    pub ledger: u64,
+    /// The payment's place among those that the ledger applied.
+    pub index: u32,
+    /// All the payment's inputs if the owner signed it, whoever owned them.
+    pub inputs: Vec<u64>,
+    /// The owner's new outputs: number, asset and amount.
+    pub outputs: Vec<(u64, AssetId, u64)>,
+}
+
+/// The postings in one of an owner's entries, in ledger order.
+pub(super) fn postings(key: &[u8], value: &[u8]) -> Result<Vec<Posting>, IndexError> {
+    let (when, mut fields, mut postings) = (when_of(key)?, Fields(value), Vec::<Posting>::new());
+    while !fields.0.is_empty() {
+        let head: u32 = fields.number()?;
+        let index = head / 2;
+        let mut posting = (postings.pop_if(|posting| posting.index == index)).unwrap_or_else(|| Posting {
+            ledger: when.ledger,
+            index,
+            ..Posting::default()
+        });
+        if head.is_multiple_of(2) {
+            posting.inputs = (0..fields.number::<u8>()?).map(|_| fields.number()).collect::<Result<_, _>>()?;
+        } else {
+            let number = when.end.checked_sub(fields.number()?).ok_or_else(garbled)?;
+            posting.outputs.push((number, fields.number()?, fields.number()?));
+        }
+        postings.push(posting);
+    }
+    Ok(postings)
+}
+
+pub(super) fn place(value: &[u8]) -> Result<Place, IndexError> {
+    let mut fields = Fields(value);
+    Ok(Place { ledger: fields.number()?, first_output: fields.number()? })
+}
+
+/// The id and reference of the payment at `index`, from the run that holds it.
+pub(super) fn id_and_reference(run: &[u8], index: u32) -> Result<(Hash, Vec<u8>), IndexError> {
+    let mut fields = Fields(run);
+    let mut next = || -> Result<(&[u8], &[u8]), IndexError> {
+        let (id, length) = (fields.bytes(32)?, fields.number()?);
+        Ok((id, fields.bytes(length)?))
+    };
+    for _ in 0..index % RUN_PAYMENTS {
+        next()?;
+    }
+    let (id, reference) = next()?;
+    Ok((Hash(id.try_into().map_err(|_| garbled())?), reference.into()))
+}

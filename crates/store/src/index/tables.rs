@@ -1,0 +1,113 @@
+//! The embedded store. Each write is one sorted table that carries the marker too, so a crash keeps all of it or none.
+
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use trellis_ledger::{Hash, Header, encode};
+use trellis_replica::History;
+
+use super::IndexError;
+use super::entries::{self, Draft, Posting};
+use super::keys::{MARKER, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, run_key};
+
+/// Indexes of any other format are made again.
+const FORMAT: u32 = 1;
+const CACHE_BYTES: u64 = 16 << 20;
+const MAX_OPEN_FILES: usize = 128;
+/// How many new tables gather before they are merged. More means less rewriting, and more to search.
+const NEW_TABLES: u8 = 24;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Marker {
+    format: u32,
+    salt: Salt,
+    sequence: u64,
+    header: Hash,
+}
+
+pub(super) struct Tables {
+    entries: Keyspace,
+    /// Owns the thread that merges tables.
+    _database: Database,
+    pub salt: Salt,
+    /// Ahead of the marker by the empty ledgers since.
+    indexed: AtomicU64,
+    /// Set by a reader that met damage.
+    pub condemned: AtomicBool,
+}
+
+impl Tables {
+    pub fn open(folder: &Path, history: &dyn History) -> Result<Tables, IndexError> {
+        let builder = Database::builder(folder).cache_size(CACHE_BYTES).max_cached_files(Some(MAX_OPEN_FILES));
+        let database = builder.worker_threads(1).open()?;
+        let entries = database.keyspace("entries", options)?;
+        let (salt, indexed) = match entries.get(MARKER)? {
+            None => (Salt(rand::random()), 0),
+            Some(bytes) => {
+                let marker = Marker::try_from_slice(&bytes)?;
+                let header = history.header(marker.sequence)?.map(|header| header.hash());
+                if marker.format != FORMAT || header != Some(marker.header) {
+                    return Err(IndexError::Unusable("they are of another format, or of another log".into()));
+                }
+                (marker.salt, marker.sequence)
+            }
+        };
+        Ok(Tables { entries, _database: database, salt, indexed: indexed.into(), condemned: false.into() })
+    }
+
+    pub fn indexed(&self) -> u64 {
+        self.indexed.load(Ordering::Acquire)
+    }
+
+    /// `draft` has all the ledgers after [`Tables::indexed`], up to `last`.
+    pub fn append(&self, draft: Draft, last: &Header) -> Result<(), IndexError> {
+        // An idle network writes now and then all the same, so that a restart has few ledgers to look through again.
+        if draft.payments() > 0 || last.sequence / 1024 > self.indexed() / 1024 {
+            let mut table = self.entries.start_ingestion()?;
+            draft.write(|key, value| table.write(key, value))?;
+            let marker = Marker { format: FORMAT, salt: self.salt, sequence: last.sequence, header: last.hash() };
+            table.write(MARKER, encode(&marker))?;
+            table.finish()?;
+        }
+        self.indexed.store(last.sequence, Ordering::Release);
+        Ok(())
+    }
+
+    pub fn place(&self, id: &Hash) -> Result<Option<Place>, IndexError> {
+        self.entries.get(id_key(&self.salt.of_id(id)))?.map(|value| entries::place(&value)).transpose()
+    }
+
+    pub fn id_and_reference(&self, ledger: u64, index: u32) -> Result<(Hash, Vec<u8>), IndexError> {
+        let run = self.entries.get(run_key(ledger, index / RUN_PAYMENTS))?.ok_or_else(garbled)?;
+        entries::id_and_reference(&run, index)
+    }
+
+    /// The owner's postings from `first` to `last`, both included, one ledger at a time.
+    pub fn postings(
+        &self,
+        owner: &Tag,
+        first: When,
+        last: When,
+    ) -> impl DoubleEndedIterator<Item = Result<Vec<Posting>, IndexError>> + use<> {
+        let (first, last) = (owner_key(owner, first), owner_key(owner, last));
+        let range = (first <= last).then(|| self.entries.range((Bound::Included(first), Bound::Included(last))));
+        range.into_iter().flatten().map(|entry| {
+            let (key, value) = entry.into_inner()?;
+            entries::postings(&key, &value)
+        })
+    }
+}
+
+/// Keys are random, so nothing compresses; and reads are few beside writes, so filters cost more than they save.
+fn options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .filter_policy(FilterPolicy::disabled())
+        .data_block_compression_policy(CompressionPolicy::disabled())
+        .data_block_size_policy(BlockSizePolicy::all(16 << 10))
+        .compaction_strategy(Arc::new(fjall::compaction::Leveled::default().with_l0_threshold(NEW_TABLES)))
+}
