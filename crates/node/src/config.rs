@@ -76,7 +76,19 @@ const NOTES: &[(&str, &str, &str, &str)] = &[
     ),
     ("links", "listen", "Where peers connect. By default, this node's address in the trust map.", "\"0.0.0.0:7400\""),
     ("links", "seeds", "Nodes to dial besides the trust map's, for a node that is new or has been away for long.", ""),
-    ("api", "listen", "Where clients connect, and where the console and the metrics are.", ""),
+    (
+        "api",
+        "listen",
+        "Where clients connect, and where the console and the metrics are. Beyond loopback it needs the certificate\n\
+         below, and a table like this for each client. `printf %s TOKEN | sha256sum` gives the hash.\n  \
+         [[api.clients]]\n  name = \"wallets\"\n  token_sha256 = \"...\"\n  requests_per_s = 2000",
+        "",
+    ),
+    ("api", "certificate_file", "The API's TLS certificate, followed by the rest of its chain, in PEM.", "\"api.crt\""),
+    ("api", "certificate_key_file", "That certificate's private key, in PEM.", "\"api.key\""),
+    ("api", "open_test_network", "Listen beyond loopback without TLS or tokens. Only for a private test network.", ""),
+    ("api", "allow_origins", "Web pages that may call the API, such as \"https://wallet.example\".", ""),
+    ("api", "indexes", "Keep indexes, to answer for addresses and old payments. By default only watchers do.", "true"),
     ("log", "level", "One of error, warn, info and debug.", ""),
     ("log", "json", "Write each line as a JSON object.", ""),
 ];
@@ -104,7 +116,8 @@ impl NodeConfig {
             return Err(ConfigError::Seed(seed.clone()));
         }
         let folder = path.parent().unwrap_or(Path::new(""));
-        for path in [&mut config.key_file, &mut config.data] {
+        let tls_files = config.api.certificate_file.iter_mut().chain(&mut config.api.certificate_key_file);
+        for path in [&mut config.key_file, &mut config.data].into_iter().chain(tls_files) {
             *path = folder.join(&path);
         }
         Ok(config)

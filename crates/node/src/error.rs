@@ -6,6 +6,7 @@ use trellis_replica::{Halt, StorageError};
 use trellis_store::OpenError;
 
 use crate::FolderError;
+use crate::api::ApiConfigError;
 use crate::key_file::KeyFileError;
 
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +22,8 @@ pub enum NodeError {
          list some of the network's nodes under `seeds` in the configuration"
     )]
     NoSeeds,
+    #[error(transparent)]
+    Api(#[from] ApiConfigError),
     #[error(transparent)]
     Halt(#[from] Halt),
     #[error(transparent)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::{Semaphore, oneshot, watch};
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Genesis, Hash, Header, Ledger};
+use trellis_ledger::{Genesis, Hash, Header};
 use trellis_replica::{Answer, Halt, History, Now, Replica, TryLater};
 
 use crate::clock::Clock;
@@ -41,9 +41,6 @@ impl View {
 pub trait Observer: Send {
     /// The last word on payments that were answered with [`Answer::Pending`]. It may overtake that answer.
     fn answers(&mut self, answers: Vec<(Hash, Answer)>);
-
-    /// The next ledger, whether or not the node is serving.
-    fn closed(&mut self, ledger: Arc<Ledger>);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -77,7 +77,7 @@ impl Turns {
                 Effect::Inquire(inquiry) => self.inquirer.inquire(inquiry),
                 Effect::Serve { to, request } => self.history_server.serve(to, request),
                 Effect::Answers(answers) => self.observer.answers(answers),
-                Effect::Closed(ledger) => self.observer.closed(closed.insert(ledger).clone()),
+                Effect::Closed(ledger) => closed = Some(ledger),
                 Effect::Roster(roster) => self.links.follow(roster),
             }
         }

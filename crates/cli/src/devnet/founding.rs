@@ -70,7 +70,8 @@ fn found_in(dir: &Path, text: &str, port: Option<u16>) -> Result<()> {
     }
     devnet.network = file.genesis.hash();
     for (number, node) in devnet.nodes.iter().enumerate() {
-        let config = Ports { api: Some(api(number)), listen: None }.config(devnet.network);
+        let mut config = Ports { api: Some(api(number)), listen: None }.config(devnet.network);
+        config.api.indexes = Some(true);
         found(&devnet.file(node, ""), &config, &file)?;
     }
     devnet.wallet().save(&wallet_settings(&devnet), &file.genesis)?;

@@ -19,7 +19,7 @@ pub use error::{ApiError, ErrorCode};
 pub use ledger::{
     HeaderPage, LedgerInfo, PaymentInfo, PaymentPage, PaymentReply, ReceiptReply, SealedHeader, SupplyChangeInfo,
 };
-pub use node::{AssetInfo, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus, Network, NodeStatus};
+pub use node::{AssetInfo, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus, Network, NodeStatus, Wait};
 pub use text::{Address, Amount};
 pub use trust::{EditInfo, EditList, EditState, EditSubmitted, MapChangePage, TrustMapReply};
 

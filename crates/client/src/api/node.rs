@@ -58,9 +58,20 @@ pub struct NodeStatus {
     pub passed_over: Vec<(String, String)>,
     /// Payments that it has taken on and not yet answered for good.
     pub pending_payments: u64,
+    /// Missing until one of them is confirmed.
+    pub wait: Option<Wait>,
     pub counters: Counters,
     /// Missing if it keeps no indexes.
     pub index: Option<IndexStatus>,
+}
+
+/// How long the latest payments that a node took on waited for "confirmed".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Wait {
+    /// How many payments that is.
+    pub payments: u32,
+    pub p50_ms: u64,
+    pub p99_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

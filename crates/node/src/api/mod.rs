@@ -1,36 +1,48 @@
-//! The HTTP API.
+//! The HTTP API, and the console that is built on it.
+//!
+//! ```text
+//!  server ─► gate ─► routes ─► context: the served ledger, the replica, the disk, the indexes
+//!                       └────► payments: admission ─► replica ─► waiting room ─► reply
+//! ```
+//!
+//! It has a thread of its own, which no link uses. Whatever takes long runs on a few more of low priority, and every
+//! queue on the way has a bound beyond which clients hear "try later". So no client can starve agreement.
 
-use std::net::SocketAddr;
+mod body;
+mod config;
+mod context;
+mod failure;
+mod gate;
+mod indexes;
+mod payments;
+mod routes;
+mod server;
+
 use std::path::Path;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use trellis_ledger::{Hash, Ledger, PublicKey};
-use trellis_replica::Answer;
+pub use config::{ApiClient, ApiConfig, ApiConfigError};
+pub use routes::openapi;
+use trellis_ledger::PublicKey;
 
+use self::context::Api;
+use self::gate::Gate;
+use self::server::Server;
 use crate::{Handle, NodeError, Observer};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ApiConfig {
-    pub listen: SocketAddr,
-}
-
-impl Default for ApiConfig {
-    fn default() -> ApiConfig {
-        ApiConfig { listen: SocketAddr::from(([127, 0, 0, 1], 7500)) }
-    }
-}
-
-/// Binds the port, spawns the API's tasks on the current runtime, and returns what the replica's thread is to tell.
-pub(crate) fn start(_: &ApiConfig, _index: &Path, _: PublicKey, _: Handle) -> Result<Box<dyn Observer>, NodeError> {
-    Ok(Box::new(NoClients))
-}
-
-struct NoClients;
-
-impl Observer for NoClients {
-    fn answers(&mut self, _: Vec<(Hash, Answer)>) {}
-
-    fn closed(&mut self, _: Arc<Ledger>) {}
+/// Binds the port, and serves on the current runtime for as long as that lives.
+pub(crate) fn start(
+    config: &ApiConfig,
+    index_folder: &Path,
+    key: PublicKey,
+    handle: Handle,
+) -> Result<Box<dyn Observer>, NodeError> {
+    config.check()?;
+    let server = Server::bind(config)?;
+    let (desk, observer) = payments::open(&handle);
+    let gate = Gate::new(config, handle.metrics())?;
+    let api = Arc::new(Api::new(handle, key, desk));
+    tokio::spawn(indexes::keep(api.clone(), config.indexes, index_folder.into()));
+    tokio::spawn(server.run(gate, routes::router(api)));
+    Ok(Box::new(observer))
 }

@@ -53,6 +53,10 @@ impl History for Log {
         Ok(self.ledgers.lock().get((sequence as usize).wrapping_sub(1)).cloned())
     }
 
+    fn stranded_ledger(&self, _: u64) -> Result<Option<Ledger>, StorageError> {
+        Ok(None)
+    }
+
     fn seals(&self, _: u64) -> Result<Vec<Seal>, StorageError> {
         Ok(Vec::new())
     }

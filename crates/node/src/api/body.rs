@@ -1,0 +1,110 @@
+//! Bodies in and out, within bounds of size, time and memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequest, Request};
+use axum::http::header::CONTENT_TYPE;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use trellis_client::api::{ErrorCode, MAX_BODY_BYTES};
+
+use super::context::Api;
+use super::failure::Failure;
+
+pub(crate) const JSON: &str = "application/json";
+pub(crate) const BYTES: &str = "application/octet-stream";
+pub(crate) const LINES: &str = "application/x-ndjson";
+
+const BODY_TIME: Duration = Duration::from_secs(10);
+
+/// Bytes that all clients together may keep in memory, however slowly they send or read.
+pub(crate) struct Budget(Arc<Semaphore>);
+
+impl Budget {
+    pub fn new(bytes: usize) -> Budget {
+        Budget(Arc::new(Semaphore::new(bytes)))
+    }
+
+    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Failure> {
+        let bytes = u32::try_from(bytes).map_err(|_| Failure::busy())?;
+        self.0.clone().try_acquire_many_owned(bytes).map_err(|_| Failure::busy())
+    }
+
+    /// Counts `bytes` against the budget until the last of them has left.
+    pub fn hold(&self, bytes: Vec<u8>) -> Result<Bytes, Failure> {
+        Ok(Bytes::from_owner(Held { _share: self.take(bytes.len())?, bytes }))
+    }
+}
+
+struct Held {
+    bytes: Vec<u8>,
+    _share: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Held {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// A request's whole body.
+pub(crate) struct Upload {
+    pub bytes: Vec<u8>,
+    /// [`JSON`] or [`BYTES`].
+    pub media_type: &'static str,
+}
+
+impl Upload {
+    pub fn json<T: DeserializeOwned>(self) -> Result<T, Failure> {
+        if self.media_type != JSON {
+            return Err(unsupported());
+        }
+        let unreadable = |error| Failure::new(ErrorCode::BadRequest, format!("the body is not as documented: {error}"));
+        // Serde would also take a struct's fields as a bare list, which is no form that the API promises to keep.
+        if !self.bytes.trim_ascii_start().starts_with(b"{") {
+            return Err(unreadable("expected an object".into()));
+        }
+        serde_json::from_slice(&self.bytes).map_err(|error| unreadable(error.to_string()))
+    }
+}
+
+impl FromRequest<Arc<Api>> for Upload {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, api: &Arc<Api>) -> Result<Upload, Failure> {
+        let declared = request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok()?.split(';').next());
+        let is_declared = |known: &&str| declared.is_some_and(|declared| declared.trim().eq_ignore_ascii_case(known));
+        let media_type = [JSON, BYTES].into_iter().find(is_declared).ok_or_else(unsupported)?;
+        let slow = |_| Failure::new(ErrorCode::TooSlow, "the body took more than ten seconds to arrive; send it again");
+        let bytes = tokio::time::timeout(BODY_TIME, read(request.into_body(), &api.uploads)).await.map_err(slow)??;
+        Ok(Upload { bytes, media_type })
+    }
+}
+
+async fn read(mut body: axum::body::Body, budget: &Budget) -> Result<Vec<u8>, Failure> {
+    let (mut bytes, mut share) = (Vec::new(), budget.take(0)?);
+    while bytes.len() as u64 + body.size_hint().lower().min(u32::MAX.into()) <= MAX_BODY_BYTES as u64 {
+        let Some(frame) = body.frame().await else { return Ok(bytes) };
+        let frame = frame.map_err(|_| Failure::new(ErrorCode::BadRequest, "the body broke off; send it again"))?;
+        if let Some(data) = frame.data_ref() {
+            share.merge(budget.take(data.len())?);
+            bytes.extend_from_slice(data);
+        }
+    }
+    Err(Failure::new(ErrorCode::TooLarge, format!("the body is over {MAX_BODY_BYTES} bytes; send it in parts")))
+}
+
+fn unsupported() -> Failure {
+    let message = format!("set Content-Type to {JSON}, or to {BYTES} where the route takes that");
+    Failure::new(ErrorCode::UnsupportedMediaType, message)
+}
+
+/// Adds `item` as one line of JSON.
+pub(crate) fn push_line(lines: &mut Vec<u8>, item: &impl serde::Serialize) {
+    serde_json::to_writer(&mut *lines, item).expect("the API's types have only strings for keys");
+    lines.push(b'\n');
+}

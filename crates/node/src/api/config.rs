@@ -1,0 +1,83 @@
+//! The `[api]` table of a node's configuration.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::Hash;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    pub listen: SocketAddr,
+    /// `None` keeps them on a watcher, and not on a validator.
+    pub indexes: Option<bool>,
+    /// A chain of certificates, in PEM.
+    pub certificate_file: Option<PathBuf>,
+    /// Its private key, in PEM.
+    pub certificate_key_file: Option<PathBuf>,
+    /// Allows listening beyond loopback without TLS or tokens.
+    pub open_test_network: bool,
+    /// Web pages from these origins may call the API.
+    pub allow_origins: Vec<String>,
+    /// If there are any, every request needs the token of one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub clients: Vec<ApiClient>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiClient {
+    pub name: String,
+    /// The file holds no token, so reading it gives none away.
+    pub token_sha256: Hash,
+    /// Each payment of a request counts as one. A client may use a whole second's worth at once.
+    pub requests_per_s: NonZeroU32,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiConfigError {
+    #[error(
+        "the API would listen on {0}, beyond loopback, so it needs `certificate_file`, `certificate_key_file` and at \
+         least one `[[api.clients]]`; only on a private test network, set `open_test_network = true` instead"
+    )]
+    Exposed(SocketAddr),
+    #[error("the API needs both `certificate_file` and `certificate_key_file`, or neither")]
+    HalfCertificate,
+    #[error("cannot use {} for the API's TLS: {}", .0.display(), .1)]
+    Certificate(PathBuf, String),
+    #[error("the API client {0:?} has the token of another; give each its own")]
+    SharedToken(String),
+    #[error("{0:?} in `allow_origins` is no origin; write it as https://host or https://host:port")]
+    Origin(String),
+}
+
+impl Default for ApiConfig {
+    fn default() -> ApiConfig {
+        ApiConfig {
+            listen: SocketAddr::from(([127, 0, 0, 1], 7500)),
+            indexes: None,
+            certificate_file: None,
+            certificate_key_file: None,
+            open_test_network: false,
+            allow_origins: Vec::new(),
+            clients: Vec::new(),
+        }
+    }
+}
+
+impl ApiConfig {
+    pub fn check(&self) -> Result<(), ApiConfigError> {
+        if self.certificate_file.is_some() != self.certificate_key_file.is_some() {
+            return Err(ApiConfigError::HalfCertificate);
+        }
+        let guarded = self.certificate_file.is_some() && !self.clients.is_empty();
+        if !(self.listen.ip().is_loopback() || guarded || self.open_test_network) {
+            return Err(ApiConfigError::Exposed(self.listen));
+        }
+        let is_origin = |origin: &str| origin.split_once("://").is_some_and(|(_, host)| !host.contains('/'));
+        let odd = self.allow_origins.iter().find(|origin| !is_origin(origin));
+        odd.map_or(Ok(()), |origin| Err(ApiConfigError::Origin(origin.clone())))
+    }
+}

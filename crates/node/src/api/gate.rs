@@ -1,0 +1,150 @@
+//! Who may ask, and how often.
+
+use std::collections::HashMap;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use axum::Router;
+use axum::http::header::{self, HeaderValue};
+use axum::http::{Method, Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use hyper::body::Incoming;
+use prometheus_client::metrics::counter::Counter;
+use sha2::{Digest, Sha256};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tower_service::Service;
+use trellis_client::api::{AS_OF_HEADER, ErrorCode};
+
+use super::failure::Failure;
+use super::{ApiConfig, ApiConfigError};
+use crate::Metrics;
+
+/// Requests under way on all connections together, waiting ones and streams included.
+pub(super) const MAX_REQUESTS: u32 = 32_768;
+
+pub(super) struct Gate {
+    /// By the hashes of their tokens, so the time that a look-up takes tells nothing about a token.
+    clients: HashMap<[u8; 32], Arc<Client>>,
+    origins: Vec<String>,
+    places: Arc<Semaphore>,
+    requests: Counter,
+    turned_away: Counter,
+}
+
+struct Client {
+    name: String,
+    requests_per_s: NonZeroU32,
+    limiter: DefaultDirectRateLimiter,
+}
+
+/// Set whenever a connection is put to use. The server closes those that are not.
+pub(super) type InUse = Arc<AtomicBool>;
+
+/// A request's right to be under way. A reply that streams keeps it for as long as it lasts.
+#[derive(Clone)]
+pub(crate) struct Pass(Arc<Admitted>);
+
+struct Admitted {
+    client: Option<Arc<Client>>,
+    in_use: InUse,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Pass {
+    pub fn keep_connection(&self) {
+        self.0.in_use.store(true, Ordering::Relaxed);
+    }
+
+    /// Counts a request of several payments as that many requests.
+    pub fn charge(&self, payments: usize) -> Result<(), Failure> {
+        let further = NonZeroU32::new(payments.saturating_sub(1).try_into().unwrap_or(u32::MAX));
+        let (Some(client), Some(further)) = (&self.0.client, further) else { return Ok(()) };
+        if further >= client.requests_per_s {
+            let message = format!("{} may send {} payments at once; send fewer", client.name, client.requests_per_s);
+            return Err(Failure::new(ErrorCode::TooLarge, message));
+        }
+        client.charge(further)
+    }
+}
+
+impl Client {
+    fn charge(&self, requests: NonZeroU32) -> Result<(), Failure> {
+        if let Ok(Ok(())) = self.limiter.check_n(requests) {
+            return Ok(());
+        }
+        let message = format!("{} is over its {} requests a second; slow down", self.name, self.requests_per_s);
+        Err(Failure::new(ErrorCode::RateLimited, message))
+    }
+}
+
+impl Gate {
+    pub fn new(config: &ApiConfig, metrics: &Metrics) -> Result<Gate, ApiConfigError> {
+        let mut clients = HashMap::new();
+        for entry in &config.clients {
+            let (name, requests_per_s) = (entry.name.clone(), entry.requests_per_s);
+            let client =
+                Client { name, requests_per_s, limiter: RateLimiter::direct(Quota::per_second(requests_per_s)) };
+            if clients.insert(entry.token_sha256.0, Arc::new(client)).is_some() {
+                return Err(ApiConfigError::SharedToken(entry.name.clone()));
+            }
+        }
+        let (requests, turned_away) = (Counter::default(), Counter::default());
+        metrics.register("api_requests", "Requests from clients", requests.clone());
+        let help = "Requests without a token, over their client's rate, or beyond the node's bound";
+        metrics.register("api_requests_turned_away", help, turned_away.clone());
+        let places = Arc::new(Semaphore::new(MAX_REQUESTS as usize));
+        Ok(Gate { clients, origins: config.allow_origins.clone(), places, requests, turned_away })
+    }
+
+    pub async fn serve(&self, mut router: Router, mut request: Request<Incoming>, in_use: InUse) -> Response {
+        self.requests.inc();
+        let is_allowed = |origin: &&HeaderValue| self.origins.iter().any(|allowed| *origin == allowed);
+        let origin = request.headers().get(header::ORIGIN).filter(is_allowed).cloned();
+        let mut response = if origin.is_some() && request.method() == Method::OPTIONS {
+            let allowed = (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type");
+            (StatusCode::NO_CONTENT, [allowed, (header::ACCESS_CONTROL_MAX_AGE, "3600")]).into_response()
+        } else {
+            match self.admit(&request, in_use) {
+                Ok(pass) => {
+                    request.extensions_mut().insert(pass.clone());
+                    router.call(request).await.into_response()
+                }
+                Err(failure) => {
+                    self.turned_away.inc();
+                    failure.into_response()
+                }
+            }
+        };
+        if let Some(origin) = origin {
+            let headers = response.headers_mut();
+            headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+            headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static(AS_OF_HEADER));
+            headers.insert(header::VARY, HeaderValue::from_static("origin"));
+        }
+        response
+    }
+
+    fn admit(&self, request: &Request<Incoming>, in_use: InUse) -> Result<Pass, Failure> {
+        // The rest is the console's own files, the OpenAPI document and the two probes: nothing about the ledger.
+        let needs_token = ["/v1/", "/metrics"].iter().any(|prefix| request.uri().path().starts_with(prefix));
+        let client = (needs_token && !self.clients.is_empty()).then(|| self.client_of(request)).transpose()?;
+        client.as_ref().map_or(Ok(()), |client| client.charge(NonZeroU32::MIN))?;
+        let place = self.places.clone().try_acquire_owned().map_err(|_| Failure::busy())?;
+        // A stranger cannot keep a connection open by asking for what is free.
+        if client.is_some() || self.clients.is_empty() {
+            in_use.store(true, Ordering::Relaxed);
+        }
+        Ok(Pass(Arc::new(Admitted { client, in_use, _place: place })))
+    }
+
+    fn client_of(&self, request: &Request<Incoming>) -> Result<Arc<Client>, Failure> {
+        let credentials = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let bearer =
+            credentials.and_then(|text| text.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
+        let client = bearer.and_then(|(_, token)| self.clients.get(&<[u8; 32]>::from(Sha256::digest(token.trim()))));
+        let message = "this node needs `Authorization: Bearer TOKEN`; ask its operator for a token";
+        client.cloned().ok_or_else(|| Failure::new(ErrorCode::Unauthorized, message))
+    }
+}

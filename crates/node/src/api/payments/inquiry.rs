@@ -1,0 +1,221 @@
+//! One request's payments, each of which gets exactly one reply: as soon as it is settled, or when the wait is over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use trellis_client::api::{self, ApiError, Delay, ErrorCode, PaymentStatus};
+use trellis_ledger::{Hash, Malformed, Payment};
+use trellis_replica::{Answer, TryLater};
+use trellis_store::index::{Place, Reader};
+
+use super::admission::{FULL_GROUP, Submission};
+use super::waiting::Event;
+use super::{Asker, Item, Word};
+use crate::View;
+use crate::api::context::Api;
+use crate::api::failure::Failure;
+use crate::api::indexes::watchers;
+
+pub(crate) type Reply = (u32, Result<api::Answer, ApiError>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Unheard,
+    Pending,
+    Replied,
+}
+
+pub(crate) struct Inquiry {
+    api: Arc<Api>,
+    payments: Vec<(Hash, Progress)>,
+    unreplied: usize,
+    /// Replies that needed no word from the replica.
+    ready: Vec<Reply>,
+    words: mpsc::UnboundedReceiver<(u32, Word)>,
+    /// `None` once the wait is over.
+    deadline: Option<Instant>,
+}
+
+impl Inquiry {
+    pub fn submit(api: &Arc<Api>, payments: Vec<Result<Payment, Malformed>>, wait: Duration) -> Inquiry {
+        let (mut inquiry, asker) = Inquiry::new(api, payments.len(), wait);
+        let mut items = Vec::with_capacity(payments.len());
+        for (index, payment) in (0..).zip(payments) {
+            match payment {
+                Ok(payment) => {
+                    let id = payment.view().id(&api.network);
+                    inquiry.payments[index as usize].0 = id;
+                    items.push(Item { asker: Asker { index, ..asker.clone() }, id, payment });
+                }
+                Err(malformed) => inquiry.reply(index, Err(ErrorCode::MalformedPayment.because(malformed))),
+            }
+        }
+        // Each part of a long request queues by itself, so that no group is much larger than it should be.
+        while !items.is_empty() {
+            let rest = items.split_off(items.len().min(FULL_GROUP));
+            let items = std::mem::replace(&mut items, rest);
+            match api.desk.room.clone().try_acquire_many_owned(items.len() as u32) {
+                Ok(places) => _ = api.desk.queue.send(Submission { items, places }),
+                Err(_) => items.iter().for_each(|item| item.asker.tell(try_later(TryLater::Overloaded))),
+            }
+        }
+        inquiry
+    }
+
+    pub async fn look_up(api: &Arc<Api>, id: Hash, wait: Duration) -> Inquiry {
+        let ((mut inquiry, asker), events) = (Inquiry::new(api, 1, wait), api.desk.events.clone());
+        inquiry.payments[0].0 = id;
+        let asked = api.handle.call(move |replica, _| {
+            let words = vec![(id, Word::Answer(replica.payment(&id)), asker)];
+            _ = events.send(Event::First { words, submitted: false });
+            Ok(replica.state().tip().sequence)
+        });
+        asked.await.map(|as_of| api.show(as_of)).ok();
+        inquiry
+    }
+
+    fn new(api: &Arc<Api>, count: usize, wait: Duration) -> (Inquiry, Asker) {
+        let (sender, words) = mpsc::unbounded_channel();
+        let deadline = (!wait.is_zero()).then(|| Instant::now() + wait);
+        let payments = vec![(Hash::default(), Progress::Unheard); count];
+        let inquiry = Inquiry { api: api.clone(), payments, unreplied: count, ready: Vec::new(), words, deadline };
+        (inquiry, Asker { words: sender, index: 0, waits: deadline.is_some() })
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.unreplied == 0 && self.ready.is_empty()
+    }
+
+    /// The reply to an inquiry about one payment.
+    pub async fn only(mut self) -> Result<api::Answer, Failure> {
+        let (_, reply) = self.next().await.pop().ok_or_else(Failure::busy)?;
+        reply.map_err(Failure)
+    }
+
+    /// Waits for more replies. There is at least one, unless the inquiry is over.
+    pub async fn next(&mut self) -> Vec<Reply> {
+        while self.ready.is_empty() && self.unreplied > 0 {
+            let words = self.listen().await;
+            if !words.is_empty() {
+                self.answer(words).await;
+            }
+        }
+        std::mem::take(&mut self.ready)
+    }
+
+    /// Words that call for a reply.
+    async fn listen(&mut self) -> Vec<(u32, Word)> {
+        let mut words = Vec::new();
+        let heard = self.words.recv_many(&mut words, usize::MAX);
+        let heard = match self.deadline {
+            Some(deadline) => timeout_at(deadline, heard).await,
+            None => Ok(heard.await),
+        };
+        match heard {
+            Err(_) => {
+                self.deadline = None;
+                return self.all(|progress| progress == Progress::Pending, Word::Answer(Answer::Pending));
+            }
+            // Nobody is left to say more, so the replica has stopped.
+            Ok(0) => return self.all(|progress| progress != Progress::Replied, try_later(TryLater::NotInSync)),
+            Ok(_) => {}
+        }
+        words.retain(|(index, word)| {
+            let progress = &mut self.payments[*index as usize].1;
+            let waits_on = self.deadline.is_some() && matches!(word, Word::Answer(Answer::Pending));
+            if waits_on && *progress == Progress::Unheard {
+                *progress = Progress::Pending;
+            }
+            !waits_on
+        });
+        words
+    }
+
+    fn all(&self, is_among: impl Fn(Progress) -> bool, word: Word) -> Vec<(u32, Word)> {
+        (0..)
+            .zip(&self.payments)
+            .filter(|(_, (_, progress))| is_among(*progress))
+            .map(|(index, _)| (index, word))
+            .collect()
+    }
+
+    async fn answer(&mut self, mut words: Vec<(u32, Word)>) {
+        // The reply must reflect at least the ledger that the words do.
+        for (_, word) in &words {
+            if let Word::Answer(Answer::Confirmed { ledger: as_of, .. }) | Word::TooOld { as_of, .. } = word {
+                self.api.show(*as_of);
+            }
+        }
+        let view = self.api.served().await.ok();
+        let is_searched = match &view {
+            Some(view) => self.search_indexes(view, &mut words).await,
+            None => Ok(false),
+        };
+        for (index, word) in words {
+            let status = match (word, &view, &is_searched) {
+                (Word::BadSignature, ..) => {
+                    let message = "a signature fails; sign again for this network. Another copy may be well signed";
+                    self.reply(index, Err(ErrorCode::BadSignature.because(message)));
+                    continue;
+                }
+                (_, None, _) => TryLater::NotInSync.into(),
+                (Word::Answer(Answer::Unknown) | Word::TooOld { .. }, Some(view), searched) => match searched {
+                    Ok(true) => PaymentStatus::Unknown { watchers: Vec::new() },
+                    Ok(false) => PaymentStatus::Unknown { watchers: watchers(&view.roster) },
+                    Err(Failure(error)) => {
+                        PaymentStatus::TryLater { reason: Delay::NotInSync, message: error.message.clone() }
+                    }
+                },
+                (Word::Answer(answer), ..) => status(answer),
+            };
+            let (id, as_of) = (self.payments[index as usize].0, view.as_ref().map(|view| view.tip.sequence));
+            self.reply(index, Ok(api::Answer { id, as_of, status }));
+        }
+    }
+
+    /// Settles what the replica could not, where the indexes can. Says whether they were searched.
+    async fn search_indexes(&self, view: &View, words: &mut [(u32, Word)]) -> Result<bool, Failure> {
+        let is_open = |word: &Word| matches!(word, Word::Answer(Answer::Unknown) | Word::TooOld { .. });
+        let ids: Vec<Hash> =
+            words.iter().filter(|(_, word)| is_open(word)).map(|(index, _)| self.payments[*index as usize].0).collect();
+        if ids.is_empty() || self.api.indexes.are_off() {
+            return Ok(false);
+        }
+        let search = move |_: &Api, reader: &Reader| ids.iter().map(|id| reader.place(id)).collect();
+        // Boxed because it is rare and large, and would otherwise be part of every waiting request.
+        let places: Vec<Option<Place>> = Box::pin(self.api.read_index(view.tip.clone(), search)).await?;
+        for ((_, word), place) in words.iter_mut().filter(|(_, word)| is_open(word)).zip(places) {
+            *word = Word::Answer(match (place, *word) {
+                (Some(Place { ledger, first_output }), _) => Answer::Confirmed { ledger, first_output },
+                (None, Word::TooOld { otherwise, .. }) => otherwise,
+                (None, _) => Answer::Unknown,
+            });
+        }
+        Ok(true)
+    }
+
+    /// Only the first reply to each payment counts.
+    fn reply(&mut self, index: u32, reply: Result<api::Answer, ApiError>) {
+        if std::mem::replace(&mut self.payments[index as usize].1, Progress::Replied) != Progress::Replied {
+            self.unreplied -= 1;
+            self.ready.push((index, reply));
+        }
+    }
+}
+
+fn try_later(why: TryLater) -> Word {
+    Word::Answer(Answer::TryLater(why))
+}
+
+fn status(answer: Answer) -> PaymentStatus {
+    match answer {
+        Answer::Confirmed { ledger, first_output } => PaymentStatus::Confirmed { ledger, first_output },
+        Answer::Rejected(rejection) => PaymentStatus::Rejected { rejection, message: rejection.to_string() },
+        Answer::Expired => PaymentStatus::Expired,
+        Answer::Pending => PaymentStatus::Pending,
+        Answer::Unknown => PaymentStatus::Unknown { watchers: Vec::new() },
+        Answer::TryLater(why) => why.into(),
+    }
+}

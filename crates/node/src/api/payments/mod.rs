@@ -1,0 +1,80 @@
+//! The way of a payment from a request to its answer.
+//!
+//! 1. [`admission`] checks the signatures of whatever has arrived, together, and hands the good payments to the replica.
+//! 2. The replica's first words, and later its last ones, reach the [`waiting`] room through one queue, so in order.
+//! 3. The room passes each to the [`inquiry`] that asked, which turns it into what a client is told.
+
+mod admission;
+mod inquiry;
+mod waiting;
+
+use std::sync::Arc;
+
+use tokio::sync::{Semaphore, mpsc};
+use trellis_client::api::Wait;
+use trellis_ledger::{Hash, Payment};
+use trellis_replica::Answer;
+
+pub(crate) use self::inquiry::Inquiry;
+use self::waiting::{Event, Waits};
+use crate::{Handle, Observer};
+
+/// Payments that may be between their request and the replica's first word. Any more hear "try later".
+const MAX_QUEUED_PAYMENTS: usize = 16_384;
+
+/// Where requests hand in their payments.
+pub(crate) struct Desk {
+    /// Bounded by `room`.
+    queue: mpsc::UnboundedSender<admission::Submission>,
+    room: Arc<Semaphore>,
+    events: mpsc::UnboundedSender<Event>,
+    waits: Arc<Waits>,
+}
+
+impl Desk {
+    /// How long the latest payments that this node took on waited for "confirmed".
+    pub fn wait(&self) -> Option<Wait> {
+        self.waits.summary()
+    }
+}
+
+pub(super) fn open(handle: &Handle) -> (Desk, impl Observer + use<>) {
+    let (events, waits) = waiting::start(handle.metrics());
+    let queue = admission::start(handle.clone(), events.clone());
+    (Desk { queue, room: Arc::new(Semaphore::new(MAX_QUEUED_PAYMENTS)), events: events.clone(), waits }, events)
+}
+
+/// One payment of one inquiry.
+#[derive(Clone)]
+struct Asker {
+    /// Gets at most two words for each of the inquiry's payments.
+    words: mpsc::UnboundedSender<(u32, Word)>,
+    index: u32,
+    /// Whether it wants the last word after `Pending`.
+    waits: bool,
+}
+
+impl Asker {
+    /// An inquiry that has ended no longer listens, which is its right.
+    fn tell(&self, word: Word) {
+        _ = self.words.send((self.index, word));
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Word {
+    BadSignature,
+    Answer(Answer),
+    /// No ledger after `as_of` can take it, but the replica no longer knows whether an earlier one did. If none did,
+    /// the answer is `otherwise`.
+    TooOld {
+        as_of: u64,
+        otherwise: Answer,
+    },
+}
+
+struct Item {
+    asker: Asker,
+    id: Hash,
+    payment: Payment,
+}

@@ -1,0 +1,104 @@
+//! The node itself, for its operator.
+
+use axum::Json;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use trellis_client::api::{EvidenceInfo, EvidenceKind, EvidenceList, NodeStatus};
+use trellis_ledger::encode;
+use trellis_ledger::trust::Roster;
+use trellis_replica::{Evidence, TryLater};
+
+use super::Shared;
+use crate::api::failure::Failure;
+
+/// The node's status
+///
+/// It is given even while the node is not serving, but then without a tip.
+#[utoipa::path(get, path = "/v1/node", tag = "node",
+    responses((status = 200, description = "Its account of itself", body = NodeStatus)))]
+pub(super) async fn node_status(api: Shared) -> Result<Json<NodeStatus>, Failure> {
+    let status = api.handle.call(|replica, now| Ok(replica.status(now))).await?;
+    let applied = api.show(status.tip.sequence);
+    Ok(Json(NodeStatus {
+        network: api.network,
+        version: env!("CARGO_PKG_VERSION").into(),
+        name: status.name,
+        firm: status.firm,
+        stage: status.stage,
+        serving: status.serving,
+        tip: status.serving.then_some(status.tip),
+        applied,
+        slot: status.slot,
+        catch_up: status.catch_up,
+        fence: status.fence,
+        linked: status.linked,
+        present: status.present,
+        passed_over: status.passed_over,
+        pending_payments: status.pending_payments,
+        wait: api.desk.wait(),
+        counters: status.counters,
+        index: api.indexes.status(applied),
+    }))
+}
+
+/// Proof that validators lied
+#[utoipa::path(get, path = "/v1/evidence", tag = "node",
+    responses((status = 200, description = "All that this node has seen", body = EvidenceList)))]
+pub(super) async fn evidence(api: Shared) -> Result<Response, Failure> {
+    let held =
+        api.ask(|replica, _| Ok((Vec::from_iter(replica.evidence().cloned()), replica.state().roster().clone())));
+    let (as_of, (evidence, roster)) = held.await?;
+    let evidence = evidence.iter().map(|evidence| describe(evidence, &roster)).collect();
+    api.download_json(as_of, &EvidenceList { as_of, evidence })
+}
+
+fn describe(evidence: &Evidence, roster: &Roster) -> EvidenceInfo {
+    let (kind, said) = match evidence {
+        Evidence::Statements(pair) => (
+            EvidenceKind::Statements,
+            pair.iter().map(|said| format!("#{} {:?}", said.serial, said.statement)).collect(),
+        ),
+        Evidence::Seals(pair) => {
+            (EvidenceKind::Seals, pair.iter().map(|(header, _)| format!("sealed {}", header.hash())).collect())
+        }
+    };
+    let name = roster.id(&evidence.liar()).map(|id| roster.node(id).name.clone());
+    EvidenceInfo {
+        liar: evidence.liar(),
+        name,
+        slot: evidence.slot(),
+        kind,
+        said,
+        proof: hex::encode(encode(evidence)),
+    }
+}
+
+/// Whether the node is alive
+///
+/// It is if its replica takes turns. A stalled network is no reason to restart a node, so that does not count here.
+#[utoipa::path(get, path = "/health", tag = "node", security(()),
+    responses((status = 200, description = "It is", body = String, content_type = "text/plain")))]
+pub(super) async fn health(api: Shared) -> Result<&'static str, Failure> {
+    api.check_pulse().await?;
+    Ok("alive\n")
+}
+
+/// Whether to send clients here
+///
+/// Yes if the node is serving and keeps up. One that is only overloaded is still ready.
+#[utoipa::path(get, path = "/ready", tag = "node", security(()),
+    responses((status = 200, description = "Yes", body = String, content_type = "text/plain")))]
+pub(super) async fn ready(api: Shared) -> Result<&'static str, Failure> {
+    match api.served().await?.refusal {
+        None | Some(TryLater::Overloaded) => Ok("ready\n"),
+        Some(why) => Err(why.into()),
+    }
+}
+
+/// Metrics for Prometheus
+#[utoipa::path(get, path = "/metrics", tag = "node",
+    responses((status = 200, description = "Metrics", body = String, content_type = "application/openmetrics-text")))]
+pub(super) async fn metrics(api: Shared) -> Result<Response, Failure> {
+    let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    Ok(([(CONTENT_TYPE, media_type)], api.handle.metrics_text().await?).into_response())
+}

@@ -1,0 +1,119 @@
+//! Submitting payments, and asking after them.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use futures_util::stream;
+use serde::Deserialize;
+use trellis_client::api::{Answer, AnswerLine, ErrorCode, MAX_SUBMIT_PAYMENTS, MAX_WAIT_MS, SubmitMany, SubmitOne};
+use trellis_ledger::{Hash, Malformed, Payment, PaymentView};
+use utoipa::IntoParams;
+
+use super::{RawBytes, Shared};
+use crate::api::body::{BYTES, LINES, Upload, push_line};
+use crate::api::failure::{Failure, InPath, InQuery};
+use crate::api::gate::Pass;
+use crate::api::payments::Inquiry;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Waiting {
+    /// How long to hold the answer back while the payment is pending. By default not at all; at most a minute.
+    wait_ms: Option<u64>,
+}
+
+impl Waiting {
+    fn duration(&self) -> Duration {
+        Duration::from_millis(self.wait_ms.unwrap_or(0).min(MAX_WAIT_MS))
+    }
+}
+
+/// Submit a payment
+///
+/// Sending the same bytes again, to any node, is always safe. A bad signature is an error and not an answer, because
+/// it says nothing about the payment with that id.
+#[utoipa::path(post, path = "/v1/payments", tag = "payments", params(Waiting), request_body = SubmitOne,
+    responses((status = 200, description = "What the node knows of the payment", body = Answer)))]
+pub(super) async fn submit(api: Shared, query: InQuery<Waiting>, upload: Upload) -> Result<Json<Answer>, Failure> {
+    let payment = Payment::from_base64(&upload.json::<SubmitOne>()?.payment);
+    Inquiry::submit(&api, vec![payment], query.0.duration()).only().await.map(Json)
+}
+
+/// Submit many payments
+///
+/// The body lists them in JSON, or is their bytes laid end to end. Each gets exactly one line of the reply, as soon as
+/// its answer is known, so not in order.
+#[utoipa::path(post, path = "/v1/submissions", tag = "payments", params(Waiting),
+    request_body(content((SubmitMany = "application/json"), (RawBytes = "application/octet-stream"))),
+    responses((status = 200, description = "A line each", body = AnswerLine, content_type = "application/x-ndjson")))]
+pub(super) async fn submit_many(
+    api: Shared,
+    Extension(pass): Extension<Pass>,
+    query: InQuery<Waiting>,
+    upload: Upload,
+) -> Result<Response, Failure> {
+    let payments = unpack(upload)?;
+    pass.charge(payments.len())?;
+    let mut inquiry = Inquiry::submit(&api, payments, query.0.duration());
+    // The headers wait for the first lines, which are often all of them. Then the whole reply is one write.
+    let first = next_lines(&mut inquiry).await;
+    let body = if inquiry.is_over() {
+        Body::from(first)
+    } else {
+        Body::from_stream(stream::unfold((Some(first), inquiry, pass), async |(first, mut inquiry, pass)| {
+            let lines = if let Some(first) = first { first } else { next_lines(&mut inquiry).await };
+            (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, inquiry, pass)))
+        }))
+    };
+    Ok(([(CONTENT_TYPE, const { axum::http::HeaderValue::from_static(LINES) })], body).into_response())
+}
+
+fn unpack(upload: Upload) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
+    let mut payments = Vec::new();
+    if upload.media_type == BYTES {
+        let mut rest = &upload.bytes[..];
+        while !rest.is_empty() && payments.len() <= MAX_SUBMIT_PAYMENTS {
+            // Past a payment that is malformed, nobody can say where the next begins, so all are refused.
+            let (payment, after) = PaymentView::split_first(rest).map_err(|error| {
+                Failure::new(ErrorCode::MalformedPayment, format!("at index {}: {error}", payments.len()))
+            })?;
+            payments.push(Ok(payment.to_payment()));
+            rest = after;
+        }
+    } else {
+        let texts = upload.json::<SubmitMany>()?.payments;
+        payments.extend(texts.iter().take(MAX_SUBMIT_PAYMENTS + 1).map(|text| Payment::from_base64(text)));
+    }
+    if payments.len() > MAX_SUBMIT_PAYMENTS {
+        let message = format!("a request takes at most {MAX_SUBMIT_PAYMENTS} payments; send them in parts");
+        return Err(Failure::new(ErrorCode::TooLarge, message));
+    }
+    Ok(payments)
+}
+
+async fn next_lines(inquiry: &mut Inquiry) -> Vec<u8> {
+    let replies = inquiry.next().await;
+    let mut lines = Vec::with_capacity(192 * replies.len());
+    for (index, reply) in replies {
+        let (answer, error) = reply.map_or_else(|error| (None, Some(error)), |answer| (Some(answer), None));
+        push_line(&mut lines, &AnswerLine { index, answer, error });
+    }
+    lines
+}
+
+/// A payment's status, by its id
+///
+/// An id alone cannot show that a payment will never be taken. For that answer, submit the payment again.
+#[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(("id" = Hash, Path), Waiting),
+    responses((status = 200, description = "What the node knows of the payment", body = Answer)))]
+pub(super) async fn payment_status(
+    api: Shared,
+    InPath(id): InPath<Hash>,
+    query: InQuery<Waiting>,
+) -> Result<Json<Answer>, Failure> {
+    Inquiry::look_up(&api, id, query.0.duration()).await.only().await.map(Json)
+}

@@ -1,0 +1,128 @@
+//! Confirmed payments: what they did, and proof of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+use trellis_client::api::{ErrorCode, PaymentInfo, PaymentReply, PaymentStatus, ReceiptReply};
+use trellis_ledger::trust::Roster;
+use trellis_ledger::{Hash, Header, Receipt, Seal};
+use trellis_quorum::QuorumSet;
+use utoipa::IntoParams;
+
+use super::Shared;
+use crate::api::context::Api;
+use crate::api::failure::{Failure, InPath, InQuery};
+use crate::api::payments::Inquiry;
+
+/// How long a receipt waits for seals that the node has to ask its peers for.
+const SEALS_WAIT: Duration = Duration::from_secs(5);
+const SEALS_GAP: Duration = Duration::from_millis(200);
+
+/// A confirmed payment, decoded
+#[utoipa::path(get, path = "/v1/payments/{id}/details", tag = "payments", params(("id" = Hash, Path)),
+    responses((status = 200, description = "The payment", body = PaymentReply)))]
+pub(super) async fn payment_details(api: Shared, InPath(id): InPath<Hash>) -> Result<Json<PaymentReply>, Failure> {
+    let sequence = ledger_of(&api, id).await?;
+    let view = api.served().await?;
+    api.work(move |api| {
+        let ledger = api.ledger(&view, sequence)?;
+        let found = ledger.applied().find(|(payment, _)| payment.id(&api.network) == id);
+        let (payment, first_output) = found.ok_or_else(|| not_in(sequence))?;
+        let (payment, close_time_ms) =
+            (PaymentInfo::new(&api.network, payment, first_output), ledger.header.close_time_ms);
+        Ok(Json(PaymentReply { as_of: view.tip.sequence, ledger: sequence, close_time_ms, payment }))
+    })
+    .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReceiptQuery {
+    /// The ledger that confirmed the payment. With it, a node needs no index however old the payment is.
+    ledger: Option<u64>,
+    /// The firm whose quorum set the seals must satisfy. By default the node's own.
+    firm: Option<String>,
+}
+
+/// A receipt
+///
+/// Proof, checkable offline, that a ledger took the payment. Its seals are valid, and satisfy the firm's quorum set
+/// under the trust map of that ledger's time.
+#[utoipa::path(get, path = "/v1/payments/{id}/receipt", tag = "payments", params(("id" = Hash, Path), ReceiptQuery),
+    responses((status = 200, description = "The receipt", body = ReceiptReply)))]
+pub(super) async fn receipt(
+    api: Shared,
+    InPath(id): InPath<Hash>,
+    InQuery(query): InQuery<ReceiptQuery>,
+) -> Result<Json<ReceiptReply>, Failure> {
+    let sequence = if let Some(sequence) = query.ledger { sequence } else { ledger_of(&api, id).await? };
+    let view = api.served().await?;
+    let own_firm = view.roster.id(&api.key).map(|own| view.roster.firm(own).name.clone());
+    let unsealed = api.work(move |api| {
+        let receipt = Receipt::make(&api.network, &api.ledger(&view, sequence)?, &id, Vec::new());
+        Ok((receipt.ok_or_else(|| not_in(sequence))?, api.roster_after(&view, sequence - 1)?))
+    });
+    let (mut receipt, roster) = unsealed.await?;
+    let quorum_set = match query.firm {
+        Some(firm) => roster.quorum_set_of(&firm),
+        // A firm that joined later has no quorum set of that time, so then any will do.
+        None => own_firm
+            .iter()
+            .chain(roster.map().firms.iter().map(|firm| &firm.name))
+            .find_map(|firm| roster.quorum_set_of(firm)),
+    };
+    let no_firm = || Failure::new(ErrorCode::NotFound, format!("that firm was no member at ledger {sequence}"));
+    let as_of;
+    (as_of, receipt.seals) = enough_seals(&api, &receipt.header, &roster, quorum_set.ok_or_else(no_firm)?).await?;
+    Ok(Json(ReceiptReply { as_of, receipt, trust_map: roster.hash() }))
+}
+
+async fn ledger_of(api: &Arc<Api>, id: Hash) -> Result<u64, Failure> {
+    match Inquiry::look_up(api, id, Duration::ZERO).await.only().await?.status {
+        PaymentStatus::Confirmed { ledger, .. } => Ok(ledger),
+        PaymentStatus::TryLater { message, .. } => Err(Failure::new(ErrorCode::TryLater, message)),
+        PaymentStatus::Unknown { .. } if api.indexes.are_off() => Err(Failure::new(
+            ErrorCode::NoIndex,
+            "this node knows only recent payments, and not that one; ask a watcher",
+        )),
+        _ => Err(Failure::new(ErrorCode::NotYet, "no ledger has taken that payment, as far as this node has come")),
+    }
+}
+
+fn not_in(sequence: u64) -> Failure {
+    Failure::new(ErrorCode::NotFound, format!("ledger {sequence} did not apply that payment"))
+}
+
+/// The valid seals on `header`, once they satisfy `quorum_set`.
+async fn enough_seals(
+    api: &Arc<Api>,
+    header: &Header,
+    roster: &Arc<Roster>,
+    quorum_set: &QuorumSet,
+) -> Result<(u64, Vec<Seal>), Failure> {
+    let (sequence, deadline) = (header.sequence, Instant::now() + SEALS_WAIT);
+    let mut valid: Vec<Seal> = Vec::new();
+    loop {
+        let (as_of, mut seals) = api.ask(move |replica, _| replica.seals(sequence)).await?;
+        seals.retain(|seal| {
+            roster.validator(&seal.signer).is_some() && !valid.iter().any(|held| held.signer == seal.signer)
+        });
+        let header = header.clone();
+        let check =
+            move |api: &Api| Ok(Vec::from_iter(seals.into_iter().filter(|seal| seal.is_for(&api.network, &header))));
+        valid.extend(api.work(check).await?);
+        if quorum_set.is_satisfied_by(&valid.iter().filter_map(|seal| roster.validator(&seal.signer)).collect()) {
+            return Ok((as_of, valid));
+        }
+        if Instant::now() >= deadline {
+            let message =
+                format!("this node holds too few seals on ledger {sequence}, and has asked its peers for more");
+            return Err(Failure::new(ErrorCode::TryLater, message));
+        }
+        api.ask(move |replica, now| replica.want_seals(now, sequence)).await?;
+        sleep(SEALS_GAP).await;
+    }
+}

@@ -1,0 +1,72 @@
+//! The stream of ledgers. It reads from the log at the client's pace, so a slow client costs no memory and misses nothing.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use futures_util::stream;
+use serde::Deserialize;
+use trellis_client::api::LedgerInfo;
+use utoipa::IntoParams;
+
+use super::Shared;
+use crate::api::body::{LINES, push_line};
+use crate::api::context::Api;
+use crate::api::failure::{Failure, InQuery};
+use crate::api::gate::Pass;
+
+const HEARTBEAT: Duration = Duration::from_secs(5);
+const LEDGERS_AT_ONCE: usize = 16;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Start {
+    /// The first ledger to send. By default the newest.
+    from: Option<u64>,
+}
+
+/// Follow the ledgers
+///
+/// One line for each ledger, in order and without gaps, and an empty line after five seconds without one. It ends if the
+/// node stops serving; open it again, at any node, from the next ledger that you need.
+#[utoipa::path(get, path = "/v1/ledgers/stream", tag = "ledgers", params(Start),
+    responses((status = 200, description = "Endless", body = LedgerInfo, content_type = "application/x-ndjson")))]
+pub(super) async fn stream_ledgers(
+    api: Shared,
+    Extension(pass): Extension<Pass>,
+    InQuery(start): InQuery<Start>,
+) -> Result<Response, Failure> {
+    let from = start.from.unwrap_or(api.served().await?.tip.sequence);
+    let lines = stream::unfold((api.0, pass, from), async |(api, pass, next)| {
+        pass.keep_connection();
+        let (lines, next) = lines_from(&api, next).await.ok()?;
+        Some((Ok::<_, Infallible>(lines), (api, pass, next)))
+    });
+    Ok(([(CONTENT_TYPE, LINES), (CACHE_CONTROL, "no-store")], Body::from_stream(lines)).into_response())
+}
+
+/// Some lines, and the ledger that comes after them.
+async fn lines_from(api: &Arc<Api>, next: u64) -> Result<(Vec<u8>, u64), Failure> {
+    let mut views = api.handle.view().clone();
+    let closed = async { views.wait_for(|view| view.tip.sequence >= next).await.map_err(|_| crate::Stopped).map(drop) };
+    tokio::time::timeout(HEARTBEAT, closed).await.unwrap_or(Ok(()))?;
+    let view = api.served().await?;
+    let as_of = view.tip.sequence;
+    let headers = match next.cmp(&as_of) {
+        std::cmp::Ordering::Greater => return Ok((b"\n".into(), next)),
+        std::cmp::Ordering::Equal => vec![view.tip],
+        std::cmp::Ordering::Less => {
+            let sequences = (next..=as_of).take(LEDGERS_AT_ONCE);
+            api.work(move |api| sequences.map(|sequence| api.header(&view, sequence)).collect()).await?
+        }
+    };
+    let (mut lines, after) = (Vec::new(), next + headers.len() as u64);
+    for header in headers {
+        push_line(&mut lines, &LedgerInfo { as_of, hash: header.hash(), header });
+    }
+    Ok((lines, after))
+}
