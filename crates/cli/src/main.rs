@@ -18,6 +18,9 @@ use clap::{Parser, Subcommand};
 use trellis_client::ClientError;
 use trellis_client::wallet::WalletError;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(
     name = "trellis",
