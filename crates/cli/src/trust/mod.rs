@@ -1,21 +1,64 @@
-//! `trellis trust`: analysing a network's quorum sets.
+//! `trellis trust`: analysing quorum sets, and reading and editing a running network's trust map.
 
 mod check;
+mod draft;
+mod expression;
 mod network;
+mod offline;
+mod plan;
+mod propose;
+mod show;
+mod status;
 mod stellarbeat;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
+use trellis_client::Client;
+
+use crate::remote::{Access, block_on};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Find who could split a network, and who could halt it
     Check(check::Args),
+    /// Show the trust map in force, or at a past ledger
+    Show(show::Args),
+    /// Find out whether an edit would be accepted, and change nothing
+    Plan(plan::Args),
+    /// Send an edit to the network, and wait for the outcome
+    Propose(propose::Args),
+    /// Show each firm's latest edit, and why any is refused
+    Status(status::Args),
+    /// Add an admin key's signature to an edit's file, with no network
+    Sign(offline::SignArgs),
+    /// Describe a node for --put-node, on the machine that holds its key
+    NodeEntry(offline::NodeEntryArgs),
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Check(args) => check::run(&args),
+        Command::Show(args) => block_on(show::run(&args)),
+        Command::Plan(args) => block_on(plan::run(&args)),
+        Command::Propose(args) => block_on(propose::run(&args)),
+        Command::Status(args) => block_on(status::run(&args)),
+        Command::Sign(args) => offline::sign(&args),
+        Command::NodeEntry(args) => offline::node_entry(&args),
+    }
+}
+
+#[derive(clap::Args)]
+struct Remote {
+    /// The API of the node to ask
+    #[arg(long, env = "TRELLIS_NODE", value_name = "URL", default_value = "http://127.0.0.1:7500")]
+    node: String,
+    #[command(flatten)]
+    access: Access,
+}
+
+impl Remote {
+    fn client(&self) -> Result<Client> {
+        self.access.client(&self.node)
     }
 }

@@ -9,6 +9,7 @@ use trellis_quorum::analysis::Parties;
 use trellis_quorum::{Fbas, NodeSet};
 
 use super::stellarbeat;
+use crate::files;
 
 /// A network file has no keys, and analysis needs none, but a trust map does.
 const STAND_IN_KEYS: Domain = Domain::new("trellis/stand-in-key");
@@ -45,7 +46,7 @@ impl Named {
 
 impl Network {
     pub fn read(path: &Path) -> Result<Network> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = files::read_text(path)?;
         let is_json = path.extension().is_some_and(|extension| extension == "json")
             || serde_json::from_str::<serde::de::IgnoredAny>(&text).is_ok();
         let network = if is_json { Network::from_stellarbeat(&text) } else { Network::from_network_file(&text) };

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use trellis_ledger::trust::Roster;
 use trellis_quorum::{Fbas, MAX_NODES, NodeId, QuorumSet};
 
 #[derive(Deserialize, Serialize)]
@@ -12,6 +13,7 @@ pub struct Node {
     pub public_key: String,
     pub name: Option<String>,
     pub organization_id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub home_domain: Option<String>,
     quorum_set: Option<Set>,
 }
@@ -44,7 +46,27 @@ pub fn to_fbas(nodes: &[Node]) -> Result<Fbas> {
     ))
 }
 
+/// The validators, each firm an organization.
+pub fn of_roster(roster: &Roster) -> Vec<Node> {
+    let node = |id| Node {
+        public_key: roster.node(id).key.to_string(),
+        name: Some(roster.node(id).name.clone()),
+        organization_id: Some(roster.firm(id).name.clone()),
+        home_domain: None,
+        quorum_set: Some(Set::by_key(roster.fbas().quorum_set(id), roster)),
+    };
+    roster.validators().iter().map(node).collect()
+}
+
 impl Set {
+    fn by_key(set: &QuorumSet, roster: &Roster) -> Set {
+        Set {
+            threshold: set.threshold,
+            validators: set.nodes.iter().map(|id| roster.node(id).key.to_string()).collect(),
+            inner_quorum_sets: set.inner.iter().map(|inner| Set::by_key(inner, roster)).collect(),
+        }
+    }
+
     /// A key that is not listed never counts, and one that is named twice counts twice.
     fn numbered(&self, ids: &BTreeMap<&str, NodeId>) -> QuorumSet {
         let mut set =

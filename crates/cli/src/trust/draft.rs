@@ -1,0 +1,112 @@
+//! From the command line to an edit: the part that `plan` and `propose` share.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use trellis_client::Client;
+use trellis_client::api::Network;
+use trellis_ledger::PublicKey;
+use trellis_ledger::trust::{Change, Edit, Node, Roster, SignedEdit, TrustMap};
+use trellis_quorum::NodeSet;
+
+use super::expression;
+use crate::files;
+
+#[derive(clap::Args)]
+pub struct Draft {
+    /// The firm that asks. To admit or expel, any member
+    #[arg(long, required_unless_present = "edit", conflicts_with = "edit")]
+    firm: Option<String>,
+    #[command(flatten)]
+    what: What,
+    /// How long the edit may wait to be signed and sent
+    #[arg(long, value_name = "N", default_value_t = 24, conflicts_with = "edit")]
+    valid_hours: u16,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct What {
+    /// The firm's new quorum set, as in "2 of (m01, m02, 1 of (m03, m04))"
+    #[arg(long, value_name = "SET")]
+    rely_on: Option<String>,
+    /// Add a node, or change the key or role of one, from the file that `trust node-entry` wrote
+    #[arg(long, value_name = "FILE")]
+    put_node: Option<PathBuf>,
+    /// Change where peers reach one of the firm's nodes
+    #[arg(long, value_name = "NODE=HOST:PORT")]
+    move_node: Option<String>,
+    /// Take one of the firm's nodes out of the network
+    #[arg(long, value_name = "NODE")]
+    retire_node: Option<String>,
+    /// The public half of the firm's next admin key. Both keys must sign
+    #[arg(long, value_name = "KEY")]
+    rotate_admin: Option<PublicKey>,
+    /// Admit the firm whose public file this is. Its admin key must sign, and those of a quorum of firms
+    #[arg(long, value_name = "FILE")]
+    admit: Option<PathBuf>,
+    /// Expel a firm. The admin keys of a quorum of firms must sign
+    #[arg(long, value_name = "FIRM")]
+    expel: Option<String>,
+    /// An edit that `trust plan --out` wrote, with the signatures that it has gathered
+    #[arg(long, value_name = "FILE")]
+    edit: Option<PathBuf>,
+}
+
+/// The network as one node sees it now.
+pub struct Situation {
+    pub network: Network,
+    pub roster: Roster,
+    pub present: NodeSet,
+}
+
+impl Situation {
+    pub async fn read(node: &Client) -> Result<Situation> {
+        let (network, map, status) = (node.network().await?, node.trust_map().await?.map, node.node_status().await?);
+        map.check().context("the node gave an ill-formed trust map")?;
+        let roster = Roster::new(map);
+        let present = roster.validators().iter().filter(|id| status.present.contains(&roster.node(*id).name)).collect();
+        Ok(Situation { network, roster, present })
+    }
+}
+
+impl Draft {
+    pub async fn edit(&self, node: &Client, Situation { network, roster, .. }: &Situation) -> Result<SignedEdit> {
+        if let Some(path) = &self.what.edit {
+            return files::read_json(path, "a trust edit");
+        }
+        let firm = self.firm.clone().context("name the firm that asks, with --firm")?;
+        let edit = Edit {
+            network: network.network,
+            serial: node.edits().await?.next_serial(&firm),
+            expiry_ms: network.close_time_ms.saturating_add(u64::from(self.valid_hours) * 3_600_000),
+            change: self.what.change(&firm, roster.map())?,
+            firm,
+        };
+        Ok(edit.unsigned())
+    }
+}
+
+impl What {
+    fn change(&self, firm: &str, map: &TrustMap) -> Result<Change> {
+        Ok(match self {
+            What { rely_on: Some(text), .. } => Change::Trust(expression::parse(text, map)?),
+            What { put_node: Some(path), .. } => Change::PutNode(files::read_json(path, "a node's entry")?),
+            What { move_node: Some(text), .. } => {
+                let (name, address) = text.split_once('=').context("write --move-node as NODE=HOST:PORT")?;
+                let node = map.firm(firm).and_then(|firm| firm.nodes.iter().find(|node| node.name == name));
+                let node = node.with_context(|| format!("firm {firm} has no node called {name:?}"))?;
+                Change::PutNode(Node { address: address.into(), ..node.clone() })
+            }
+            What { retire_node: Some(name), .. } => Change::RetireNode(name.clone()),
+            What { rotate_admin: Some(key), .. } => Change::RotateAdmin(*key),
+            What { admit: Some(path), .. } => Change::Admit(files::read_json(path, "a firm's public file")?),
+            What { expel, .. } => Change::Expel(expel.clone().context("say what the edit should change")?),
+        })
+    }
+}
+
+/// One line that says all that a signer agrees to.
+pub fn describe(edit: &Edit) -> String {
+    format!("Edit {} of {}: {}.", edit.serial, edit.firm.escape_debug(), edit.change.to_string().escape_debug())
+}

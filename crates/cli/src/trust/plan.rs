@@ -1,0 +1,85 @@
+//! `trellis trust plan`: the gate that validators run, run here first.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde_json::json;
+use trellis_ledger::trust::{Edit, Gate, Refusal, Verdict};
+
+use super::Remote;
+use super::draft::{Draft, Situation, describe};
+use crate::files;
+
+/// About the longest that a validator gives one check.
+const CHECK_TIME: Duration = Duration::from_secs(16);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    draft: Draft,
+    /// If it would be accepted, write it here, for `trust sign` and then `trust propose --edit`
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub async fn run(args: &Args) -> Result<ExitCode> {
+    let node = args.remote.client()?;
+    let situation = Situation::read(&node).await?;
+    let signed = args.draft.edit(&node, &situation).await?;
+    let verdict = situation.judge(&signed.edit);
+    if let (Verdict::Endorse, Some(path)) = (&verdict, &args.out) {
+        files::write_json(path, &signed)?;
+    }
+    if args.json {
+        let refusal = if let Verdict::Refuse(refusal) = &verdict { Some(refusal) } else { None };
+        let report = json!({
+            "edit": signed.edit,
+            "accepted": (verdict != Verdict::Unknown).then_some(refusal.is_none()),
+            "refusal": refusal,
+            "reason": refusal.map(Refusal::to_string),
+            "nearest_threshold": refusal.and_then(|_| situation.nearest_threshold(&signed.edit)),
+        });
+        println!("{report:#}");
+    } else {
+        println!("{}\n{}", describe(&signed.edit), situation.explain(&signed.edit, &verdict));
+    }
+    Ok(if verdict == Verdict::Endorse { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Situation {
+    fn at_the_gate<T>(&self, ask: impl FnOnce(Gate<'_>) -> T) -> T {
+        let began = Instant::now();
+        ask(Gate { charter: &self.network.charter, keep_going: &|| began.elapsed() < CHECK_TIME })
+    }
+
+    pub fn judge(&self, edit: &Edit) -> Verdict {
+        self.at_the_gate(|gate| gate.judge(&self.roster, edit, &self.present))
+    }
+
+    fn nearest_threshold(&self, edit: &Edit) -> Option<u32> {
+        self.at_the_gate(|gate| gate.nearest_threshold(&self.roster, edit, &self.present)).ok().flatten()
+    }
+
+    pub fn explain(&self, edit: &Edit, verdict: &Verdict) -> String {
+        let (liars, down) = (self.network.charter.safety_margin, self.network.charter.liveness_margin);
+        match verdict {
+            Verdict::Endorse => {
+                format!(
+                    "It passes: the network keeps its margins of {liars} for lying firms and {down} for failed ones."
+                )
+            }
+            Verdict::Unknown => "Unknown: it could not be shown to be safe in time, so nobody would endorse it.".into(),
+            Verdict::Refuse(refusal) => match self.nearest_threshold(edit) {
+                Some(need) => format!("Refused: {refusal}.\nThe nearest threshold that would be accepted is {need}."),
+                None => format!("Refused: {refusal}."),
+            },
+        }
+    }
+}
