@@ -8,6 +8,7 @@ mod payments;
 mod receipts;
 mod statement;
 mod stream;
+mod trust;
 
 use std::sync::{Arc, LazyLock};
 
@@ -68,6 +69,9 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(addresses::outputs))
         .routes(routes!(addresses::history))
         .routes(routes!(statement::statement))
+        .routes(routes!(trust::trust_map))
+        .routes(routes!(trust::map_changes))
+        .routes(routes!(trust::edits, trust::submit_edit))
         .routes(routes!(network::network))
         .routes(routes!(network::genesis))
         .routes(routes!(network::genesis_chunk))

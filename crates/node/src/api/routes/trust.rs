@@ -1,0 +1,112 @@
+//! The trust map, its changes, and edits to it.
+
+use axum::Json;
+use axum::response::Response;
+use serde::Deserialize;
+use trellis_client::api::{EditInfo, EditList, EditState, EditSubmitted, ErrorCode, MapChangePage, TrustMapReply};
+use trellis_ledger::trust::{Motion, Roster, SignedEdit, Stage, Verdict};
+use trellis_replica::EditNotTaken;
+use utoipa::IntoParams;
+
+use super::Shared;
+use crate::api::body::Upload;
+use crate::api::failure::{Failure, InQuery};
+
+/// Each comes with a seal of every validator.
+const CHANGES_IN_A_PAGE: usize = 32;
+
+/// The trust map in force
+#[utoipa::path(get, path = "/v1/trust/map", tag = "trust",
+    responses((status = 200, description = "The map", body = TrustMapReply)))]
+pub(super) async fn trust_map(api: Shared) -> Result<Response, Failure> {
+    let view = api.served().await?;
+    let as_of = view.tip.sequence;
+    api.download_json(as_of, &TrustMapReply { as_of, hash: view.roster.hash(), map: view.roster.map().clone() })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ChangesQuery {
+    /// The ledger that left the map which the reader holds. By default the genesis.
+    after: Option<u64>,
+}
+
+/// Changes of the trust map
+///
+/// For a reader with an old map. Check each change's seals under the map in hand, apply its edit, and compare the
+/// result's hash with the header's `trust_map`.
+#[utoipa::path(get, path = "/v1/trust/changes", tag = "trust", params(ChangesQuery),
+    responses((status = 200, description = "The next few", body = MapChangePage)))]
+pub(super) async fn map_changes(api: Shared, InQuery(query): InQuery<ChangesQuery>) -> Result<Response, Failure> {
+    let as_of = api.served().await?.tip.sequence;
+    let read = api.work(move |api| Ok(api.maps.lock().changes(query.after.unwrap_or(0), as_of, CHANGES_IN_A_PAGE)?));
+    let mut changes = read.await?;
+    // The newest seals may not be on disk yet.
+    if let Some(last) = changes.last_mut() {
+        let sequence = last.header.sequence;
+        last.seals = api.ask(move |replica, _| replica.seals(sequence)).await?.1;
+    }
+    api.download_json(as_of, &MapChangePage { as_of, changes })
+}
+
+/// Submit a trust edit
+///
+/// The node checks only that a ledger would take it as pending. Whether it is safe is then up to every validator.
+/// Sending the same edit again does no harm.
+#[utoipa::path(post, path = "/v1/trust/edits", tag = "trust", request_body = SignedEdit,
+    responses((status = 200, description = "The node has taken it on", body = EditSubmitted)))]
+pub(super) async fn submit_edit(api: Shared, upload: Upload) -> Result<Json<EditSubmitted>, Failure> {
+    let roster = api.served().await?.roster;
+    // Forgeries are stopped here, where they cost the replica nothing.
+    let verified = api.work(move |_| {
+        let signed: SignedEdit = upload.json()?;
+        signed.verify(&roster).map_err(EditNotTaken::from)?;
+        Ok((signed.edit.id(), signed))
+    });
+    let (id, signed) = verified.await?;
+    let (as_of, taken) = api.ask(|replica, _| Ok(replica.submit_edit(signed))).await?;
+    taken?;
+    Ok(Json(EditSubmitted { as_of, id }))
+}
+
+impl From<EditNotTaken> for Failure {
+    fn from(why: EditNotTaken) -> Failure {
+        let code = if matches!(why, EditNotTaken::Invalid(_)) { ErrorCode::BadEdit } else { ErrorCode::TryLater };
+        Failure::new(code, why)
+    }
+}
+
+/// Each firm's latest trust edit
+///
+/// One that this node refuses comes with the witness.
+#[utoipa::path(get, path = "/v1/trust/edits", tag = "trust",
+    responses((status = 200, description = "The edits", body = EditList)))]
+pub(super) async fn edits(api: Shared) -> Result<Response, Failure> {
+    let (as_of, (edits, roster)) =
+        api.ask(|replica, _| Ok((replica.edits(), replica.state().roster().clone()))).await?;
+    let edits = edits.into_iter().map(|(motion, verdict)| describe(&motion, verdict, &roster)).collect();
+    api.download_json(as_of, &EditList { as_of, edits })
+}
+
+fn describe(motion: &Motion, verdict: Option<Verdict>, roster: &Roster) -> EditInfo {
+    let (state, enacted_in) = match (motion.stage, &verdict) {
+        (Stage::Enacted { ledger }, _) => (EditState::Enacted, Some(ledger)),
+        (Stage::Lapsed, _) => (EditState::Lapsed, None),
+        (Stage::Pending, None) => (EditState::Checking, None),
+        (Stage::Pending, Some(Verdict::Unknown)) => (EditState::Undecided, None),
+        (Stage::Pending, Some(Verdict::Refuse(_))) => (EditState::Refused, None),
+        (Stage::Pending, Some(Verdict::Endorse)) => (EditState::Endorsed, None),
+    };
+    let refusal = if let Some(Verdict::Refuse(refusal)) = verdict { Some(refusal) } else { None };
+    EditInfo {
+        id: motion.id,
+        edit: (*motion.edit).clone(),
+        state,
+        taken_in: motion.taken_in,
+        lapses_ms: motion.lapses_ms,
+        enacted_in,
+        endorsers: roster.names(&motion.endorsers()),
+        reason: refusal.as_ref().map(ToString::to_string),
+        refusal,
+    }
+}
