@@ -5,4 +5,5 @@ pub mod liars;
 pub mod network;
 pub mod node;
 pub mod report;
+pub mod sim;
 pub mod workload;

@@ -21,11 +21,13 @@ enum Command {
     /// One node of a run
     #[command(hide = true)]
     Node(node::Arguments),
+    Sim(trellis_lab::sim::Args),
 }
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     match cli.command {
         Command::Node(arguments) => node::run(arguments),
+        Command::Sim(args) => trellis_lab::sim::run(args),
     }
 }
 

@@ -1,0 +1,260 @@
+//! A disk in memory that keeps no more than the store's [`Disk`] contract promises.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use trellis_store::{Disk, File};
+
+use super::dice::Dice;
+
+#[derive(Clone, Default)]
+pub struct SimDisk(Arc<Mutex<Platter>>);
+
+/// Files are known by their place in `files`.
+#[derive(Clone, Default)]
+struct Platter {
+    files: Vec<Content>,
+    names: BTreeMap<String, usize>,
+    durable_names: BTreeMap<String, usize>,
+    unsynced_names: Vec<NameChange>,
+    /// How many more changes and syncs succeed. From then on the process is as good as dead, and none does.
+    fuse: Option<u64>,
+    blown: bool,
+    /// How many more bytes fit.
+    room: Option<u64>,
+    was_full: bool,
+    syncs: u64,
+}
+
+#[derive(Clone, Default)]
+struct Content {
+    current: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<(usize, Vec<u8>)>,
+}
+
+#[derive(Clone)]
+struct NameChange {
+    file: usize,
+    from: Option<String>,
+    to: Option<String>,
+}
+
+struct SimFile {
+    disk: SimDisk,
+    file: usize,
+}
+
+fn overwrite(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    let end = offset + bytes.len();
+    content.resize(content.len().max(end), 0);
+    content[offset..end].copy_from_slice(bytes);
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut BTreeMap<String, usize>) {
+        if let Some(from) = self.from.as_ref().filter(|from| names.get(*from) == Some(&self.file)) {
+            names.remove(from);
+        }
+        names.extend(self.to.clone().map(|to| (to, self.file)));
+    }
+}
+
+impl Content {
+    /// Each unsynced write lands whole, in part or not at all, and may leave the file longer either way.
+    fn tear(&mut self, dice: &mut Dice) {
+        for (offset, bytes) in std::mem::take(&mut self.unsynced) {
+            match dice.within(0..=4) {
+                0 => {}
+                1 => overwrite(&mut self.durable, offset, &bytes),
+                2 => overwrite(&mut self.durable, offset, &bytes[..dice.count(0..=bytes.len())]),
+                3 => overwrite(&mut self.durable, offset + bytes.len(), &[]),
+                _ => {
+                    let sector = dice.one_of([16, 512]);
+                    for (index, piece) in bytes.chunks(sector).enumerate().filter(|_| dice.percent(70)) {
+                        overwrite(&mut self.durable, offset + index * sector, piece);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Platter {
+    fn burn(&mut self) -> io::Result<()> {
+        self.blown |= self.fuse == Some(0);
+        self.fuse = self.fuse.map(|left| left.saturating_sub(1));
+        if self.blown { Err(io::Error::other("the machine has crashed")) } else { Ok(()) }
+    }
+
+    fn change_name(&mut self, file: usize, from: Option<&str>, to: Option<&str>) {
+        let change = NameChange { file, from: from.map(Into::into), to: to.map(Into::into) };
+        change.apply(&mut self.names);
+        self.unsynced_names.push(change);
+    }
+}
+
+impl SimDisk {
+    /// A disk of its own with the same content, as a snapshot of the volume would be.
+    pub fn copy(&self) -> SimDisk {
+        SimDisk(Arc::new(Mutex::new(Platter { fuse: None, blown: false, room: None, ..self.0.lock().clone() })))
+    }
+
+    /// The process dies in the middle of a change or sync, after `writes` more of them.
+    pub fn set_fuse(&self, writes: Option<u64>) {
+        self.0.lock().fuse = writes;
+    }
+
+    /// Readies the disk for a new process, which knows nothing of what befell the last.
+    pub fn reattach(&self) {
+        let mut platter = self.0.lock();
+        (platter.fuse, platter.blown, platter.was_full) = (None, false, false);
+    }
+
+    /// Whether it has refused this process anything for lack of room.
+    pub fn was_full(&self) -> bool {
+        self.0.lock().was_full
+    }
+
+    pub fn has_blown(&self) -> bool {
+        self.0.lock().blown
+    }
+
+    pub fn set_room(&self, bytes: Option<u64>) {
+        self.0.lock().room = bytes;
+    }
+
+    /// How many syncs there were since the last call.
+    pub fn take_syncs(&self) -> u64 {
+        std::mem::take(&mut self.0.lock().syncs)
+    }
+
+    /// Loses all that was not synced or, if `torn`, any part of it.
+    pub fn cut_power(&self, dice: &mut Dice, torn: bool) {
+        let platter = &mut *self.0.lock();
+        for change in std::mem::take(&mut platter.unsynced_names).iter().filter(|_| torn && dice.percent(50)) {
+            change.apply(&mut platter.durable_names);
+        }
+        platter.names = platter.durable_names.clone();
+        for content in platter.files.iter_mut().filter(|content| !content.unsynced.is_empty()) {
+            if torn {
+                content.tear(dice);
+            }
+            content.unsynced.clear();
+            content.current = content.durable.clone();
+        }
+    }
+
+    /// Flips a bit in the used part of some file, as often as not near its end, and tells where.
+    pub fn flip_bit(&self, dice: &mut Dice, spared: impl Fn(&str) -> bool) -> Option<String> {
+        let platter = &mut *self.0.lock();
+        let (name, file) = dice.some_of(platter.names.iter().filter(|(name, _)| !spared(name)), 1).pop()?;
+        let content = &mut platter.files[*file];
+        let last = content.durable.iter().rposition(|byte| *byte != 0)?;
+        let first = if dice.percent(50) { 0 } else { last.saturating_sub(400) };
+        let (at, bit) = (dice.count(first..=last), 1 << dice.within(0..=7));
+        content.durable[at] ^= bit;
+        content.current[at] ^= bit;
+        Some(format!("{name} at byte {at} of {last}"))
+    }
+
+    fn handle(&self, file: usize) -> Arc<dyn File> {
+        Arc::new(SimFile { disk: self.clone(), file })
+    }
+}
+
+impl Disk for SimDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut platter = self.0.lock();
+        platter.burn()?;
+        assert!(!platter.names.contains_key(name), "the store asked for {name}, which is taken");
+        if platter.room == Some(0) {
+            platter.was_full = true;
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let file = platter.files.len();
+        platter.files.push(Content::default());
+        platter.change_name(file, None, Some(name));
+        Ok(self.handle(file))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        Ok(self.0.lock().names.get(name).map(|file| self.handle(*file)))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().names.keys().rev().cloned().collect())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut platter = self.0.lock();
+        platter.burn()?;
+        let file = *platter.names.get(from).ok_or(ErrorKind::NotFound)?;
+        platter.change_name(file, Some(from), Some(to));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut platter = self.0.lock();
+        platter.burn()?;
+        if let Some(&file) = platter.names.get(name) {
+            platter.change_name(file, Some(name), None);
+        }
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let mut platter = self.0.lock();
+        platter.burn()?;
+        platter.syncs += 1;
+        platter.unsynced_names.clear();
+        platter.durable_names = platter.names.clone();
+        Ok(())
+    }
+}
+
+impl File for SimFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.0.lock().files[self.file].current.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let platter = self.disk.0.lock();
+        let rest = platter.files[self.file].current.get(offset as usize..);
+        buffer.copy_from_slice(rest.and_then(|rest| rest.get(..buffer.len())).ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let platter = &mut *self.disk.0.lock();
+        let (was_dead, mut outcome) = (platter.blown, platter.burn());
+        let content = &mut platter.files[self.file];
+        // The write that the crash interrupts gets half way.
+        let mut length = if outcome.is_ok() { bytes.len() } else { usize::from(!was_dead) * bytes.len() / 2 };
+        if let Some(room) = &mut platter.room {
+            let growth = (offset + length as u64).saturating_sub(content.current.len() as u64);
+            if growth > *room {
+                platter.was_full = true;
+                length = length.saturating_sub((growth - *room) as usize);
+                outcome = outcome.and(Err(ErrorKind::StorageFull.into()));
+            }
+            *room = room.saturating_sub(growth);
+        }
+        if length > 0 {
+            overwrite(&mut content.current, offset as usize, &bytes[..length]);
+            content.unsynced.push((offset as usize, bytes[..length].to_vec()));
+        }
+        outcome
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut platter = self.disk.0.lock();
+        platter.burn()?;
+        platter.syncs += 1;
+        let Content { durable, unsynced, .. } = &mut platter.files[self.file];
+        unsynced.drain(..).for_each(|(offset, bytes)| overwrite(durable, offset, &bytes));
+        Ok(())
+    }
+}

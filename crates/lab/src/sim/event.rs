@@ -1,0 +1,60 @@
+//! What is yet to happen, in order of time and then of scheduling.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use trellis_ledger::{Payment, PublicKey};
+use trellis_replica::{HistoryRequest, Message};
+
+use super::inflict::FaultId;
+
+/// One run of a machine's process. What was meant for an earlier one is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Life {
+    pub machine: usize,
+    pub number: u64,
+}
+
+pub enum Event {
+    Start(usize),
+    Turn(Life),
+    Deliver {
+        from: Life,
+        to: Life,
+        message: Rc<Message>,
+    },
+    /// The process learns whether its link to this peer is up.
+    NoticeLink {
+        life: Life,
+        peer: usize,
+    },
+    Check(Life),
+    Serve {
+        life: Life,
+        to: PublicKey,
+        request: HistoryRequest,
+    },
+    Chore(Life),
+    Submit(usize, Payment),
+    NextPayment,
+    NextFault,
+    EndFault(FaultId),
+}
+
+#[derive(Default)]
+pub struct Agenda {
+    events: BTreeMap<(u64, u64), Event>,
+    scheduled: u64,
+}
+
+impl Agenda {
+    pub fn add(&mut self, at_ms: u64, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((at_ms, self.scheduled), event);
+    }
+
+    pub fn next_by(&mut self, limit_ms: u64) -> Option<(u64, Event)> {
+        let ((at_ms, _), event) = self.events.first_entry().filter(|first| first.key().0 <= limit_ms)?.remove_entry();
+        Some((at_ms, event))
+    }
+}

@@ -1,0 +1,190 @@
+//! What can go wrong, other than lies. Machines are numbered as their nodes are, and second twins come last.
+
+use trellis_replica::Message;
+use trellis_scp::BallotStatement;
+
+use super::dice::Dice;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// With a fuse, each machine dies by itself, in the middle of that many-th write from now.
+    Crash {
+        machines: Vec<usize>,
+        fuse: Option<u64>,
+        disk: Aftermath,
+    },
+    /// A copy of the disk is taken when the fault begins. When it ends, the machine crashes and gets that copy back.
+    OldDisk(usize),
+    FullDisk {
+        machine: usize,
+        room: u64,
+    },
+    FlippedBit(usize),
+    Pause(usize),
+    Skew {
+        machine: usize,
+        ahead_ms: i64,
+    },
+    /// Nothing gets from the first of a pair to the second. If that is `noticed`, both see their link go down.
+    Cut {
+        pairs: Vec<(usize, usize)>,
+        noticed: bool,
+    },
+    /// Applies to what these machines send. Each message draws a delay of its own, so they overtake each other.
+    Lag {
+        machines: Vec<usize>,
+        most_delay_ms: u64,
+        loss_percent: u64,
+        repeat_percent: u64,
+    },
+    /// These machines receive everything but one kind of message, which stops a slot at a chosen step.
+    Deaf {
+        machines: Vec<usize>,
+        to: Topic,
+    },
+}
+
+/// What a crash leaves of a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aftermath {
+    /// Only the process died. What it had not synced can still be lost to a later power cut.
+    Kept,
+    Synced,
+    Torn,
+    Empty,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topic {
+    Batches,
+    Proposals,
+    AcceptedPrepares,
+    CommitVotes,
+    AcceptedCommits,
+    Seals,
+    Testimonies,
+    History,
+}
+
+impl Topic {
+    /// A statement that is past a step counts as that step too, since it implies it.
+    pub fn covers(self, message: &Message) -> bool {
+        match (self, message) {
+            (Topic::Batches, Message::Batch(_) | Message::Handoff(_))
+            | (Topic::Proposals, Message::Proposal(_))
+            | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
+            | (Topic::Testimonies, Message::Testimony(_))
+            | (Topic::History, Message::HistoryReply(_)) => true,
+            (Topic::AcceptedPrepares | Topic::CommitVotes | Topic::AcceptedCommits, Message::Statement(said)) => {
+                said.statement.ballot.is_some_and(|ballot| match ballot {
+                    BallotStatement::Prepare { prepared, .. } if self == Topic::AcceptedPrepares => prepared.is_some(),
+                    BallotStatement::Prepare { commit_counter, .. } => self == Topic::CommitVotes && commit_counter > 0,
+                    _ => true,
+                })
+            }
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    Kill,
+    CrashInWrite,
+    PowerCut,
+    Blackout,
+    EmptyDisk,
+    OldDisk,
+    FullDisk,
+    FlippedBit,
+    Pause,
+    Skew,
+    Partition,
+    OneWayPartition,
+    PartialPartition,
+    Lag,
+    Storm,
+    Deaf,
+}
+
+impl FaultKind {
+    pub const ALL: [FaultKind; 16] = {
+        use FaultKind::*;
+        [
+            Kill,
+            CrashInWrite,
+            PowerCut,
+            Blackout,
+            EmptyDisk,
+            OldDisk,
+            FullDisk,
+            FlippedBit,
+            Pause,
+            Skew,
+            Partition,
+            OneWayPartition,
+            PartialPartition,
+            Lag,
+            Storm,
+            Deaf,
+        ]
+    };
+
+    pub fn draw(self, dice: &mut Dice, machine_count: usize) -> Fault {
+        let (all, machine) = (0..machine_count, dice.count(0..=machine_count - 1));
+        let size = dice.spread(1..=machine_count.max(2) as u64 - 1) as usize;
+        let some = dice.some_of(all.clone(), size);
+        let (powerless, noticed) = (dice.one_of([Aftermath::Synced, Aftermath::Torn]), dice.percent(50));
+        match self {
+            FaultKind::Kill => Fault::Crash { machines: vec![machine], fuse: None, disk: Aftermath::Kept },
+            FaultKind::CrashInWrite => {
+                let disk = if dice.percent(30) { Aftermath::Kept } else { powerless };
+                Fault::Crash { machines: some, fuse: Some(dice.spread(1..=40) - 1), disk }
+            }
+            FaultKind::PowerCut => Fault::Crash { machines: some, fuse: None, disk: powerless },
+            FaultKind::Blackout => Fault::Crash { machines: all.collect(), fuse: None, disk: powerless },
+            FaultKind::EmptyDisk => Fault::Crash { machines: vec![machine], fuse: None, disk: Aftermath::Empty },
+            FaultKind::OldDisk => Fault::OldDisk(machine),
+            FaultKind::FullDisk => Fault::FullDisk { machine, room: dice.spread(1..=4_000) - 1 },
+            FaultKind::FlippedBit => Fault::FlippedBit(machine),
+            FaultKind::Pause => Fault::Pause(machine),
+            FaultKind::Skew => {
+                Fault::Skew { machine, ahead_ms: dice.spread(50..=20_000) as i64 * dice.one_of([-1, 1]) }
+            }
+            FaultKind::Partition => Fault::partition(&some, machine_count, noticed),
+            FaultKind::OneWayPartition => {
+                let inward = dice.percent(50);
+                let pairs = crossing(&some, machine_count).map(|(a, b)| if inward { (b, a) } else { (a, b) });
+                Fault::Cut { pairs: pairs.collect(), noticed: false }
+            }
+            FaultKind::PartialPartition => {
+                let pairs = crossing(&some, machine_count).filter(|_| dice.percent(60));
+                Fault::Cut { pairs: pairs.flat_map(|(a, b)| [(a, b), (b, a)]).collect(), noticed }
+            }
+            FaultKind::Lag | FaultKind::Storm => Fault::Lag {
+                machines: if self == FaultKind::Lag { some } else { all.collect() },
+                most_delay_ms: dice.spread(10..=3_000),
+                loss_percent: dice.one_of([0, 5, 30, 60]),
+                repeat_percent: dice.one_of([0, 10]),
+            },
+            FaultKind::Deaf => {
+                use Topic::*;
+                let topics =
+                    [Batches, Proposals, AcceptedPrepares, CommitVotes, AcceptedCommits, Seals, Testimonies, History];
+                let machines = if dice.percent(50) { some } else { all.filter(|other| *other != machine).collect() };
+                Fault::Deaf { machines, to: dice.one_of(topics) }
+            }
+        }
+    }
+}
+
+impl Fault {
+    /// Cuts `side` off from all other machines, both ways.
+    pub fn partition(side: &[usize], machine_count: usize, noticed: bool) -> Fault {
+        Fault::Cut { pairs: crossing(side, machine_count).flat_map(|(a, b)| [(a, b), (b, a)]).collect(), noticed }
+    }
+}
+
+fn crossing(side: &[usize], machine_count: usize) -> impl Iterator<Item = (usize, usize)> {
+    side.iter().flat_map(move |a| (0..machine_count).filter(|b| !side.contains(b)).map(move |b| (*a, b)))
+}

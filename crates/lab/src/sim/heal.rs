@@ -1,0 +1,113 @@
+//! The second half of a run: the faults end, and the intact nodes must get on with their work.
+//!
+//! Only a quorum is healed. Liars may go on lying, some nodes may stay down, and some links may stay cut.
+
+use trellis_quorum::{NodeId, NodeSet};
+use trellis_replica::{History, Stage};
+
+use super::fault::{Aftermath, Fault};
+use super::oracle::{Verdict, ensure};
+use super::tolerance::intact;
+use super::world::World;
+
+/// How long the intact nodes have. It is room for a dozen timeouts of the longest kind.
+const RECOVERY_BOUND_MS: u64 = 120_000;
+const FRESH_LEDGERS: u64 = 3;
+/// How many nodes must confirm a payment that is handed to them.
+const PROBES: usize = 3;
+const POLL_MS: u64 = 100;
+
+impl World {
+    pub fn heal(&mut self) -> Verdict {
+        self.healing = true;
+        self.faults.keys().copied().collect::<Vec<_>>().into_iter().for_each(|fault| self.end(fault));
+        self.machines.iter().for_each(|machine| machine.disk.set_fuse(None));
+        let due = self.leave_a_quorum();
+        self.story.tell(self.now_ms, format_args!("healed; progress is due from {due:?}"));
+        if due.is_empty() {
+            return self.run_for(5_000);
+        }
+        let (healed_ms, target) = (self.now_ms, self.height() + FRESH_LEDGERS);
+        let has_lane = |node: &NodeId| {
+            !(self.roster.nodes_of(self.roster.firm_index(*node)) & self.roster.validators())
+                .iter()
+                .any(|validator| !self.roster.validators().contains(*node) && !due.contains(validator))
+        };
+        let probed = self.dice.some_of(due.iter().filter(has_lane).map(NodeId::index), PROBES);
+        self.clients.probe(probed);
+        while let Some((at, lack)) = due.iter().find_map(|node| Some((node.0, self.lack(node, target)?))) {
+            ensure!(self.now_ms < healed_ms + RECOVERY_BOUND_MS, Progress, "node {at} {lack}, long after the healing");
+            self.send_probes();
+            self.run_for(POLL_MS)?;
+        }
+        (self.tally.runs_healed, self.tally.slowest_recovery_ms) = (1, (self.now_ms - healed_ms, self.plan.seed));
+        due.iter().try_for_each(|node| self.blaming(node.index(), |world| world.check_history(node.index())))
+    }
+
+    /// Returns the nodes that must make progress.
+    fn leave_a_quorum(&mut self) -> NodeSet {
+        let (fbas, drawn) = (self.roster.fbas().clone(), !self.plan.faults.is_empty());
+        let (mut gone, forgetful) = (fbas.nodes() - self.intertwined, self.forgetful());
+        let mut down = if drawn && self.dice.percent(50) { self.plan.liar_set() } else { NodeSet::EMPTY };
+        let most_down = if drawn { self.dice.one_of([0, 0, 1, 3]) } else { 0 };
+        for node in self.dice.some_of(fbas.nodes().iter(), most_down) {
+            if !intact(&fbas, gone.with(node) | forgetful).is_empty() {
+                (gone, down) = (gone.with(node), down.with(node));
+            }
+        }
+        let machines: Vec<usize> =
+            (0..self.machines.len()).filter(|at| down.contains(self.machines[*at].node)).collect();
+        if !machines.is_empty() {
+            self.begin(Fault::Crash { machines, fuse: None, disk: Aftermath::Synced });
+        }
+        // Those who lost their memory can come back only on the word of a quorum that has its own.
+        let core = intact(&fbas, gone | forgetful);
+        if drawn && self.dice.percent(25) {
+            self.leave_links_cut(core & self.roster.validators());
+        }
+        core | (forgetful - gone).iter().filter(|node| fbas.satisfies(*node, &core)).collect()
+    }
+
+    /// One validator loses its links to some others, but keeps that to one which can relay.
+    fn leave_links_cut(&mut self, validators: NodeSet) {
+        let size = self.dice.count(3..=5);
+        if let [apart, _relay, others @ ..] = &self.dice.some_of(validators.iter().map(NodeId::index), size)[..] {
+            let pairs = others.iter().flat_map(|other| [(*apart, *other), (*other, *apart)]).collect();
+            let noticed = self.dice.percent(70);
+            self.begin(Fault::Cut { pairs, noticed });
+        }
+    }
+
+    /// What the node has yet to do.
+    fn lack(&self, node: NodeId, target: u64) -> Option<String> {
+        let at = node.index();
+        let Some(process) = &self.machines[at].process else { return Some("is down".into()) };
+        let tip = process.replica.state().tip().sequence;
+        if tip < target || !process.replica.is_serving() {
+            Some(format!("does not serve ledger {target}"))
+        } else if let Some(id) = process.owed.first() {
+            Some(format!("still owes an answer for {id:?}"))
+        } else if self.clients.is_probing(at) {
+            Some("has not confirmed a fresh payment".into())
+        } else {
+            let mute = self.roster.validators().contains(node) && self.status(at)?.stage != Stage::Voting;
+            mute.then(|| "does not vote".into())
+        }
+    }
+
+    /// Every ledger is in the node's log, whole. One with a flipped bit may not know of its damage yet.
+    fn check_history(&mut self, at: usize) -> Verdict {
+        let (closed, damaged) = (self.machines[at].record.closed, self.machines[at].trouble.damaged);
+        let history: &dyn History = &*self.running(at).history.clone();
+        for sequence in 1..=closed {
+            match history.ledger(sequence) {
+                Ok(Some(ledger)) => {
+                    ensure!(ledger.check_body().is_ok(), Durability, "its ledger {sequence} has another's body");
+                    self.books.check_header(&ledger.header)?;
+                }
+                other => ensure!(damaged, Durability, "it reads its ledger {sequence} as {other:?}"),
+            }
+        }
+        Ok(())
+    }
+}

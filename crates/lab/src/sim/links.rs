@@ -1,0 +1,97 @@
+//! The network between machines: how long a message takes, if it arrives, and which links are up.
+
+use trellis_replica::Message;
+
+use super::dice::Dice;
+use super::fault::Fault;
+
+pub struct Links {
+    machine_count: usize,
+    /// By sender, then receiver.
+    links: Vec<Link>,
+}
+
+#[derive(Clone, Default)]
+pub struct Link {
+    one_way_ms: u64,
+    /// How many faults drop all that is sent this way, and how many of those have taken the link down.
+    cuts: u32,
+    noticed_cuts: u32,
+    /// Counts the times that the link broke.
+    connection: u64,
+    /// The connection that the sender believes to be up.
+    pub known: Option<u64>,
+}
+
+impl Links {
+    pub fn new(machine_count: usize, one_way_ms: impl Fn(usize, usize) -> u64) -> Links {
+        let link = |at| Link { one_way_ms: one_way_ms(at / machine_count, at % machine_count), ..Link::default() };
+        Links { machine_count, links: (0..machine_count * machine_count).map(link).collect() }
+    }
+
+    pub fn link(&mut self, from: usize, to: usize) -> &mut Link {
+        &mut self.links[from * self.machine_count + to]
+    }
+
+    /// Whatever connection there is between the two is over. Each has yet to learn of that.
+    pub fn reset(&mut self, a: usize, b: usize) {
+        self.link(a, b).connection += 1;
+        self.link(b, a).connection += 1;
+    }
+
+    pub fn cut(&mut self, from: usize, to: usize, noticed: bool) {
+        let link = self.link(from, to);
+        link.cuts += 1;
+        link.noticed_cuts += u32::from(noticed);
+    }
+
+    pub fn mend(&mut self, from: usize, to: usize, noticed: bool) {
+        let link = self.link(from, to);
+        link.cuts -= 1;
+        link.noticed_cuts -= u32::from(noticed);
+    }
+
+    /// After how long each copy of a message arrives. There are none, one or two.
+    pub fn delays<'a>(
+        &mut self,
+        dice: &mut Dice,
+        faults: impl Iterator<Item = &'a Fault>,
+        (from, to): (usize, usize),
+        message: &Message,
+    ) -> [Option<u64>; 2] {
+        let link = self.link(from, to);
+        if link.cuts > 0 || link.known != Some(link.connection) {
+            return [None; 2];
+        }
+        let mut delays = [Some(link.one_way_ms + dice.within(0..=link.one_way_ms / 8 + 1)), None];
+        for fault in faults {
+            match fault {
+                Fault::Deaf { machines, to: topic } if topic.covers(message) && machines.contains(&to) => {
+                    return [None; 2];
+                }
+                Fault::Lag { machines, most_delay_ms, loss_percent, repeat_percent } if machines.contains(&from) => {
+                    if dice.percent(*loss_percent) {
+                        return [None; 2];
+                    }
+                    if dice.percent(*repeat_percent) {
+                        delays[1] = delays[0];
+                    }
+                    delays.iter_mut().flatten().for_each(|delay| *delay += dice.spread(1..=*most_delay_ms));
+                }
+                _ => {}
+            }
+        }
+        delays
+    }
+}
+
+impl Link {
+    pub fn one_way_ms(&self) -> u64 {
+        self.one_way_ms
+    }
+
+    /// The connection that is up, if both ends are running.
+    pub fn connection(&self) -> Option<u64> {
+        (self.noticed_cuts == 0).then_some(self.connection)
+    }
+}

@@ -1,0 +1,90 @@
+//! One machine: a key, a disk, a process while it runs, and what the oracles remember of it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use trellis_ledger::{Batch, Hash, Payment, PublicKey, SecretKey};
+use trellis_quorum::NodeId;
+use trellis_replica::{History, Input, Now, Replica};
+use trellis_store::Chores;
+
+use super::disk::SimDisk;
+use super::fault::Aftermath;
+use super::oracle::Votes;
+use crate::liars::Lying;
+
+/// The wall clock when a run begins, which is also the close time of its genesis.
+pub const EPOCH_MS: u64 = 1_800_000_000_000;
+
+pub struct Machine {
+    pub node: NodeId,
+    pub name: String,
+    pub key: SecretKey,
+    pub public: PublicKey,
+    pub disk: SimDisk,
+    pub lying: Option<Lying>,
+    pub process: Option<Process>,
+    pub lives: u64,
+    pub override_amnesia_from: Option<u64>,
+    pub trouble: Trouble,
+    pub record: Record,
+}
+
+pub struct Process {
+    pub replica: Replica,
+    pub history: Arc<dyn History>,
+    pub chores: Chores,
+    pub inbox: Vec<Arrival>,
+    pub unchecked: Vec<Batch>,
+    /// Payments that it answered with "pending", and owes a last word on.
+    pub owed: BTreeSet<Hash>,
+    /// A steady clock starts anywhere.
+    pub steady_offset_ms: u64,
+    pub next_turn_ms: Option<u64>,
+    pub busy_until_ms: u64,
+    pub chore_scheduled: bool,
+    /// How many turns in a row it has asked for at once, with nothing to take in.
+    pub idle_turns: u32,
+}
+
+pub enum Arrival {
+    Input(Box<Input>),
+    Payment(Payment),
+}
+
+/// What the faults are doing to it.
+#[derive(Default)]
+pub struct Trouble {
+    pub held_down: u32,
+    pub paused: u32,
+    pub ahead_ms: i64,
+    /// What the disk will be left as when its fuse blows.
+    pub fused: Option<Aftermath>,
+    /// A copy of the disk, with the count of the statements that it had made by then.
+    pub backup: Option<(SimDisk, u64)>,
+    /// A flipped bit can lie unnoticed for any length of time, so this lasts.
+    pub damaged: bool,
+    /// It has lost its memory of slots up to this one, and nobody may count on it until everyone is past them.
+    pub forgot_through: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub votes: Votes,
+    /// It has contradicted itself, with an old disk that no peer had exposed.
+    pub has_lied: bool,
+    /// Of its present start-up handshake.
+    pub nonce: Option<Hash>,
+    /// The last ledger that it has closed on its present disk.
+    pub closed: u64,
+    /// The last ledger that it has ever closed, and that it has ever shown to clients.
+    pub ever_closed: u64,
+    pub ever_served: u64,
+}
+
+impl Machine {
+    pub fn clock(&self, now_ms: u64, steady_offset_ms: u64) -> Now {
+        let wall_ms = (EPOCH_MS + now_ms).saturating_add_signed(self.trouble.ahead_ms);
+        Now { steady_ms: now_ms + steady_offset_ms, wall_ms }
+    }
+}

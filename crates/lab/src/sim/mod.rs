@@ -1,0 +1,40 @@
+//! The deterministic simulator: the shipped replica and store, whole, on a simulated clock, network and disk.
+//!
+//! A seed draws a [`Plan`]: a trust graph, settings, liars and a mix of faults. A [`World`] runs it under real signed
+//! payments, and checks every [`Promise`] after each turn of each node. Then it heals a quorum, and demands progress.
+//! Nothing but the seed and the commit decides what happens, so any failure can be repeated.
+//!
+//! A scenario builds its own plan, and begins and ends each [`Fault`] by hand.
+
+mod campaign;
+mod clients;
+mod dice;
+mod disk;
+mod event;
+mod fault;
+mod graph;
+mod heal;
+mod inflict;
+mod life;
+mod links;
+mod machine;
+mod oracle;
+mod plan;
+mod story;
+mod tally;
+mod tolerance;
+mod turn;
+mod watch;
+mod world;
+
+pub use campaign::{Args, Campaign, Failure, run};
+pub use dice::Dice;
+pub use disk::SimDisk;
+pub use fault::{Aftermath, Fault, FaultKind, Topic};
+pub use graph::Graph;
+pub use inflict::FaultId;
+pub use oracle::{Broken, Promise, Verdict};
+pub use plan::{Conduct, Plan};
+pub use tally::{Rarity, Tally};
+pub use tolerance::{intact, intertwined};
+pub use world::World;

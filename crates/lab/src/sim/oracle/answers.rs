@@ -1,0 +1,52 @@
+//! What clients are told, against what the chain did and can still do.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::{Hash, Payment};
+use trellis_replica::{Answer, OutputState};
+
+use super::books::Bar;
+use super::{Books, Verdict, ensure};
+
+/// A refusal is checked to be beyond the reach of every later ledger, so it needs no watching afterwards.
+#[derive(Default)]
+pub struct Answers {
+    payments: BTreeMap<Hash, Payment>,
+}
+
+impl Answers {
+    pub fn sent(&mut self, id: Hash, payment: &Payment) {
+        self.payments.insert(id, payment.clone());
+    }
+
+    /// `tip` is that of the node that answered.
+    pub fn check(&self, books: &Books, tip: u64, id: &Hash, answer: Answer) -> Verdict {
+        let confirmed = books.confirmed.get(id).copied();
+        let true_answer = match answer {
+            Answer::Confirmed { ledger, first_output } => confirmed == Some((ledger, first_output)) && ledger <= tip,
+            Answer::Rejected(_) | Answer::Expired => {
+                // The next close time is at least a millisecond on.
+                let next_ms = books.tip().close_time_ms + 1;
+                let barred = self.payments.get(id).is_some_and(|payment| match answer {
+                    Answer::Expired => payment.view().expiry_ms() < next_ms,
+                    _ => books.bar(payment.view(), next_ms, books.outputs.len()).is_some_and(|bar| bar != Bar::ForNow),
+                });
+                confirmed.is_none() && barred
+            }
+            Answer::Pending | Answer::Unknown | Answer::TryLater(_) => true,
+        };
+        ensure!(true_answer, Answer, "at ledger {tip} it says {answer:?} of {id:?}; the chain has it at {confirmed:?}");
+        Ok(())
+    }
+
+    pub fn check_output(books: &Books, tip: u64, number: u64, read: OutputState) -> Verdict {
+        let exists = number < books.headers[tip as usize].output_count;
+        let expected = match books.outputs.get(number as usize).filter(|_| exists) {
+            None => OutputState::NotYet,
+            Some((_, Some(spent_in))) if *spent_in <= tip => OutputState::Spent,
+            Some((output, _)) => OutputState::Unspent(*output),
+        };
+        ensure!(read == expected, Answer, "at ledger {tip} it reads output {number} as {read:?}, not {expected:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! The one true chain, with the money in it kept by a plain model that shares no rule with the ledger's own code.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use trellis_ledger::{Genesis, Hash, Header, Ledger, Output, PaymentView, State};
+
+use super::{Broken, Verdict, ensure};
+
+pub struct Books {
+    genesis: Arc<Genesis>,
+    pub network: Hash,
+    /// By sequence.
+    pub headers: Vec<Header>,
+    /// By number, each with the ledger that spent it.
+    pub outputs: Vec<(Output, Option<u64>)>,
+    /// Each payment's ledger and first output.
+    pub confirmed: BTreeMap<Hash, (u64, u64)>,
+}
+
+/// Why a ledger cannot take a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bar {
+    ForNow,
+    Expired,
+    ForGood,
+}
+
+impl Books {
+    pub fn new(genesis: Arc<Genesis>, outputs: &[Output]) -> Books {
+        Books {
+            network: genesis.hash(),
+            headers: vec![State::at_genesis(&genesis).tip().clone()],
+            outputs: outputs.iter().map(|output| (*output, None)).collect(),
+            confirmed: BTreeMap::new(),
+            genesis,
+        }
+    }
+
+    pub fn tip(&self) -> &Header {
+        &self.headers[self.headers.len() - 1]
+    }
+
+    /// Takes in the next ledger, and checks that it applied exactly the payments that it should.
+    pub fn extend(&mut self, ledger: &Ledger) -> Verdict {
+        let Header { sequence, parent, close_time_ms, output_count, .. } = ledger.header;
+        let follows = parent == self.tip().hash() && close_time_ms > self.tip().close_time_ms;
+        ensure!(follows && ledger.check_body().is_ok(), Order, "ledger {sequence} does not follow from the last");
+        let existing = self.outputs.len();
+        for (payment, applied) in ledger.payments() {
+            let id = payment.id(&self.network);
+            let bar = self.bar(payment, close_time_ms, existing);
+            let due = bar.is_none() && payment.is_signed(&id);
+            ensure!(applied == due, Money, "ledger {sequence} has {id:?} as applied: {applied}; its bar is {bar:?}");
+            if applied {
+                payment.inputs().for_each(|input| self.outputs[input as usize].1 = Some(sequence));
+                self.confirmed.insert(id, (sequence, self.outputs.len() as u64));
+                self.outputs.extend(payment.outputs().map(|output| (output, None)));
+            }
+        }
+        ensure!(output_count == self.outputs.len() as u64, Money, "ledger {sequence} miscounts its outputs");
+        self.headers.push(ledger.header.clone());
+        Ok(())
+    }
+
+    /// What keeps `payment`, signatures apart, out of a ledger that can spend the first `existing` outputs.
+    pub fn bar(&self, payment: PaymentView, close_time_ms: u64, existing: usize) -> Option<Bar> {
+        let inputs: BTreeSet<u64> = payment.inputs().collect();
+        let known: Vec<_> = inputs.iter().filter_map(|input| self.outputs[..existing].get(*input as usize)).collect();
+        let signed_by = |key| payment.signers().any(|signer| signer == key);
+        let issuer = |asset: u16| self.genesis.assets.get(usize::from(asset)).map(|asset| asset.issuer);
+        let mut balance: BTreeMap<u16, i128> = BTreeMap::new();
+        let mut book = |asset, amount: i128| *balance.entry(asset).or_default() += amount;
+        known.iter().for_each(|(output, _)| book(output.asset, output.amount.into()));
+        payment.outputs().for_each(|output| book(output.asset, -i128::from(output.amount)));
+        payment.supply_changes().for_each(|change| book(change.asset, change.issued as i128 - change.redeemed as i128));
+        let flawed = inputs.is_empty()
+            || inputs.len() < payment.inputs().len()
+            || payment.outputs().any(|output| output.amount == 0)
+            || payment.supply_changes().any(|change| !issuer(change.asset).is_some_and(signed_by))
+            || known.iter().any(|(output, spent)| spent.is_some() || !signed_by(output.owner))
+            || (known.len() == inputs.len() && balance.values().any(|left| *left != 0));
+        let early = payment.expiry_ms() > close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
+        if flawed {
+            Some(Bar::ForGood)
+        } else if payment.expiry_ms() < close_time_ms {
+            Some(Bar::Expired)
+        } else {
+            (early || known.len() < inputs.len()).then_some(Bar::ForNow)
+        }
+    }
+
+    /// Whether `header` is the chain's, at a sequence that the chain has reached.
+    pub fn check_header(&self, header: &Header) -> Result<(), Broken> {
+        let (sequence, theirs) = (header.sequence, self.headers.get(header.sequence as usize));
+        let (ours, others) = (header.hash(), theirs.map(Header::hash));
+        ensure!(theirs == Some(header), Agreement, "its ledger {sequence} is {ours:?}, and another's is {others:?}");
+        Ok(())
+    }
+}

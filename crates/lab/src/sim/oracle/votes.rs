@@ -1,0 +1,115 @@
+//! Everything that one honest validator has stated, over all of its lives and disks.
+
+use std::collections::BTreeMap;
+
+use trellis_replica::{Envelope, Journal};
+use trellis_scp::Value;
+
+use super::{Verdict, ensure};
+
+#[derive(Default)]
+pub struct Votes {
+    /// By slot, in the order in which they first left the node.
+    said: BTreeMap<u64, Vec<Said>>,
+    /// How many there are in all.
+    count: u64,
+    /// In this life, a peer has shown it a statement that its old disk knows nothing of.
+    exposed: bool,
+    /// Where its journal ended when this life began.
+    kept: Option<(u64, u32)>,
+}
+
+struct Said {
+    number: u64,
+    envelope: Envelope,
+    memory: Memory,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Memory {
+    Held,
+    /// The disk was lost or damaged, which the node can tell.
+    Lost,
+    /// The disk was put back to before it, which only a peer can tell.
+    RolledBack,
+}
+
+impl Votes {
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub fn is_exposed(&self) -> bool {
+        self.exposed
+    }
+
+    pub fn last_slot(&self) -> u64 {
+        self.said.last_key_value().map_or(0, |(slot, _)| *slot)
+    }
+
+    /// Returns whether the node has contradicted itself in the one way that is allowed: with an old disk that no peer
+    /// had exposed.
+    pub fn record(&mut self, envelope: &Envelope) -> Result<bool, super::Broken> {
+        let earlier = self.said.entry(envelope.slot).or_default();
+        if earlier.iter().any(|said| said.envelope == *envelope) {
+            return Ok(false);
+        }
+        ensure!(envelope.statement.check().is_ok(), Consistency, "it made the ill-formed {envelope:?}");
+        let mut excused = false;
+        for Said { envelope: before, memory, .. } in earlier.iter() {
+            let commit = before.statement.accepted_commit();
+            let consistent = before.serial < envelope.serial
+                && commit.is_none_or(|value| envelope.statement.accepted_commit() == Some(value))
+                && !before.statement.contradicts(&envelope.statement);
+            let unaware = *memory == Memory::RolledBack && !self.exposed;
+            ensure!(consistent || unaware, Consistency, "it stated {before:?}, and then {envelope:?}");
+            excused |= !consistent;
+        }
+        earlier.push(Said { number: self.count, envelope: envelope.clone(), memory: Memory::Held });
+        self.count += 1;
+        Ok(excused)
+    }
+
+    pub fn accepted_commit(&self, slot: u64, value: Value) -> bool {
+        let mut said = self.said.get(&slot).into_iter().flatten();
+        said.any(|said| said.envelope.statement.accepted_commit() == Some(value))
+    }
+
+    pub fn lose(&mut self) {
+        self.all().filter(|said| said.memory == Memory::Held).for_each(|said| said.memory = Memory::Lost);
+    }
+
+    /// The disk is now as it was when [`Votes::count`] gave `count`.
+    pub fn roll_back(&mut self, count: u64) {
+        self.all().filter(|said| said.number >= count).for_each(|said| said.memory = Memory::RolledBack);
+    }
+
+    /// The node has been handed `shown`, as something that it said, by a peer that it asked.
+    pub fn show(&mut self, shown: &Envelope) {
+        let newest_held = self.newest_held().max(self.kept);
+        let forgotten = self.all().any(|said| said.memory == Memory::RolledBack && said.envelope == *shown);
+        self.exposed |= forgotten && Some(shown.position()) > newest_held;
+    }
+
+    /// Unless its disk is `damaged`, its journal must hold the newest statement that it let out.
+    pub fn restart(&mut self, journal: Option<&Journal>, damaged: bool) -> Verdict {
+        let kept = journal.and_then(|journal| journal.vote.as_ref()).map(|vote| vote.envelope.position());
+        let sent = self.newest_held();
+        (self.exposed, self.kept) = (false, kept);
+        ensure!(
+            damaged || kept >= sent,
+            Durability,
+            "it had sent statement {sent:?}, but its journal ends at {kept:?}"
+        );
+        Ok(())
+    }
+
+    fn newest_held(&self) -> Option<(u64, u32)> {
+        let held = self.said.values().flatten().filter(|said| said.memory == Memory::Held);
+        held.map(|said| said.envelope.position()).max()
+    }
+
+    fn all(&mut self) -> impl Iterator<Item = &mut Said> {
+        self.said.values_mut().flatten()
+    }
+}

@@ -1,0 +1,148 @@
+//! All that a seed decides before its run starts.
+
+use std::fmt;
+
+use trellis_ledger::Charter;
+use trellis_ledger::trust::Roster;
+use trellis_quorum::{NodeId, NodeSet};
+use trellis_replica::Tuning;
+use trellis_scp::Timing;
+
+use super::dice::Dice;
+use super::fault::FaultKind;
+use super::graph::Graph;
+use super::tolerance::{intact, intertwined};
+use crate::liars::Lie;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Lies(Lie),
+    /// Two honest machines under one key, each linked to a part of the network.
+    Twins,
+}
+
+#[derive(Clone)]
+pub struct Plan {
+    pub seed: u64,
+    pub graph: Graph,
+    pub charter: Charter,
+    pub tuning: Tuning,
+    pub liars: Vec<(NodeId, Conduct)>,
+    /// Holds every honest node to the promises, even where the graph and the liars do not allow it. For controls.
+    pub expect_too_much: bool,
+    /// The kinds that this run draws from. Leaving most out makes the rest meet each other more often.
+    pub faults: Vec<FaultKind>,
+    pub fault_gap_ms: u64,
+    pub payment_gap_ms: u64,
+    /// The most that one sync, one check of signatures or one chore takes.
+    pub work_ms: u64,
+    /// The faults end at this height, or when it is long overdue.
+    pub ledgers: u64,
+}
+
+impl Plan {
+    /// No faults and no liars: where a scenario starts from.
+    pub fn calm(seed: u64, graph: Graph) -> Plan {
+        Plan {
+            seed,
+            graph,
+            charter: Charter { ledger_ms: 500, ..Charter::default() },
+            tuning: Tuning { early_ballot: seed.is_multiple_of(2), ..Tuning::default() },
+            liars: Vec::new(),
+            expect_too_much: false,
+            faults: Vec::new(),
+            fault_gap_ms: 1_000,
+            payment_gap_ms: 200,
+            work_ms: 2,
+            ledgers: 10,
+        }
+    }
+
+    pub fn draw(seed: u64, graph: Option<&Graph>) -> Plan {
+        // The run throws other dice than these.
+        let dice = &mut Dice::new(!seed);
+        let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw_graph(dice)));
+        plan.charter.ledger_ms = dice.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
+        plan.charter.max_lifetime_ms = dice.one_of([5_000, 15_000, 150_000]) + 2 * plan.charter.ledger_ms;
+        plan.tuning = draw_tuning(dice);
+        plan.liars = draw_liars(dice, &Roster::new(plan.graph.map.clone()));
+        let share = dice.one_of([15, 30, 60, 100]);
+        plan.faults = FaultKind::ALL.into_iter().filter(|_| dice.percent(share)).collect();
+        plan.fault_gap_ms = plan.pace_ms() * dice.spread(3..=30) / 10;
+        plan.payment_gap_ms = plan.pace_ms() / dice.within(1..=5);
+        plan.work_ms = dice.one_of([0, 2, 10, 40]);
+        plan.ledgers = if graph.is_none() && dice.percent(3) { 60 } else { dice.within(7..=14) };
+        plan
+    }
+
+    /// About how long a ledger takes when all is well, but no less than a fault needs to be felt.
+    pub fn pace_ms(&self) -> u64 {
+        let farthest = self.graph.one_way_ms.iter().flatten().max().copied().unwrap_or(0);
+        self.charter.ledger_ms.max(5 * farthest).max(150)
+    }
+
+    pub fn liar_set(&self) -> NodeSet {
+        self.liars.iter().map(|(node, _)| *node).collect()
+    }
+}
+
+/// Nearly always one with quorum intersection, as a run on any other has little to check.
+fn draw_graph(dice: &mut Dice) -> Graph {
+    loop {
+        let graph = Graph::draw(dice);
+        let fbas = Roster::new(graph.map.clone()).fbas().clone();
+        if dice.percent(3) || intertwined(&fbas, NodeSet::EMPTY) == fbas.nodes() {
+            return graph;
+        }
+    }
+}
+
+fn draw_tuning(dice: &mut Dice) -> Tuning {
+    let mut tuning = Tuning {
+        early_ballot: dice.percent(70),
+        verify_direct_statements: dice.percent(30),
+        cut_bytes: dice.one_of([1, 600, 64 << 10]),
+        cut_age_ms: dice.one_of([20, 250, 250]),
+        cut_margin_ms: dice.one_of([None, Some(0), Some(30), Some(30)]),
+        ..Tuning::default()
+    };
+    if dice.percent(50) {
+        // Timeouts that are too short for the network make leaders and ballots compete.
+        let (first_round_ms, first_ballot_ms) = (dice.spread(20..=700), dice.spread(20..=1_000));
+        let (round_increment_ms, ballot_increment_ms) = (dice.spread(50..=300), dice.spread(100..=500));
+        tuning.timing =
+            Timing { first_round_ms, first_ballot_ms, round_increment_ms, ballot_increment_ms, ..tuning.timing };
+    }
+    tuning
+}
+
+/// Mostly as many as leave a quorum intact. Now and then they may block it, or cut some nodes loose.
+fn draw_liars(dice: &mut Dice, roster: &Roster) -> Vec<(NodeId, Conduct)> {
+    let (fbas, wanted, may_block) = (roster.fbas(), dice.one_of([0, 0, 1, 1, 2, 4]), dice.percent(12));
+    let (mut liars, mut set) = (Vec::new(), NodeSet::EMPTY);
+    for node in dice.some_of(roster.validators().iter(), 2 * wanted) {
+        let left = if may_block { intertwined(fbas, set.with(node)) } else { intact(fbas, set.with(node)) };
+        if liars.len() < wanted && left.len() >= 2 {
+            set.insert(node);
+            liars.push((node, if dice.percent(12) { Conduct::Twins } else { Conduct::Lies(dice.one_of(Lie::ALL)) }));
+        }
+    }
+    liars
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let roster = Roster::new(self.graph.map.clone());
+        writeln!(f, "graph: {}, {} nodes", self.graph.shape, roster.node_count())?;
+        for node in roster.fbas().nodes().iter().take(12) {
+            let set = roster.fbas().quorum_set(node);
+            let (name, need) = (&roster.node(node).name, set.threshold);
+            let of = set.nodes.len() + set.inner.len();
+            writeln!(f, "  {} is {name}, which needs {need} of {of} among {:?}", node.0, set.members())?;
+        }
+        let Tuning { timing, early_ballot, cut_margin_ms, .. } = self.tuning;
+        writeln!(f, "a ledger every {} ms, early ballot {early_ballot}, {timing:?}", self.charter.ledger_ms)?;
+        writeln!(f, "payments live {} ms, cut margin {cut_margin_ms:?}", self.charter.max_lifetime_ms)?;
+        write!(f, "liars: {:?}", self.liars.iter().map(|(node, conduct)| (node.0, conduct)).collect::<Vec<_>>())
+    }
+}

@@ -1,0 +1,96 @@
+//! Counts of what runs did, above all of the rare things: a fault that never bites tests nothing.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use trellis_scp::Path;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Tally {
+    pub runs: u64,
+    pub ledgers: u64,
+    pub faults_done: u64,
+    /// Losses of a disk that the graph could not have borne on top of what else was wrong.
+    pub faults_skipped: u64,
+    pub payments_confirmed: u64,
+    pub final_answers: u64,
+    pub turns: u64,
+    pub messages: u64,
+    /// Runs that left some nodes intact, and so had to show progress.
+    pub runs_healed: u64,
+    /// The longest that any took to show it, with its seed.
+    pub slowest_recovery_ms: (u64, u64),
+    /// How many runs reached each rare path at a node that is held to the promises.
+    pub paths: BTreeMap<&'static str, u64>,
+}
+
+/// Rare paths outside SCP, which counts its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rarity {
+    CrashInTurn,
+    CrashInRecovery,
+    CrashInChore,
+    StoppedByFullDisk,
+    JournalLost,
+    VotedAfterAmnesia,
+    OldDiskExposed,
+    LedgerFetched,
+    BatchFetched,
+    StatementRelayed,
+    EvidenceKept,
+    PaymentPassedOver,
+    CopyConfirmed,
+    Rejected,
+    Expired,
+    Befouled,
+}
+
+impl Rarity {
+    const NAMES: [(Rarity, &'static str); 16] = [
+        (Rarity::CrashInTurn, "crash in the middle of a turn"),
+        (Rarity::CrashInRecovery, "crash while recovering from a crash"),
+        (Rarity::CrashInChore, "crash in the middle of a chore"),
+        (Rarity::StoppedByFullDisk, "stopped by a full disk"),
+        (Rarity::JournalLost, "vote journal lost"),
+        (Rarity::VotedAfterAmnesia, "voted again after amnesia"),
+        (Rarity::OldDiskExposed, "old disk exposed by a peer"),
+        (Rarity::LedgerFetched, "ledger fetched as history"),
+        (Rarity::BatchFetched, "batch fetched"),
+        (Rarity::StatementRelayed, "statement relayed"),
+        (Rarity::EvidenceKept, "evidence kept against a liar"),
+        (Rarity::PaymentPassedOver, "payment passed over by a ledger"),
+        (Rarity::CopyConfirmed, "copy answered as confirmed"),
+        (Rarity::Rejected, "payment answered as rejected"),
+        (Rarity::Expired, "payment answered as expired"),
+        (Rarity::Befouled, "intertwined nodes that liars can block"),
+    ];
+}
+
+impl Tally {
+    pub fn reach(&mut self, rarity: Rarity) {
+        self.paths.insert(Rarity::NAMES[rarity as usize].1, 1);
+    }
+
+    pub fn has_reached(&self, rarity: Rarity) -> bool {
+        self.paths.contains_key(Rarity::NAMES[rarity as usize].1)
+    }
+
+    pub fn never_reached(&self) -> Vec<&'static str> {
+        let all = Path::ALL.map(Path::name).into_iter().chain(Rarity::NAMES.map(|(_, name)| name));
+        all.filter(|name| !self.paths.contains_key(name)).collect()
+    }
+
+    pub fn add(&mut self, other: &Tally) {
+        self.runs += other.runs;
+        self.ledgers += other.ledgers;
+        self.faults_done += other.faults_done;
+        self.faults_skipped += other.faults_skipped;
+        self.payments_confirmed += other.payments_confirmed;
+        self.final_answers += other.final_answers;
+        self.turns += other.turns;
+        self.messages += other.messages;
+        self.runs_healed += other.runs_healed;
+        self.slowest_recovery_ms = self.slowest_recovery_ms.max(other.slowest_recovery_ms);
+        other.paths.iter().for_each(|(name, runs)| *self.paths.entry(name).or_default() += runs);
+    }
+}

@@ -1,0 +1,205 @@
+//! What the node's threads do in real life: feed the replica, and carry out its effects.
+
+use std::rc::Rc;
+
+use trellis_ledger::{Payment, PublicKey, check_batches};
+use trellis_replica::{Answer, Effect, Halt, HistoryRequest, Input, Message, Now, StorageError, serve};
+
+use super::event::{Event, Life};
+use super::machine::{Arrival, Process};
+use super::oracle::{Verdict, ensure};
+use super::story::Brief;
+use super::tally::Rarity;
+use super::world::World;
+use crate::liars::Outgoing;
+
+/// A replica that asks for this many turns in a row, each at once and for nothing, is spinning.
+const MOST_IDLE_TURNS: u32 = 100;
+/// One message in this many goes through its encoding. The others are only shared, which is far cheaper.
+const ENCODED_ONE_IN: u64 = 16;
+
+impl World {
+    pub(super) fn wake(&mut self, life: Life, at_ms: u64) {
+        let Some(process) = self.process(life) else { return };
+        let at_ms = at_ms.max(process.busy_until_ms);
+        if process.next_turn_ms.is_none_or(|next_ms| at_ms < next_ms) {
+            process.next_turn_ms = Some(at_ms);
+            self.agenda.add(at_ms, Event::Turn(life));
+        }
+    }
+
+    fn arrive(&mut self, life: Life, arrival: Arrival) {
+        if let Some(process) = self.process(life) {
+            process.inbox.push(arrival);
+            self.wake(life, self.now_ms);
+        }
+    }
+
+    pub(super) fn input(&mut self, life: Life, input: Input) {
+        self.arrive(life, Arrival::Input(Box::new(input)));
+    }
+
+    pub(super) fn submit(&mut self, machine: usize, payment: Payment) {
+        self.answers.sent(payment.view().id(&self.books.network), &payment);
+        self.arrive(self.life(machine), Arrival::Payment(payment));
+    }
+
+    pub(super) fn deliver(&mut self, from: Life, to: Life, message: Rc<Message>) {
+        // What a dead process sent may or may not have left its machine.
+        if self.process(to).is_none() || (self.process(from).is_none() && self.dice.percent(50)) {
+            return;
+        }
+        self.story.detail(self.now_ms, format_args!("{} <- {} {}", to.machine, from.machine, Brief(&message)));
+        let from = self.machines[from.machine].public;
+        if let Some(lies) = self.machines[to.machine].lying.as_mut().map(|lying| lying.incoming(from, &message)) {
+            lies.into_iter().for_each(|lie| self.transmit(to, lie));
+        }
+        self.input(to, Input::Message { from, message: Rc::unwrap_or_clone(message) });
+    }
+
+    pub(super) fn turn(&mut self, life: Life) -> Verdict {
+        let (at, now_ms, paused) = (life.machine, self.now_ms, self.machines[life.machine].trouble.paused > 0);
+        let Some(process) = self.process(life).filter(|process| process.next_turn_ms == Some(now_ms)) else {
+            return Ok(());
+        };
+        process.next_turn_ms = None;
+        if paused {
+            return Ok(());
+        }
+        let (arrivals, offset_ms) = (std::mem::take(&mut process.inbox), process.steady_offset_ms);
+        let (now, idle) = (self.machines[at].clock(now_ms, offset_ms), arrivals.is_empty());
+        self.tally.turns += 1;
+        for arrival in arrivals {
+            if let Err(halt) = self.take_in(at, now, arrival)? {
+                return self.halted(at, halt, Rarity::CrashInTurn);
+            }
+        }
+        let effects = match self.running(at).replica.advance(now) {
+            Ok(effects) => effects,
+            Err(halt) => return self.halted(at, halt, Rarity::CrashInTurn),
+        };
+        let (syncs, work_ms) = (self.machines[at].disk.take_syncs(), self.dice.within(0..=self.plan.work_ms));
+        self.fingerprint = (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.watch_effects(at, &effects)?;
+        if let Err(halt) = self.watch_reads(at)? {
+            return self.halted(at, halt, Rarity::CrashInTurn);
+        }
+        self.running(at).busy_until_ms = now_ms + syncs * work_ms;
+        effects.into_iter().for_each(|effect| self.effect(life, effect));
+        if syncs > 0 {
+            self.chore_soon(life);
+        }
+        let process = self.running(at);
+        let deadline_ms = process.replica.deadline().saturating_sub(offset_ms);
+        process.idle_turns = if idle && deadline_ms <= now_ms { process.idle_turns + 1 } else { 0 };
+        ensure!(process.idle_turns < MOST_IDLE_TURNS, Survival, "its deadline stays in the past, so it spins");
+        self.wake(life, deadline_ms.max(now_ms + 1));
+        Ok(())
+    }
+
+    pub(super) fn running(&mut self, at: usize) -> &mut Process {
+        self.machines[at].process.as_mut().expect("only a running machine takes a turn")
+    }
+
+    fn take_in(&mut self, at: usize, now: Now, arrival: Arrival) -> Result<Result<(), Halt>, super::Broken> {
+        match arrival {
+            Arrival::Input(input) => {
+                self.watch_input(at, &input);
+                Ok(self.running(at).replica.handle(now, *input))
+            }
+            Arrival::Payment(payment) => {
+                let id = payment.view().id(&self.books.network);
+                let answer = match self.running(at).replica.submit(now, payment, id) {
+                    Ok(answer) => answer,
+                    Err(halt) => return Ok(Err(halt)),
+                };
+                if answer == Answer::Pending {
+                    self.running(at).owed.insert(id);
+                }
+                self.watch_submission(at, id, answer).map(Ok)
+            }
+        }
+    }
+
+    fn effect(&mut self, life: Life, effect: Effect) {
+        let (at, work_ms) = (life.machine, self.plan.work_ms);
+        let done_ms = self.running(at).busy_until_ms + self.dice.within(0..=work_ms);
+        match effect {
+            Effect::Send { to, message } => self.send(life, to, message),
+            Effect::Check(batch) => {
+                self.running(at).unchecked.push(batch);
+                // A node waits for more to check together, unless it is hurried.
+                self.agenda.add(done_ms + self.dice.one_of([0, 50, 400]), Event::Check(life));
+            }
+            Effect::HurryChecks => self.agenda.add(done_ms, Event::Check(life)),
+            Effect::Serve { to, request } => self.agenda.add(done_ms, Event::Serve { life, to, request }),
+            Effect::Answers(answers) => answers.iter().for_each(|(id, _)| _ = self.running(at).owed.remove(id)),
+            Effect::Closed(_) | Effect::Roster(_) => {}
+        }
+    }
+
+    fn send(&mut self, from: Life, to: Vec<PublicKey>, message: Message) {
+        match self.machines[from.machine].lying.as_mut() {
+            Some(lying) => lying.outgoing(&to, message).into_iter().for_each(|lie| self.transmit(from, lie)),
+            None => self.transmit(from, Outgoing { to, message }),
+        }
+    }
+
+    fn transmit(&mut self, from: Life, Outgoing { to, mut message }: Outgoing) {
+        if self.tally.messages.is_multiple_of(ENCODED_ONE_IN) {
+            let bytes = message.encode();
+            assert!(bytes.len() <= message.channel().max_message_bytes(), "too long: {}", Brief(&message));
+            let decoded = Message::decode(&bytes).expect("what was encoded decodes");
+            assert_eq!(std::mem::replace(&mut message, decoded), message);
+        }
+        let (message, leaves_ms) = (Rc::new(message), self.now_ms.max(self.running(from.machine).busy_until_ms));
+        for &machine in to.iter().filter_map(|key| self.machines_of.get(key)).flatten() {
+            self.tally.messages += 1;
+            let delays = self.links.delays(&mut self.dice, self.faults.values(), (from.machine, machine), &message);
+            for delay_ms in delays.into_iter().flatten() {
+                let to = Life { machine, number: self.machines[machine].lives };
+                self.agenda.add(leaves_ms + delay_ms, Event::Deliver { from, to, message: message.clone() });
+            }
+        }
+    }
+
+    pub(super) fn check_batches(&mut self, life: Life) {
+        let batches = self.process(life).map(|process| std::mem::take(&mut process.unchecked));
+        for batch in batches.unwrap_or_default() {
+            let (hash, network) = (batch.hash(), &self.books.network);
+            let checked =
+                self.checked.entry(hash).or_insert_with(|| check_batches(network, &[batch]).remove(0)).clone();
+            self.input(life, Input::Checked { batch: hash, checked });
+        }
+    }
+
+    pub(super) fn serve(&mut self, life: Life, to: PublicKey, request: HistoryRequest) -> Verdict {
+        let paused = self.machines[life.machine].trouble.paused > 0;
+        let Some(process) = self.process(life).filter(|_| !paused) else { return Ok(()) };
+        match serve(&*process.history, request) {
+            Ok(reply) => self.send(life, vec![to], Message::HistoryReply(Box::new(reply))),
+            Err(error) => return self.halted(life.machine, error.into(), Rarity::CrashInChore),
+        }
+        Ok(())
+    }
+
+    fn chore_soon(&mut self, life: Life) {
+        if !std::mem::replace(&mut self.running(life.machine).chore_scheduled, true) {
+            self.agenda.add(self.now_ms + self.dice.spread(1..=1_000), Event::Chore(life));
+        }
+    }
+
+    pub(super) fn chore(&mut self, life: Life) -> Verdict {
+        let Some(process) = self.process(life) else { return Ok(()) };
+        process.chore_scheduled = false;
+        if process.chores.run_one() {
+            self.chore_soon(life);
+        }
+        if self.machines[life.machine].disk.has_blown() {
+            let crash = StorageError::Failed("the machine crashed in a chore".into());
+            return self.halted(life.machine, crash.into(), Rarity::CrashInChore);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,201 @@
+//! Where the oracles look: at each start, each input, each effect and each answer of an intertwined node.
+
+use trellis_ledger::{Hash, Ledger};
+use trellis_quorum::NodeSet;
+use trellis_replica::{Answer, Effect, Halt, History, Input, Message, Recovered, Stage};
+use trellis_scp::Value;
+
+use super::oracle::{Answers, Broken, Verdict, ensure};
+use super::tally::Rarity;
+use super::world::World;
+
+impl World {
+    pub(super) fn watch_recovery(&mut self, at: usize, recovered: &Recovered, history: &dyn History) -> Verdict {
+        let tip = recovered.state.tip();
+        if self.is_held_to_promises(at) {
+            let machine = &mut self.machines[at];
+            let (closed, damaged) = (machine.record.closed, machine.trouble.damaged);
+            ensure!(damaged || tip.sequence >= closed, Durability, "it had closed ledger {closed}, and has lost it");
+            machine.record.votes.restart(recovered.journal.as_ref(), damaged)?;
+            // It may have died between making a ledger durable and saying so.
+            for sequence in self.height() + 1..=tip.sequence {
+                match history.ledger(sequence) {
+                    Ok(Some(ledger)) => self.watch_ledger(at, &ledger)?,
+                    other => ensure!(false, Durability, "it is past ledger {sequence}, but reads that as {other:?}"),
+                }
+            }
+            self.books.check_header(tip)?;
+            if recovered.journal.is_none() {
+                self.tally.reach(Rarity::JournalLost);
+            }
+        }
+        let record = &mut self.machines[at].record;
+        (record.closed, record.ever_closed) = (tip.sequence, record.ever_closed.max(tip.sequence));
+        Ok(())
+    }
+
+    pub(super) fn watch_input(&mut self, at: usize, input: &Input) {
+        let Input::Message { from, message } = input else { return };
+        match message {
+            Message::Testimony(told) => {
+                // Only a witness that is held to the promises can be relied on to pass its word on unspoiled.
+                let honest = self.roster.id(from).is_some_and(|node| self.intertwined.contains(node));
+                let machine = &mut self.machines[at];
+                if let Some(shown) = told.heard.as_ref().filter(|_| honest && Some(told.nonce) == machine.record.nonce)
+                {
+                    machine.record.votes.show(shown);
+                }
+            }
+            Message::Statement(said) if said.node != *from && !self.tally.has_reached(Rarity::StatementRelayed) => {
+                if self.plan.liars.is_empty() {
+                    self.tally.reach(Rarity::StatementRelayed);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn watch_effects(&mut self, at: usize, effects: &[Effect]) -> Verdict {
+        let (checked, me) = (self.is_held_to_promises(at), self.machines[at].public);
+        for effect in effects {
+            if let Effect::Closed(ledger) = effect {
+                let (sequence, record) = (ledger.header.sequence, &mut self.machines[at].record);
+                let last = std::mem::replace(&mut record.closed, sequence);
+                record.ever_closed = record.ever_closed.max(sequence);
+                self.story.detail(self.now_ms, format_args!("{at} closes {sequence}"));
+                if checked {
+                    ensure!(sequence == last + 1, Order, "it closed ledger {sequence} right after {last}");
+                    self.watch_ledger(at, ledger)?;
+                }
+            }
+        }
+        for effect in effects.iter().filter(|_| checked) {
+            match effect {
+                Effect::Send { message: Message::Statement(said), .. } if said.node == me => {
+                    let machine = &mut self.machines[at];
+                    if machine.record.votes.record(said)? {
+                        self.story.tell(self.now_ms, format_args!("node {at}, with an old disk, contradicts itself"));
+                        machine.record.has_lied = true;
+                    }
+                }
+                Effect::Send { message: Message::Closed { header, .. }, .. } => {
+                    let closed = self.machines[at].record.closed;
+                    ensure!(header.sequence <= closed, Durability, "at {closed}, it sealed {}", header.sequence);
+                    self.books.check_header(header)?;
+                }
+                Effect::Send { message: Message::Ask { asker, nonce, .. }, .. } if *asker == me => {
+                    self.machines[at].record.nonce = Some(*nonce);
+                }
+                Effect::Answers(answers) => {
+                    answers.iter().try_for_each(|(id, answer)| self.watch_answer(at, id, *answer))?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn watch_ledger(&mut self, at: usize, ledger: &Ledger) -> Verdict {
+        let (sequence, value) = (ledger.header.sequence, Value(ledger.header.value.0));
+        if sequence <= self.height() {
+            return self.books.check_header(&ledger.header);
+        }
+        // This node is the first, so no intertwined node has sealed the ledger: it takes their word in the slot.
+        let (fbas, node) = (self.roster.fbas(), self.machines[at].node);
+        let unreliable = fbas.nodes() - self.intertwined;
+        let accepted = self.machines.iter().filter(|machine| machine.record.votes.accepted_commit(sequence, value));
+        let behind_it = accepted.map(|machine| machine.node).collect::<NodeSet>().with(node) | unreliable;
+        let backed = fbas.has_quorum_for(node, &behind_it, &unreliable);
+        ensure!(backed, Quorum, "it closed ledger {sequence}, though at most {behind_it:?} had accepted it");
+        self.books.extend(ledger)?;
+        if ledger.payments().any(|(_, applied)| !applied) {
+            self.tally.reach(Rarity::PaymentPassedOver);
+        }
+        let (hash, payments) = (ledger.header.hash(), ledger.header.confirmed_count);
+        let what =
+            format_args!("node {at} is first to close {sequence}: {hash:?}, value {value:?}, {payments} payments");
+        self.story.tell(self.now_ms, what);
+        Ok(())
+    }
+
+    pub(super) fn watch_submission(&mut self, at: usize, id: Hash, answer: Answer) -> Verdict {
+        if !self.is_held_to_promises(at) {
+            return Ok(());
+        }
+        if matches!(answer, Answer::Confirmed { .. }) {
+            self.tally.reach(Rarity::CopyConfirmed);
+        }
+        let serving = self.running(at).replica.is_serving();
+        ensure!(serving || !answer.is_final(), Order, "it answered {answer:?} before it had caught up");
+        self.watch_answer(at, &id, answer)
+    }
+
+    fn watch_answer(&mut self, at: usize, id: &Hash, answer: Answer) -> Verdict {
+        self.story.detail(self.now_ms, format_args!("{at} answers {id:?}: {answer:?}"));
+        self.tally.final_answers += u64::from(answer.is_final());
+        match answer {
+            Answer::Rejected(_) => self.tally.reach(Rarity::Rejected),
+            Answer::Expired => self.tally.reach(Rarity::Expired),
+            _ => {}
+        }
+        self.clients.hear(at, id, answer);
+        self.answers.check(&self.books, self.machines[at].record.closed, id, answer)
+    }
+
+    /// What a client would see if it looked now. The inner error is the node's own disk failing it.
+    pub(super) fn watch_reads(&mut self, at: usize) -> Result<Result<(), Halt>, Broken> {
+        if !self.is_held_to_promises(at) || !self.running(at).replica.is_serving() {
+            return Ok(Ok(()));
+        }
+        let tip = self.running(at).replica.state().tip().sequence;
+        let record = &mut self.machines[at].record;
+        let served = std::mem::replace(&mut record.ever_served, tip);
+        ensure!(tip >= served, Order, "it serves ledger {tip}, having served {served}");
+        ensure!(tip == record.closed, Durability, "it serves ledger {tip}, having closed {}", record.closed);
+        if tip == served && !self.dice.percent(3) {
+            return Ok(Ok(()));
+        }
+        if let Some(id) = self.clients.any_sent(&mut self.dice).map(|payment| payment.view().id(&self.books.network)) {
+            let answer = self.running(at).replica.payment(&id);
+            self.answers.check(&self.books, tip, &id, answer)?;
+        }
+        self.watch_evidence(at)?;
+        let number = self.dice.within(0..=self.books.outputs.len() as u64);
+        match self.running(at).replica.output(number) {
+            Ok(read) => Answers::check_output(&self.books, tip, number, read).map(Ok),
+            Err(halt) => Ok(Err(halt)),
+        }
+    }
+
+    fn watch_evidence(&mut self, at: usize) -> Verdict {
+        let Some(process) = &self.machines[at].process else { return Ok(()) };
+        for evidence in process.replica.evidence() {
+            let accused = self.roster.id(&evidence.liar()).map(|node| node.index());
+            let blameless = |at: usize| self.is_held_to_promises(at) && !self.machines[at].record.has_lied;
+            let just = !accused.is_some_and(blameless) && evidence.holds(&self.books.network);
+            ensure!(just, Consistency, "it wrongly accuses node {accused:?}: {evidence:?}");
+            self.tally.reach(Rarity::EvidenceKept);
+        }
+        Ok(())
+    }
+
+    /// A replica's counts die with it, so they are read before each crash and at the end.
+    pub(super) fn count_paths(&mut self, at: usize) {
+        let Some((replica, status)) = self.replica(at).zip(self.status(at)) else { return };
+        if !self.is_held_to_promises(at) {
+            return;
+        }
+        let (paths, was_exposed) = (replica.paths(), self.machines[at].record.votes.is_exposed());
+        self.tally.paths.extend(paths.iter().map(|path| (path.name(), 1)));
+        for (reached, rarity) in [
+            (status.counters.ledgers_fetched > 0, Rarity::LedgerFetched),
+            (status.counters.batches_fetched > 0, Rarity::BatchFetched),
+            (status.fence > 0 && status.stage == Stage::Voting, Rarity::VotedAfterAmnesia),
+            (was_exposed, Rarity::OldDiskExposed),
+        ] {
+            if reached {
+                self.tally.reach(rarity);
+            }
+        }
+    }
+}
