@@ -10,6 +10,8 @@ use crate::{Effect, Halt, Now, Replica};
 
 /// How many closed ledgers stay in memory for peers that are a step behind. Others fetch history.
 const LAST_LEDGERS: usize = 3;
+/// Even back to back. A validator that is its own quorum would otherwise close ledgers without ever ending its turn.
+const SHORTEST_LEDGER_MS: u64 = 10;
 /// A proposal that reached us is taken to have been made no longer ago than this, whatever its close time says.
 const LONGEST_WAY_MS: u64 = 1_000;
 /// A batch that we have held this long before a proposal came should have reached its leader too.
@@ -125,7 +127,7 @@ impl Replica {
     fn open_next(&mut self, now: Now, proposed_ms: Option<u64>) {
         // Timing from the close time keeps all nodes in step. The bounds keep a wrong clock, ours or the leader's,
         // from hurrying or holding up the next slot.
-        let ledger_ms = self.genesis.charter.ledger_ms;
+        let ledger_ms = self.genesis.charter.ledger_ms.max(SHORTEST_LEDGER_MS);
         let by_clock =
             (now.steady_ms + ledger_ms).saturating_add(self.state.tip().close_time_ms).saturating_sub(now.wall_ms);
         let latest = proposed_ms.unwrap_or(now.steady_ms) + ledger_ms;
