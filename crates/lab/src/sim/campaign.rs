@@ -91,6 +91,7 @@ impl Campaign {
         self.tally.add(world.tally());
         self.digest.0.iter_mut().zip(world.digest().0).for_each(|(all, one)| *all ^= one);
         if let Some(broken) = broken {
+            eprintln!("seed {seed} FAILED. {broken}");
             self.failures.insert(seed, Failure { broken: broken.to_string(), account: world.account() });
         }
     }

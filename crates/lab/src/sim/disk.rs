@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use trellis_store::{Disk, File};
 
 use super::dice::Dice;
+use super::fault::Damage;
 
 #[derive(Clone, Default)]
 pub struct SimDisk(Arc<Mutex<Platter>>);
@@ -147,17 +148,22 @@ impl SimDisk {
         }
     }
 
-    /// Flips a bit in the used part of some file, as often as not near its end, and tells where.
-    pub fn flip_bit(&self, dice: &mut Dice, spared: impl Fn(&str) -> bool) -> Option<String> {
+    /// Strikes the used part of some file, as often as not near its end, and tells where.
+    pub fn damage(&self, dice: &mut Dice, damage: Damage) -> Option<(String, usize)> {
         let platter = &mut *self.0.lock();
-        let (name, file) = dice.some_of(platter.names.iter().filter(|(name, _)| !spared(name)), 1).pop()?;
-        let content = &mut platter.files[*file];
-        let last = content.durable.iter().rposition(|byte| *byte != 0)?;
+        let (name, file) = dice.some_of(platter.names.clone(), 1).pop()?;
+        let Content { durable, current, .. } = &mut platter.files[file];
+        let last = durable.iter().rposition(|byte| *byte != 0)?;
         let first = if dice.percent(50) { 0 } else { last.saturating_sub(400) };
-        let (at, bit) = (dice.count(first..=last), 1 << dice.within(0..=7));
-        content.durable[at] ^= bit;
-        content.current[at] ^= bit;
-        Some(format!("{name} at byte {at} of {last}"))
+        let (at, bit, length) = (dice.count(first..=last), 1 << dice.within(0..=7), dice.spread(2..=20_000) as usize);
+        for bytes in [durable, current] {
+            match damage {
+                Damage::FlippedBit => bytes[at] ^= bit,
+                Damage::BlankStretch => bytes[at.saturating_sub(length)..=at].fill(0),
+                Damage::LostFile => _ = (platter.names.remove(&name), platter.durable_names.remove(&name)),
+            }
+        }
+        Some((name, at))
     }
 
     fn handle(&self, file: usize) -> Arc<dyn File> {

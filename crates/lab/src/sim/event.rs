@@ -17,6 +17,7 @@ pub struct Life {
 
 pub enum Event {
     Start(usize),
+    Join(Life),
     Turn(Life),
     Deliver {
         from: Life,

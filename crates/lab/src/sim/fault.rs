@@ -19,7 +19,7 @@ pub enum Fault {
         machine: usize,
         room: u64,
     },
-    FlippedBit(usize),
+    Damage(usize, Damage),
     Pause(usize),
     Skew {
         machine: usize,
@@ -42,6 +42,15 @@ pub enum Fault {
         machines: Vec<usize>,
         to: Topic,
     },
+}
+
+/// What befalls one file that was safely on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    FlippedBit,
+    /// Up to a few pages read as zeros.
+    BlankStretch,
+    LostFile,
 }
 
 /// What a crash leaves of a disk.
@@ -97,6 +106,7 @@ pub enum FaultKind {
     OldDisk,
     FullDisk,
     FlippedBit,
+    Rot,
     Pause,
     Skew,
     Partition,
@@ -108,7 +118,7 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    pub const ALL: [FaultKind; 16] = {
+    pub const ALL: [FaultKind; 17] = {
         use FaultKind::*;
         [
             Kill,
@@ -119,6 +129,7 @@ impl FaultKind {
             OldDisk,
             FullDisk,
             FlippedBit,
+            Rot,
             Pause,
             Skew,
             Partition,
@@ -146,7 +157,8 @@ impl FaultKind {
             FaultKind::EmptyDisk => Fault::Crash { machines: vec![machine], fuse: None, disk: Aftermath::Empty },
             FaultKind::OldDisk => Fault::OldDisk(machine),
             FaultKind::FullDisk => Fault::FullDisk { machine, room: dice.spread(1..=4_000) - 1 },
-            FaultKind::FlippedBit => Fault::FlippedBit(machine),
+            FaultKind::FlippedBit => Fault::Damage(machine, Damage::FlippedBit),
+            FaultKind::Rot => Fault::Damage(machine, dice.one_of([Damage::BlankStretch, Damage::LostFile])),
             FaultKind::Pause => Fault::Pause(machine),
             FaultKind::Skew => {
                 Fault::Skew { machine, ahead_ms: dice.spread(50..=20_000) as i64 * dice.one_of([-1, 1]) }

@@ -95,7 +95,7 @@ impl World {
         }
     }
 
-    /// Every ledger is in the node's log, whole. One with a flipped bit may not know of its damage yet.
+    /// Every ledger is in the node's log, whole. One with a damaged disk may not know of that yet.
     fn check_history(&mut self, at: usize) -> Verdict {
         let (closed, damaged) = (self.machines[at].record.closed, self.machines[at].trouble.damaged);
         let history: &dyn History = &*self.running(at).history.clone();

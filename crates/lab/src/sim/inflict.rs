@@ -3,12 +3,14 @@
 use trellis_quorum::NodeSet;
 
 use super::event::Event;
-use super::fault::{Aftermath, Fault};
+use super::fault::{Aftermath, Damage, Fault};
 use super::tolerance::{intact, intertwined};
 use super::world::World;
 
 /// With more at once, a run would only ever stand still.
 const MOST_FAULTS: usize = 3;
+/// After this many without a ledger, faults come only every few seconds.
+const FAULTS_A_STANDSTILL: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FaultId(u64);
@@ -16,7 +18,10 @@ pub struct FaultId(u64);
 impl World {
     pub(super) fn next_fault(&mut self) {
         let Some(kind) = self.dice.pick(&self.plan.faults).filter(|_| !self.healing) else { return };
-        if self.faults.len() < MOST_FAULTS {
+        let (since_ms, drawn) = self.standstill;
+        if self.faults.len() < MOST_FAULTS && u64::from(drawn) < FAULTS_A_STANDSTILL + (self.now_ms - since_ms) / 5_000
+        {
+            self.standstill.1 += 1;
             let fault = kind.draw(&mut self.dice, self.machines.len());
             let longest_ms = self.plan.pace_ms() * self.dice.one_of([2, 8, self.plan.ledgers]) + 2_000;
             let (id, lasts_ms) = (self.begin(fault), self.dice.spread(50..=longest_ms));
@@ -45,7 +50,7 @@ impl World {
                 machine.trouble.backup = Some((machine.disk.copy(), machine.record.votes.count()));
             }
             Fault::FullDisk { machine, room } => self.machines[*machine].disk.set_room(Some(*room)),
-            Fault::FlippedBit(at) => self.flip_bit(*at),
+            Fault::Damage(at, damage) => self.damage(*at, *damage),
             Fault::Pause(at) => self.machines[*at].trouble.paused += 1,
             Fault::Skew { machine, ahead_ms } => self.machines[*machine].trouble.ahead_ms += ahead_ms,
             Fault::Cut { pairs, noticed } => pairs.iter().for_each(|(from, to)| {
@@ -74,7 +79,7 @@ impl World {
             Fault::OldDisk(at) => self.restore_backup(at),
             Fault::FullDisk { machine, .. } => self.machines[machine].disk.set_room(None),
             // The damage is more likely to be found by a start than by a read.
-            Fault::FlippedBit(at) if self.dice.percent(70) => {
+            Fault::Damage(at, _) if self.dice.percent(70) => {
                 self.crash(at, Aftermath::Kept);
                 self.start_soon(at, 100);
             }
@@ -89,7 +94,7 @@ impl World {
                     self.reset_link(from, to);
                 }
             }),
-            Fault::FlippedBit(_) | Fault::Lag { .. } | Fault::Deaf { .. } => {}
+            Fault::Damage(..) | Fault::Lag { .. } | Fault::Deaf { .. } => {}
         }
     }
 
@@ -105,12 +110,16 @@ impl World {
         }
     }
 
-    fn flip_bit(&mut self, at: usize) {
+    fn damage(&mut self, at: usize, damage: Damage) {
         if self.may_forget(at) {
             let machine = &mut self.machines[at];
             machine.trouble.damaged = true;
-            let place = machine.disk.flip_bit(&mut self.dice, |name| name.starts_with("genesis"));
-            self.story.tell(self.now_ms, format_args!("node {at} has a bit flipped in {place:?}"));
+            let Some((file, byte)) = machine.disk.damage(&mut self.dice, damage) else { return };
+            if damage == Damage::BlankStretch && file.starts_with("votes") {
+                // With both copies of its last writes gone, nothing tells the journal from an old one.
+                machine.record.votes.roll_back(0);
+            }
+            self.story.tell(self.now_ms, format_args!("node {at} has {file} damaged at byte {byte}"));
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use trellis_replica::{Config, Halt, Input, Replica, Storage, StorageError};
 use trellis_store::{OpenError, Opened, Options, Store};
 
+use super::disk::SimDisk;
 use super::event::{Event, Life};
 use super::fault::{Aftermath, FaultKind};
 use super::machine::Process;
@@ -22,7 +23,7 @@ impl World {
 
     pub(super) fn start(&mut self, at: usize) -> Verdict {
         let machine = &mut self.machines[at];
-        if machine.process.is_some() || machine.trouble.held_down > 0 {
+        if machine.is_up() || machine.trouble.held_down > 0 {
             return Ok(());
         }
         if !self.healing && self.plan.faults.contains(&FaultKind::CrashInWrite) && self.dice.percent(10) {
@@ -32,6 +33,10 @@ impl World {
         let Opened { store, recovered, chores } =
             match Store::open(Arc::new(machine.disk.clone()), Options::tiny(&machine.key)) {
                 Ok(opened) => opened,
+                Err(OpenError::NoGenesis) if machine.trouble.forgot_through.is_some() => {
+                    self.begin_joining(at);
+                    return Ok(());
+                }
                 Err(OpenError::Storage(error)) => return self.halted(at, error.into(), Rarity::CrashInRecovery),
                 Err(error) => {
                     return Err(Broken { promise: Promise::Survival, what: format!("it cannot start: {error}") });
@@ -96,14 +101,15 @@ impl World {
         let machine = &mut self.machines[at];
         // Whatever the process would write on its way out must not land.
         machine.disk.set_fuse(Some(0));
-        let was_running = machine.process.take().is_some();
+        let was_running = machine.is_up();
+        (machine.process, machine.joining) = (None, None);
         machine.disk.reattach();
         (machine.trouble.fused, machine.record.nonce) = (None, None);
         match aftermath {
             Aftermath::Kept => {}
             Aftermath::Synced | Aftermath::Torn => machine.disk.cut_power(&mut self.dice, aftermath == Aftermath::Torn),
             Aftermath::Empty => {
-                (machine.disk, machine.record.closed) = (self.blank_disk.copy(), 0);
+                (machine.disk, machine.record.closed) = (SimDisk::default(), 0);
                 machine.record.votes.lose();
             }
         }
@@ -112,7 +118,7 @@ impl World {
         }
     }
 
-    fn reset_links(&mut self, at: usize) {
+    pub(super) fn reset_links(&mut self, at: usize) {
         for peer in 0..self.machines.len() {
             self.links.link(at, peer).known = None;
             self.reset_link(at, peer);
@@ -132,11 +138,11 @@ impl World {
     }
 
     pub(super) fn notice_link(&mut self, life: Life, peer: usize) {
-        if self.process(life).is_none() {
+        if !self.is_alive(life) {
             return;
         }
         let (key, link) = (self.machines[peer].public, self.links.link(life.machine, peer));
-        let connection = link.connection().filter(|_| self.machines[peer].process.is_some());
+        let connection = link.connection().filter(|_| self.machines[peer].is_up());
         let known = std::mem::replace(&mut link.known, connection);
         if known != connection {
             self.story.detail(self.now_ms, format_args!("{} has link {connection:?} to {peer}", life.machine));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trellis_ledger::{Batch, Hash, Payment, PublicKey, SecretKey};
 use trellis_quorum::NodeId;
-use trellis_replica::{History, Input, Now, Replica};
+use trellis_replica::{History, Input, Joining, Now, Replica};
 use trellis_store::Chores;
 
 use super::disk::SimDisk;
@@ -24,6 +24,8 @@ pub struct Machine {
     pub disk: SimDisk,
     pub lying: Option<Lying>,
     pub process: Option<Process>,
+    /// In place of a process, while it has no genesis.
+    pub joining: Option<Joining>,
     pub lives: u64,
     pub override_amnesia_from: Option<u64>,
     pub trouble: Trouble,
@@ -62,7 +64,7 @@ pub struct Trouble {
     pub fused: Option<Aftermath>,
     /// A copy of the disk, with the count of the statements that it had made by then.
     pub backup: Option<(SimDisk, u64)>,
-    /// A flipped bit can lie unnoticed for any length of time, so this lasts.
+    /// Damage can lie unnoticed for any length of time, so this lasts.
     pub damaged: bool,
     /// It has lost its memory of slots up to this one, and nobody may count on it until everyone is past them.
     pub forgot_through: Option<u64>,
@@ -83,6 +85,10 @@ pub struct Record {
 }
 
 impl Machine {
+    pub fn is_up(&self) -> bool {
+        self.process.is_some() || self.joining.is_some()
+    }
+
     pub fn clock(&self, now_ms: u64, steady_offset_ms: u64) -> Now {
         let wall_ms = (EPOCH_MS + now_ms).saturating_add_signed(self.trouble.ahead_ms);
         Now { steady_ms: now_ms + steady_offset_ms, wall_ms }

@@ -31,6 +31,7 @@ pub enum Rarity {
     CrashInRecovery,
     CrashInChore,
     StoppedByFullDisk,
+    GenesisFetched,
     JournalLost,
     VotedAfterAmnesia,
     OldDiskExposed,
@@ -46,11 +47,12 @@ pub enum Rarity {
 }
 
 impl Rarity {
-    const NAMES: [(Rarity, &'static str); 16] = [
+    const NAMES: [(Rarity, &'static str); 17] = [
         (Rarity::CrashInTurn, "crash in the middle of a turn"),
         (Rarity::CrashInRecovery, "crash while recovering from a crash"),
         (Rarity::CrashInChore, "crash in the middle of a chore"),
         (Rarity::StoppedByFullDisk, "stopped by a full disk"),
+        (Rarity::GenesisFetched, "genesis fetched by an empty node"),
         (Rarity::JournalLost, "vote journal lost"),
         (Rarity::VotedAfterAmnesia, "voted again after amnesia"),
         (Rarity::OldDiskExposed, "old disk exposed by a peer"),

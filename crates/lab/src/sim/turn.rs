@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use trellis_ledger::{Payment, PublicKey, check_batches};
-use trellis_replica::{Answer, Effect, Halt, HistoryRequest, Input, Message, Now, StorageError, serve};
+use trellis_replica::{Answer, Effect, Halt, HistoryReply, HistoryRequest, Input, Message, Now, StorageError, serve};
 
 use super::event::{Event, Life};
 use super::machine::{Arrival, Process};
@@ -36,6 +36,9 @@ impl World {
     }
 
     pub(super) fn input(&mut self, life: Life, input: Input) {
+        if self.is_alive(life) && self.machines[life.machine].joining.is_some() {
+            return self.input_while_joining(life.machine, input);
+        }
         self.arrive(life, Arrival::Input(Box::new(input)));
     }
 
@@ -46,7 +49,7 @@ impl World {
 
     pub(super) fn deliver(&mut self, from: Life, to: Life, message: Rc<Message>) {
         // What a dead process sent may or may not have left its machine.
-        if self.process(to).is_none() || (self.process(from).is_none() && self.dice.percent(50)) {
+        if !self.is_alive(to) || (!self.is_alive(from) && self.dice.percent(50)) {
             return;
         }
         self.story.detail(self.now_ms, format_args!("{} <- {} {}", to.machine, from.machine, Brief(&message)));
@@ -135,11 +138,12 @@ impl World {
             Effect::HurryChecks => self.agenda.add(done_ms, Event::Check(life)),
             Effect::Serve { to, request } => self.agenda.add(done_ms, Event::Serve { life, to, request }),
             Effect::Answers(answers) => answers.iter().for_each(|(id, _)| _ = self.running(at).owed.remove(id)),
+            Effect::Inquire(inquiry) => self.input(life, Input::Found(inquiry.run(&|| true))),
             Effect::Closed(_) | Effect::Roster(_) => {}
         }
     }
 
-    fn send(&mut self, from: Life, to: Vec<PublicKey>, message: Message) {
+    pub(super) fn send(&mut self, from: Life, to: Vec<PublicKey>, message: Message) {
         match self.machines[from.machine].lying.as_mut() {
             Some(lying) => lying.outgoing(&to, message).into_iter().for_each(|lie| self.transmit(from, lie)),
             None => self.transmit(from, Outgoing { to, message }),
@@ -153,7 +157,8 @@ impl World {
             let decoded = Message::decode(&bytes).expect("what was encoded decodes");
             assert_eq!(std::mem::replace(&mut message, decoded), message);
         }
-        let (message, leaves_ms) = (Rc::new(message), self.now_ms.max(self.running(from.machine).busy_until_ms));
+        let busy_until_ms = self.process(from).map_or(0, |process| process.busy_until_ms);
+        let (message, leaves_ms) = (Rc::new(message), self.now_ms.max(busy_until_ms));
         for &machine in to.iter().filter_map(|key| self.machines_of.get(key)).flatten() {
             self.tally.messages += 1;
             let delays = self.links.delays(&mut self.dice, self.faults.values(), (from.machine, machine), &message);
@@ -177,10 +182,14 @@ impl World {
     pub(super) fn serve(&mut self, life: Life, to: PublicKey, request: HistoryRequest) -> Verdict {
         let paused = self.machines[life.machine].trouble.paused > 0;
         let Some(process) = self.process(life).filter(|_| !paused) else { return Ok(()) };
-        match serve(&*process.history, request) {
-            Ok(reply) => self.send(life, vec![to], Message::HistoryReply(Box::new(reply))),
-            Err(error) => return self.halted(life.machine, error.into(), Rarity::CrashInChore),
-        }
+        let reply = serve(&*process.history, request);
+        let trouble = &self.machines[life.machine].trouble;
+        ensure!(
+            reply.is_ok() || trouble.damaged,
+            Survival,
+            "with a sound disk, it cannot serve {request:?}: {reply:?}"
+        );
+        self.send(life, vec![to], Message::HistoryReply(Box::new(reply.unwrap_or(HistoryReply::Unavailable(request)))));
         Ok(())
     }
 

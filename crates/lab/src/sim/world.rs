@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Checked, Genesis, Hash, PublicKey};
+use trellis_ledger::{Checked, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::{Replica, Status};
 
@@ -26,16 +26,13 @@ use crate::liars::Lying;
 use crate::network::test_key;
 
 /// A run that sends more than this over the average link is feeding on itself.
-const MOST_MESSAGES_PER_LINK: u64 = 100_000;
+const MOST_MESSAGES_PER_LINK: u64 = 20_000;
 
 pub struct World {
     pub(super) plan: Plan,
     pub(super) dice: Dice,
     pub(super) now_ms: u64,
     pub(super) agenda: Agenda,
-    pub(super) genesis: Arc<Genesis>,
-    /// A disk with the genesis on it, and nothing else.
-    pub(super) blank_disk: SimDisk,
     pub(super) roster: Arc<Roster>,
     pub(super) machines: Vec<Machine>,
     pub(super) machines_of: BTreeMap<PublicKey, Vec<usize>>,
@@ -43,6 +40,8 @@ pub struct World {
     pub(super) faults: BTreeMap<FaultId, Fault>,
     /// Faults and payments are drawn until the healing begins.
     pub(super) healing: bool,
+    /// When the chain last grew, and how many faults were drawn since.
+    pub(super) standstill: (u64, u32),
     pub(super) clients: Clients,
     /// The outcome of checking a batch is the same on every machine, so it is worked out once.
     pub(super) checked: BTreeMap<Hash, Vec<Checked>>,
@@ -61,7 +60,7 @@ impl World {
         let mut dice = Dice::new(plan.seed);
         let roster = Arc::new(Roster::new(plan.graph.map.clone()));
         let (clients, genesis, outputs, blank_disk) = Clients::found(&plan);
-        let books = Books::new(genesis.clone(), &outputs);
+        let books = Books::new(genesis, &outputs);
         let machines = machines(&plan, &roster, books.network, &blank_disk, &mut dice);
         let mut machines_of: BTreeMap<_, Vec<usize>> = BTreeMap::new();
         machines.iter().enumerate().for_each(|(at, machine)| machines_of.entry(machine.public).or_default().push(at));
@@ -74,6 +73,7 @@ impl World {
             agenda: Agenda::default(),
             faults: BTreeMap::new(),
             healing: false,
+            standstill: (0, 0),
             checked: BTreeMap::new(),
             answers: Answers::default(),
             story: Story::default(),
@@ -81,8 +81,6 @@ impl World {
             fingerprint: 0,
             plan,
             dice,
-            genesis,
-            blank_disk,
             roster,
             machines,
             machines_of,
@@ -103,7 +101,8 @@ impl World {
             self.start_soon(machine, 50);
         }
         self.agenda.add(self.plan.payment_gap_ms, Event::NextPayment);
-        self.agenda.add(self.dice.within(0..=2 * self.plan.fault_gap_ms), Event::NextFault);
+        let first_fault_ms = self.dice.one_of([0, 2_000, 2_000]) + self.dice.within(0..=2 * self.plan.pace_ms());
+        self.agenda.add(first_fault_ms, Event::NextFault);
     }
 
     /// Each peer reaches one twin, or now and then both.
@@ -126,7 +125,7 @@ impl World {
 
     /// The whole plan: faults, healing, progress.
     pub fn run(&mut self) -> Verdict {
-        let (ledgers, overdue_ms) = (self.plan.ledgers, 10_000 + 2 * self.plan.ledgers * self.plan.pace_ms());
+        let (ledgers, overdue_ms) = (self.plan.ledgers, 30_000 + 2 * self.plan.ledgers * self.plan.pace_ms());
         self.run_until(overdue_ms, |world| world.height() >= ledgers)?;
         self.heal()
     }
@@ -157,6 +156,7 @@ impl World {
             Event::Turn(life) => return self.blaming(life.machine, |world| world.turn(life)),
             Event::Chore(life) => return self.blaming(life.machine, |world| world.chore(life)),
             Event::Serve { life, to, request } => return self.blaming(life.machine, |it| it.serve(life, to, request)),
+            Event::Join(life) => self.ask_for_genesis(life),
             Event::Deliver { from, to, message } => self.deliver(from, to, message),
             Event::NoticeLink { life, peer } => self.notice_link(life, peer),
             Event::Check(life) => self.check_batches(life),
@@ -174,6 +174,10 @@ impl World {
 
     pub(super) fn life(&self, machine: usize) -> Life {
         Life { machine, number: self.machines[machine].lives }
+    }
+
+    pub(super) fn is_alive(&self, life: Life) -> bool {
+        self.life(life.machine) == life && self.machines[life.machine].is_up()
     }
 
     pub(super) fn process(&mut self, life: Life) -> Option<&mut Process> {
@@ -261,6 +265,7 @@ fn machines(plan: &Plan, roster: &Roster, network: Hash, blank_disk: &SimDisk, d
             disk,
             lying,
             process: None,
+            joining: None,
             lives: 0,
             override_amnesia_from: None,
             trouble,
