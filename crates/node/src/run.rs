@@ -40,7 +40,9 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     loop {
         let began = Instant::now();
         // Dropping the runtime ends the API's tasks, which hold on to the store and the port.
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime =
+            runtime.enable_all().thread_name("api-work").on_thread_start(|| Priority::Checks.assume()).build()?;
         match runtime.block_on(node.live()) {
             Err(NodeError::Halt(Halt::Storage(StorageError::Damaged(what)))) => {
                 tracing::error!("{what} is damaged; reopening the store to repair it");

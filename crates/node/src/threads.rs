@@ -14,16 +14,23 @@ pub(crate) enum Priority {
     Background = 8,
 }
 
+impl Priority {
+    /// Gives it to the calling thread.
+    pub fn assume(self) {
+        // Only on Linux does niceness belong to a thread. A refusal costs speed under load, and nothing else.
+        if cfg!(target_os = "linux") {
+            let _ = rustix::process::nice(self as i32);
+        }
+    }
+}
+
 /// Joined when it is dropped, so its owner must first tell it to end.
 pub(crate) struct Thread(Option<JoinHandle<()>>);
 
 impl Thread {
     pub fn spawn(name: &str, priority: Priority, work: impl FnOnce() + Send + 'static) -> io::Result<Thread> {
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            // Only on Linux does niceness belong to a thread. A refusal costs speed under load, and nothing else.
-            if cfg!(target_os = "linux") {
-                let _ = rustix::process::nice(priority as i32);
-            }
+            priority.assume();
             // A node that lost a thread would look alive and do nothing, so it is better off restarted.
             if std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)).is_err() {
                 std::process::abort();

@@ -7,6 +7,7 @@ mod address;
 mod answer;
 mod error;
 mod ledger;
+mod margins;
 mod node;
 mod text;
 mod trust;
@@ -19,6 +20,7 @@ pub use error::{ApiError, ErrorCode};
 pub use ledger::{
     HeaderPage, LedgerInfo, PaymentInfo, PaymentPage, PaymentReply, ReceiptReply, SealedHeader, SupplyChangeInfo,
 };
+pub use margins::{FirmMargin, Margin, Margins};
 pub use node::{AssetInfo, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus, Network, NodeStatus, Wait};
 pub use text::{Address, Amount};
 pub use trust::{EditInfo, EditList, EditState, EditSubmitted, MapChangePage, TrustMapReply};

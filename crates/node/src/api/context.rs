@@ -21,6 +21,7 @@ use super::body::{Budget, JSON};
 use super::failure::Failure;
 use super::indexes::Indexes;
 use super::payments::Desk;
+use super::routes::LastMargins;
 use crate::{Handle, View};
 
 /// Threads that read the disk or think for clients at once.
@@ -40,6 +41,7 @@ pub(crate) struct Api {
     pub desk: Desk,
     pub indexes: Indexes,
     pub maps: Mutex<MapHistory>,
+    pub margins: LastMargins,
     pub uploads: Budget,
     downloads: Budget,
     workers: Arc<Semaphore>,
@@ -59,6 +61,7 @@ impl Api {
             desk,
             indexes: Indexes::default(),
             maps: Mutex::new(MapHistory::new(handle.history().clone())),
+            margins: LastMargins::default(),
             uploads: Budget::new(UPLOAD_BYTES),
             downloads: Budget::new(DOWNLOAD_BYTES),
             workers: Arc::new(Semaphore::new(MAX_WORKERS)),

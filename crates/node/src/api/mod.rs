@@ -10,6 +10,7 @@
 
 mod body;
 mod config;
+mod console;
 mod context;
 mod failure;
 mod gate;

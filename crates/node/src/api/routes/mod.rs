@@ -2,6 +2,7 @@
 
 mod addresses;
 mod ledgers;
+mod margins;
 mod network;
 mod node;
 mod payments;
@@ -21,6 +22,7 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(super) use self::margins::LastMargins;
 use super::body::JSON;
 use super::context::Api;
 use super::failure::Failure;
@@ -75,6 +77,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(network::network))
         .routes(routes!(network::genesis))
         .routes(routes!(network::genesis_chunk))
+        .routes(routes!(margins::margins))
         .routes(routes!(node::node_status))
         .routes(routes!(node::evidence))
         .routes(routes!(node::health))
@@ -87,6 +90,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
     let no_method = async || Failure::new(ErrorCode::MethodNotAllowed, "this route does not take that method");
     Router::from(documented())
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, JSON)], DOCUMENT.as_str())))
+        .merge(super::console::routes())
         .fallback(no_route)
         .method_not_allowed_fallback(no_method)
         .with_state(api)

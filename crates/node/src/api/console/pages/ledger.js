@@ -1,0 +1,56 @@
+// One ledger, and the payments that it applied.
+
+import { get, network } from "../api.js";
+import { actions, addressLink, card, code, count, facts, go, heading, moment, money, note, paymentLink } from "../parts.js";
+import { reference, table } from "../parts.js";
+
+const PAGE = 25;
+
+export async function show({ status, id, query }) {
+  const [{ assets }, { hash, header }, page] = await Promise.all([
+    network(status),
+    get(`/v1/ledgers/${id}`),
+    get(`/v1/ledgers/${id}/payments`, { from: query.from, limit: PAGE }),
+  ]);
+  const [{ sequence }, from] = [header, Number(query.from ?? 0)];
+  // What goes back to a signer is most likely change, so the first output that does not is the one to show.
+  const paid = ({ outputs, signers }) => outputs.find((output) => !signers.includes(output.owner)) ?? outputs[0];
+  const ofPaid = (cell) => (payment) => (paid(payment) ? cell(paid(payment)) : "–");
+  return [
+    heading(
+      `Ledger ${count(sequence)}`,
+      actions(sequence > 0 && go(`#/ledger/${sequence - 1}`, "Previous"), go(`#/ledger/${sequence + 1}`, "Next")),
+    ),
+    card(
+      "Header",
+      facts(
+        ["Closed", moment(header.close_time_ms)],
+        ["Payments", count(header.confirmed_count)],
+        ["Outputs so far", count(header.output_count)],
+        ["Hash", code(hash)],
+        [sequence ? "Parent" : "Genesis", code(header.parent)],
+        ["State", code(header.state)],
+        ["Trust map", code(header.trust_map)],
+      ),
+    ),
+    card(
+      "Payments",
+      page.payments.length > 0 && note(`${count(from + 1)} to ${count(from + page.payments.length)} of ${count(header.confirmed_count)}.`),
+      table(page.payments, {
+        key: (payment) => payment.id,
+        empty: "None.",
+        columns: [
+          ["Payment", (payment) => paymentLink(payment.id)],
+          ["First signer", (payment) => addressLink(payment.signers[0]), "spare"],
+          ["First payee", ofPaid((output) => addressLink(output.owner)), "spare"],
+          ["Reference", (payment) => reference(payment.reference), "spare"],
+          ["Gets", ofPaid((output) => money(output.amount, assets[output.asset])), "number"],
+        ],
+      }),
+      actions(
+        from > 0 && go(`#/ledger/${sequence}?from=${Math.max(0, from - PAGE)}`, "Earlier payments"),
+        page.next != null && go(`#/ledger/${sequence}?from=${page.next}`, "Later payments"),
+      ),
+    ),
+  ];
+}
