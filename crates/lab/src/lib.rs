@@ -1,9 +1,19 @@
 //! The trellis-lab program: load, faults, liars, checker and simulator.
 
+pub mod check;
+pub mod clock;
 pub mod faults;
+pub mod genesis;
+pub mod hosts;
 pub mod liars;
+pub mod load;
+pub mod measure;
 pub mod network;
 pub mod node;
+pub mod record;
 pub mod report;
+pub mod run;
 pub mod sim;
+pub mod verdict;
+pub mod wallets;
 pub mod workload;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use trellis_lab::{node, report};
+use trellis_lab::{hosts, node, report, run};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,6 +18,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a workload on a network of processes on this machine, check the record, and write DIR/report.json
+    Run(run::Arguments),
+    #[command(flatten)]
+    Hosts(hosts::Command),
     /// One node of a run
     #[command(hide = true)]
     Node(node::Arguments),
@@ -26,6 +30,8 @@ enum Command {
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     match cli.command {
+        Command::Run(arguments) => run::run(arguments),
+        Command::Hosts(command) => hosts::run(command),
         Command::Node(arguments) => node::run(arguments),
         Command::Sim(args) => trellis_lab::sim::run(args),
     }

@@ -22,6 +22,7 @@ use trellis_store::{Disk, Folder};
 
 pub use conditions::{Conditions, Cut};
 pub use process::{Launch, NodeProcess};
+pub use tuning::tuned;
 
 use crate::network::Network;
 use volatile_disk::VolatileDisk;
@@ -60,7 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let hooks = Hooks {
         disk,
-        tuning: tuning::tuned(&arguments.tune)?,
+        tuning: tuned(&arguments.tune)?,
         interceptor: Some(weather.clone()),
         upload_mbit_s: arguments.upload_mbit_s.map(f64::from),
     };

@@ -4,7 +4,7 @@ use anyhow::{Context, bail};
 use trellis_replica::Tuning;
 
 /// The shipped tuning with each `key=value` applied. An optional figure is switched off by `none`.
-pub(super) fn tuned(changes: &[String]) -> anyhow::Result<Tuning> {
+pub fn tuned(changes: &[String]) -> anyhow::Result<Tuning> {
     let mut tuning = Tuning::default();
     for change in changes.iter().filter(|change| !change.is_empty()) {
         let (key, value) = change.split_once('=').unwrap_or((change, ""));

@@ -1,0 +1,115 @@
+//! An open loop of clients: payments fall due by the clock, however the network is doing, and are timed from then.
+//!
+//! One thread decides every payment, so that there is one set of books. Signing and talking to the nodes happen in a
+//! task for each payment, on as many threads as the rate calls for.
+
+mod arrivals;
+mod client;
+mod dispatcher;
+mod entry;
+mod line;
+mod mix;
+mod order;
+mod spender;
+
+use std::sync::{Arc, mpsc};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use trellis_client::Client;
+
+pub use arrivals::arrivals;
+pub use client::GIVE_UP_AFTER;
+pub use entry::EntryShares;
+pub use mix::Mix;
+pub use order::{Mint, Order, Signed};
+pub use spender::{Spender, Void};
+
+use self::client::Clients;
+use self::dispatcher::{Books, Dispatcher};
+use self::entry::Entrances;
+use self::line::{Line, Log};
+use crate::clock::Clock;
+use crate::faults::Schedule;
+use crate::network::Network;
+use crate::record::Record;
+use crate::workload::Workload;
+
+/// What one thread signs and sends in a second, with room to spare.
+const RATE_PER_THREAD: f64 = 10_000.0;
+const MOST_ROOM: usize = 1 << 25;
+
+/// One host's part of the load.
+pub struct Load {
+    pub network: Arc<Network>,
+    pub workload: Arc<Workload>,
+    pub schedule: Arc<Schedule>,
+    pub shares: EntryShares,
+    /// The firms whose entering traffic it carries.
+    pub firms: Vec<usize>,
+    /// Of every node's API.
+    pub urls: Vec<String>,
+    pub spender: Spender,
+    pub mint: Mint,
+    pub seed: u64,
+}
+
+impl Load {
+    /// Blocks until the last phase is over and every client is done. The record has no polls yet.
+    pub fn run(mut self, clock: Clock) -> anyhow::Result<(Record, Option<Void>)> {
+        let runtime = self.runtime()?;
+        let entered = runtime.enter();
+        let logs: Vec<Arc<Log>> = self.urls.iter().map(|_| Arc::default()).collect();
+        let (clients, endings) = self.clients(clock, &logs)?;
+        let (mut rng, progress) = (SmallRng::seed_from_u64(self.seed), self.progress_bar()?);
+        let most: f64 = self.workload.phases.iter().map(|phase| phase.highest_rate() * phase.duration_s).sum();
+        let (spender, books) = (&mut self.spender, Books::with_room_for(MOST_ROOM.min((1.01 * most) as usize)));
+        let mut dispatcher = Dispatcher { spender, endings, rng: SmallRng::from_rng(&mut rng), progress, books };
+
+        let void = self.workload.timed_phases().enumerate().try_for_each(|(number, (start_s, phase))| {
+            dispatcher.progress.set_prefix(phase.name.clone());
+            arrivals(phase, start_s, self.shares.of_firms(number, &self.firms), rng.random()).try_for_each(|due| {
+                dispatcher.wait_for(&clients, due.max(1));
+                dispatcher.dispatch(&clients, number, due)
+            })
+        });
+        drop(clients);
+        let errands = dispatcher.finish().errands;
+        // This ends the requests that nobody waits for any more, which puts them in the logs.
+        drop(entered);
+        drop(runtime);
+        let exchanges = logs.iter().flat_map(|log| log.take()).collect();
+        Ok((Record { errands, exchanges, polls: Vec::new() }, void.err()))
+    }
+
+    fn runtime(&self) -> std::io::Result<tokio::runtime::Runtime> {
+        let phases = self.workload.phases.iter().enumerate();
+        let rates = phases.map(|(number, phase)| phase.highest_rate() * self.shares.of_firms(number, &self.firms));
+        let wanted = 1 + (rates.fold(0.0, f64::max) / RATE_PER_THREAD).ceil() as usize;
+        let threads = wanted.min(std::thread::available_parallelism()?.get());
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name("load").enable_all().build()
+    }
+
+    fn clients(
+        &self,
+        clock: Clock,
+        logs: &[Arc<Log>],
+    ) -> anyhow::Result<(Arc<Clients>, mpsc::Receiver<client::Ending>)> {
+        let entrances =
+            Arc::new(Entrances::new(&self.network, &self.shares, &self.firms, self.schedule.clone(), clock));
+        let line = |(node, url): (usize, &String)| {
+            Ok(Line::open(node, Client::new(url)?, clock, entrances.clone(), logs[node].clone()))
+        };
+        let lines = self.urls.iter().enumerate().map(line).collect::<anyhow::Result<_>>()?;
+        let wallets = self.workload.wallets.count;
+        let mixes = self.workload.phases.iter().map(|phase| Mix::new(&phase.traffic, wallets)).collect();
+        let (endings, ended) = mpsc::channel();
+        Ok((Arc::new(Clients { clock, mint: self.mint.clone(), mixes, entrances, lines, endings }), ended))
+    }
+
+    fn progress_bar(&self) -> anyhow::Result<ProgressBar> {
+        let style = ProgressStyle::with_template("{prefix} {wide_bar} {pos}/{len} s, {msg}")?;
+        Ok(ProgressBar::new(self.workload.duration_s().ceil() as u64).with_style(style))
+    }
+}

@@ -1,0 +1,116 @@
+//! What a node uses: CPU and memory as the kernel counts them, and traffic and ledgers as the node does.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde::{Deserialize, Serialize};
+use trellis_client::Client;
+
+type Readings = BTreeMap<String, f64>;
+
+const CPU: &str = "cpu_s";
+const THREAD: &str = "thread/";
+
+/// Over the measured part of a run, and over all of the node's restarts in it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// How much each counter grew. The node's own go by their Prometheus names, labels and all.
+    pub grown: Readings,
+    pub peak_anonymous_mb: f64,
+    /// The ledger that it had applied at the first reading, and at the last.
+    pub ledgers: Option<(u64, u64)>,
+    pub peak_sent_bytes_per_s: f64,
+}
+
+#[derive(Default)]
+pub struct Meter {
+    pub usage: Usage,
+    pid: Option<u32>,
+    last: Readings,
+    /// When the node's counters were last read, in seconds, and the bytes that it had sent by then.
+    sent: Option<(f64, f64)>,
+}
+
+impl Usage {
+    /// The whole process's, user and system.
+    pub fn cpu_s(&self) -> f64 {
+        self.grown.get(CPU).copied().unwrap_or(0.0)
+    }
+
+    /// By thread name, less any number that it ends in.
+    pub fn threads_cpu_s(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.grown.iter().filter_map(|(name, cpu_s)| Some((name.strip_prefix(THREAD)?, *cpu_s)))
+    }
+
+    /// One of the node's counters, by its name without `trellis_` and `_total`, summed over its labels.
+    pub fn counted(&self, name: &str) -> f64 {
+        let name = format!("trellis_{name}_total");
+        self.grown.iter().filter(|(key, _)| key.split('{').next() == Some(&name)).map(|(_, grown)| grown).sum()
+    }
+}
+
+impl Meter {
+    /// What a process used between its last reading and its death is lost, so read often.
+    pub async fn read(&mut self, pid: u32, client: &Client, at_s: f64) {
+        let is_first = self.pid.is_none();
+        if self.pid.replace(pid) != Some(pid) {
+            self.last.clear();
+        }
+        self.usage.peak_anonymous_mb = self.usage.peak_anonymous_mb.max(anonymous_mb(pid).unwrap_or(0.0));
+        self.note(kernel_readings(pid), is_first);
+
+        let Ok(text) = client.metrics().await else { return };
+        let metrics = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| {
+            let (name, value) = line.rsplit_once(' ')?;
+            Some((name.to_owned(), value.parse().ok()?))
+        });
+        let mut metrics: Readings = metrics.collect();
+        if let Some(applied) = metrics.get("trellis_ledger_sequence").map(|sequence| *sequence as u64) {
+            self.usage.ledgers.get_or_insert((applied, applied)).1 = applied;
+        }
+        metrics.retain(|name, _| name.contains("_total"));
+        self.note(metrics, is_first);
+        let sent = self.usage.counted("sent_bytes");
+        if let Some((before_s, before)) = self.sent.replace((at_s, sent)).filter(|(before_s, _)| at_s > *before_s) {
+            self.usage.peak_sent_bytes_per_s =
+                self.usage.peak_sent_bytes_per_s.max((sent - before) / (at_s - before_s));
+        }
+    }
+
+    fn note(&mut self, readings: Readings, is_first: bool) {
+        for (name, reading) in readings {
+            let last = self.last.insert(name.clone(), reading).unwrap_or(if is_first { reading } else { 0.0 });
+            *self.usage.grown.entry(name).or_default() += (reading - last).max(0.0);
+        }
+    }
+}
+
+fn kernel_readings(pid: u32) -> Readings {
+    let mut readings: Readings = cpu_s(pid).map(|cpu_s| (CPU.into(), cpu_s)).into_iter().collect();
+    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+        if let Some((name, cpu_s)) = fs::read_to_string(thread.path().join("stat")).ok().as_deref().and_then(parse_stat)
+        {
+            let name = name.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '-');
+            *readings.entry(format!("{THREAD}{name}")).or_default() += cpu_s;
+        }
+    }
+    readings
+}
+
+/// A process's CPU time so far, user and system. Only Linux tells it this way.
+pub fn cpu_s(pid: u32) -> Option<f64> {
+    Some(parse_stat(&fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)?.1)
+}
+
+/// The name, and the sum of fields 14 and 15, of a `stat` file as proc(5) gives it.
+fn parse_stat(stat: &str) -> Option<(&str, f64)> {
+    let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
+    let ticks: Option<f64> = rest.split_whitespace().skip(11).take(2).map(|field| field.parse::<f64>().ok()).sum();
+    Some((name, ticks? / rustix::param::clock_ticks_per_second() as f64))
+}
+
+fn anonymous_mb(pid: u32) -> Option<f64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib: f64 = status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib * 1024.0 / 1e6)
+}

@@ -1,0 +1,11 @@
+//! The figures of a run, in forms that are small and that several hosts' can be added in.
+
+mod floor;
+mod latencies;
+mod meter;
+mod tally;
+
+pub use floor::signature_floor_us;
+pub use latencies::Latencies;
+pub use meter::{Meter, Usage, cpu_s};
+pub use tally::{Heard, PhaseTally, SLICE_S, TICK, Tally, Tick};

@@ -1,0 +1,178 @@
+//! All that the hosts of a run must agree on. A run on one machine is a plan with one host.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+use trellis_ledger::trust::TrustMap;
+use trellis_ledger::{Charter, Domain, Hash};
+
+use crate::clock::unix_ms;
+use crate::faults::Schedule;
+use crate::load::EntryShares;
+use crate::network::{Network, test_key};
+use crate::report::{BadInput, read_input};
+use crate::wallets::{Slice, Wallets};
+use crate::workload::{Scale, Selector, Workload};
+
+const PLAN: Domain = Domain::new("trellis-lab/plan");
+
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+pub struct Options {
+    #[arg(long, value_name = "FILE")]
+    pub network: PathBuf,
+    #[arg(long, value_name = "FILE")]
+    pub workload: PathBuf,
+    #[command(flatten)]
+    pub scale: Scale,
+    /// Replaces the charter's time between ledgers; 0 is back to back
+    #[arg(long, value_name = "N")]
+    pub ledger_ms: Option<u64>,
+    /// Replaces the workload's seed
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// Changes every replica's tuning, such as early_ballot=true,cut_age_ms=100
+    #[arg(long, env = "TRELLIS_LAB_TUNE", value_name = "KEY=VALUE", value_delimiter = ',')]
+    pub tune: Vec<String>,
+    /// Caps what each of these nodes sends to its peers, such as m01=100
+    #[arg(long, value_name = "SELECTOR=MBIT_S")]
+    pub upload: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub options: Options,
+    /// The two files' text, so that a host needs nothing but the plan.
+    pub network: String,
+    pub workload: String,
+    pub founded_unix_ms: u64,
+    /// Node n listens for peers on this port plus 2n, and for clients on the next.
+    pub base_port: u16,
+    /// Whether nodes add the network file's round trips to their links.
+    pub link_delay: bool,
+    pub hosts: Vec<Host>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Host {
+    /// What other hosts reach it by.
+    pub name: String,
+    pub nodes: Vec<usize>,
+    /// It carries the traffic that enters at these firms, and watches their nodes.
+    pub firms: Vec<usize>,
+}
+
+impl Plan {
+    /// With no hosts yet. Everything that is wrong with the two files shows here.
+    pub fn new(options: Options) -> anyhow::Result<Plan> {
+        let network = read_input(&options.network, |text| Network::parse(text).map(|_| text.into()))?;
+        let workload = read_input(&options.workload, |text| Workload::parse(text, options.scale).map(|_| text.into()))?;
+        let founded_unix_ms = unix_ms();
+        Ok(Plan { options, network, workload, founded_unix_ms, base_port: 1, link_delay: true, hosts: Vec::new() })
+    }
+}
+
+/// A plan, and all that follows from it.
+pub struct Setting {
+    pub plan: Plan,
+    pub network: Arc<Network>,
+    pub workload: Arc<Workload>,
+    pub schedule: Arc<Schedule>,
+    pub wallets: Arc<Wallets>,
+    pub shares: EntryShares,
+    /// For each node, its further arguments to `trellis-lab node`.
+    pub node_arguments: Vec<Vec<String>>,
+}
+
+impl Setting {
+    pub fn new(plan: Plan) -> anyhow::Result<Setting> {
+        Setting::work_out(plan).context(BadInput)
+    }
+
+    fn work_out(plan: Plan) -> anyhow::Result<Setting> {
+        let network = Network::parse(&plan.network)?;
+        let mut workload = Workload::parse(&plan.workload, plan.options.scale)?;
+        workload.seed = plan.options.seed.unwrap_or(workload.seed);
+        let setting = Setting {
+            schedule: Arc::new(Schedule::new(&network, &workload)?),
+            wallets: Arc::new(Wallets::new(&workload)),
+            shares: EntryShares::new(&network, &workload)?,
+            node_arguments: node_arguments(&plan, &network)?,
+            network: Arc::new(network),
+            workload: Arc::new(workload),
+            plan,
+        };
+        crate::genesis::check(
+            &setting.wallets,
+            setting.charter(),
+            setting.network.file.to_map(test_key, |_| "x:1".into())?,
+        )?;
+        Ok(setting)
+    }
+
+    /// Tells one plan's folders and records from another's.
+    pub fn digest(&self) -> Hash {
+        PLAN.hash(&serde_json::to_vec(&self.plan).unwrap_or_default())
+    }
+
+    pub fn charter(&self) -> Charter {
+        let charter = self.network.file.charter.clone();
+        Charter { ledger_ms: self.plan.options.ledger_ms.unwrap_or(charter.ledger_ms), ..charter }
+    }
+
+    pub fn map(&self) -> anyhow::Result<TrustMap> {
+        Ok(self.network.file.to_map(test_key, |node| format!("{}:{}", self.host_of(node), self.link_port(node)))?)
+    }
+
+    pub fn url(&self, node: usize) -> String {
+        format!("http://{}:{}", self.host_of(node), self.link_port(node) + 1)
+    }
+
+    /// Where the node listens for peers, and for clients. Only a run on loopback keeps to loopback.
+    pub fn listen_at(&self, node: usize) -> (SocketAddr, SocketAddr) {
+        let loopback = self.host_of(node).parse().ok().filter(IpAddr::is_loopback);
+        let (address, port) = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), self.link_port(node));
+        ((address, port).into(), (address, port + 1).into())
+    }
+
+    /// The wallets of a host's load: as large a part of all as its traffic is.
+    pub fn slice(&self, host: usize) -> Slice {
+        let before = |host: usize| -> f64 {
+            self.plan.hosts[..host].iter().map(|host| self.shares.mean_of_firms(&host.firms)).sum()
+        };
+        let is_last = self.plan.hosts[host + 1..].iter().all(|later| later.firms.is_empty());
+        Slice(before(host)..if is_last { 1.0 } else { before(host + 1) })
+    }
+
+    /// Nodes are measured until the payments of the last phase have had time to confirm.
+    pub fn measured_s(&self) -> f64 {
+        self.workload.duration_s() + self.charter().ledger_ms as f64 / 1e3 + 2.0
+    }
+
+    fn host_of(&self, node: usize) -> &str {
+        self.plan.hosts.iter().find(|host| host.nodes.contains(&node)).map_or("", |host| &host.name)
+    }
+
+    fn link_port(&self, node: usize) -> u16 {
+        self.plan.base_port + 2 * node as u16
+    }
+}
+
+fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<String>>> {
+    crate::node::tuned(&plan.options.tune)?;
+    let mut common: Vec<String> = plan.options.tune.iter().map(|setting| format!("--tune={setting}")).collect();
+    common.extend((!plan.link_delay).then(|| "--no-link-delay".into()));
+    let mut arguments = vec![common; network.nodes.len()];
+    for cap in &plan.options.upload {
+        let parsed = cap.split_once('=').and_then(|(name, mbit_s)| Some((name, mbit_s.parse::<u32>().ok()?)));
+        let (name, mbit_s) = parsed.with_context(|| format!("--upload {cap} is not of the form m01=100"))?;
+        for node in Selector::Name(name.into()).nodes(network, &Default::default(), &mut SmallRng::seed_from_u64(0))? {
+            arguments[node].push(format!("--upload-mbit-s={mbit_s}"));
+        }
+    }
+    Ok(arguments)
+}

@@ -1,0 +1,113 @@
+//! A host's folder for one run.
+//!
+//! ```text
+//! genesis/              written once; every node's store links to it
+//! m01-1/node.toml       with the node's key and its data folder beside it
+//! network.toml
+//! prepared              the plan's digest and the genesis document, written last
+//! ```
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use rayon::prelude::*;
+use trellis_ledger::{Genesis, Hash, encode};
+use trellis_node::{DataFolder, NodeConfig, key_file};
+use trellis_store::{Folder, GenesisWriter};
+
+use super::Setting;
+use crate::genesis;
+use crate::network::test_key;
+use crate::node::Launch;
+
+/// The lab removes this folder freely, so it has a name that nothing else would.
+const FOLDER: &str = "trellis-lab-data";
+
+pub struct Site {
+    pub folder: PathBuf,
+    pub genesis: Genesis,
+}
+
+impl Site {
+    /// Founds the host's nodes in a folder under `parent`, in the place of any earlier run's.
+    pub fn prepare(setting: &Setting, host: usize, parent: &Path) -> anyhow::Result<Site> {
+        let folder = std::path::absolute(parent.join(FOLDER))?;
+        Site::found(setting, host, &folder).with_context(|| format!("cannot prepare {}", folder.display()))
+    }
+
+    /// `None` unless it was prepared in full, for this plan.
+    pub fn reopen(setting: &Setting, parent: &Path) -> Option<Site> {
+        let folder = std::path::absolute(parent.join(FOLDER)).ok()?;
+        let (digest, genesis): (Hash, Genesis) = borsh::from_slice(&fs::read(folder.join("prepared")).ok()?).ok()?;
+        (digest == setting.digest()).then_some(Site { folder, genesis })
+    }
+
+    /// Leaves the host's nodes only their keys and configuration.
+    pub fn without_disks(self, setting: &Setting, host: usize) -> anyhow::Result<Site> {
+        for node in &setting.plan.hosts[host].nodes {
+            remove_folder(&NodeConfig::load(&self.config(setting, *node))?.data)?;
+        }
+        Ok(self)
+    }
+
+    pub fn config(&self, setting: &Setting, node: usize) -> PathBuf {
+        self.folder.join(setting.network.name(node)).join("node.toml")
+    }
+
+    pub fn launch(&self, setting: &Setting, node: usize, logs: &Path) -> anyhow::Result<Launch> {
+        let name = setting.network.name(node);
+        Ok(Launch {
+            program: std::env::current_exe()?,
+            config: self.config(setting, node),
+            network_file: self.folder.join("network.toml"),
+            log: logs.join(format!("{name}.log")),
+            arguments: setting.node_arguments[node].clone(),
+        })
+    }
+
+    /// Writes a file that must outlast a loss of power.
+    pub fn write(&self, name: &str, bytes: &[u8]) -> std::io::Result<()> {
+        fs::write(self.folder.join(name), bytes)?;
+        sync(&self.folder.join(name))
+    }
+
+    fn found(setting: &Setting, host: usize, folder: &Path) -> anyhow::Result<Site> {
+        remove_folder(folder)?;
+        fs::create_dir_all(folder)?;
+        let nodes = &setting.plan.hosts[host].nodes;
+        let disk = (!nodes.is_empty()).then(|| Folder::new(folder.join("genesis"))).transpose()?;
+        let writer = disk.map(|disk| GenesisWriter::new(Arc::new(disk)));
+        let founded_ms = setting.plan.founded_unix_ms;
+        let genesis = genesis::make(&setting.wallets, setting.charter(), setting.map()?, founded_ms, writer)?;
+        let site = Site { folder: folder.into(), genesis };
+        nodes.par_iter().try_for_each(|node| site.found_node(setting, *node))?;
+        site.write("network.toml", setting.plan.network.as_bytes())?;
+        site.write("prepared", &encode(&(setting.digest(), &site.genesis)))?;
+        sync(folder)?;
+        Ok(site)
+    }
+
+    fn found_node(&self, setting: &Setting, node: usize) -> anyhow::Result<()> {
+        let name = setting.network.name(node);
+        let (home, mut config) = (self.folder.join(name), NodeConfig::new(self.genesis.hash()));
+        let (links, api) = setting.listen_at(node);
+        (config.links.listen, config.api.listen) = (Some(links), api);
+        fs::create_dir(&home)?;
+        key_file::write(&home.join(&config.key_file), &test_key(name))?;
+        config.save(&self.config(setting, node))?;
+        DataFolder::init(&home.join(&config.data), config.network, &self.folder.join("genesis"))?;
+        Ok(sync(&self.config(setting, node))?)
+    }
+}
+
+/// Syncs a file or folder, and its name.
+fn sync(path: &Path) -> std::io::Result<()> {
+    path.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
+}
+
+pub fn remove_folder(folder: &Path) -> std::io::Result<()> {
+    fs::remove_dir_all(folder).or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,135 @@
+//! One host's nodes, from their start to their stop: their faults carried out, and their use measured.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::bail;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use trellis_client::Client;
+
+use super::watch::impatient_client;
+use super::{Setting, Site};
+use crate::clock::{Clock, SECOND, micros, seconds};
+use crate::faults::Patient;
+use crate::measure::{Meter, Usage};
+
+const READ_EVERY: u64 = 2 * SECOND;
+/// The first ledger may be agreed by a bare quorum, before the other links are up.
+const WARM_LEDGERS: u64 = 2;
+
+/// Dropping it kills the nodes.
+pub struct Ward {
+    beds: Vec<Bed>,
+}
+
+struct Bed {
+    node: usize,
+    client: Client,
+    patient: Arc<Mutex<Patient>>,
+}
+
+/// By node: the first thing that went wrong with it.
+pub type Troubles = BTreeMap<usize, String>;
+
+impl Ward {
+    pub fn open(setting: &Setting, host: usize, site: &Site, logs: &Path) -> anyhow::Result<Ward> {
+        std::fs::create_dir_all(logs)?;
+        let bed = |&node: &usize| {
+            let patient = Patient::admit(setting.schedule.clone(), node, site.launch(setting, node, logs)?)?;
+            Ok(Bed { node, client: impatient_client(&setting.url(node))?, patient: Arc::new(Mutex::new(patient)) })
+        };
+        Ok(Ward { beds: setting.plan.hosts[host].nodes.iter().map(bed).collect::<anyhow::Result<_>>()? })
+    }
+
+    /// Waits until every node serves ledgers that were agreed.
+    pub async fn warm_up(&self, setting: &Setting, deadline: Instant) -> anyhow::Result<()> {
+        for bed in &self.beds {
+            let name = setting.network.name(bed.node);
+            loop {
+                let latest = bed.client.latest_ledger().await;
+                if latest.as_ref().is_ok_and(|latest| latest.header.sequence >= WARM_LEDGERS) {
+                    break;
+                }
+                if let Some((node, trouble)) = self.ended().pop_first() {
+                    bail!("{} did not start: {trouble}", setting.network.name(node));
+                }
+                if Instant::now() >= deadline {
+                    let why = latest.map_or_else(|error| error.to_string(), |_| "no ledgers close".into());
+                    bail!("{name} was not ready in time: {why}");
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Carries out the faults from `from_s` on. Returns when the last has ended.
+    pub async fn treat(&self, clock: Clock, from_s: f64) -> Troubles {
+        let outcomes = join_all(self.beds.iter().map(|bed| bed.treat(clock, from_s))).await;
+        self.troubles(outcomes)
+    }
+
+    /// Reads each node's meter from the start of the run until `until_s`.
+    pub async fn measure(&self, clock: Clock, until_s: f64) -> BTreeMap<usize, Usage> {
+        let usages = join_all(self.beds.iter().map(|bed| bed.measure(clock, micros(until_s)))).await;
+        self.beds.iter().map(|bed| bed.node).zip(usages).collect()
+    }
+
+    /// The nodes that have ended by themselves.
+    pub fn ended(&self) -> Troubles {
+        self.troubles(self.beds.iter().map(|bed| bed.patient.lock().check_alive()).collect())
+    }
+
+    pub async fn close(self) -> Troubles {
+        let stop = |Bed { node, patient, .. }| async move {
+            let patient = Arc::into_inner(patient)?.into_inner();
+            let trouble = spawn_blocking(|| patient.discharge()).await.ok()?.err()?;
+            Some((node, format!("{trouble:#}")))
+        };
+        join_all(self.beds.into_iter().map(stop)).await.into_iter().flatten().collect()
+    }
+
+    fn troubles(&self, outcomes: Vec<anyhow::Result<()>>) -> Troubles {
+        let of_bed = |(bed, outcome): (&Bed, anyhow::Result<()>)| Some((bed.node, format!("{:#}", outcome.err()?)));
+        self.beds.iter().zip(outcomes).filter_map(of_bed).collect()
+    }
+}
+
+impl Bed {
+    async fn treat(&self, clock: Clock, from_s: f64) -> anyhow::Result<()> {
+        let mut moments = self.patient.lock().moments();
+        if from_s > 0.0 {
+            // A host that resumes puts its nodes under the faults that are going on, and repeats no kill.
+            moments.retain(|moment| *moment > from_s);
+            moments.insert(0, from_s);
+        }
+        for moment in moments {
+            clock.until(micros(moment)).await;
+            let patient = self.patient.clone();
+            spawn_blocking(move || patient.lock().treat(moment)).await??;
+        }
+        Ok(())
+    }
+
+    async fn measure(&self, clock: Clock, until: u64) -> Usage {
+        let (mut meter, mut at) = (Meter::default(), 0);
+        loop {
+            clock.until(at).await;
+            let (now, pid) = (clock.now(), self.patient.try_lock().and_then(|patient| patient.process_id()));
+            if let Some(pid) = pid {
+                meter.read(pid, &self.client, seconds(now)).await;
+            }
+            if now >= until {
+                return meter.usage;
+            }
+            // Each node has its own offset, so that a machine's nodes are not all asked at the same instant.
+            let offset = self.node as u64 * 13_001 % READ_EVERY;
+            at = until.min((now / READ_EVERY + 1) * READ_EVERY + offset);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Each phase's figures, and whether it met its expectations.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::check::Findings;
+use crate::clock::{SECOND, seconds};
+use crate::measure::{Latencies, PhaseTally, SLICE_S, TICK, Tally};
+use crate::network::Network;
+use crate::run::Setting;
+use crate::workload::{Phase, Workload};
+
+const WINDOW_S: u64 = 30;
+const STALL_TICKS: u64 = 10 * SECOND / TICK;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct PhaseFigures {
+    pub name: String,
+    pub due: u64,
+    pub confirmed: u64,
+    pub p50_s: f64,
+    pub p99_s: f64,
+    pub max_s: f64,
+    pub worst_firm_p99_s: f64,
+    pub worst_30s_p99_s: f64,
+    /// Confirmations heard during the phase, whenever they were due.
+    pub confirmed_per_s: f64,
+    pub firms: BTreeMap<String, FirmFigures>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FirmFigures {
+    pub due: u64,
+    pub confirmed_share: f64,
+    pub p50_s: f64,
+    pub p99_s: f64,
+}
+
+pub fn figures(setting: &Setting, tally: &Tally, findings: &mut Findings) -> Vec<PhaseFigures> {
+    check_stalls(&setting.workload, tally, findings);
+    let nothing = PhaseTally::default();
+    let of_phase = |(number, phase): (usize, &Phase)| {
+        let tally = tally.phases.get(number).unwrap_or(&nothing);
+        let figures = PhaseFigures::new(&setting.network, phase, tally);
+        check_expectations(phase, tally, &figures, findings);
+        figures
+    };
+    setting.workload.phases.iter().enumerate().map(of_phase).collect()
+}
+
+impl PhaseFigures {
+    fn new(network: &Network, phase: &Phase, tally: &PhaseTally) -> PhaseFigures {
+        let all: Latencies = tally.slices.values().sum();
+        let of_firm = |(firm, (waits, confirmed)): (&u16, &(Latencies, u64))| {
+            let (due, p50_s, p99_s) = (waits.count(), waits.quantile_s(0.5), waits.quantile_s(0.99));
+            let figures = FirmFigures { due, confirmed_share: *confirmed as f64 / due as f64, p50_s, p99_s };
+            (network.file.firms[usize::from(*firm)].name.clone(), figures)
+        };
+        let firms: BTreeMap<String, FirmFigures> = tally.firms.iter().map(of_firm).collect();
+        let (slices, width) = ((phase.duration_s / SLICE_S as f64).ceil() as u64, WINDOW_S / SLICE_S);
+        let window = |first| tally.slices.range(first..first + width).map(|(_, waits)| waits).sum::<Latencies>();
+        PhaseFigures {
+            name: phase.name.clone(),
+            due: all.count(),
+            confirmed: tally.firms.values().map(|(_, confirmed)| confirmed).sum(),
+            p50_s: all.quantile_s(0.5),
+            p99_s: all.quantile_s(0.99),
+            max_s: all.quantile_s(1.0),
+            worst_firm_p99_s: firms.values().map(|firm| firm.p99_s).fold(0.0, f64::max),
+            worst_30s_p99_s: (0..=slices.saturating_sub(width))
+                .map(|first| window(first).quantile_s(0.99))
+                .fold(0.0, f64::max),
+            confirmed_per_s: tally.confirmations as f64 / phase.duration_s,
+            firms,
+        }
+    }
+}
+
+fn check_expectations(phase: &Phase, tally: &PhaseTally, figures: &PhaseFigures, findings: &mut Findings) {
+    let PhaseFigures { name, due, confirmed, p99_s, confirmed_per_s, .. } = figures;
+    if let Some(bound_s) = phase.p99_s {
+        if *p99_s > bound_s {
+            findings.miss(format!("phase {name}: p99 is {p99_s} s, over the bound of {bound_s} s"));
+        }
+        if confirmed < due {
+            findings.miss(format!("phase {name}: {} of {due} payments were never confirmed", due - confirmed));
+        }
+    }
+    if let Some(floor) = phase.min_rate.filter(|floor| confirmed_per_s < floor) {
+        findings.miss(format!("phase {name}: {confirmed_per_s:.0} confirmations a second, under the floor of {floor}"));
+    }
+    if tally.rivals_unrejected > 0 {
+        findings.miss(format!("phase {name}: {} double spends were never told so", tally.rivals_unrejected));
+    }
+}
+
+/// A stall is time without a confirmation while some payment waits for one. It may span phases.
+fn check_stalls(workload: &Workload, tally: &Tally, findings: &mut Findings) {
+    let (mut waiting, mut quiet) = (0, 0);
+    for (at, tick) in (0..).step_by(TICK as usize).zip(&tally.ticks) {
+        waiting = waiting + tick.due - tick.confirmed - tick.failed;
+        let mut phases = workload.timed_phases();
+        let phase = phases.find(|(start_s, phase)| seconds(at) < start_s + phase.duration_s).map(|(_, phase)| phase);
+        let Some(phase) = phase else { return };
+        quiet = if tick.confirmed > 0 || waiting == 0 || phase.may_stall { 0 } else { quiet + 1 };
+        if quiet == STALL_TICKS {
+            findings.miss(format!(
+                "phase {}: nothing was confirmed in the 10 s up to {} s",
+                phase.name,
+                seconds(at + TICK)
+            ));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The report for a person: the phases, the costs, and what went wrong.
+
+use super::Fields;
+use super::costs::Costs;
+use crate::report::Report;
+
+/// The rest are in the file.
+const MISSES_SHOWN: usize = 20;
+
+pub fn print(Report { passed, violations, fields }: &Report<Fields>) {
+    let Fields { options, validators, wallets, ledgers, ledger_ms, seed, load, findings, .. } = fields;
+    let scale = options.scale;
+    println!("{} with {}, seed {seed}", options.network.display(), options.workload.display());
+    println!("scale: rate {}, wallets {}, time {}", scale.rate, scale.wallets, scale.time);
+    println!("{validators} validators, {wallets} wallets, {ledgers} ledgers of {ledger_ms} ms\n");
+    print_phases(fields);
+    print_costs(&fields.costs);
+    println!(
+        "the load: {:.0} µs of CPU a payment; late by {:.3} s at p99, {:.3} s at most",
+        load.cpu_us_per_payment, load.late_p99_s, load.late_max_s
+    );
+    println!(
+        "faults: {} done, {} skipped, {} from outside",
+        fields.faults_done, fields.faults_skipped, fields.outside_faults
+    );
+    fields.skipped.iter().for_each(|skipped| println!("  skipped: {skipped}"));
+    if let Some(slowest_s) = fields.catch_ups.iter().filter_map(|catch_up| catch_up.took_s).reduce(f64::max) {
+        println!("  the slowest node caught up {slowest_s:.1} s after its fault");
+    }
+    for (promise, breaches) in &findings.broken {
+        println!("\nBROKEN {} times: {promise:?}", breaches.count);
+        breaches.examples.iter().for_each(|example| println!("  {example}"));
+    }
+    findings.misses.iter().take(MISSES_SHOWN).for_each(|miss| println!("MISSED: {miss}"));
+    println!("\n{}, with {violations} violations", if *passed { "PASSED" } else { "FAILED" });
+}
+
+fn print_phases(fields: &Fields) {
+    println!("{:<20}      due confirmed  a second   p50 s   p99 s   max s  worst firm  worst 30 s", "phase");
+    for phase in &fields.phases {
+        print!("{:<20}{:>9}{:>10}{:>10.0}", phase.name, phase.due, phase.confirmed, phase.confirmed_per_s);
+        print!("{:>8.2}{:>8.2}{:>8.2}", phase.p50_s, phase.p99_s, phase.max_s);
+        println!("{:>12.2}{:>12.2}", phase.worst_firm_p99_s, phase.worst_30s_p99_s);
+    }
+}
+
+fn print_costs(costs: &Costs) {
+    println!(
+        "\nthe median validator: {:.1} µs a payment (a signature is {:.1}), {:.0} bytes received a payment (of {:.0}), \
+         {:.0} messages a ledger, {:.0} MB",
+        costs.cpu_us_per_payment,
+        costs.signature_floor_us,
+        costs.received_bytes_per_payment,
+        costs.mean_payment_bytes,
+        costs.messages_per_ledger,
+        costs.anonymous_rss_mb
+    );
+    for (which, name) in [("median", &costs.median_validator), ("busiest", &costs.busiest_validator)] {
+        let Some((name, node)) = name.as_ref().and_then(|name| costs.by_node.get_key_value(name)) else { continue };
+        let threads = node.thread_cpu_us_per_payment.iter().filter(|(_, cpu_us)| **cpu_us >= 0.05);
+        let threads: Vec<String> = threads.map(|(thread, cpu_us)| format!("{thread} {cpu_us:.1}")).collect();
+        println!("  µs by thread, {which} ({name}): {}", threads.join(", "));
+    }
+    if let Some((name, node)) = costs.busiest_uploader.as_ref().and_then(|name| costs.by_node.get_key_value(name)) {
+        let (bytes, peak) = (node.sent_bytes_per_payment, node.peak_upload_mbit_s);
+        println!("most upload ({name}): {bytes:.0} bytes a payment, {peak:.0} Mbit/s at its peak");
+    }
+    let first_ballot = 100.0 * costs.first_ballot_share;
+    println!("{first_ballot:.1}% of ledgers took one ballot; validators fetched {} instead", costs.ledgers_fetched);
+}

@@ -1,0 +1,127 @@
+//! The test wallets. All that a wallet starts with follows from its number, so thirty million take no memory.
+
+mod keys;
+mod purses;
+
+use std::ops::Range;
+
+use trellis_ledger::{AssetId, Output};
+
+pub use keys::WalletKeys;
+pub use purses::Purses;
+
+use crate::workload::Workload;
+
+/// A wallet's number. The businesses come first.
+pub type Wallet = u32;
+
+/// An output that a wallet can spend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Coin {
+    pub number: u64,
+    pub asset: AssetId,
+    pub amount: u64,
+}
+
+pub struct Wallets {
+    pub count: u32,
+    pub businesses: u32,
+    pub keys: WalletKeys,
+    /// By [`AssetId`].
+    pub asset_codes: Vec<String>,
+    outputs: u64,
+    business_outputs: u64,
+    /// For each asset, the share of wallets that start with it or with an earlier one.
+    shares_up_to: Vec<f64>,
+    amount: u64,
+    seed: u64,
+}
+
+impl Wallets {
+    pub fn new(workload: &Workload) -> Wallets {
+        let asked = &workload.wallets;
+        let total: f64 = asked.assets.values().sum();
+        let shares_up_to = asked.assets.values().scan(0.0, |sum, weight| {
+            *sum += weight;
+            Some(*sum / total)
+        });
+        let mut wallets = Wallets {
+            count: asked.count,
+            businesses: asked.businesses,
+            keys: WalletKeys::new(asked.count),
+            asset_codes: asked.assets.keys().cloned().collect(),
+            outputs: asked.outputs.into(),
+            business_outputs: asked.business_outputs.into(),
+            shares_up_to: shares_up_to.collect(),
+            amount: 0,
+            seed: workload.seed,
+        };
+        // As much as supplies allow, because every payment divides its money and none of the parts may be 0.
+        wallets.amount = u64::MAX / 2 / wallets.output_count().max(1);
+        wallets
+    }
+
+    /// How many outputs the genesis has.
+    pub fn output_count(&self) -> u64 {
+        self.first_output(self.count)
+    }
+
+    /// The one asset that the wallet starts with.
+    pub fn asset_of(&self, wallet: Wallet) -> AssetId {
+        let draw = fraction(scramble(scramble(self.seed) ^ u64::from(wallet)));
+        self.shares_up_to.partition_point(|share| *share <= draw) as AssetId
+    }
+
+    pub fn first_coins(&self, wallet: Wallet) -> impl Iterator<Item = Coin> + use<> {
+        let (asset, amount) = (self.asset_of(wallet), self.amount);
+        (self.first_output(wallet)..self.first_output(wallet + 1)).map(move |number| Coin { number, asset, amount })
+    }
+
+    /// The outputs of the genesis that have these numbers. Many at once cost far less than one by one.
+    pub fn first_outputs(&self, numbers: impl Iterator<Item = u64>) -> Vec<Output> {
+        let owners: Vec<Wallet> = numbers.map(|number| self.first_owner(number)).collect();
+        let runs = || owners.chunk_by(PartialEq::eq);
+        let keys = self.keys.public(runs().map(|run| run[0]));
+        let mut outputs = Vec::with_capacity(owners.len());
+        for (run, owner) in runs().zip(keys) {
+            let output = Output { owner, asset: self.asset_of(run[0]), amount: self.amount };
+            outputs.extend(std::iter::repeat_n(output, run.len()));
+        }
+        outputs
+    }
+
+    fn first_output(&self, wallet: Wallet) -> u64 {
+        let businesses = wallet.min(self.businesses);
+        u64::from(businesses) * self.business_outputs + u64::from(wallet - businesses) * self.outputs
+    }
+
+    fn first_owner(&self, number: u64) -> Wallet {
+        match number.checked_sub(self.first_output(self.businesses)) {
+            None => (number / self.business_outputs) as Wallet,
+            Some(past) => self.businesses + (past / self.outputs) as Wallet,
+        }
+    }
+}
+
+/// The wallets that one load generator pays from and to, as a part of the interval from 0 to 1.
+#[derive(Clone, Debug)]
+pub struct Slice(pub Range<f64>);
+
+impl Slice {
+    pub const ALL: Slice = Slice(0.0..1.0);
+
+    /// Multiples of the golden ratio spread so evenly that a slice has its share even of the first few, hot, wallets.
+    pub fn has(&self, wallet: Wallet) -> bool {
+        self.0.contains(&fraction(u64::from(wallet).wrapping_mul(GOLDEN)))
+    }
+}
+
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+
+fn scramble(word: u64) -> u64 {
+    (0..3).fold(word, |word, _| (word ^ (word >> 29)).wrapping_add(1).wrapping_mul(GOLDEN))
+}
+
+fn fraction(word: u64) -> f64 {
+    (word >> 11) as f64 / (1u64 << 53) as f64
+}
