@@ -2,6 +2,7 @@
 //!
 //! Exit codes: 0 when what was asked holds or was done, 1 when it does not hold, 2 for bad input.
 
+mod audit;
 mod devnet;
 mod files;
 mod founding;
@@ -42,6 +43,8 @@ enum Command {
     Node(node::Args),
     /// Show whether a node is in sync, whom it hears, and whom it is waiting for
     Status(status::Args),
+    /// Replay a node's history from the genesis, check everything, and name the first thing wrong
+    Audit(audit::Args),
     /// Founding, step 1: make a firm's keys and its public file
     Firm(founding::firm::Args),
     /// Founding, step 2: assemble the genesis from all firms' public files, if it is safe
@@ -64,6 +67,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Wallet(args) => wallet::run(args),
         Command::Node(args) => node::run(&args),
         Command::Status(args) => status::run(&args),
+        Command::Audit(args) => audit::run(&args),
         Command::Firm(args) => founding::firm::run(&args),
         Command::Genesis(args) => founding::genesis::run(&args),
         Command::Init(args) => founding::init::init(&args),

@@ -108,6 +108,9 @@ impl Report {
                 .extend([("can lose", firms_margin.describe("firm")), ("or", validators_margin.describe("validator"))]);
         }
         lines.extend(self.status.passed_over.iter().map(|(peer, why)| ("passes over", format!("{peer}: {why}"))));
+        if self.status.missing_pieces > 0 {
+            lines.push(("fetching", format!("{} missing or damaged pieces of history", self.status.missing_pieces)));
+        }
         lines.push(("payments", format!("{} pending", self.status.pending_payments)));
         lines
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use trellis_ledger::Hash;
 
+use crate::ArchiveConfig;
 use crate::api::ApiConfig;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub struct NodeConfig {
     pub links: LinksConfig,
     #[serde(default)]
     pub api: ApiConfig,
+    #[serde(default)]
+    pub archive: ArchiveConfig,
     #[serde(default)]
     pub log: LogConfig,
 }
@@ -89,6 +92,14 @@ const NOTES: &[(&str, &str, &str, &str)] = &[
     ("api", "open_test_network", "Listen beyond loopback without TLS or tokens. Only for a private test network.", ""),
     ("api", "allow_origins", "Web pages that may call the API, such as \"https://wallet.example\".", ""),
     ("api", "indexes", "Keep indexes, to answer for addresses and old payments. By default only watchers do.", "true"),
+    (
+        "archive",
+        "location",
+        "Move old history to this folder, or to s3://bucket/prefix with credentials, region and endpoint from the\n\
+         usual AWS_ variables. The node goes on serving it from there. By default all history stays in `data`.",
+        "\"s3://ledger-history/this-node\"",
+    ),
+    ("archive", "keep_mb", "How much of the newest history stays in `data` all the same.", ""),
     ("log", "level", "One of error, warn, info and debug.", ""),
     ("log", "json", "Write each line as a JSON object.", ""),
 ];
@@ -103,6 +114,7 @@ impl NodeConfig {
             override_amnesia_from: None,
             links: LinksConfig::default(),
             api: ApiConfig::default(),
+            archive: ArchiveConfig::default(),
             log: LogConfig::default(),
         }
     }
@@ -120,6 +132,7 @@ impl NodeConfig {
         for path in [&mut config.key_file, &mut config.data].into_iter().chain(tls_files) {
             *path = folder.join(&path);
         }
+        config.archive.start_from(folder);
         Ok(config)
     }
 

@@ -22,6 +22,8 @@ pub enum NodeError {
          list some of the network's nodes under `seeds` in the configuration"
     )]
     NoSeeds,
+    #[error("the archive {location} cannot be used: {problem}; correct [archive] in the configuration")]
+    Archive { location: String, problem: String },
     #[error(transparent)]
     Api(#[from] ApiConfigError),
     #[error(transparent)]

@@ -9,6 +9,7 @@
 //! [`DataFolder::init`] founds a node, once. [`run`] runs it.
 
 pub mod api;
+mod archive;
 mod checker;
 mod clock;
 mod config;
@@ -28,6 +29,7 @@ mod run;
 mod threads;
 mod turns;
 
+pub use archive::ArchiveConfig;
 pub use config::{ConfigError, LinksConfig, LogConfig, LogLevel, NodeConfig};
 pub use error::NodeError;
 pub use folder::{DataFolder, FolderError, FolderProblem};

@@ -101,6 +101,7 @@ fn of_status(status: &Status) -> Registry {
         ("linked_peers", "Nodes that it has a link with", status.linked.len() as f64),
         ("present_validators", "Validators that keep up with the ledgers", status.present.len() as f64),
         ("passed_over_peers", "Peers that it passes over for now", status.passed_over.len() as f64),
+        ("missing_pieces", "Chunks of the genesis and damaged ledgers being fetched", status.missing_pieces as f64),
         ("pending_payments", "Payments taken on and not yet answered for good", status.pending_payments as f64),
     ] {
         registry.register(name, help, ConstGauge::new(value));

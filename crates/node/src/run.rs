@@ -73,7 +73,8 @@ impl Node {
             let Some(genesis) = self.fetch_genesis(&mut stopped).await? else { return Ok(()) };
             write_genesis(disk.clone(), &genesis, &[])?;
         }
-        let Opened { store, recovered, chores } = Store::open(disk, Options::new(&self.key))?;
+        let options = Options { archiving: self.config.archive.open()?, ..Options::new(&self.key) };
+        let Opened { store, recovered, chores } = Store::open(disk, options)?;
         let (found, wanted) = (recovered.state.network(), self.config.network);
         if found != wanted {
             let problem = FolderProblem::Network { found, wanted };

@@ -92,6 +92,9 @@ pub trait History: Send + Sync {
 
     /// As they were appended. A signer may have sent a bad signature of its own, so readers verify them.
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError>;
+
+    /// Without those that were moved to an archive, for which the replica's own thread must never wait.
+    fn seals_at_hand(&self, sequence: u64) -> Result<Vec<Seal>, StorageError>;
 }
 
 /// What a store found on its disk, all of it durable by now.

@@ -13,6 +13,7 @@ use crate::disk::Handle;
 use crate::library::Library;
 use crate::log::{self, Position};
 use crate::outputs;
+use crate::scrub::{Scrub, survey};
 
 pub(crate) enum Chore {
     Checkpoint {
@@ -25,6 +26,9 @@ pub(crate) enum Chore {
     Archive(u64),
     /// Makes lost entries of the index again from the log.
     Reindex,
+    Scrub,
+    /// Looks for more damage on both sides of this ledger.
+    Survey(u64),
 }
 
 /// It holds at most one chore of each kind.
@@ -90,12 +94,19 @@ impl Queue {
 }
 
 /// Run them from one thread at a time, and let the last one end before the folder is opened again.
-pub struct Chores(pub(crate) Arc<Library>);
+pub struct Chores {
+    library: Arc<Library>,
+    scrub: Mutex<Scrub>,
+}
 
 impl Chores {
+    pub(crate) fn new(library: Arc<Library>) -> Chores {
+        Chores { scrub: Mutex::new(Scrub::new(&library)), library }
+    }
+
     /// Runs chores as they come, until the store is dropped.
     pub fn run(&self) {
-        let queue = &self.0.queue;
+        let queue = &self.library.queue;
         while !queue.is_closed() {
             queue.changed.wait_while(&mut queue.board.lock(), |board| board.waiting.is_empty() && !board.closed);
             self.run_one();
@@ -104,7 +115,7 @@ impl Chores {
 
     /// Runs the next chore, and returns whether there was one. If it fails, so does the store's next sync.
     pub fn run_one(&self) -> bool {
-        let queue = &self.0.queue;
+        let queue = &self.library.queue;
         let Some(chore) = queue.board.lock().waiting.pop_front() else { return false };
         match self.carry_out(chore) {
             Ok(()) => {}
@@ -115,7 +126,7 @@ impl Chores {
     }
 
     fn carry_out(&self, chore: Chore) -> Result<(), StorageError> {
-        let library = &*self.0;
+        let library = &*self.library;
         match chore {
             Chore::Checkpoint { checkpoint, outputs } => {
                 checkpoint.save(library, &outputs)?;
@@ -124,6 +135,7 @@ impl Chores {
                     library.queue.add(Chore::Archive(checkpoint.tail.segment.into()));
                 }
                 library.queue.add(Chore::Compact(Box::new(checkpoint.state)));
+                library.queue.add(Chore::Scrub);
             }
             Chore::Compact(state) => outputs::compact(library, &state)?,
             Chore::Archive(below) => {
@@ -134,6 +146,8 @@ impl Chores {
                 }
             }
             Chore::Reindex => reindex(library)?,
+            Chore::Scrub => self.scrub.lock().round(library)?,
+            Chore::Survey(damaged) => survey(library, damaged)?,
         }
         Ok(())
     }

@@ -32,6 +32,7 @@ mod name;
 mod open;
 mod options;
 mod outputs;
+mod scrub;
 mod store;
 
 pub use archive::{Archive, Archiving};

@@ -12,8 +12,8 @@ use trellis_replica::{History, StorageError};
 use crate::chores::{Chore, Queue};
 use crate::damage::Damage;
 use crate::disk::Files;
-use crate::log::{Index, LedgerEntry, Reader};
-use crate::{Options, outputs};
+use crate::log::{Index, LedgerEntry, Place, Reader};
+use crate::{Name, Options, outputs};
 
 pub(crate) struct Library {
     pub files: Files,
@@ -59,6 +59,10 @@ impl Library {
         self.index.ledgers.get(sequence)?.map_or(Ok(None), |entry| self.reader.ledger(&entry))
     }
 
+    fn last_seals(&self, sequence: u64) -> Result<Option<Place>, StorageError> {
+        if sequence > self.tip() { Ok(None) } else { self.index.seals.get(sequence) }
+    }
+
     fn entry(&self, sequence: u64) -> Result<Option<LedgerEntry>, StorageError> {
         if sequence == 0 || sequence > self.tip() {
             return Ok(None);
@@ -101,8 +105,8 @@ impl History for Library {
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
         let Some(entry) = self.entry(sequence)? else { return Ok(None) };
         let ledger = self.reader.ledger(&entry)?;
-        if ledger.is_none() {
-            self.damage.lock().note_ledger(sequence);
+        if ledger.is_none() && self.damage.lock().note_ledger(sequence) {
+            self.queue.add(Chore::Survey(sequence));
         }
         Ok(ledger)
     }
@@ -113,9 +117,11 @@ impl History for Library {
     }
 
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
-        if sequence > self.tip() {
-            return Ok(Vec::new());
-        }
-        self.reader.seals(sequence, self.index.seals.get(sequence)?)
+        self.reader.seals(sequence, self.last_seals(sequence)?, |_| Ok(true))
+    }
+
+    fn seals_at_hand(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
+        let is_at_hand = |segment: u32| Ok(self.files.open(Name::Log(segment.into()))?.is_some());
+        self.reader.seals(sequence, self.last_seals(sequence)?, is_at_hand)
     }
 }

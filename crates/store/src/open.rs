@@ -85,7 +85,7 @@ impl Store {
         let mut proposals = tail.proposals;
         proposals.retain(|proposal| proposal.value.sequence == state.tip().sequence + 1);
         let journal = store.journal.as_ref().map(|journal| journal.journal().clone());
-        Ok(Opened { store, recovered: Recovered { state, batches, proposals, journal }, chores: Chores(library) })
+        Ok(Opened { store, recovered: Recovered { state, batches, proposals, journal }, chores: Chores::new(library) })
     }
 }
 

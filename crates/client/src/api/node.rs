@@ -47,6 +47,8 @@ pub struct NodeStatus {
     pub applied: u64,
     pub slot: SlotStatus,
     pub catch_up: Option<CatchUpStatus>,
+    /// Chunks of the genesis and damaged ledgers that it is fetching.
+    pub missing_pieces: u64,
     /// It signs nothing up to this slot.
     pub fence: u64,
     /// Nodes that it has a link with.

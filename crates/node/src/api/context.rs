@@ -4,6 +4,7 @@
 //! tip at some moment during the request, whether it comes from the replica, the log or the indexes. So no read that
 //! begins after another has ended can reflect an earlier ledger.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Genesis, Hash, Header, Ledger, PublicKey};
+use trellis_ledger::{Genesis, Hash, Header, Ledger, PublicKey, Seal};
 use trellis_replica::{Halt, History, MapHistory, Now, Replica, TryLater};
 
 use super::body::{Budget, JSON};
@@ -136,6 +137,14 @@ impl Api {
 
     pub fn history(&self) -> &dyn History {
         &**self.handle.history()
+    }
+
+    /// The replica's seals on a ledger and those in the archive, which it never waits for. Unchecked.
+    pub async fn seals(self: &Arc<Api>, sequence: u64) -> Result<(u64, Vec<Seal>), Failure> {
+        let (as_of, at_hand) = self.ask(move |replica, _| replica.seals(sequence)).await?;
+        let stored = self.work(move |api| Ok(api.history().seals(sequence).unwrap_or_default())).await?;
+        let by_signer: BTreeMap<_, _> = stored.into_iter().chain(at_hand).map(|seal| (seal.signer, seal)).collect();
+        Ok((as_of, by_signer.into_values().collect()))
     }
 
     /// Blocks, as do the two below.

@@ -99,11 +99,11 @@ impl Replica {
         }
     }
 
-    /// All the seals that we hold on one of our ledgers. Those that came straight from their signers are unchecked.
+    /// All the seals that we hold on one of our ledgers, archived ones apart. Those that came straight from their signers are unchecked.
     pub fn seals(&mut self, sequence: u64) -> Result<Vec<Seal>, Halt> {
         let Some(header) = self.header(sequence)? else { return Ok(Vec::new()) };
         let in_memory = self.seals.on(sequence).filter(|(sealed, _)| **sealed == header).map(|(_, seal)| seal);
-        let all = self.history.seals(sequence)?.into_iter().chain(in_memory).chain(self.own_seal(&header));
+        let all = self.history.seals_at_hand(sequence)?.into_iter().chain(in_memory).chain(self.own_seal(&header));
         Ok(all.map(|seal| (seal.signer, seal)).collect::<BTreeMap<_, _>>().into_values().collect())
     }
 

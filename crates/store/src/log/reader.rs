@@ -57,10 +57,17 @@ impl Reader {
         Ok((ledger.header == entry.header && ledger.check_body().is_ok()).then_some(ledger))
     }
 
-    /// Each signer's last seal, as far back as the chain can be read.
-    pub fn seals(&self, sequence: u64, mut next: Option<Place>) -> Result<Vec<Seal>, StorageError> {
+    /// Each signer's last seal, as far back as the chain can be read from segments that it `may_read`.
+    pub fn seals(
+        &self,
+        sequence: u64,
+        mut next: Option<Place>,
+        may_read: impl Fn(u32) -> Result<bool, StorageError>,
+    ) -> Result<Vec<Seal>, StorageError> {
         let mut seals = BTreeMap::new();
-        while let Some(place) = next {
+        while let Some(place) = next
+            && may_read(place.start.segment)?
+        {
             let record = self.record::<SealsRecord>(Kind::Seals, place)?;
             let Some(record) = record.filter(|record| record.sequence == sequence) else { break };
             for seal in record.seals.into_iter().rev() {

@@ -55,9 +55,8 @@ pub struct Store {
 }
 
 impl Store {
-    /// Has the next sync leave a checkpoint of `state` among the chores. It must be the state of the last ledger.
-    pub fn checkpoint(&mut self, state: &State) {
-        assert_eq!(*state.tip(), self.tip, "a checkpoint is of the last ledger");
+    /// The checkpoint becomes a chore only at the next sync, so that it is never ahead of the log.
+    fn checkpoint(&mut self, state: &State) {
         let tail = self.loose.values().map(|loose| loose.place.start).fold(self.log.end(), Ord::min);
         self.unsynced.checkpoint = Some(Box::new(Checkpoint { tail, state: state.clone() }));
         self.checkpoint_due = Due::after(&self.library.options, self.tip.sequence, self.log.appended_bytes());

@@ -67,4 +67,5 @@ fn a_node_runs_without_its_archive_and_says_what_it_lacks() {
     let mut node = Node::open(&chain, &tape);
     node.run_to(chain.tip()).unwrap();
     assert!(matches!(node.store.history().ledger(1), Err(StorageError::Unreachable(_))));
+    assert_eq!(node.store.history().seals_at_hand(1), Ok(vec![]));
 }

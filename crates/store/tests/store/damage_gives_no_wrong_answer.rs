@@ -1,7 +1,7 @@
 use trellis_replica::{Missing, Storage, StorageError};
 
 use crate::chain::Chain;
-use crate::node::{Node, finished};
+use crate::node::{Node, finished, founded};
 use crate::tape::{Image, Tape};
 
 /// Reads all that there is, none of which may be wrong, and then lets the store repair itself.
@@ -114,5 +114,20 @@ fn an_output_lost_with_its_ledger_is_asked_for_first_thing_at_the_next_start() {
     let mut node = Node::open(&chain, &tape);
     assert!(!node.store.has_all_outputs());
     assert_eq!(node.mend(), [Missing::Ledger { sequence, header: chain.step(sequence).ledger.header.hash() }]);
+    node.assert_whole();
+}
+
+#[test]
+fn a_lost_segment_is_found_though_nobody_reads_it() {
+    let chain = Chain::new(400);
+    let tape = founded(&chain);
+    Node::open(&chain, &tape).run_to(16).unwrap();
+    let mut image = tape.image();
+    image.remove("log-00000001").unwrap();
+    let mut node = Node::open(&chain, &Tape::of(image));
+    while node.store.missing(1).unwrap().is_empty() {
+        node.run_to(node.tip() + 1).unwrap();
+    }
+    assert!(node.mend().len() > 1);
     node.assert_whole();
 }

@@ -99,7 +99,7 @@ pub(super) async fn ledger_bytes(api: Shared, InPath(sequence): InPath<u64>) -> 
 pub(super) async fn seals(api: Shared, InPath(sequence): InPath<u64>) -> Result<Response, Failure> {
     let view = api.served().await?;
     let header = api.work(move |api| api.header(&view, sequence)).await?;
-    let (as_of, seals) = api.ask(move |replica, _| replica.seals(sequence)).await?;
+    let (as_of, seals) = api.seals(sequence).await?;
     api.download_json(as_of, &SealedHeader { as_of, header, seals })
 }
 

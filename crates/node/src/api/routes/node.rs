@@ -30,6 +30,7 @@ pub(super) async fn node_status(api: Shared) -> Result<Json<NodeStatus>, Failure
         applied,
         slot: status.slot,
         catch_up: status.catch_up,
+        missing_pieces: status.missing_pieces,
         fence: status.fence,
         linked: status.linked,
         present: status.present,

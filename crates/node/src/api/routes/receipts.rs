@@ -106,7 +106,7 @@ async fn enough_seals(
     let (sequence, deadline) = (header.sequence, Instant::now() + SEALS_WAIT);
     let mut valid: Vec<Seal> = Vec::new();
     loop {
-        let (as_of, mut seals) = api.ask(move |replica, _| replica.seals(sequence)).await?;
+        let (as_of, mut seals) = api.seals(sequence).await?;
         seals.retain(|seal| {
             roster.validator(&seal.signer).is_some() && !valid.iter().any(|held| held.signer == seal.signer)
         });

@@ -57,6 +57,10 @@ impl History for Log {
         Ok(None)
     }
 
+    fn seals_at_hand(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
+        self.seals(sequence)
+    }
+
     fn seals(&self, _: u64) -> Result<Vec<Seal>, StorageError> {
         Ok(Vec::new())
     }

@@ -1,0 +1,111 @@
+//! `trellis audit`: replays a node's history from the genesis, trusting nothing but the network's hash.
+
+mod auditor;
+mod outputs;
+mod source;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::mpsc::sync_channel;
+
+use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+use trellis_ledger::Hash;
+
+use crate::remote::Access;
+use auditor::{Auditor, Flaw, Stop, Tally};
+use outputs::Outputs;
+use source::Source;
+
+/// Ledgers that are read ahead of the one being checked.
+const READ_AHEAD: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A node's API (http://...), or the data folder of a node that is stopped
+    source: String,
+    /// The hash of the genesis that it must have. Without this, compare the one that is printed
+    #[arg(long, value_name = "HASH")]
+    network: Option<Hash>,
+    /// Where the data folder's old segments were archived: a folder, or s3://bucket/prefix
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
+    /// A folder with room for 42 bytes for each output ever created [default: the system's temporary one]
+    #[arg(long, value_name = "FOLDER")]
+    scratch: Option<PathBuf>,
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(Serialize)]
+struct Report {
+    sound: bool,
+    network: Hash,
+    /// The first thing wrong.
+    flaw: Option<String>,
+    /// What was found sound, up to the flaw.
+    #[serde(flatten)]
+    tally: Tally,
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let source = Source::open(&args.source, args.archive.clone(), &args.access)?;
+    let scratch = args.scratch.clone().unwrap_or_else(std::env::temp_dir);
+    let outputs = Outputs::in_folder(&scratch).with_context(|| format!("cannot write in {}", scratch.display()))?;
+    let (network, mut tally) = (source.genesis.hash(), Tally::default());
+    let outcome = match args.network.filter(|wanted| *wanted != network) {
+        Some(wanted) => Err(Flaw::OtherNetwork(wanted).into()),
+        None => audit(&source, outputs, &mut tally),
+    };
+    let flaw = match outcome {
+        Ok(()) => None,
+        Err(Stop::Flaw(flaw)) => Some(flaw.to_string()),
+        Err(Stop::Failed(error)) => return Err(error.context(format!("stopped after ledger {}", tally.ledgers))),
+    };
+    let report = Report { sound: flaw.is_none(), network, flaw, tally };
+    println!("{}", if args.json { serde_json::to_string_pretty(&report)? } else { report.text() });
+    Ok(if report.sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn audit(source: &Source, outputs: Outputs, tally: &mut Tally) -> Result<(), Stop> {
+    let chunks = progress("first outputs", source.genesis.chunks.len() as u64);
+    let mut auditor = Auditor::new(&source.genesis, outputs, tally, |index| {
+        chunks.set_position(index);
+        source.chunk(index)
+    })?;
+    chunks.finish_and_clear();
+    let bar = progress("ledgers", source.tip);
+    let outcome = std::thread::scope(|scope| {
+        let (read, ledgers) = sync_channel(READ_AHEAD);
+        scope.spawn(move || (1..=source.tip).try_for_each(|sequence| read.send(source.ledger(sequence)).ok()));
+        bar.wrap_iter(ledgers.into_iter()).try_for_each(|ledger| auditor.check(ledger?))
+    });
+    bar.finish_and_clear();
+    outcome.and_then(|()| auditor.finish())
+}
+
+fn progress(what: &'static str, total: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len}, {eta} to go");
+    ProgressBar::new(total).with_style(style.expect("the template is fixed")).with_message(what)
+}
+
+impl Report {
+    fn text(&self) -> String {
+        let Tally { ledgers, header, payments_applied, payments_passed_over, sealed_through, bad_seals, supplies } =
+            &self.tally;
+        let supplies: Vec<String> = supplies.iter().map(|(code, total)| format!("{total} {code}")).collect();
+        let verdict = self.flaw.as_ref().map_or("sound".into(), |flaw| format!("NOT SOUND: {flaw}"));
+        [
+            format!("network    {}", self.network),
+            format!("checked    {ledgers} ledgers, up to the header {header}"),
+            format!("payments   {payments_applied} applied, {payments_passed_over} rightly passed over"),
+            format!("seals      a quorum's up to ledger {sealed_through}; {bad_seals} that are not valid"),
+            format!("supplies   {}, in smallest units", supplies.join(", ")),
+            verdict,
+        ]
+        .join("\n")
+    }
+}

@@ -1,0 +1,72 @@
+//! Where the history under audit comes from. `None` means that it should be there and is not.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tokio::runtime::Runtime;
+use trellis_client::Client;
+use trellis_ledger::{Genesis, Ledger, Seal, SecretKey};
+use trellis_node::{ArchiveConfig, DataFolder};
+use trellis_replica::History;
+use trellis_store::{Folder, OpenError, Options, read_genesis, read_history};
+
+use crate::remote::Access;
+
+pub struct Source {
+    pub genesis: Arc<Genesis>,
+    /// As it was when the audit began.
+    pub tip: u64,
+    kind: Kind,
+}
+
+enum Kind {
+    Folder { history: Arc<dyn History>, _lock: DataFolder },
+    Api { client: Box<Client>, runtime: Runtime },
+}
+
+impl Source {
+    pub fn open(source: &str, archive: Option<String>, access: &Access) -> Result<Source> {
+        if source.contains("://") {
+            Source::api(access.client(source)?)
+        } else {
+            Source::folder(source.as_ref(), archive)
+        }
+    }
+
+    fn api(client: Client) -> Result<Source> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let genesis = Arc::new(runtime.block_on(client.genesis())?);
+        let tip = runtime.block_on(client.latest_ledger())?.header.sequence;
+        Ok(Source { genesis, tip, kind: Kind::Api { client: Box::new(client), runtime } })
+    }
+
+    fn folder(path: &Path, location: Option<String>) -> Result<Source> {
+        let store = DataFolder::store_in(path);
+        ensure!(store.is_dir(), "{} is no node's data folder; name the one that has `store` in it", path.display());
+        let genesis = read_genesis(Arc::new(Folder::new(store)?))?.ok_or(OpenError::NoGenesis)?;
+        let folder = DataFolder::open(path, genesis.hash()).context("a running node is audited through its API")?;
+        let archiving = ArchiveConfig { location, ..ArchiveConfig::default() }.open()?;
+        let options = Options { archiving, ..Options::new(&SecretKey::from_seed(rand::random())) };
+        let history = read_history(folder.disk()?, options)?;
+        Ok(Source { genesis: history.genesis(), tip: history.tip(), kind: Kind::Folder { history, _lock: folder } })
+    }
+
+    pub fn chunk(&self, index: u64) -> Result<Option<Vec<u8>>> {
+        Ok(match &self.kind {
+            Kind::Folder { history, .. } => history.genesis_chunk(index)?,
+            Kind::Api { client, runtime } => Some(runtime.block_on(client.genesis_chunk(index))?.into()),
+        })
+    }
+
+    pub fn ledger(&self, sequence: u64) -> Result<Option<(Ledger, Vec<Seal>)>> {
+        Ok(match &self.kind {
+            Kind::Folder { history, .. } => history.ledger(sequence)?.zip(Some(history.seals(sequence)?)),
+            Kind::Api { client, runtime } => {
+                let (bytes, sealed) = runtime
+                    .block_on(async { tokio::try_join!(client.ledger_bytes(sequence), client.seals(sequence)) })?;
+                borsh::from_slice(&bytes).ok().zip(Some(sealed.seals))
+            }
+        })
+    }
+}
