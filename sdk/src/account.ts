@@ -1,0 +1,110 @@
+// One asset of a wallet: payers queue here for outputs, and the purse is kept in step with the nodes.
+
+import type { Outcome, OutputInfo } from "./api.js";
+import { TrellisError, check } from "./error.js";
+import { addressOf } from "./keys.js";
+import type { Network } from "./network.js";
+import { PATIENCE_MS } from "./nodes.js";
+import type { Output } from "./payment.js";
+import { Purse, type Reservation } from "./purse.js";
+
+/** Money that others paid in is noticed this often, and whenever the wallet is short. */
+const LISTING_LIFE_MS = 30_000;
+const MAX_PAGES = 1_024;
+
+export class Account {
+  readonly purse = new Purse();
+  /** Payers are served in order, so that small payments cannot starve a large one. */
+  #queue: Promise<unknown> = Promise.resolve();
+  #waiting = 0;
+  #wake = () => {};
+  #listAgainAtMs = 0;
+  /** The latest ledger known to have confirmed one of its payments. */
+  #confirmedIn = 0;
+
+  constructor(
+    private readonly network: Network,
+    private readonly owner: string,
+    private readonly asset: number,
+  ) {}
+
+  /** Sets outputs aside. Where that would take too many, it hands some to `merge` first. */
+  reserve(
+    need: { spend: bigint; maxInputs: number; maxChange: number },
+    merge: (reservation: Reservation, expiryMs: number) => void,
+  ): Promise<{ reservation: Reservation; expiryMs: number }> {
+    // Issuing spends an output too, so an issuer that spent its last could never issue again.
+    const keep = addressOf(this.network.genesis.assets[this.asset]!.issuer) === this.owner ? 1n : 0n;
+    const takeTurn = async () => {
+      for (let hasListed = false; ; ) {
+        const expiryMs = await this.network.expiryMs();
+        if (performance.now() >= this.#listAgainAtMs) {
+          await this.#list();
+          hasListed = true;
+        }
+        const choice = this.purse.choose({ ...need, keep, waiting: this.#waiting }, performance.now());
+        if (choice.kind === "wait") {
+          await new Promise<void>((resolve) => (this.#wake = resolve));
+        } else if (choice.kind === "short") {
+          const message = `the wallet needs ${need.spend + keep} units of asset ${this.asset} but has ${choice.available}`;
+          if (hasListed) throw new TrellisError("insufficient", message);
+          this.#listAgainAtMs = 0;
+        } else {
+          this.purse.reserve(choice);
+          if (choice.kind === "spend") return { reservation: choice, expiryMs };
+          merge(choice, expiryMs);
+        }
+      }
+    };
+    this.#waiting++;
+    const turn = this.#queue.then(takeTurn).finally(() => this.#waiting--);
+    this.#queue = turn.catch(() => {});
+    return turn;
+  }
+
+  /** Gives back outputs for which nothing was signed. */
+  release(reservation: Reservation): void {
+    this.purse.settle(reservation);
+    this.#wake();
+  }
+
+  settle(reservation: Reservation, outputs: Output[], outcome: Outcome): void {
+    // A rejection shows that the purse holds something that the ledger does not.
+    if (outcome.status === "rejected") this.#listAgainAtMs = 0;
+    if (outcome.status !== "confirmed") return this.release(reservation);
+    this.#confirmedIn = Math.max(this.#confirmedIn, outcome.ledger);
+    const numbered = outputs.map((output, place) => ({ ...output, number: outcome.first_output + place }));
+    this.purse.settle(reservation, numbered.filter((output) => this.isOwn(output)));
+    this.#wake();
+  }
+
+  /** A payment's fate cannot be learned. Its outputs stay reserved, but nobody is to wait for its change. */
+  abandon(reservation: Reservation): void {
+    this.purse.settle({ coins: [], change: reservation.change });
+    this.#wake();
+  }
+
+  isOwn(output: Output): boolean {
+    return output.owner === this.owner && output.asset === this.asset;
+  }
+
+  /** Replaces the free outputs by those that a node lists. */
+  async #list(): Promise<void> {
+    this.purse.forgetFree();
+    const [began, confirmedIn] = [performance.now(), this.#confirmedIn];
+    const wanted = Math.max(confirmedIn, (await this.network.tip()).as_of);
+    let from: number | null = 0;
+    for (let pages = 0; from !== null && pages < MAX_PAGES; pages++) {
+      const path: string = `/v1/addresses/${this.owner}/outputs?asset=${this.asset}&from=${from}&limit=1000`;
+      const page = await this.network.nodes.ask(async (node) => {
+        const page = await node.get<{ as_of: number; outputs: OutputInfo[]; next: number | null }>(path);
+        // An old listing can cost a refusal but no money, so it will do in the end.
+        check(page.as_of >= wanted || performance.now() > began + PATIENCE_MS / 2, "unavailable", "its indexes lag");
+        return page;
+      });
+      this.purse.add(page.outputs.map(({ number, amount }) => ({ number, amount: BigInt(amount) })));
+      from = page.next;
+    }
+    this.#listAgainAtMs = performance.now() + LISTING_LIFE_MS;
+  }
+}

@@ -1,0 +1,89 @@
+// Getting payments to a final answer. A request stays open until then, and `fetch` takes a connection for each, so
+// payments that are ready together travel together.
+
+import { concatBytes } from "@noble/hashes/utils.js";
+import { type Answer, type ApiError, type Outcome, outcomeOf } from "./api.js";
+import { type Node, type Nodes, Refusal, backOff, isForGood, sleep, unavailable } from "./nodes.js";
+
+/** How long one node may sit on a payment before the next gets it too: a few ledgers. */
+const WAIT_MS = 10_000;
+const GAP_MS = 100;
+/** Even the largest payments then fit in a request's body. */
+const MAX_BATCH = 128;
+
+interface Parcel {
+  bytes: Uint8Array;
+  resolve(outcome: Outcome): void;
+  reject(error: unknown): void;
+  /** The nodes that refuse even to look at it. */
+  refusals: Map<Node, unknown>;
+}
+
+export class Courier {
+  readonly #queue: Parcel[] = [];
+  #isSending = false;
+
+  constructor(private readonly nodes: Nodes) {}
+
+  /** Sends the same bytes to one node after another until one gives a final answer, however long that takes. */
+  deliver(bytes: Uint8Array): Promise<Outcome> {
+    return new Promise((resolve, reject) => {
+      this.#queue.push({ bytes, resolve, reject, refusals: new Map() });
+      if (!this.#isSending) void this.#drain();
+    });
+  }
+
+  async #drain(): Promise<void> {
+    this.#isSending = true;
+    while (this.#queue.length > 0) {
+      while (this.#queue.length > 0) {
+        const batch = new Set(this.#queue.splice(0, MAX_BATCH));
+        this.#seeThrough(batch).catch((error) => batch.forEach((parcel) => parcel.reject(error)));
+      }
+      await sleep(GAP_MS);
+    }
+    this.#isSending = false;
+  }
+
+  async #seeThrough(open: Set<Parcel>): Promise<void> {
+    for (let round = 0; ; round++) {
+      const nodes = this.nodes.round();
+      for (const node of nodes) {
+        await this.#offer(node, open).catch((error) => isForGood(error) && open.forEach((parcel) => parcel.refusals.set(node, error)));
+        for (const parcel of open) {
+          if (parcel.refusals.size === nodes.length && open.delete(parcel)) parcel.reject(unavailable(parcel.refusals));
+        }
+        if (open.size === 0) return;
+      }
+      await backOff(round);
+    }
+  }
+
+  async #offer(node: Node, open: Set<Parcel>): Promise<void> {
+    const parcels = [...open];
+    const read = async (reply: Response) => {
+      for await (const line of lines(reply)) {
+        const { index, answer, error }: { index: number; answer?: Answer; error?: ApiError } = JSON.parse(line);
+        const [parcel, outcome] = [parcels[index], answer && outcomeOf(answer)];
+        if (parcel && outcome && open.delete(parcel)) {
+          this.nodes.prefer(node);
+          parcel.resolve(outcome);
+        } else if (error && !error.retry) {
+          parcel?.refusals.set(node, new Refusal(error));
+        }
+      }
+    };
+    const body = new Uint8Array(concatBytes(...parcels.map((parcel) => parcel.bytes)));
+    await node.request(`/v1/submissions?wait_ms=${WAIT_MS}`, read, body, WAIT_MS);
+  }
+}
+
+async function* lines(reply: Response): AsyncGenerator<string> {
+  const reader = reply.body!.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    const pieces = (rest + chunk.value).split("\n");
+    rest = pieces.pop()!;
+    yield* pieces.filter((line) => line !== "");
+  }
+}

@@ -1,0 +1,29 @@
+/** A payment that a ledger refuses is an outcome, not an error. */
+export type ErrorKind =
+  /** An address, amount, order or encoding is not of the right form. */
+  | "malformed"
+  /** The wallet holds too little. Nothing was sent. */
+  | "insufficient"
+  /** The idempotency key was used for a different order. */
+  | "key_reused"
+  /** The other party to an exchange asked for a signature on something that was not agreed. Nothing was signed. */
+  | "unfair"
+  /** A receipt does not prove what it should. */
+  | "unproved"
+  /** No node gave a usable reply. From `pay`, call again with the same idempotency key. */
+  | "unavailable"
+  /** The journal is damaged, or in use by another wallet. */
+  | "journal";
+
+export class TrellisError extends Error {
+  constructor(
+    readonly kind: ErrorKind,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+export function check(holds: unknown, kind: ErrorKind, message: string): asserts holds {
+  if (!holds) throw new TrellisError(kind, message);
+}

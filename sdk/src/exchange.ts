@@ -1,0 +1,52 @@
+// An exchange is one payment made of two legs, each one party's inputs and what it pays out of them. A signature covers
+// the whole, and lets it spend any of the signer's outputs, so each party must check the other's leg before signing.
+
+import { hex } from "@scure/base";
+import type { Account } from "./account.js";
+import { check } from "./error.js";
+import type { Network } from "./network.js";
+import { type Order, describe, outputsOf } from "./order.js";
+import { type Payment, encodePayment } from "./payment.js";
+
+/** The first leg sets the expiry and the reference. */
+export function joinLegs(first: Payment, second: Payment, network: Network): Payment {
+  const latestMs = second.expiryMs + network.genesis.charter.max_lifetime_ms / 2;
+  check(first.expiryMs <= latestMs, "unfair", "the draft's expiry would tie this wallet's money up for too long");
+  return {
+    ...first,
+    inputs: [...first.inputs, ...second.inputs],
+    outputs: [...first.outputs, ...second.outputs],
+    signers: [...first.signers, ...second.signers],
+    signatures: [],
+  };
+}
+
+/** What was added to `own` to make `whole`. */
+export function otherLeg(whole: Payment, own: Payment): Payment {
+  const part = (cut: <T>(items: T[], length: number) => T[]): Payment => ({
+    ...whole,
+    inputs: cut(whole.inputs, own.inputs.length),
+    outputs: cut(whole.outputs, own.outputs.length),
+    signers: cut(whole.signers, own.signers.length),
+    signatures: [],
+  });
+  const isKept = hex.encode(encodePayment(part((items, length) => items.slice(0, length)))) === hex.encode(encodePayment(own));
+  check(isKept, "unfair", "the other party changed this wallet's side of the payment");
+  return part((items, length) => items.slice(length));
+}
+
+/** Throws unless `leg` pays `wants`, and takes nothing of `owner`'s. */
+export async function checkLeg(network: Network, owner: string, accounts: Account[], leg: Payment, wants: Order): Promise<void> {
+  check(leg.supplyChanges.length === 0, "unfair", "the other party's side issues or redeems money");
+  const offered = leg.outputs.map(describe);
+  for (const wanted of outputsOf(wants).map(describe)) {
+    check(offered.includes(wanted), "unfair", `the other party's side does not pay ${wanted}`);
+    offered.splice(offered.indexOf(wanted), 1);
+  }
+  for (const input of leg.inputs) {
+    // An output that does not exist yet may turn out to be this wallet's.
+    const reply = await network.output(input);
+    const isTheirs = reply.status === "unspent" && reply.output.owner !== owner && !accounts.some(({ purse }) => purse.holds(input));
+    check(isTheirs, "unfair", `output ${input} is not known to be the other party's to spend`);
+  }
+}

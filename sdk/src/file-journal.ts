@@ -1,0 +1,85 @@
+// A journal for Node: one line of JSON for each change, with all the records also held in memory.
+
+import { type FileHandle, open, readFile, rm, writeFile } from "node:fs/promises";
+import { dirname } from "node:path";
+import { TrellisError, check } from "./error.js";
+import type { Journal, PaymentRecord } from "./journal.js";
+
+export class FileJournal implements Journal {
+  /** Lines that arrive during one sync share the next. */
+  #next?: { lines: string[]; synced: Promise<void> };
+  /** Once a write has failed, so does every later one. */
+  #last: Promise<void> = Promise.resolve();
+
+  private constructor(
+    private readonly path: string,
+    private readonly file: FileHandle,
+    private readonly records: Map<string, PaymentRecord>,
+  ) {}
+
+  static async open(path: string): Promise<FileJournal> {
+    await lock(`${path}.lock`);
+    const file = await open(path, "a+", 0o600);
+    try {
+      const bytes = await file.readFile();
+      // A line without its end was never synced, so its payment was never sent.
+      const whole = bytes.subarray(0, bytes.lastIndexOf("\n") + 1);
+      const records = new Map<string, PaymentRecord>(whole.toString().split("\n").slice(0, -1).map((line) => JSON.parse(line)));
+      await file.truncate(whole.length);
+      await file.sync();
+      const folder = await open(dirname(path));
+      await folder.sync().finally(() => folder.close());
+      return new FileJournal(path, file, records);
+    } catch (error) {
+      await Promise.all([file.close(), rm(`${path}.lock`)]);
+      throw new TrellisError("journal", `cannot use ${path}: ${error}`);
+    }
+  }
+
+  async get(key: string): Promise<PaymentRecord | undefined> {
+    return this.records.get(key);
+  }
+
+  async put(key: string, record: PaymentRecord): Promise<void> {
+    if (!this.#next) {
+      const lines: string[] = [];
+      this.#last = this.#last.then(async () => {
+        this.#next = undefined;
+        await this.file.appendFile(lines.join(""));
+        await this.file.datasync();
+      });
+      this.#next = { lines, synced: this.#last };
+    }
+    this.#next.lines.push(`${JSON.stringify([key, record])}\n`);
+    await this.#next.synced;
+    this.records.set(key, record);
+  }
+
+  async unanswered(): Promise<[string, PaymentRecord][]> {
+    return [...this.records].filter(([, record]) => !record.outcome);
+  }
+
+  async close(): Promise<void> {
+    await this.#last.finally(() => this.file.close());
+    await rm(`${this.path}.lock`);
+  }
+}
+
+/** Node has no file locks, so this is a file that names its holder, and is taken over from a process that has died. */
+async function lock(path: string): Promise<void> {
+  const holder = Number(await readFile(path, "utf8").catch(() => 0));
+  if (holder > 0 && !isAlive(holder)) await rm(path);
+  const isOurs = await writeFile(path, `${process.pid}`, { flag: "wx" }).then(
+    () => true,
+    (error) => (error.code === "EEXIST" ? false : Promise.reject(error)),
+  );
+  check(isOurs, "journal", `process ${holder} is using this journal; if it is not, delete ${path}`);
+}
+
+function isAlive(pid: number): boolean {
+  try {
+    return process.kill(pid, 0);
+  } catch (error) {
+    return (error as NodeJS.ErrnoException).code !== "ESRCH";
+  }
+}

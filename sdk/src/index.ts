@@ -1,0 +1,12 @@
+export { formatAmount, parseAmount } from "./amount.js";
+export type { HistoryEntry, Outcome } from "./api.js";
+export { BrowserJournal } from "./browser-journal.js";
+export { TrellisError, type ErrorKind } from "./error.js";
+export type { Journal, PaymentRecord } from "./journal.js";
+export { Key, addressOf, keyOf } from "./keys.js";
+export { Network, type NetworkOptions } from "./network.js";
+export type { Order } from "./order.js";
+export { decodePayment, encodePayment, paymentId, signPayment, type Output, type Payment } from "./payment.js";
+export { verifyReceipt, type Receipt } from "./receipt.js";
+export { decodeGenesis, networkOf, type Genesis } from "./genesis.js";
+export { Wallet, type Paid } from "./wallet.js";

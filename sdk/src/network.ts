@@ -1,0 +1,151 @@
+// One network, reached through several of its nodes: everything that needs no key.
+
+import { type Answer, type HistoryEntry, type Outcome, type OutputReply, type Tip, outcomeOf } from "./api.js";
+import { type Hex, hash } from "./codec.js";
+import { Courier } from "./courier.js";
+import { check } from "./error.js";
+import { type Genesis, decodeGenesis } from "./genesis.js";
+import { type Node, Nodes, sleep } from "./nodes.js";
+import type { Payment } from "./payment.js";
+import { type MapChange, type Receipt, verifyReceipt } from "./receipt.js";
+import { mapHash } from "./trust.js";
+
+const POLL_MS = 250;
+/** Several years of daily edits. */
+const MAX_MAP_CHANGES = 4_096;
+
+export interface NetworkOptions {
+  /** The hash of the genesis, from someone you trust. */
+  network: Hex;
+  /** The nodes' APIs, in the order in which to try them. At least one must keep indexes, as watchers do. */
+  nodes: string[];
+  /** Receipts must satisfy this firm's quorum set. */
+  firm: string;
+  token?: string;
+}
+
+export class Network {
+  readonly courier: Courier;
+  #expiry = { ms: 0, goodUntil: 0 };
+  /** How far this machine's clock was found to be ahead of the close times. */
+  #leadMs = 0;
+
+  private constructor(
+    readonly id: Hex,
+    readonly genesis: Genesis,
+    readonly firm: string,
+    readonly nodes: Nodes,
+  ) {
+    this.courier = new Courier(nodes);
+  }
+
+  static async connect({ network, nodes: urls, firm, token }: NetworkOptions): Promise<Network> {
+    const nodes = new Nodes(urls, token);
+    const genesis = await nodes.ask(async (node) => {
+      const bytes = new Uint8Array(await node.request("/v1/genesis", (reply) => reply.arrayBuffer()));
+      check(hash("genesis", bytes) === network, "unproved", "it belongs to another network");
+      return decodeGenesis(bytes);
+    });
+    return new Network(network, genesis, firm, nodes);
+  }
+
+  /** Ends every request. Payments that were on their way stay in their journals, for the next wallet to send. */
+  close(): void {
+    this.nodes.close();
+  }
+
+  /** The number by which payments name the asset with this code. */
+  asset(code: string): number {
+    const asset = this.genesis.assets.findIndex((asset) => asset.code === code);
+    check(asset >= 0, "malformed", `the network has no asset ${code}`);
+    return asset;
+  }
+
+  tip(): Promise<Tip> {
+    return this.nodes.ask((node) => node.get<Tip>("/v1/network"));
+  }
+
+  output(number: number): Promise<OutputReply> {
+    return this.nodes.ask((node) => node.get<OutputReply>(`/v1/outputs/${number}`));
+  }
+
+  /** In the asset's smallest unit, as of the answering node's latest ledger. */
+  balance(address: string, asset: number): Promise<bigint> {
+    return this.nodes.ask(async (node) => {
+      const tip = await node.get<Tip>("/v1/network");
+      const reply = await node.get<{ as_of: number; balances: { asset: number; amount: string }[] }>(`/v1/addresses/${address}/balances`);
+      check(reply.as_of >= tip.as_of, "unavailable", "its indexes lag");
+      return BigInt(reply.balances.find((balance) => balance.asset === asset)?.amount ?? 0);
+    });
+  }
+
+  /**
+   * Each payment that raised one of the address's balances, once, oldest first, from after `cursor` and for ever.
+   * This is the nodes' word; before handing over goods, get its `receipt`.
+   */
+  async *incoming(address: string, cursor?: string): AsyncGenerator<HistoryEntry, never> {
+    for (;;) {
+      const path = `/v1/addresses/${address}/history?order=oldest&limit=1000${cursor ? `&cursor=${cursor}` : ""}`;
+      const { entries } = await this.nodes.ask((node) => node.get<{ entries: HistoryEntry[] }>(path));
+      yield* entries.filter((entry) => entry.movements.some(({ spent, received }) => BigInt(received) > BigInt(spent)));
+      if (entries.length === 0) await sleep(POLL_MS);
+      cursor = entries.at(-1)?.cursor ?? cursor;
+    }
+  }
+
+  /** A receipt that holds for this connection's firm, with the payment that it proves. */
+  receipt(id: Hex): Promise<{ receipt: Receipt; ledger: number; payment: Payment }> {
+    return this.nodes.ask(async (node) => {
+      const { receipt, trust_map } = await node.get<{ receipt: Receipt; trust_map: Hex }>(`/v1/payments/${id}/receipt?firm=${this.firm}`);
+      if (trust_map !== mapHash(this.genesis.map)) receipt.map_changes = await mapChanges(node, receipt.header.sequence);
+      const proved = verifyReceipt(receipt, this.genesis, this.firm);
+      check(proved.id === id, "unproved", "its receipt is for another payment");
+      return { receipt, ledger: proved.ledger, payment: proved.payment };
+    });
+  }
+
+  /** An expiry for a new payment: half a lifetime past the last close time. */
+  async expiryMs(): Promise<number> {
+    if (performance.now() < this.#expiry.goodUntil) return this.#expiry.ms;
+    const lifetimeMs = this.genesis.charter.max_lifetime_ms;
+    let tip = await this.tip();
+    // After a stall the last close time is old, and an expiry reckoned from it would pass with the next ledger. Two new
+    // ledgers tell that from a wrong clock here.
+    for (const first = tip.as_of; Date.now() - tip.close_time_ms > this.#leadMs + lifetimeMs / 4; tip = await this.tip()) {
+      if (tip.as_of >= first + 2) this.#leadMs = Date.now() - tip.close_time_ms;
+      await sleep(POLL_MS);
+    }
+    this.#expiry = { ms: tip.close_time_ms + Math.floor(lifetimeMs / 2), goodUntil: performance.now() + lifetimeMs / 32 };
+    return this.#expiry.ms;
+  }
+
+  /**
+   * The fate of a payment that someone else may or may not send. If a ledger has closed after its expiry and `input`
+   * is unspent even then, it was never applied.
+   */
+  async watch(id: Hex, expiryMs: number, input: number): Promise<Outcome> {
+    for (;;) {
+      for (const node of this.nodes.round()) {
+        const look = async (): Promise<Outcome | undefined> => {
+          const outcome = outcomeOf(await node.get<Answer>(`/v1/payments/${id}`));
+          if (outcome || (await node.get<Tip>("/v1/network")).close_time_ms <= expiryMs) return outcome;
+          return (await node.get<OutputReply>(`/v1/outputs/${input}`)).status === "unspent" ? { status: "expired" } : undefined;
+        };
+        const outcome = await look().catch(() => undefined);
+        if (outcome) return outcome;
+        await sleep(POLL_MS);
+      }
+    }
+  }
+}
+
+async function mapChanges(node: Node, before: number): Promise<MapChange[]> {
+  const changes: MapChange[] = [];
+  while (changes.length < MAX_MAP_CHANGES) {
+    const page = await node.get<{ changes: MapChange[] }>(`/v1/trust/changes?after=${changes.at(-1)?.header.sequence ?? 0}`);
+    const earlier = page.changes.filter((change) => change.header.sequence < before);
+    if (earlier.length === 0) break;
+    changes.push(...earlier);
+  }
+  return changes;
+}

@@ -1,0 +1,93 @@
+// Payments: docs/protocol.md, section 2.
+
+import { concatBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { type Codec, type Hex, adapt, amount, decode, encode, hash, hex32, hex64, raw, repeat, struct, u16, u64, u8 } from "./codec.js";
+import { check } from "./error.js";
+import { type Key, addressOf, keyOf } from "./keys.js";
+
+export interface Output {
+  /** An address. */
+  owner: string;
+  asset: number;
+  amount: bigint;
+}
+
+export interface Payment {
+  expiryMs: number;
+  inputs: number[];
+  outputs: Output[];
+  supplyChanges: { asset: number; issued: bigint; redeemed: bigint }[];
+  /** Addresses. */
+  signers: string[];
+  reference: Uint8Array;
+  /** One for each signer. */
+  signatures: Hex[];
+}
+
+/** A payment counts its inputs, and its outputs, in one byte. */
+export const MAX_PARTS = 255;
+export const MAX_REFERENCE_BYTES = 64;
+
+const VERSION = 1;
+const UNSIGNED = "00".repeat(64);
+const address = adapt(hex32, addressOf, keyOf);
+const output = struct({ owner: address, asset: u16, amount });
+const supplyChange = struct({ asset: u16, issued: amount, redeemed: amount });
+const head = struct({ version: u8, inputs: u8, outputs: u8, changes: u8, signers: u8, reference: u8 });
+
+function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
+  check(counts.version === VERSION, "malformed", `the payment has version ${counts.version}, not ${VERSION}`);
+  const isInRange = counts.changes <= 4 && counts.signers <= 16 && counts.reference <= MAX_REFERENCE_BYTES;
+  check(isInRange, "malformed", "a payment has at most 4 supply changes, 16 signers and 64 bytes of reference");
+  return struct({
+    expiryMs: u64,
+    inputs: repeat(u64, counts.inputs),
+    outputs: repeat(output, counts.outputs),
+    supplyChanges: repeat(supplyChange, counts.changes),
+    signers: repeat(address, counts.signers),
+    reference: raw(counts.reference),
+    signatures: repeat(hex64, counts.signers),
+  });
+}
+
+const whole: Codec<Payment> = {
+  write(payment, out) {
+    const counts = {
+      version: VERSION,
+      inputs: payment.inputs.length,
+      outputs: payment.outputs.length,
+      changes: payment.supplyChanges.length,
+      signers: payment.signers.length,
+      reference: payment.reference.length,
+    };
+    head.write(counts, out);
+    // Those who have not signed yet have zeros.
+    const signatures = payment.signers.map((_, place) => payment.signatures[place] ?? UNSIGNED);
+    fields(counts).write({ ...payment, signatures }, out);
+  },
+  read: (take) => fields(head.read(take)).read(take),
+};
+
+export function encodePayment(payment: Payment): Uint8Array {
+  return encode(whole, payment);
+}
+
+export function decodePayment(bytes: Uint8Array): Payment {
+  return decode(whole, bytes);
+}
+
+export function paymentId(network: Hex, payment: Payment): Hex {
+  const bytes = encodePayment(payment);
+  return hash("payment", concatBytes(hex.decode(network), bytes.subarray(0, bytes.length - 64 * payment.signers.length)));
+}
+
+/** Adds the signature of `key`, which must be among the signers. */
+export function signPayment(network: Hex, payment: Payment, key: Key): Payment {
+  check(payment.signers.includes(key.address), "malformed", `${key.address} is not among the payment's signers`);
+  const signature = key.sign(paymentId(network, payment));
+  const signatures = payment.signers.map((signer, place) =>
+    signer === key.address ? signature : (payment.signatures[place] ?? UNSIGNED),
+  );
+  return { ...payment, signatures };
+}

@@ -1,0 +1,185 @@
+// A wallet: one key, the outputs that it owns, and a record of what it has signed.
+//
+// An idempotency key stands for one payment's bytes for ever. The wallet records them before anyone sees them, and never
+// signs a second under the same key, so neither a crash nor a lying node can make it pay twice.
+
+import { base64 } from "@scure/base";
+import { Account } from "./account.js";
+import { sum } from "./amount.js";
+import type { Outcome } from "./api.js";
+import type { Hex } from "./codec.js";
+import { check } from "./error.js";
+import { checkLeg, joinLegs, otherLeg } from "./exchange.js";
+import type { Journal, PaymentRecord } from "./journal.js";
+import type { Key } from "./keys.js";
+import type { Network } from "./network.js";
+import { type Order, fingerprint, outputsOf, referenceOf } from "./order.js";
+import { MAX_PARTS, type Payment, decodePayment, encodePayment, paymentId, signPayment } from "./payment.js";
+import type { Reservation } from "./purse.js";
+
+export type Paid = { id: Hex } & Outcome;
+
+/** What each side of an exchange may fill of its payment. */
+const HALF = Math.floor(MAX_PARTS / 2);
+
+interface Signed {
+  record: PaymentRecord;
+  reservation: Reservation;
+}
+
+interface Sending {
+  request: Hex;
+  /** Resolves once the record is in the journal. */
+  recorded: Promise<PaymentRecord>;
+  paid: Promise<Paid>;
+}
+
+export class Wallet {
+  readonly address: string;
+  readonly #accounts: Account[];
+  /** By idempotency key, while they have no outcome. */
+  readonly #sending = new Map<string, Sending>();
+
+  private constructor(
+    private readonly network: Network,
+    private readonly key: Key,
+    private readonly journal: Journal,
+  ) {
+    this.address = key.address;
+    this.#accounts = network.genesis.assets.map((_, asset) => new Account(network, key.address, asset));
+  }
+
+  /** Payments that the journal shows to be unanswered are sent again at once. */
+  static async open(network: Network, key: Key, journal: Journal): Promise<Wallet> {
+    const wallet = new Wallet(network, key, journal);
+    for (const [name, record] of await journal.unanswered()) {
+      const account = wallet.#account(record.asset);
+      const own = decodePayment(base64.decode(record.payment)).outputs.filter((output) => account.isOwn(output));
+      const coins = record.coins.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
+      const reservation = { coins, change: own.map((output) => output.amount) };
+      account.purse.reserve(reservation);
+      wallet.#start(name, record.request, async () => ({ record, reservation }));
+    }
+    return wallet;
+  }
+
+  /**
+   * Carries out `order` at most once under `idempotencyKey`, and gives the final answer, now and on every later call
+   * with that key. It waits out a stalled network. Ask for many at once, and they go into the same ledgers.
+   */
+  async pay(idempotencyKey: string, order: Order): Promise<Paid> {
+    return this.#once(idempotencyKey, "pay", [order], (request) => this.#sign(request, order, MAX_PARTS, async (leg) => leg)).paid;
+  }
+
+  /**
+   * Pays `gives` only if, in the same payment, the other party pays `wants`. `counterparty` takes this side, unsigned, to
+   * the other's `countersign`, and brings back what that returns.
+   */
+  async exchange(idempotencyKey: string, gives: Order, wants: Order, counterparty: (draft: Uint8Array) => Promise<Uint8Array>): Promise<Paid> {
+    const complete = async (leg: Payment) => {
+      const whole = decodePayment(await counterparty(encodePayment(leg)));
+      await checkLeg(this.network, this.address, this.#accounts, otherLeg(whole, leg), wants);
+      return whole;
+    };
+    return this.#once(idempotencyKey, "exchange", [gives, wants], (request) => this.#sign(request, gives, HALF, complete)).paid;
+  }
+
+  /**
+   * The other side of `exchange`: if `draft` pays `wants`, adds `gives` and signs. The outputs that it spends stay
+   * reserved until `paid` resolves, which is at the payment's expiry if the other party never sends it.
+   */
+  async countersign(idempotencyKey: string, draft: Uint8Array, gives: Order, wants: Order): Promise<{ payment: Uint8Array; paid: Promise<Paid> }> {
+    const theirs = decodePayment(draft);
+    const { recorded, paid } = this.#once(idempotencyKey, `countersign ${base64.encode(draft)}`, [gives, wants], async (request) => {
+      await checkLeg(this.network, this.address, this.#accounts, theirs, wants);
+      const { record, reservation } = await this.#sign(request, gives, HALF, async (leg) => joinLegs(theirs, leg, this.network));
+      return { record: { ...record, isHalfSigned: true }, reservation };
+    });
+    return { payment: base64.decode((await recorded).payment), paid };
+  }
+
+  #account(asset: number): Account {
+    const account = this.#accounts[asset];
+    check(account, "malformed", `the network has no asset ${asset}`);
+    return account;
+  }
+
+  #once(idempotencyKey: string, verb: string, orders: Order[], sign: (request: Hex) => Promise<Signed>): Sending {
+    check(idempotencyKey.length > 0, "malformed", "the idempotency key is empty");
+    const [name, request] = [`order/${idempotencyKey}`, fingerprint([this.network.id, this.address, verb], orders)];
+    const checkSame = (earlier: Hex) =>
+      check(earlier === request, "key_reused", `"${idempotencyKey}" was used for a different order; give each a key of its own`);
+    const sending = this.#sending.get(name);
+    if (sending) checkSame(sending.request);
+    return (
+      sending ??
+      this.#start(name, request, async () => {
+        const record = await this.journal.get(name);
+        if (record) checkSame(record.request);
+        return record ? { record } : sign(request);
+      })
+    );
+  }
+
+  /** Records what `prepare` gives, and sees it through. After an error its outputs stay reserved: it may yet be applied. */
+  #start(name: string, request: Hex, prepare: () => Promise<{ record: PaymentRecord; reservation?: Reservation }>): Sending {
+    const prepared = prepare();
+    const recorded = prepared.then(async ({ record, reservation }) => {
+      if (reservation) await this.journal.put(name, record);
+      return record;
+    });
+    const finish = async (): Promise<Paid> => {
+      const { record, reservation } = await prepared;
+      const [bytes, account] = [base64.decode(record.payment), this.#account(record.asset)];
+      const payment = decodePayment(bytes);
+      const id = paymentId(this.network.id, payment);
+      if (record.outcome) return { id, ...record.outcome };
+      try {
+        await recorded;
+        const outcome = await (record.isHalfSigned ? this.network.watch(id, payment.expiryMs, record.coins[0]!.number) : this.network.courier.deliver(bytes));
+        await this.journal.put(name, { ...record, outcome });
+        if (reservation) account.settle(reservation, payment.outputs, outcome);
+        return { id, ...outcome };
+      } catch (error) {
+        if (reservation) account.abandon(reservation);
+        throw error;
+      }
+    };
+    const sending = { request, recorded, paid: finish().finally(() => this.#sending.delete(name)) };
+    // Nobody need be waiting, as for a payment that was taken up again after a crash.
+    for (const step of [sending.recorded, sending.paid]) step.catch(() => {});
+    this.#sending.set(name, sending);
+    return sending;
+  }
+
+  /** Reserves outputs for `order`, lets `complete` make a whole payment of that leg, and signs it. */
+  async #sign(request: Hex, order: Order, maxParts: number, complete: (leg: Payment) => Promise<Payment>): Promise<Signed> {
+    const [account, outputs, { asset }] = [this.#account(order.asset), outputsOf(order), order];
+    check(outputs.length < maxParts, "malformed", `this order can have at most ${maxParts - 1} payees`);
+    const leg = ({ coins, change }: Reservation, expiryMs: number, paying = outputs): Payment => ({
+      expiryMs,
+      inputs: coins.map((coin) => coin.number),
+      outputs: [...paying, ...change.map((amount) => ({ owner: this.address, asset, amount }))],
+      supplyChanges: [],
+      signers: [this.address],
+      reference: paying === outputs ? referenceOf(order) : new Uint8Array(),
+      signatures: [],
+    });
+    const signed = (payment: Payment, reservation: Reservation): Signed => {
+      const bytes = base64.encode(encodePayment(signPayment(this.network.id, payment, this.key)));
+      const coins = reservation.coins.map(({ number, amount }) => ({ number, amount: `${amount}` }));
+      return { record: { request, payment: bytes, asset, coins, isHalfSigned: false }, reservation };
+    };
+    const merge = (reservation: Reservation, expiryMs: number) => {
+      const payment = leg(reservation, expiryMs, []);
+      this.#start(`merge/${paymentId(this.network.id, payment)}`, request, async () => signed(payment, reservation));
+    };
+    const { reservation, expiryMs } = await account.reserve({ spend: sum(outputs), maxInputs: maxParts, maxChange: maxParts - outputs.length }, merge);
+    try {
+      return signed(await complete(leg(reservation, expiryMs)), reservation);
+    } catch (error) {
+      account.release(reservation);
+      throw error;
+    }
+  }
+}

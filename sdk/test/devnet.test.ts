@@ -1,0 +1,155 @@
+// The SDK against real nodes.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { writeFile } from "node:fs/promises";
+import { json, text } from "node:stream/consumers";
+import { type TestContext, after, describe, test } from "node:test";
+import { build } from "esbuild";
+import { keyOf, optionsOf } from "../examples/devnet.js";
+import { FileJournal } from "../src/file-journal.js";
+import { Key, Network, type Order, Wallet, decodePayment, encodePayment } from "../src/index.js";
+import { forward, inRepository, relay, run, serve, startDevnet, trellis } from "./live.js";
+
+const { dir, stop } = await startDevnet();
+const options = optionsOf(dir);
+const network = await Network.connect(options);
+const [USD, KES] = [network.asset("USD"), network.asset("KES")];
+const to = ({ address }: { address: string }, amount: bigint, asset = USD): Order => ({ asset, payees: [{ address, amount }] });
+
+/** A new key with one output. Issuing goes through the `trellis` program, which takes one payer at a time. */
+let issuing: Promise<unknown> = Promise.resolve();
+async function funded(amount: string, asset = "USD"): Promise<Key> {
+  const key = Key.generate();
+  await (issuing = issuing.then(() => run(trellis, ["wallet", "--home", `${dir}/wallet`, "issue", "mint", key.address, amount, asset])));
+  return key;
+}
+
+async function open(context: TestContext, key: Key, nodes = options.nodes) {
+  const [own, journal] = [await Network.connect({ ...options, nodes }), await FileJournal.open(`${dir}/${key.address}`)];
+  let closing: Promise<void> | undefined;
+  const close = () => (own.close(), (closing ??= journal.close()));
+  context.after(close);
+  return { wallet: await Wallet.open(own, key, journal), close };
+}
+
+/** A node that passes everything on, but hangs up on a submission once the real node has answered it. */
+async function swallowingAnswers(context: TestContext, onSwallowed = () => {}): Promise<string> {
+  const proxy = await serve(async (incoming, reply) => {
+    const answer = await forward(incoming, options.nodes[0]!);
+    if (incoming.method === "GET") return relay(answer, reply);
+    await text(answer);
+    onSwallowed();
+    reply.destroy();
+  });
+  context.after(proxy.close);
+  return proxy.url;
+}
+
+describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
+  after(() => (network.close(), stop()));
+
+  test("an order is paid once however often it is given, and both verifiers accept its receipt", async (context) => {
+    const [{ wallet }, payee] = [await open(context, await funded("10")), Key.generate()];
+    const [first, second] = await Promise.all([wallet.pay("once", to(payee, 250n)), wallet.pay("once", to(payee, 250n))]);
+    assert.equal(first.status, "confirmed");
+    assert.deepEqual([second, await wallet.pay("once", to(payee, 250n))], [first, first]);
+    await assert.rejects(wallet.pay("once", to(payee, 251n)), { kind: "key_reused" });
+    await assert.rejects(wallet.pay("more", to(payee, 751n)), { kind: "insufficient" });
+    assert.equal((await network.incoming(payee.address).next()).value.payment, first.id);
+    assert.equal(await network.balance(payee.address, USD), 250n);
+    await writeFile(`${dir}/receipt.json`, JSON.stringify((await network.receipt(first.id)).receipt));
+    await run(trellis, ["wallet", "verify", `${dir}/receipt.json`, "--genesis", `${dir}/genesis.json`, "--firm", options.firm]);
+  });
+
+  test("a lost answer sends the same bytes to the next node", async (context) => {
+    const nodes = ["http://127.0.0.1:1", await swallowingAnswers(context), options.nodes[1]!];
+    const [{ wallet }, payee] = [await open(context, await funded("10"), nodes), Key.generate()];
+    assert.equal((await wallet.pay("lost", to(payee, 100n))).status, "confirmed");
+    await network.incoming(payee.address).next();
+    assert.equal(await network.balance(wallet.address, USD), 900n);
+  });
+
+  test("a wallet that dies before it hears of its payment does not pay again", async (context) => {
+    const [key, payee, events] = [await funded("10"), Key.generate(), new EventTarget()];
+    const doomed = await open(context, key, [await swallowingAnswers(context, () => events.dispatchEvent(new Event("applied")))]);
+    const unanswered = assert.rejects(doomed.wallet.pay("crash", to(payee, 100n)));
+    await once(events, "applied");
+    await Promise.all([doomed.close(), unanswered]);
+    const { wallet } = await open(context, key);
+    assert.equal((await wallet.pay("crash", to(payee, 100n))).id, (await network.incoming(payee.address).next()).value.payment);
+    assert.equal(await network.balance(key.address, USD), 900n);
+  });
+
+  test("more outputs than a payment can spend are merged first", async (context) => {
+    const [{ wallet: payer }, hoarder, payee] = [await open(context, await funded("10")), Key.generate(), Key.generate()];
+    const payees = Array(150).fill({ address: hoarder.address, amount: 1n });
+    await Promise.all(["one", "two"].map((key) => payer.pay(key, { asset: USD, payees })));
+    const arrivals = network.incoming(hoarder.address);
+    await Promise.all([arrivals.next(), arrivals.next()]);
+    assert.equal((await (await open(context, hoarder)).wallet.pay("all", to(payee, 300n))).status, "confirmed");
+  });
+
+  test("neither side of an exchange signs what was not agreed", async (context) => {
+    const [{ wallet: sender }, { wallet: desk }] = [await open(context, await funded("10")), await open(context, await funded("99", "KES"))];
+    const [dollars, shillings] = [to(desk, 1_000n), to(sender, 9_000n, KES)];
+    const asking = (key: string, gives: Order, wants: Order) => async (draft: Uint8Array) => (await desk.countersign(key, draft, gives, wants)).payment;
+    const unfair = { kind: "unfair" };
+    await assert.rejects(sender.exchange("a", to(desk, 999n), shillings, asking("a", shillings, dollars)), unfair);
+
+    const { outputs } = await network.nodes.ask((node) => node.get<{ outputs: { number: number }[] }>(`/v1/addresses/${desk.address}/outputs`));
+    const altered = (bytes: Uint8Array, change: object) => encodePayment({ ...decodePayment(bytes), ...change });
+    const thief = (draft: Uint8Array) => asking("b", shillings, dollars)(altered(draft, { inputs: [outputs[0]!.number] }));
+    await assert.rejects(sender.exchange("b", dollars, shillings, thief), unfair);
+    await assert.rejects(sender.exchange("c", dollars, shillings, async (draft) => altered(draft, { outputs: [] })), unfair);
+
+    // The desk signs for too little, the sender walks away, and the desk gets its outputs back at the expiry.
+    let abandoned: Promise<{ status: string }> | undefined;
+    const stingy = async (draft: Uint8Array) => {
+      const { payment, paid } = await desk.countersign("d", draft, to(sender, 8_999n, KES), dollars);
+      abandoned = paid;
+      return payment;
+    };
+    await assert.rejects(sender.exchange("d", dollars, shillings, stingy), unfair);
+    assert.equal((await abandoned)?.status, "expired");
+    assert.equal((await sender.exchange("e", dollars, shillings, asking("e", shillings, dollars))).status, "confirmed");
+  });
+
+  test("the examples run, and a payroll that is killed and run again pays everyone once", async () => {
+    const example = (name: string) => [inRepository(`sdk/dist/examples/${name}.js`), dir];
+    assert.match((await run("node", example("remittance"))).stdout, /became 25840.00 KES/);
+    const employer = keyOf(dir, "desk").address;
+    const before = await network.balance(employer, KES);
+    const killed = spawn("node", example("payroll"));
+    const ended = once(killed, "exit");
+    while (killed.exitCode === null && (await network.balance(employer, KES)) === before);
+    killed.kill("SIGKILL");
+    await ended;
+    await run("node", example("payroll"));
+    assert.equal(before - (await network.balance(employer, KES)), 300n * 1_000n + (299n * 300n) / 2n);
+  });
+
+  test("it runs in a browser, whose journal outlasts the wallet", async (context) => {
+    const [key, payee, events] = [await funded("10"), Key.generate(), new EventTarget()];
+    const bundle = await build({ entryPoints: [inRepository("sdk/dist/test/browser-page.js")], bundle: true, format: "esm", write: false });
+    const site = await serve(async (incoming, reply) => {
+      if (incoming.url?.startsWith("/v1/")) return relay(await forward(incoming, options.nodes[0]!), reply);
+      if (incoming.url === "/report") events.dispatchEvent(new CustomEvent("report", { detail: await json(incoming) }));
+      const settings = { options: { ...options, nodes: [site.url] }, seed: key.exportSeed(), payee: payee.address };
+      if (incoming.url === "/settings") reply.end(JSON.stringify(settings));
+      else reply.setHeader("content-type", "text/html").end(`<script type="module">${bundle.outputFiles[0]!.text}</script>`);
+    });
+    context.after(site.close);
+    const quiet = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
+    const asRoot = process.getuid?.() === 0 ? ["--no-sandbox"] : [];
+    const flags = ["--headless", ...quiet, ...asRoot, `--user-data-dir=${dir}/browser`, "--remote-debugging-port=0", site.url];
+    const browser = spawn(process.env.CHROMIUM ?? "chromium", flags, { stdio: "ignore" });
+    const ended = once(browser, "exit");
+    context.after(() => (browser.kill(), ended));
+    const [{ detail: report }] = await once(events, "report");
+    assert.equal(report.error, undefined);
+    assert.deepEqual([report.answers[1], report.provedIn], [report.answers[0], report.answers[0].ledger]);
+    assert.equal(await network.balance(payee.address, USD), 7n);
+  });
+});

@@ -1,0 +1,91 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { hex } from "@scure/base";
+import { hash } from "../src/codec.js";
+import * as sdk from "../src/index.js";
+import { verifies } from "../src/keys.js";
+import { followPath, headerHash, sealDigest } from "../src/receipt.js";
+import { edited, mapHash } from "../src/trust.js";
+
+const vectors = JSON.parse(readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"));
+const genesis = sdk.decodeGenesis(hex.decode(vectors.genesis.bytes));
+const network: string = vectors.genesis.hash;
+
+test("hashes, keys and addresses are those of the vectors", () => {
+  for (const { domain, input, hash: expected } of vectors.hashes) {
+    assert.equal(hash(domain.replace("trellis/", ""), hex.decode(input)), expected);
+  }
+  for (const { seed, public: key, address } of vectors.keys) {
+    assert.equal(new sdk.Key(seed).address, address);
+    assert.equal(sdk.keyOf(address.toUpperCase()), key);
+    assert.throws(() => sdk.keyOf(address.slice(0, -1)), { kind: "malformed" });
+  }
+});
+
+test("signatures get the ledger's verdict, odd ones too", () => {
+  for (const { what, key, digest, signature, valid } of vectors.signatures) {
+    assert.equal(verifies(key, digest, signature), valid, what);
+  }
+});
+
+test("the genesis decodes to its document, and hashes to the network", () => {
+  const plain = JSON.stringify(genesis, (_, value) => (typeof value === "bigint" ? Number(value) : value));
+  assert.deepEqual(JSON.parse(plain), vectors.genesis.document);
+  assert.equal(sdk.networkOf(genesis), network);
+  assert.equal(mapHash(genesis.map), vectors.genesis.header.trust_map);
+});
+
+test("payments built and signed from their fields are the vectors' bytes", () => {
+  const keys: sdk.Key[] = vectors.keys.map(({ seed }: any) => new sdk.Key(seed));
+  for (const vector of vectors.payments) {
+    const draft: sdk.Payment = {
+      expiryMs: vector.expiry_ms,
+      inputs: vector.inputs,
+      outputs: vector.outputs.map((output: any) => ({ ...output, amount: BigInt(output.amount) })),
+      supplyChanges: vector.supply_changes.map(({ asset, issued, redeemed }: any) => ({ asset, issued: BigInt(issued), redeemed: BigInt(redeemed) })),
+      signers: vector.signers,
+      reference: hex.decode(vector.reference),
+      signatures: [],
+    };
+    const signers = keys.filter((key) => draft.signers.includes(key.address));
+    const signed = signers.reduce((payment, key) => sdk.signPayment(network, payment, key), draft);
+    assert.equal(sdk.paymentId(network, draft), vector.id);
+    assert.equal(hex.encode(sdk.encodePayment(signed)), vector.bytes);
+    assert.deepEqual(sdk.decodePayment(hex.decode(vector.bytes)), signed);
+    for (const wrong of [vector.bytes.slice(0, -2), `${vector.bytes}00`]) {
+      assert.throws(() => sdk.decodePayment(hex.decode(wrong)), { kind: "malformed" });
+    }
+  }
+});
+
+test("Merkle paths lead to their roots, and headers to their hashes", () => {
+  for (const { leaves, root, paths } of vectors.trees) {
+    leaves.forEach((leaf: string, index: number) => assert.equal(followPath(leaf, index, leaves.length, paths[index]), root));
+  }
+  for (const { header, hash, seal_digest } of vectors.ledgers) {
+    assert.deepEqual([headerHash(header), sealDigest(network, header)], [hash, seal_digest]);
+  }
+});
+
+test("each kind of edit makes the map of the vectors", () => {
+  let map = genesis.map;
+  for (const { edit, map: expected } of vectors.edits) {
+    map = edited(map, edit);
+    assert.equal(mapHash(map), expected, JSON.stringify(edit.change));
+  }
+});
+
+test("good receipts hold, and no other does", () => {
+  for (const { what, receipt, firm, valid } of vectors.receipts) {
+    const verify = () => sdk.verifyReceipt(receipt, genesis, firm);
+    if (valid) verify();
+    else assert.throws(verify, { kind: "unproved" }, what);
+  }
+});
+
+test("amounts are never rounded", () => {
+  assert.deepEqual(["12", "12.5", "12.500"].map((text) => sdk.parseAmount(text, 2)), [1200n, 1250n, 1250n]);
+  for (const text of ["", ".5", "-1", "1e3", "0.001"]) assert.throws(() => sdk.parseAmount(text, 2), { kind: "malformed" });
+  assert.deepEqual([sdk.formatAmount(-5n, 2), sdk.formatAmount(7n, 0)], ["-0.05", "7"]);
+});
