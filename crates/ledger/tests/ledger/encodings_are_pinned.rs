@@ -3,7 +3,7 @@
 //! `docs/protocol.md` and the SDK.
 
 use serde_json::{Value, json};
-use trellis_ledger::trust::{Change, Edit, Notice, TrustSet};
+use trellis_ledger::trust::{Change, Edit, Firm, Node, Notice, Role, TrustSet};
 use trellis_ledger::*;
 
 use crate::batch_checks_agree_with_single::edge_cases;
@@ -96,6 +96,30 @@ fn ledgers() -> Vec<Value> {
     ledgers.iter().map(entry).collect()
 }
 
+/// One edit of each kind, each applied to the map that the one before left.
+fn edits() -> Vec<Value> {
+    let World { network, genesis, .. } = World::new();
+    let node = |firm, name, key_name| Node::new(firm, name, Role::Validator, "example.org:7400", &key(key_name));
+    let trusts = TrustSet::of_firms(2, ["north", "south"]);
+    let nodes = vec![node("inland", "inland-1", "inland-1")];
+    let changes = [
+        ("east", Change::Trust(trusts.clone())),
+        ("east", Change::PutNode(node("east", "east-2", "east-2"))),
+        ("east", Change::PutNode(node("east", "east-1", "another key"))),
+        ("north", Change::RetireNode("north-1".into())),
+        ("south", Change::RotateAdmin(key("another admin").public())),
+        ("east", Change::Admit(Firm { name: "inland".into(), admin: key("inland").public(), trusts, nodes })),
+        ("north", Change::Expel("south".into())),
+    ];
+    let mut map = genesis.map;
+    let entry = |(serial, (firm, change)): (u64, (&str, Change))| {
+        let edit = Edit { network, firm: firm.into(), serial, expiry_ms: EXPIRY_MS, change };
+        map = edit.applied_to(&map).unwrap();
+        json!({ "edit": edit, "id": edit.id(), "map": map.hash() })
+    };
+    (1..).zip(changes).map(entry).collect()
+}
+
 fn receipts() -> Vec<Value> {
     let entry = |(what, receipt, firm, verdict): (&str, Receipt, &str, Result<(), ReceiptError>)| json!({ "what": what, "firm": firm, "valid": verdict.is_ok(), "receipt": receipt });
     receipts_cannot_be_forged::cases().into_iter().map(entry).collect()
@@ -118,6 +142,7 @@ fn vectors() -> Value {
         "trees": trees(),
         "ledgers": ledgers(),
         "receipts": receipts(),
+    "edits": edits(),
     })
 }
 
