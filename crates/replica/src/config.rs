@@ -39,11 +39,11 @@ impl Default for Tuning {
                 ballot_increment_ms: 500,
                 max_ms: 10_000,
             },
-            early_ballot: false,
-            verify_direct_statements: true,
+            early_ballot: true,
+            verify_direct_statements: false,
             cut_bytes: 64 << 10,
-            cut_age_ms: 250,
-            cut_margin_ms: None,
+            cut_age_ms: 1_000,
+            cut_margin_ms: Some(30),
         }
     }
 }
