@@ -13,6 +13,7 @@ mod flatterer;
 mod flooder;
 mod garbler;
 mod lane_forker;
+mod meddler;
 mod polluter;
 mod swap;
 mod voice;
@@ -48,10 +49,11 @@ pub enum Lie {
     BadProposal,
     FalseSeal,
     FalseWitness,
+    Meddle,
 }
 
 impl Lie {
-    pub const ALL: [Lie; 11] = [
+    pub const ALL: [Lie; 12] = [
         Lie::Equivocate,
         Lie::Withhold,
         Lie::Invalid,
@@ -63,6 +65,7 @@ impl Lie {
         Lie::BadProposal,
         Lie::FalseSeal,
         Lie::FalseWitness,
+        Lie::Meddle,
     ];
 
     fn liar(self) -> Box<dyn Liar> {
@@ -76,6 +79,7 @@ impl Lie {
             Lie::Garble => Box::new(garbler::Garbler::default()),
             Lie::ForkLane => Box::new(lane_forker::LaneForker),
             Lie::BadProposal => Box::new(bad_proposer::BadProposer::default()),
+            Lie::Meddle => Box::new(meddler::Meddler::default()),
             Lie::FalseSeal => Box::new(false_sealer::FalseSealer),
             Lie::FalseWitness => Box::new(false_witness::FalseWitness::default()),
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use trellis_ledger::trust::Notice;
 use trellis_ledger::{Batch, Domain, Hash, Header, Proposal, PublicKey, SecretKey};
 use trellis_replica::{Envelope, Message};
 use trellis_scp::Statement;
@@ -86,8 +87,12 @@ impl Voice {
 
     /// A batch for its own lane, numbered above all before it.
     pub fn batch(&mut self, payments: Vec<u8>) -> Option<Batch> {
+        self.batch_with(Vec::new(), payments)
+    }
+
+    pub fn batch_with(&mut self, notices: Vec<Notice>, payments: Vec<u8>) -> Option<Batch> {
         self.batch_number = self.batch_number.checked_add(1)?;
-        Batch::sign(&self.network, &self.key, self.batch_number, Vec::new(), payments).ok()
+        Batch::sign(&self.network, &self.key, self.batch_number, notices, payments).ok()
     }
 
     pub fn made_up_hash(&mut self) -> Hash {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use trellis_ledger::{Payment, PublicKey};
-use trellis_replica::{HistoryRequest, Message};
+use trellis_replica::{HistoryRequest, Input, Message};
 
 use super::inflict::FaultId;
 
@@ -35,9 +35,12 @@ pub enum Event {
         to: PublicKey,
         request: HistoryRequest,
     },
+    /// The outcome of a trust edit's check.
+    Found(Life, Box<Input>),
     Chore(Life),
     Submit(usize, Payment),
     NextPayment,
+    NextEdit,
     NextFault,
     EndFault(FaultId),
 }

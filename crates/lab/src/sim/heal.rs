@@ -7,7 +7,6 @@ use trellis_replica::{History, Stage};
 
 use super::fault::{Aftermath, Fault};
 use super::oracle::{Verdict, ensure};
-use super::tolerance::intact;
 use super::world::World;
 
 /// How long the intact nodes have. It is room for a dozen timeouts of the longest kind.
@@ -27,7 +26,7 @@ impl World {
         if due.is_empty() {
             return self.run_for(5_000);
         }
-        let (healed_ms, target) = (self.now_ms, self.height() + FRESH_LEDGERS);
+        let (healed_ms, target, maps) = (self.now_ms, self.height() + FRESH_LEDGERS, self.past_maps.len());
         let has_lane = |node: &NodeId| {
             !(self.roster.nodes_of(self.roster.firm_index(*node)) & self.roster.validators())
                 .iter()
@@ -39,6 +38,10 @@ impl World {
             ensure!(self.now_ms < healed_ms + RECOVERY_BOUND_MS, Progress, "node {at} {lack}, long after the healing");
             self.send_probes();
             self.run_for(POLL_MS)?;
+            if self.past_maps.len() > maps {
+                // An edit that was still under way has changed who is intact.
+                return self.heal();
+            }
         }
         (self.tally.runs_healed, self.tally.slowest_recovery_ms) = (1, (self.now_ms - healed_ms, self.plan.seed));
         due.iter().try_for_each(|node| self.blaming(node.index(), |world| world.check_history(node.index())))
@@ -51,7 +54,7 @@ impl World {
         let mut down = if drawn && self.dice.percent(50) { self.plan.liar_set() } else { NodeSet::EMPTY };
         let most_down = if drawn { self.dice.one_of([0, 0, 1, 3]) } else { 0 };
         for node in self.dice.some_of(fbas.nodes().iter(), most_down) {
-            if !intact(&fbas, gone.with(node) | forgetful).is_empty() {
+            if !self.intact_under_every_map(gone.with(node) | forgetful).is_empty() {
                 (gone, down) = (gone.with(node), down.with(node));
             }
         }
@@ -61,11 +64,14 @@ impl World {
             self.begin(Fault::Crash { machines, fuse: None, disk: Aftermath::Synced });
         }
         // Those who lost their memory can come back only on the word of a quorum that has its own.
-        let core = intact(&fbas, gone | forgetful);
+        let core = self.intact_under_every_map(gone | forgetful);
         if drawn && self.dice.percent(25) {
             self.leave_links_cut(core & self.roster.validators());
         }
-        core | (forgetful - gone).iter().filter(|node| fbas.satisfies(*node, &core)).collect()
+        core | (forgetful - gone)
+            .iter()
+            .filter(|node| self.past_maps.iter().all(|fbas| fbas.satisfies(*node, &core)))
+            .collect()
     }
 
     /// One validator loses its links to some others, but keeps that to one which can relay.

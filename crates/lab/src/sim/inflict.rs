@@ -4,7 +4,6 @@ use trellis_quorum::NodeSet;
 
 use super::event::Event;
 use super::fault::{Aftermath, Damage, Fault};
-use super::tolerance::{intact, intertwined};
 use super::world::World;
 
 /// With more at once, a run would only ever stand still.
@@ -130,9 +129,11 @@ impl World {
         let faulty = (fbas.nodes() - self.intertwined) | self.forgetful().with(node);
         let bearable = self.plan.expect_too_much
             || !self.intertwined.contains(node)
-            || (intertwined(fbas, faulty) == fbas.nodes() - faulty
-                && self.intertwined.iter().all(|node| !fbas.satisfies(node, &faulty))
-                && fbas.satisfies(node, &intact(fbas, faulty)));
+            || (self.lost_under_any_map(faulty) == faulty
+                && self.past_maps.iter().all(|fbas| {
+                    self.intertwined.iter().all(|node| !fbas.satisfies(node, &faulty))
+                        && fbas.satisfies(node, &self.intact_under_every_map(faulty))
+                }));
         if bearable {
             let slot = self.machines[at].record.votes.last_slot().max(self.height() + 1);
             self.machines[at].trouble.forgot_through = Some(slot);

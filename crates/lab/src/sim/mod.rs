@@ -10,6 +10,7 @@ mod campaign;
 mod clients;
 mod dice;
 mod disk;
+mod edits;
 mod event;
 mod fault;
 mod graph;

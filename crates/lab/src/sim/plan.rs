@@ -9,8 +9,10 @@ use trellis_replica::Tuning;
 use trellis_scp::Timing;
 
 use super::dice::Dice;
+use super::edits::MOST_UNRUN;
 use super::fault::FaultKind;
 use super::graph::Graph;
+use super::oracle::MOST_EDITED_NODES;
 use super::tolerance::{intact, intertwined};
 use crate::liars::Lie;
 
@@ -34,6 +36,10 @@ pub struct Plan {
     pub faults: Vec<FaultKind>,
     pub fault_gap_ms: u64,
     pub payment_gap_ms: u64,
+    /// `None` draws no trust edits.
+    pub edit_gap_ms: Option<u64>,
+    /// The firms whose edits no check ever settles.
+    pub hard_edits: Vec<String>,
     /// The most that one sync, one check of signatures or one chore takes.
     pub work_ms: u64,
     /// The faults end at this height, or when it is long overdue.
@@ -53,6 +59,8 @@ impl Plan {
             faults: Vec::new(),
             fault_gap_ms: 1_000,
             payment_gap_ms: 200,
+            edit_gap_ms: None,
+            hard_edits: Vec::new(),
             work_ms: 2,
             ledgers: 10,
         }
@@ -72,7 +80,18 @@ impl Plan {
         plan.payment_gap_ms = plan.pace_ms() / dice.within(1..=5);
         plan.work_ms = dice.one_of([0, 2, 10, 40]);
         plan.ledgers = if graph.is_none() && dice.percent(3) { 60 } else { dice.within(7..=14) };
+        if dice.percent(25) && Roster::new(plan.graph.map.clone()).node_count() + MOST_UNRUN <= MOST_EDITED_NODES {
+            plan.draw_edits(dice);
+        }
         plan
+    }
+
+    fn draw_edits(&mut self, dice: &mut Dice) {
+        self.edit_gap_ms = Some(self.pace_ms() * dice.spread(3..=30) / 10);
+        (self.charter.safety_margin, self.charter.liveness_margin) = (dice.one_of([0, 1, 1]), dice.one_of([0, 0, 1]));
+        if let Some((_, conduct)) = self.liars.first_mut().filter(|_| dice.percent(50)) {
+            *conduct = Conduct::Lies(Lie::Meddle);
+        }
     }
 
     /// About how long a ledger takes when all is well, but no less than a fault needs to be felt.
@@ -143,6 +162,8 @@ impl fmt::Display for Plan {
         let Tuning { timing, early_ballot, cut_margin_ms, .. } = self.tuning;
         writeln!(f, "a ledger every {} ms, early ballot {early_ballot}, {timing:?}", self.charter.ledger_ms)?;
         writeln!(f, "payments live {} ms, cut margin {cut_margin_ms:?}", self.charter.max_lifetime_ms)?;
+        let (safety, liveness) = (self.charter.safety_margin, self.charter.liveness_margin);
+        writeln!(f, "a trust edit every {:?} ms, within margins of {safety} and {liveness}", self.edit_gap_ms)?;
         write!(f, "liars: {:?}", self.liars.iter().map(|(node, conduct)| (node.0, conduct)).collect::<Vec<_>>())
     }
 }

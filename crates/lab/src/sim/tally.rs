@@ -44,10 +44,13 @@ pub enum Rarity {
     Rejected,
     Expired,
     Befouled,
+    EditRefused,
+    MapChanged,
+    MapChangedInFault,
 }
 
 impl Rarity {
-    const NAMES: [(Rarity, &'static str); 17] = [
+    const NAMES: [(Rarity, &'static str); 20] = [
         (Rarity::CrashInTurn, "crash in the middle of a turn"),
         (Rarity::CrashInRecovery, "crash while recovering from a crash"),
         (Rarity::CrashInChore, "crash in the middle of a chore"),
@@ -65,6 +68,9 @@ impl Rarity {
         (Rarity::Rejected, "payment answered as rejected"),
         (Rarity::Expired, "payment answered as expired"),
         (Rarity::Befouled, "intertwined nodes that liars can block"),
+        (Rarity::EditRefused, "trust edit refused"),
+        (Rarity::MapChanged, "trust map changed"),
+        (Rarity::MapChangedInFault, "trust map changed during a fault"),
     ];
 }
 

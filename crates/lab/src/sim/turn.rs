@@ -138,7 +138,7 @@ impl World {
             Effect::HurryChecks => self.agenda.add(done_ms, Event::Check(life)),
             Effect::Serve { to, request } => self.agenda.add(done_ms, Event::Serve { life, to, request }),
             Effect::Answers(answers) => answers.iter().for_each(|(id, _)| _ = self.running(at).owed.remove(id)),
-            Effect::Inquire(inquiry) => self.input(life, Input::Found(inquiry.run(&|| true))),
+            Effect::Inquire(inquiry) => self.inquire(life, &inquiry),
             Effect::Closed(_) | Effect::Roster(_) => {}
         }
     }

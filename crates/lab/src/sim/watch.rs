@@ -108,6 +108,7 @@ impl World {
         let backed = fbas.has_quorum_for(node, &behind_it, &unreliable);
         ensure!(backed, Quorum, "it closed ledger {sequence}, though at most {behind_it:?} had accepted it");
         self.books.extend(ledger)?;
+        self.watch_map(at, ledger)?;
         self.standstill = (self.now_ms, 0);
         if ledger.payments().any(|(_, applied)| !applied) {
             self.tally.reach(Rarity::PaymentPassedOver);

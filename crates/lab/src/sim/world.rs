@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Checked, Hash, PublicKey};
-use trellis_quorum::{NodeId, NodeSet};
+use trellis_quorum::{Fbas, NodeId, NodeSet};
 use trellis_replica::{Replica, Status};
 
 use super::clients::Clients;
@@ -17,7 +17,7 @@ use super::fault::Fault;
 use super::inflict::FaultId;
 use super::links::Links;
 use super::machine::{Machine, Process};
-use super::oracle::{Answers, Books, Verdict, ensure};
+use super::oracle::{Answers, Books, Maps, Verdict, ensure};
 use super::plan::{Conduct, Plan};
 use super::story::Story;
 use super::tally::{Rarity, Tally};
@@ -33,7 +33,10 @@ pub struct World {
     pub(super) dice: Dice,
     pub(super) now_ms: u64,
     pub(super) agenda: Agenda,
+    /// The chain's latest map, with only the nodes that have a machine.
     pub(super) roster: Arc<Roster>,
+    /// The quorum sets of that map, and of all before it.
+    pub(super) past_maps: Vec<Arc<Fbas>>,
     pub(super) machines: Vec<Machine>,
     pub(super) machines_of: BTreeMap<PublicKey, Vec<usize>>,
     pub(super) links: Links,
@@ -48,6 +51,7 @@ pub struct World {
     /// The nodes that are held to the promises.
     pub(super) intertwined: NodeSet,
     pub(super) books: Books,
+    pub(super) maps: Maps,
     pub(super) answers: Answers,
     pub(super) story: Story,
     pub(super) tally: Tally,
@@ -60,6 +64,7 @@ impl World {
         let mut dice = Dice::new(plan.seed);
         let roster = Arc::new(Roster::new(plan.graph.map.clone()));
         let (clients, genesis, outputs, blank_disk) = Clients::found(&plan);
+        let maps = Maps::new(&genesis);
         let books = Books::new(genesis, &outputs);
         let machines = machines(&plan, &roster, books.network, &blank_disk, &mut dice);
         let mut machines_of: BTreeMap<_, Vec<usize>> = BTreeMap::new();
@@ -69,6 +74,7 @@ impl World {
         let (fbas, liars) = (roster.fbas(), plan.liar_set());
         let mut world = World {
             intertwined: if plan.expect_too_much { fbas.nodes() - liars } else { intertwined(fbas, liars) },
+            past_maps: vec![fbas.clone()],
             now_ms: 0,
             agenda: Agenda::default(),
             faults: BTreeMap::new(),
@@ -87,6 +93,7 @@ impl World {
             links,
             clients,
             books,
+            maps,
         };
         world.open();
         world
@@ -101,6 +108,7 @@ impl World {
             self.start_soon(machine, 50);
         }
         self.agenda.add(self.plan.payment_gap_ms, Event::NextPayment);
+        self.agenda.add(self.plan.pace_ms(), Event::NextEdit);
         let first_fault_ms = self.dice.one_of([0, 2_000, 2_000]) + self.dice.within(0..=2 * self.plan.pace_ms());
         self.agenda.add(first_fault_ms, Event::NextFault);
     }
@@ -162,6 +170,8 @@ impl World {
             Event::Check(life) => self.check_batches(life),
             Event::Submit(machine, payment) => self.submit(machine, payment),
             Event::NextPayment => self.next_payment(),
+            Event::Found(life, finding) => self.input(life, *finding),
+            Event::NextEdit => self.next_edit(),
             Event::NextFault => self.next_fault(),
             Event::EndFault(fault) => self.end(fault),
         }

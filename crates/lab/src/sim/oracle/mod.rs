@@ -2,12 +2,14 @@
 
 mod answers;
 mod books;
+mod maps;
 mod votes;
 
 use std::fmt;
 
 pub use answers::Answers;
 pub use books::Books;
+pub use maps::{MOST_EDITED_NODES, Maps};
 pub use votes::Votes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub enum Promise {
     Answer,
     /// An honest node never contradicts itself, and is never accused of it.
     Consistency,
+    /// The trust map changes only by an edit that its firm signed and a quorum endorsed, and keeps its margins.
+    Trust,
     /// Nothing but its own disk stops a node, and nothing makes it spin or send without bound.
     Survival,
     /// Once a quorum is whole again, it confirms payments.
