@@ -188,7 +188,6 @@ impl BallotStatement {
                 let may_move = from == to || from.counter != to.counter || high_counter == to.counter;
                 !self.supersedes(later) && had <= has && may_move
             }
-            (Externalize { .. }, Externalize { .. }) => true,
             _ => !self.supersedes(later),
         }
     }
