@@ -1,5 +1,6 @@
 //! The trellis-lab program: load, faults, liars, checker and simulator.
 
+pub mod catch_up;
 pub mod check;
 pub mod clock;
 pub mod faults;

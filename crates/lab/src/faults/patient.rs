@@ -25,12 +25,14 @@ pub struct Patient {
 }
 
 impl Patient {
-    /// Starts the node, healthy.
+    /// Starts the node, healthy, unless it is a latecomer.
     pub fn admit(schedule: Arc<Schedule>, node: usize, launch: Launch) -> anyhow::Result<Patient> {
         let data = NodeConfig::load(&launch.config)?.data;
         let mut patient =
             Patient { schedule, node, launch, data, process: None, paused: false, conditions: Conditions::default() };
-        patient.start(f64::NEG_INFINITY)?;
+        if !patient.schedule.is_latecomer(node) {
+            patient.start(f64::NEG_INFINITY)?;
+        }
         Ok(patient)
     }
 

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::tolerance::Tolerance;
+use crate::catch_up::Latecomer;
 use crate::network::Network;
 use crate::node::{Conditions, Cut};
 use crate::workload::{Action, Fault, Workload};
@@ -37,6 +38,8 @@ pub struct Schedule {
     pub episodes: Vec<Episode>,
     /// Each occurrence that is not carried out, and why, in words.
     pub skipped: Vec<String>,
+    /// A node that does not run at all until the first episode ends.
+    pub latecomer: Option<Latecomer>,
     seed: u64,
 }
 
@@ -75,6 +78,16 @@ impl Schedule {
             }
         }
         Ok(schedule)
+    }
+
+    pub fn with_latecomer(self, latecomer: Option<Latecomer>) -> anyhow::Result<Schedule> {
+        let is_down = |Latecomer { node, .. }| self.actions_on(node, 0.0).any(|is| matches!(is, Action::Kill(_)));
+        ensure!(latecomer.is_none_or(is_down), "this network cannot do without that validator; name another");
+        Ok(Schedule { latecomer, ..self })
+    }
+
+    pub fn is_latecomer(&self, node: usize) -> bool {
+        self.latecomer.is_some_and(|latecomer| latecomer.node == node)
     }
 
     /// Clients avoid a node while it lies, and the checker holds it to nothing that it said meanwhile.

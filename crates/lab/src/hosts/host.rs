@@ -109,7 +109,7 @@ pub fn run(Arguments { place, out, start, linger_s }: &Arguments) -> anyhow::Res
 
 /// The site for the run that starts by `clock`: as it was prepared, as a loss of power left it, or made now.
 fn enter(setting: &Setting, host: usize, data: &Path, clock: Clock) -> anyhow::Result<(Site, Started)> {
-    let mut site = Site::reopen(setting, data);
+    let mut site = Site::reopen(setting, host, data);
     let text = site.as_ref().and_then(|site| fs::read(site.folder.join(STARTED)).ok());
     let mut started: Option<Started> = text.and_then(|text| serde_json::from_slice(&text).ok());
     if started.take_if(|started| started.start_unix_ms != clock.start_unix_ms).is_some() {

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 
+use crate::catch_up::Behind;
 use crate::network::Network;
 use crate::report::{BadInput, read_input};
 use crate::run::{Options, Plan, Setting, Summary};
@@ -39,6 +40,8 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("ledgers", |ledgers| ledgers.required(false).requires("payments")))]
+#[command(mut_arg("payments", |payments| payments.required(false).requires("ledgers")))]
 pub struct PlanArguments {
     #[command(flatten)]
     options: Options,
@@ -53,6 +56,8 @@ pub struct PlanArguments {
     /// Add the network file's round trips to links, for hosts that are not really that far apart
     #[arg(long)]
     link_delay: bool,
+    #[command(flatten, next_help_heading = "To begin after a history that one validator lacks, as catch-up does")]
+    behind: Option<Behind>,
 }
 
 #[derive(clap::Args)]
@@ -82,8 +87,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn plan(PlanArguments { options, hosts, out, base_port, link_delay }: PlanArguments) -> anyhow::Result<()> {
-    let mut setting = Setting::new(Plan { base_port, link_delay, ..Plan::new(options)? })?;
+fn plan(PlanArguments { options, hosts, out, base_port, link_delay, behind }: PlanArguments) -> anyhow::Result<()> {
+    let mut setting = Setting::new(Plan { base_port, link_delay, behind, ..Plan::new(options)? })?;
     let network = setting.network.clone();
     u16::try_from(usize::from(base_port) + 2 * network.nodes.len())
         .context("--base-port is too high")

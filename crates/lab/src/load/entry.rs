@@ -123,7 +123,9 @@ impl Entrances {
     }
 
     fn is_welcome(&self, node: usize) -> bool {
-        self.avoided_until[node].load(Relaxed) <= self.clock.now() && !self.is_lying(node)
+        self.avoided_until[node].load(Relaxed) <= self.clock.now()
+            && !self.is_lying(node)
+            && !self.schedule.is_latecomer(node)
     }
 
     fn is_lying(&self, node: usize) -> bool {

@@ -94,6 +94,10 @@ impl Spender {
         &mut self.purses
     }
 
+    pub fn into_purses(self) -> Purses {
+        self.purses
+    }
+
     fn spend(&mut self, mix: &Mix, sender: Wallet, inputs: Vec<Coin>, outputs: u8) -> Result<Order, Void> {
         let mut payees = Vec::with_capacity(outputs.into());
         for _ in 0..(outputs - 1).max(1) {

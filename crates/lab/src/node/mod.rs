@@ -47,9 +47,13 @@ pub struct Arguments {
     /// Cap what the node sends to its peers
     #[arg(long, env = "TRELLIS_LAB_UPLOAD_MBIT_S", value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
     upload_mbit_s: Option<u32>,
+    /// Keep to this many of the machine's cores
+    #[arg(long, value_name = "N")]
+    cores: Option<usize>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    arguments.cores.map(keep_to_cores).transpose().context("cannot keep to fewer cores")?;
     let config = NodeConfig::load(&arguments.config)?;
     let network = std::fs::read_to_string(&arguments.network).context("cannot read the network file")?;
     let key = key_file::read(&config.key_file)?;
@@ -68,6 +72,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     std::thread::spawn(move || obey_standard_input(&weather));
     trellis_node::run(config, hooks)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Threads that start later inherit it.
+#[cfg(target_os = "linux")]
+fn keep_to_cores(count: usize) -> std::io::Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+    let (allowed, mut kept) = (sched_getaffinity(None)?, CpuSet::new());
+    (0..CpuSet::MAX_CPU).rev().filter(|core| allowed.is_set(*core)).take(count).for_each(|core| kept.set(core));
+    Ok(sched_setaffinity(None, &kept)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn keep_to_cores(_: usize) -> std::io::Result<()> {
+    Err(std::io::ErrorKind::Unsupported.into())
 }
 
 fn obey_standard_input(weather: &Weather) {

@@ -6,9 +6,9 @@ use trellis_client::Client;
 use trellis_ledger::Genesis;
 use trellis_ledger::trust::Roster;
 
-use super::Setting;
 use super::summary::{ClientSummary, LedgerDigest};
 use super::watch::{Watch, impatient_client};
+use super::{Setting, Site};
 use crate::check::{self, Evidence, Findings};
 use crate::clock::{Clock, micros, seconds};
 use crate::load::{Load, Mint, Spender};
@@ -18,9 +18,13 @@ use crate::record::Record;
 /// How long after the load the nodes have to come level, unless a fault allows them longer.
 const SETTLE_S: f64 = 120.0;
 
-/// The host's share of the plan's load, with wallets as the genesis left them.
-pub fn load_of(setting: &Setting, host: usize, genesis: &Genesis) -> Load {
+/// The host's share of the plan's load, with wallets as the genesis, or the prepared history, left them.
+pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
     let seed = |purpose: u64| setting.workload.seed.rotate_left(32) ^ ((host as u64) << 1) ^ purpose;
+    let mut spender = Spender::new(setting.wallets.clone(), setting.slice(host), seed(0));
+    if let Some(purses) = site.purses.lock().take() {
+        *spender.purses() = purses;
+    }
     Load {
         network: setting.network.clone(),
         workload: setting.workload.clone(),
@@ -28,8 +32,8 @@ pub fn load_of(setting: &Setting, host: usize, genesis: &Genesis) -> Load {
         shares: setting.shares.clone(),
         firms: setting.plan.hosts[host].firms.clone(),
         urls: (0..setting.network.nodes.len()).map(|node| setting.url(node)).collect(),
-        spender: Spender::new(setting.wallets.clone(), setting.slice(host), seed(0)),
-        mint: Mint::new(setting.wallets.clone(), genesis),
+        spender,
+        mint: Mint::new(setting.wallets.clone(), &site.genesis),
         seed: seed(1),
     }
 }

@@ -26,6 +26,7 @@ pub use site::{Site, remove_folder};
 pub use summary::{ClientSummary, LedgerDigest, Summary};
 pub use ward::Ward;
 
+use crate::catch_up::{Behind, await_arrival};
 use crate::clock::{Clock, unix_ms};
 use crate::measure::signature_floor_us;
 use crate::record::Record;
@@ -51,8 +52,8 @@ pub struct Arguments {
     keep: bool,
 }
 
-pub fn run(Arguments { options, out, base_port, keep }: Arguments) -> anyhow::Result<ExitCode> {
-    let mut setting = Setting::new(Plan::new(options)?)?;
+pub fn run(Arguments { options, out, base_port, keep }: Arguments, behind: Option<Behind>) -> anyhow::Result<ExitCode> {
+    let mut setting = Setting::new(Plan { behind, ..Plan::new(options)? })?;
     let (nodes, firms) = (setting.network.nodes.len(), setting.network.file.firms.len());
     let ports = Ports::claim(nodes, base_port).context(BadInput)?;
     setting.plan.base_port = ports.base;
@@ -104,10 +105,19 @@ pub async fn play(
         if setting.plan.hosts[host].firms.is_empty() || from_s.is_some() {
             return Ok(None);
         }
-        carry(setting, &site.genesis, load_of(setting, host, &site.genesis), clock).await.map(Some)
+        carry(setting, &site.genesis, load_of(setting, host, site), clock).await.map(Some)
     };
-    let (troubles, usage, clients) =
-        tokio::join!(ward.treat(clock, from_s.unwrap_or(0.0)), ward.measure(clock, setting.measured_s()), clients);
+    let arrival = async {
+        let latecomer = setting.schedule.latecomer?;
+        Some(await_arrival(ward.client(latecomer.node)?, latecomer, clock).await)
+    };
+    let (troubles, usage, clients, arrival) = tokio::join!(
+        ward.treat(clock, from_s.unwrap_or(0.0)),
+        ward.measure(clock, setting.measured_s()),
+        clients,
+        arrival
+    );
+    summary.arrival = arrival;
     let record;
     (summary.clients, record) = clients?.unzip();
     (summary.start_unix_ms, summary.troubles, summary.usage) = (clock.start_unix_ms, troubles, usage);

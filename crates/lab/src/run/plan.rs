@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Charter, Domain, Hash};
 
+use crate::catch_up::{Behind, CORES};
 use crate::clock::unix_ms;
 use crate::faults::Schedule;
 use crate::load::EntryShares;
@@ -55,6 +56,7 @@ pub struct Plan {
     /// Whether nodes add the network file's round trips to their links.
     pub link_delay: bool,
     pub hosts: Vec<Host>,
+    pub behind: Option<Behind>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,7 +74,16 @@ impl Plan {
         let network = read_input(&options.network, |text| Network::parse(text).map(|_| text.into()))?;
         let workload = read_input(&options.workload, |text| Workload::parse(text, options.scale).map(|_| text.into()))?;
         let founded_unix_ms = unix_ms();
-        Ok(Plan { options, network, workload, founded_unix_ms, base_port: 1, link_delay: true, hosts: Vec::new() })
+        Ok(Plan {
+            options,
+            network,
+            workload,
+            founded_unix_ms,
+            base_port: 1,
+            link_delay: true,
+            hosts: Vec::new(),
+            behind: None,
+        })
     }
 }
 
@@ -97,11 +108,14 @@ impl Setting {
         let network = Network::parse(&plan.network)?;
         let mut workload = Workload::parse(&plan.workload, plan.options.scale)?;
         workload.seed = plan.options.seed.unwrap_or(workload.seed);
+        let latecomer = plan.behind.as_ref().map(|behind| behind.arrange(&network, &mut workload)).transpose()?;
+        let mut node_arguments = node_arguments(&plan, &network)?;
+        latecomer.inspect(|latecomer| node_arguments[latecomer.node].push(format!("--cores={CORES}")));
         let setting = Setting {
-            schedule: Arc::new(Schedule::new(&network, &workload)?),
+            schedule: Arc::new(Schedule::new(&network, &workload)?.with_latecomer(latecomer)?),
             wallets: Arc::new(Wallets::new(&workload)),
             shares: EntryShares::new(&network, &workload)?,
-            node_arguments: node_arguments(&plan, &network)?,
+            node_arguments,
             network: Arc::new(network),
             workload: Arc::new(workload),
             plan,
@@ -122,6 +136,17 @@ impl Setting {
     pub fn charter(&self) -> Charter {
         let charter = self.network.file.charter.clone();
         Charter { ledger_ms: self.plan.options.ledger_ms.unwrap_or(charter.ledger_ms), ..charter }
+    }
+
+    /// The time between the ledgers of a prepared history.
+    pub fn history_step_ms(&self) -> u64 {
+        self.charter().ledger_ms.max(1)
+    }
+
+    /// A prepared history ends when the plan was made.
+    pub fn genesis_time_ms(&self) -> u64 {
+        let ledgers = self.plan.behind.as_ref().map_or(0, |behind| behind.ledgers);
+        self.plan.founded_unix_ms.saturating_sub(ledgers.saturating_mul(self.history_step_ms()))
     }
 
     pub fn map(&self) -> anyhow::Result<TrustMap> {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! genesis/              written once; every node's store links to it
+//! history/              a store with the prepared history, if there is one; likewise
 //! m01-1/node.toml       with the node's key and its data folder beside it
 //! network.toml
 //! prepared              the plan's digest and the genesis document, written last
@@ -13,15 +14,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use trellis_ledger::{Genesis, Hash, encode};
 use trellis_node::{DataFolder, NodeConfig, key_file};
-use trellis_store::{Folder, GenesisWriter};
+use trellis_store::{Folder, GenesisWriter, link_genesis, link_history};
 
 use super::Setting;
+use crate::catch_up::make_history;
 use crate::genesis;
 use crate::network::test_key;
 use crate::node::Launch;
+use crate::wallets::Purses;
 
 /// The lab removes this folder freely, so it has a name that nothing else would.
 const FOLDER: &str = "trellis-lab-data";
@@ -29,6 +33,8 @@ const FOLDER: &str = "trellis-lab-data";
 pub struct Site {
     pub folder: PathBuf,
     pub genesis: Genesis,
+    /// What the wallets hold after a prepared history, until the load takes it.
+    pub purses: Mutex<Option<Purses>>,
 }
 
 impl Site {
@@ -39,10 +45,11 @@ impl Site {
     }
 
     /// `None` unless it was prepared in full, for this plan.
-    pub fn reopen(setting: &Setting, parent: &Path) -> Option<Site> {
+    pub fn reopen(setting: &Setting, host: usize, parent: &Path) -> Option<Site> {
         let folder = std::path::absolute(parent.join(FOLDER)).ok()?;
         let (digest, genesis): (Hash, Genesis) = borsh::from_slice(&fs::read(folder.join("prepared")).ok()?).ok()?;
-        (digest == setting.digest()).then_some(Site { folder, genesis })
+        let site = (digest == setting.digest()).then_some(Site { folder, genesis, purses: Mutex::default() })?;
+        site.make_history(setting, host, None).ok().map(|()| site)
     }
 
     /// Leaves the host's nodes only their keys and configuration.
@@ -80,9 +87,11 @@ impl Site {
         let nodes = &setting.plan.hosts[host].nodes;
         let disk = (!nodes.is_empty()).then(|| Folder::new(folder.join("genesis"))).transpose()?;
         let writer = disk.map(|disk| GenesisWriter::new(Arc::new(disk)));
-        let founded_ms = setting.plan.founded_unix_ms;
+        let founded_ms = setting.genesis_time_ms();
         let genesis = genesis::make(&setting.wallets, setting.charter(), setting.map()?, founded_ms, writer)?;
-        let site = Site { folder: folder.into(), genesis };
+        let site = Site { folder: folder.into(), genesis, purses: Mutex::default() };
+        let needs_history = nodes.iter().any(|node| !setting.schedule.is_latecomer(*node));
+        site.make_history(setting, host, needs_history.then(|| folder.join("history")))?;
         nodes.par_iter().try_for_each(|node| site.found_node(setting, *node))?;
         site.write("network.toml", setting.plan.network.as_bytes())?;
         site.write("prepared", &encode(&(setting.digest(), &site.genesis)))?;
@@ -90,15 +99,33 @@ impl Site {
         Ok(site)
     }
 
+    /// Writes the plan's history, if it has one, to `folder`, and works out what the host's load may spend after it.
+    fn make_history(&self, setting: &Setting, host: usize, folder: Option<PathBuf>) -> anyhow::Result<()> {
+        let has_load = !setting.plan.hosts[host].firms.is_empty();
+        let Some(behind) = setting.plan.behind.as_ref().filter(|_| has_load || folder.is_some()) else { return Ok(()) };
+        eprintln!("making a history of {} ledgers and {} payments", behind.ledgers, behind.payments);
+        folder.iter().try_for_each(|folder| link_genesis(&self.folder.join("genesis"), folder))?;
+        let purses = make_history(setting, behind, &self.genesis, folder.as_deref())?;
+        *self.purses.lock() = has_load.then_some(purses);
+        Ok(())
+    }
+
     fn found_node(&self, setting: &Setting, node: usize) -> anyhow::Result<()> {
         let name = setting.network.name(node);
         let (home, mut config) = (self.folder.join(name), NodeConfig::new(self.genesis.hash()));
         let (links, api) = setting.listen_at(node);
         (config.links.listen, config.api.listen) = (Some(links), api);
+        if setting.plan.behind.is_some() {
+            // A node that had lived through the history would have indexed it long ago, and not during the run.
+            config.api.indexes = Some(false);
+        }
         fs::create_dir(&home)?;
         key_file::write(&home.join(&config.key_file), &test_key(name))?;
         config.save(&self.config(setting, node))?;
         DataFolder::init(&home.join(&config.data), config.network, &self.folder.join("genesis"))?;
+        if setting.plan.behind.is_some() && !setting.schedule.is_latecomer(node) {
+            link_history(&self.folder.join("history"), &DataFolder::store_in(&home.join(&config.data)))?;
+        }
         Ok(sync(&self.config(setting, node))?)
     }
 }

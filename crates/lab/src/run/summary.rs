@@ -14,6 +14,7 @@ use trellis_ledger::Hash;
 use trellis_ledger::trust::{Roster, TrustSet};
 
 use super::ward::Troubles;
+use crate::catch_up::Arrival;
 use crate::check::{Closed, Findings, Sighting};
 use crate::measure::{Tally, Usage};
 
@@ -26,6 +27,8 @@ pub struct Summary {
     pub resumed_s: Vec<f64>,
     pub signature_floor_us: f64,
     pub usage: BTreeMap<usize, Usage>,
+    /// From the host of a latecomer.
+    pub arrival: Option<Arrival>,
     pub troubles: Troubles,
     pub misses: Vec<String>,
     pub clients: Option<ClientSummary>,

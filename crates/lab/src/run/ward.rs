@@ -48,11 +48,12 @@ impl Ward {
 
     /// Waits until every node serves ledgers that were agreed.
     pub async fn warm_up(&self, setting: &Setting, deadline: Instant) -> anyhow::Result<()> {
-        for bed in &self.beds {
+        let warm = WARM_LEDGERS + setting.plan.behind.as_ref().map_or(0, |behind| behind.ledgers);
+        for bed in self.beds.iter().filter(|bed| !setting.schedule.is_latecomer(bed.node)) {
             let name = setting.network.name(bed.node);
             loop {
                 let latest = bed.client.latest_ledger().await;
-                if latest.as_ref().is_ok_and(|latest| latest.header.sequence >= WARM_LEDGERS) {
+                if latest.as_ref().is_ok_and(|latest| latest.header.sequence >= warm) {
                     break;
                 }
                 if let Some((node, trouble)) = self.ended().pop_first() {
@@ -66,6 +67,10 @@ impl Ward {
             }
         }
         Ok(())
+    }
+
+    pub fn client(&self, node: usize) -> Option<&Client> {
+        self.beds.iter().find(|bed| bed.node == node).map(|bed| &bed.client)
     }
 
     /// Carries out the faults from `from_s` on. Returns when the last has ended.

@@ -14,6 +14,7 @@ pub use print::print;
 
 use self::costs::Costs;
 use self::phases::PhaseFigures;
+use crate::catch_up;
 use crate::check::{CatchUp, Findings, Promise, Timeline};
 use crate::faults::Episode;
 use crate::measure::{Heard, TICK, Tally, Tick};
@@ -40,6 +41,8 @@ pub struct Fields {
     /// Those that were applied from outside, and restarts of a host's command.
     pub outside_faults: usize,
     pub catch_ups: Vec<CatchUp>,
+    #[serde(flatten)]
+    pub latecomer: Option<catch_up::Figures>,
     pub ledgers: usize,
     #[serde(flatten)]
     pub costs: Costs,
@@ -94,6 +97,8 @@ pub fn judge(setting: &Setting, mut hosts: Vec<Summary>, outside: &[Episode]) ->
 
     let tally = &clients.tally;
     let phases = phases::figures(setting, tally, &mut findings);
+    let arrival = hosts.iter().find_map(|host| host.arrival).unwrap_or_default();
+    let latecomer = catch_up::Figures::new(setting, arrival, tally, &mut findings);
     let is_done = |episode: &&Episode| {
         let treated =
             |node| hosts.iter().any(|host| host.usage.contains_key(node) && !host.troubles.contains_key(node));
@@ -112,6 +117,7 @@ pub fn judge(setting: &Setting, mut hosts: Vec<Summary>, outside: &[Episode]) ->
         skipped: setting.schedule.skipped.clone(),
         outside_faults: outside.len(),
         catch_ups,
+        latecomer,
         ledgers: closed_s.iter().filter(|closed_s| (0.0..setting.measured_s()).contains(*closed_s)).count(),
         costs: Costs::new(network, &hosts, &clients.ledgers),
         load: LoadFigures {

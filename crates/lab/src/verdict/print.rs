@@ -27,6 +27,7 @@ pub fn print(Report { passed, violations, fields }: &Report<Fields>) {
     if let Some(slowest_s) = fields.catch_ups.iter().filter_map(|catch_up| catch_up.took_s).reduce(f64::max) {
         println!("  the slowest node caught up {slowest_s:.1} s after its fault");
     }
+    fields.latecomer.iter().for_each(|latecomer| latecomer.print());
     for (promise, breaches) in &findings.broken {
         println!("\nBROKEN {} times: {promise:?}", breaches.count);
         breaches.examples.iter().for_each(|example| println!("  {example}"));

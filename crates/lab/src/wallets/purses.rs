@@ -29,6 +29,17 @@ impl Purses {
         Purses { opened: vec![0; wallets.count.div_ceil(64) as usize], free: BTreeMap::new(), wallets }
     }
 
+    /// `parts` must each have kept to wallets of its own.
+    pub fn join(mut parts: impl Iterator<Item = Purses>) -> Option<Purses> {
+        let Purses { wallets, mut opened, free } = parts.next()?;
+        let others = parts.flat_map(|part| {
+            opened.iter_mut().zip(part.opened).for_each(|(all, word)| *all |= word);
+            part.free
+        });
+        let free = free.into_iter().chain(others).collect();
+        Some(Purses { wallets, opened, free })
+    }
+
     pub fn put(&mut self, wallet: Wallet, coin: Coin) {
         if !Coin::is_dust(coin.amount) {
             self.free.insert((wallet, coin.asset, coin.number), coin.amount);
