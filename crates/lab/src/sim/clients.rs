@@ -17,7 +17,8 @@ use crate::network::test_key;
 
 const WALLETS: usize = 4;
 const FIRST_OUTPUTS: usize = 48;
-const PROBE_RETRY_MS: u64 = 300;
+/// Drawn, or every try might come at the same unlucky point of a slot.
+const PROBE_RETRY_MS: std::ops::RangeInclusive<u64> = 100..=2_000;
 
 pub struct Clients {
     /// The first is also the issuer of both assets.
@@ -148,12 +149,13 @@ impl World {
         for (machine, payment) in due.map(|(machine, probe)| (*machine, probe.payment.clone())).collect::<Vec<_>>() {
             let (id, payment) = payment.unwrap_or_else(|| {
                 let wall_ms = self.books.tip().close_time_ms.max(EPOCH_MS + self.now_ms);
-                let expiry_ms = wall_ms + self.plan.charter.max_lifetime_ms / 2;
+                let expiry_ms = wall_ms + self.plan.charter.max_lifetime_ms;
                 let draft = self.clients.draft(&mut self.dice, &self.books, expiry_ms);
                 let payment = self.clients.sign(&self.books, draft);
                 (payment.view().id(&self.books.network), payment)
             });
-            let probe = Probe { payment: Some((id, payment.clone())), due_ms: self.now_ms + PROBE_RETRY_MS };
+            let due_ms = self.now_ms + self.dice.spread(PROBE_RETRY_MS);
+            let probe = Probe { payment: Some((id, payment.clone())), due_ms };
             self.clients.probes.insert(machine, probe);
             self.submit(machine, payment);
         }

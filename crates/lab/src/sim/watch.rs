@@ -46,10 +46,8 @@ impl World {
                     machine.record.votes.show(shown);
                 }
             }
-            Message::Statement(said) if said.node != *from && !self.tally.has_reached(Rarity::StatementRelayed) => {
-                if self.plan.liars.is_empty() {
-                    self.tally.reach(Rarity::StatementRelayed);
-                }
+            Message::Statement(said) if said.node != *from && self.plan.liars.is_empty() => {
+                self.tally.reach(Rarity::StatementRelayed);
             }
             _ => {}
         }

@@ -6,6 +6,7 @@
 use trellis_ledger::{Batch, Hash, Proposal, PublicKey};
 
 use super::OpenSlot;
+use super::relays::UNHEARD_MS;
 use crate::peers::Cost;
 use crate::{Effect, Halt, Message, Now, Replica};
 
@@ -135,7 +136,7 @@ impl Replica {
         if !due {
             return;
         }
-        let holders = self.holders(&value, attempts);
+        let holders = self.holders(now, &value, attempts);
         let mut requests: Vec<Message> =
             missing.chunks(BATCHES_A_REQUEST).map(|hashes| Message::WantBatches(hashes.to_vec())).collect();
         if requests.is_empty() {
@@ -150,15 +151,21 @@ impl Replica {
     }
 
     /// Peers that should hold the body: those who voted for it, or have applied it. In case they all withhold it or
-    /// are out of reach, every third attempt goes to anyone.
-    fn holders(&self, value: &Hash, attempt: u64) -> Vec<PublicKey> {
+    /// are out of reach, every third attempt goes to anyone that we hear.
+    fn holders(&self, now: Now, value: &Hash, attempt: u64) -> Vec<PublicKey> {
         let heard = self.memory.journal().heard.values();
         let voters = heard
             .filter(|envelope| envelope.slot == self.open.sequence && self.peers.is_linked(&envelope.node))
             .filter(|envelope| envelope.statement.values().any(|named| named.0 == value.0));
-        let holders: Vec<PublicKey> =
+        let mut holders: Vec<PublicKey> =
             voters.map(|envelope| envelope.node).chain(self.peers.keys_at_least(self.open.sequence)).collect();
-        if holders.is_empty() || attempt.is_multiple_of(3) { self.peers.keys_at_least(0).collect() } else { holders }
+        // A voter that we hear only through a relay cannot hear us either, though its link may look up.
+        let heard = self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS));
+        holders.retain(|holder| self.seat.roster.id(holder).is_none_or(|node| heard.contains(node)));
+        if holders.is_empty() || attempt.is_multiple_of(3) {
+            holders = heard.iter().map(|node| self.key_of(node)).collect();
+        }
+        if holders.is_empty() { self.peers.keys_at_least(0).collect() } else { holders }
     }
 
     pub(crate) fn serve_proposal(&mut self, to: PublicKey, value: &Hash) {

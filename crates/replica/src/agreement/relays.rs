@@ -12,7 +12,7 @@ use crate::{Effect, Halt, Message, Now, Replica};
 /// A slot is overdue this long after its proposal was due. Later reminders come as far apart.
 const OVERDUE_MS: u64 = 2_000;
 /// A linked peer that has said nothing for this long, though reminded, is taken to be cut off from us.
-const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
+pub(super) const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
 const LEASE_MS: u64 = 20_000;
 /// How many peers are asked to relay at a time. They are drawn afresh at each reminder.
 const RELAYS_ASKED: usize = 2;
