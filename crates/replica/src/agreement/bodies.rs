@@ -3,12 +3,13 @@
 //! We vote for a value only when its proposal and every batch are in our log, and synced. So whatever a quorum votes
 //! for, some honest node can still supply after any power cut.
 
-use trellis_ledger::{Batch, Hash, Proposal, PublicKey};
+use trellis_ledger::{Batch, Hash, Ledger, Proposal, PublicKey};
 
 use super::OpenSlot;
+use super::closing::LAST_LEDGERS;
 use super::relays::UNHEARD_MS;
 use crate::peers::Cost;
-use crate::{Effect, Halt, Message, Now, Replica};
+use crate::{Effect, Halt, HistoryRequest, Message, Now, Replica};
 
 /// We wait to vote for a close time that is further ahead of our clock than this.
 const MOST_AHEAD_MS: u64 = 1_000;
@@ -53,15 +54,31 @@ impl OpenSlot {
 
 impl Replica {
     pub(crate) fn on_proposal(&mut self, now: Now, from: &PublicKey, proposal: Proposal) {
-        let value = &proposal.value;
-        let direct = value.proposer == *from && self.seat.roster.validator(from).is_some();
-        if value.sequence > self.open.sequence && direct {
-            self.early_proposals.insert(*from, proposal);
-        } else if self.open.fetches.contains_key(&value.hash())
-            || direct && self.open.proposals_by(from) < PROPOSALS_A_PROPOSER
-        {
+        let (value, proposer) = (&proposal.value, proposal.value.proposer);
+        let has_room =
+            self.seat.roster.validator(&proposer).is_some() && self.open.proposals_by(&proposer) < PROPOSALS_A_PROPOSER;
+        if proposer == *from && has_room && value.sequence >= self.open.sequence {
+            self.relay_body(now, from, size_of_val(&proposal.manifest[..]), || Message::Proposal(proposal.clone()));
+        }
+        if value.sequence > self.open.sequence && proposer == *from && self.seat.roster.validator(from).is_some() {
+            self.early_proposals.insert(proposer, proposal);
+        } else if has_room || self.open.fetches.contains_key(&value.hash()) {
             self.admit_proposal(now, proposal);
         }
+    }
+
+    /// A ledger from a peer's history, of which we take only the body that we are fetching.
+    pub(crate) fn on_ledger_of_open_slot(&mut self, now: Now, from: &PublicKey, ledger: &Ledger) -> Result<(), Halt> {
+        let value = ledger.header.value;
+        if !self.open.fetches.contains_key(&value) || ledger.check_body().is_err() {
+            return Ok(());
+        }
+        self.admit_proposal(now, ledger.proposal.clone());
+        if self.open.bodies.contains_key(&value) {
+            self.open.missing.extend(&ledger.proposal.manifest);
+            ledger.batches.iter().try_for_each(|batch| self.on_batch(now, from, batch.clone()))?;
+        }
+        Ok(())
     }
 
     pub(crate) fn admit_proposal(&mut self, now: Now, proposal: Proposal) {
@@ -119,7 +136,11 @@ impl Replica {
 
     /// Asks for the `missing` batches of `value`, or if there are none, for its proposal.
     fn fetch(&mut self, now: Now, value: Hash, missing: Vec<Hash>) {
-        let first = Fetch { next_ms: now.steady_ms + GRACE_MS, attempts: 0, lacking: missing.len() };
+        // Those who are this far ahead have the body in their history alone, and are not about to send it.
+        let sequence = self.open.sequence;
+        let far_ahead: Vec<PublicKey> = self.peers.keys_at_least(sequence + LAST_LEDGERS as u64).collect();
+        let grace_ms = if self.is_behind_by(LAST_LEDGERS as u64) { 0 } else { GRACE_MS };
+        let first = Fetch { next_ms: now.steady_ms + grace_ms, attempts: 0, lacking: missing.len() };
         let fetch = self.open.fetches.entry(value).or_insert(first);
         if missing.len() < std::mem::replace(&mut fetch.lacking, missing.len()) && fetch.attempts > 0 {
             // Answers are coming in, and asking again would only have them sent twice.
@@ -135,6 +156,9 @@ impl Replica {
         self.open.missing.extend(&missing);
         if !due {
             return;
+        }
+        if let Some(peer) = self.dice.pick(&far_ahead) {
+            self.send(peer, Message::HistoryRequest(HistoryRequest::Ledgers { from: sequence, count: 1 }));
         }
         let holders = self.holders(now, &value, attempts);
         let mut requests: Vec<Message> =

@@ -9,7 +9,7 @@ use crate::seat::Seat;
 use crate::{Effect, Halt, Now, Replica};
 
 /// How many closed ledgers stay in memory for peers that are a step behind. Others fetch history.
-const LAST_LEDGERS: usize = 3;
+pub(super) const LAST_LEDGERS: usize = 3;
 /// Even back to back. A validator that is its own quorum would otherwise close ledgers without ever ending its turn.
 const SHORTEST_LEDGER_MS: u64 = 10;
 /// A proposal that reached us is taken to have been made no longer ago than this, whatever its close time says.

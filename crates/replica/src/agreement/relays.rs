@@ -1,12 +1,15 @@
 //! What happens when a slot is overdue: asking everyone to repeat themselves, and going around broken links.
 //!
-//! Nothing is resent or relayed in a slot that goes well. A node that is waiting pulls what it lacks.
+//! Nothing is resent or relayed in a slot that goes well. A node that is waiting pulls what it lacks, and asks a peer
+//! to carry statements, seals, proposals and batches both ways between it and those whom it cannot hear.
 
 use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 use trellis_quorum::{MAX_NODES, NodeSet};
 
+use super::closing::LAST_LEDGERS;
+use crate::peers::Cost;
 use crate::{Effect, Halt, Message, Now, Replica};
 
 /// A slot is overdue this long after its proposal was due. Later reminders come as far apart.
@@ -32,7 +35,10 @@ impl Replica {
         if self.seat.me.is_none() || self.catch_up.is_replaying() || self.holds_decided_body() {
             return;
         }
-        if self.is_due(now, self.open.due_ms.max(self.open.reminded_ms) + OVERDUE_MS) {
+        // Nodes that need each other, and fell behind together, find no seals that prove history to any of them. They
+        // have to agree on each slot in turn, faster than the others go on.
+        let left_behind = self.open.reminders == 0 && self.is_behind_by(LAST_LEDGERS as u64 + 1);
+        if left_behind || self.is_due(now, self.open.due_ms.max(self.open.reminded_ms) + OVERDUE_MS) {
             self.open.reminders += 1;
             self.remind(now);
         }
@@ -68,11 +74,14 @@ impl Replica {
         if self.seat.roster.id(&from).is_none() {
             return Ok(());
         }
+        let heard = self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS));
         for node in unheard.iter().take(MAX_NODES) {
-            if self.seat.roster.validator(node).is_none() {
-                continue;
-            }
+            let Some(id) = self.seat.roster.validator(node) else { continue };
             self.relays.leases.entry(*node).or_default().insert(from, now.steady_ms + LEASE_MS);
+            // The other end may have a quorum without the asker, and so never ask for itself.
+            if heard.contains(id) && *node != from {
+                self.relays.leases.entry(from).or_default().insert(*node, now.steady_ms + LEASE_MS);
+            }
             if let Some(envelope) = self.memory.journal().heard.get(node).filter(|envelope| envelope.slot >= slot) {
                 self.send(from, Message::Statement(envelope.clone()));
             }
@@ -92,6 +101,14 @@ impl Replica {
             self.relays.leases.remove(node);
         } else if !to.is_empty() {
             self.effects.push(Effect::Send { to, message: message() });
+        }
+    }
+
+    /// Passes on a batch or a proposal that came straight from its author, who pays for the copies.
+    pub(crate) fn relay_body(&mut self, now: Now, author: &PublicKey, bytes: usize, message: impl FnOnce() -> Message) {
+        let copies = self.relays.leases.get(author).map_or(0, BTreeMap::len);
+        if copies > 0 && self.peers.charge(now, author, Cost::of_sending(copies * bytes)) {
+            self.relay(now, author, author, message);
         }
     }
 }

@@ -131,6 +131,7 @@ impl Replica {
             HistoryReply::Ledgers(ledgers) => {
                 if let [ledger] = &ledgers[..] {
                     self.on_old_ledger(now, from, ledger)?;
+                    self.on_ledger_of_open_slot(now, &from, ledger)?;
                 }
                 self.catch_up.downloads.receive(now, from, ledgers, &self.catch_up.proved, &mut self.sources);
             }

@@ -17,7 +17,7 @@ pub(super) struct Held {
     pub checked: Option<Vec<Checked>>,
     /// The tip when it went into the log.
     pub kept_at: u64,
-    /// When its author sent it to us, unless we had it only from someone else or from our disk.
+    /// When it reached us, unless we had to ask for it, or had it from our disk.
     pub delivered_ms: Option<u64>,
 }
 

@@ -3,7 +3,7 @@
 use trellis_ledger::{Batch, PublicKey};
 
 use super::pool::Held;
-use crate::{Effect, Halt, LOOSE_BATCH_LEDGERS, Now, Replica};
+use crate::{Effect, Halt, LOOSE_BATCH_LEDGERS, Message, Now, Replica};
 
 /// In ledgers' worth: one being agreed, one filling, and as much again for a slot that runs late.
 const POOL_LEDGERS: u64 = 4;
@@ -15,14 +15,19 @@ const FAR_BEHIND: u64 = 8;
 
 impl Replica {
     pub(crate) fn on_batch(&mut self, now: Now, from: &PublicKey, batch: Batch) -> Result<(), Halt> {
-        let delivered_ms = (batch.lane() == *from).then_some(now.steady_ms);
+        let (direct, asked_for) = (batch.lane() == *from, self.open.missing.contains(&batch.hash()));
+        // One that a relay brings before it is needed is as good as one from its author.
+        let delivered_ms = (direct || !asked_for).then_some(now.steady_ms);
         if let Some(held) = self.pool.held.get_mut(&batch.hash()) {
             held.delivered_ms = held.delivered_ms.or(delivered_ms);
             return Ok(());
         }
-        let welcome = self.open.missing.contains(&batch.hash()) || delivered_ms.is_some() && self.has_room_for(&batch);
+        let welcome = asked_for || self.has_room_for(&batch);
         if welcome && batch.is_signed_by_its_author(&self.network) {
             self.counters.batches_fetched += u64::from(delivered_ms.is_none());
+            if direct {
+                self.relay_body(now, from, batch.size(), || Message::Batch(batch.clone()));
+            }
             self.storage.keep_batch(&batch)?;
             self.effects.push(Effect::Check(batch.clone()));
             self.pool.insert(Held { batch, checked: None, kept_at: self.tip(), delivered_ms });
