@@ -4,8 +4,10 @@ use trellis_ledger::{Hash, Output, Payment, Rejection};
 
 use crate::{Answer, Halt, Now, Replica, TryLater};
 
-/// With a blocking set this many ledgers ahead, a client is better off with another node.
+/// With a blocking set this many ledgers ahead, and a tip this old, a client is better off with another node. The
+/// count alone would not do: where ledgers come faster than a round trip, a distant node is always a few behind.
 const TOO_FAR_BEHIND: u64 = 3;
+const TOO_OLD_MS: u64 = 3_000;
 /// After this many reminders' time without a ledger, a client is better off with another node.
 const STALLED_AFTER: u64 = 3;
 
@@ -42,7 +44,8 @@ impl Replica {
     /// Why a new payment would be turned away now.
     pub fn refusal(&self, now: Now) -> Option<TryLater> {
         let validators = (self.seat.colleagues & self.seat.roster.validators()).len().max(1) as u64;
-        if !self.is_serving() || self.is_behind_by(TOO_FAR_BEHIND) {
+        let tip_is_old = now.wall_ms.abs_diff(self.state.tip().close_time_ms) > TOO_OLD_MS;
+        if !self.is_serving() || tip_is_old && self.is_behind_by(TOO_FAR_BEHIND) {
             Some(TryLater::NotInSync)
         } else if self.is_overdue(now, STALLED_AFTER) {
             Some(TryLater::Stalled)
