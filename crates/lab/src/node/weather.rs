@@ -43,6 +43,7 @@ impl Weather {
     }
 
     pub fn set(&self, conditions: Conditions) {
+        tracing::info!("the lab sets {conditions:?}");
         let mut now = self.now.write();
         if conditions.lie != now.conditions.lie {
             let lying = |mode| Lying::new(lie(mode), self.network, self.key.clone(), conditions.seed);

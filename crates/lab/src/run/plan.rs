@@ -20,6 +20,7 @@ use crate::report::{BadInput, read_input};
 use crate::wallets::{Slice, Wallets};
 use crate::workload::{Scale, Selector, Workload};
 
+const SEEDS: usize = 5;
 const PLAN: Domain = Domain::new("trellis-lab/plan");
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
@@ -150,7 +151,17 @@ impl Setting {
     }
 
     pub fn map(&self) -> anyhow::Result<TrustMap> {
-        Ok(self.network.file.to_map(test_key, |node| format!("{}:{}", self.host_of(node), self.link_port(node)))?)
+        Ok(self.network.file.to_map(test_key, |node| self.address(node))?)
+    }
+
+    /// Whom the node asks for the genesis if its disk is emptied: a few others, from all over the network.
+    pub fn seeds(&self, node: usize) -> Vec<String> {
+        let count = self.network.nodes.len();
+        (1..count).step_by(count.div_ceil(SEEDS)).map(|step| self.address((node + step) % count)).collect()
+    }
+
+    fn address(&self, node: usize) -> String {
+        format!("{}:{}", self.host_of(node), self.link_port(node))
     }
 
     pub fn url(&self, node: usize) -> String {

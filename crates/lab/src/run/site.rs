@@ -119,6 +119,7 @@ impl Site {
             // A node that had lived through the history would have indexed it long ago, and not during the run.
             config.api.indexes = Some(false);
         }
+        config.links.seeds = setting.seeds(node);
         fs::create_dir(&home)?;
         key_file::write(&home.join(&config.key_file), &test_key(name))?;
         config.save(&self.config(setting, node))?;

@@ -37,6 +37,8 @@ pub(super) enum LinkError {
     Stranger(PublicKey),
     #[error("its trust map lacks this node's key; it is behind, or this node's firm has yet to add the key")]
     Unwelcome,
+    #[error("it has this node's own key; give each node a key and an address of its own")]
+    Itself,
     #[error("it broke the protocol: {0}")]
     Protocol(&'static str),
 }
@@ -67,6 +69,7 @@ pub(super) struct Connection {
 
 pub(super) struct Handshaker {
     network: Hash,
+    me: PublicKey,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -74,7 +77,7 @@ pub(super) struct Handshaker {
 impl Handshaker {
     pub fn new(network: Hash, key: &SecretKey) -> io::Result<Handshaker> {
         let (connector, acceptor) = tls::endpoints(key).map_err(io::Error::other)?;
-        Ok(Handshaker { network, connector, acceptor })
+        Ok(Handshaker { network, me: key.public(), connector, acceptor })
     }
 
     pub async fn dial(&self, address: &str, session: u64, channel: Channel) -> Result<Connection, LinkError> {
@@ -82,6 +85,9 @@ impl Handshaker {
         let name = socket.peer_addr()?.ip().into();
         let mut stream = Stream::from(self.connector.connect(name, prepare(socket)?).await?);
         let peer = proven_key(&stream)?;
+        if peer == self.me {
+            return Err(LinkError::Itself);
+        }
         say(&mut stream, Hello { network: self.network, session, channel: channel as u8, welcome: true }).await?;
         if !self.hear(&mut stream).await?.welcome {
             return Err(LinkError::Unwelcome);

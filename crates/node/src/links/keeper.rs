@@ -3,7 +3,7 @@
 //! Both ends of a missing link dial. So a node that comes back has its links at once, and a node that has moved
 //! reaches peers that still have its old address.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_ledger::PublicKey;
-use trellis_ledger::trust::Roster;
+use trellis_ledger::trust::{Node, Roster};
 use trellis_replica::Channel;
 
 use super::carry::carry;
@@ -43,43 +43,47 @@ impl Keeper {
         name.unwrap_or_else(|| key.to_string())
     }
 
-    pub async fn follow_rosters(self: Arc<Self>) {
+    /// The key that the trust map lists at `address`.
+    fn key_at(&self, address: &str) -> Option<PublicKey> {
+        nodes(&self.rosters.borrow()).find(|node| node.address == address).map(|node| node.key)
+    }
+
+    /// Keeps one dialler for each seed and each address in the map.
+    pub async fn follow_rosters(self: Arc<Self>, seeds: Vec<String>) {
         let mut rosters = self.rosters.clone();
-        let mut dialers: HashMap<(PublicKey, String), AbortHandle> = HashMap::new();
+        let mut diallers: HashMap<String, AbortHandle> = HashMap::new();
         loop {
             let roster = rosters.borrow_and_update().clone();
-            let nodes = roster.iter().flat_map(|roster| &roster.map().firms).flat_map(|firm| &firm.nodes);
-            let mut peers: BTreeMap<_, _> = nodes.map(|node| (node.key, &node.address)).collect();
-            peers.remove(&self.switchboard.me);
-            dialers.extract_if(|(key, address), _| peers.get(key) != Some(&address)).for_each(|(_, task)| task.abort());
-            for (&key, &address) in &peers {
-                let dial = || tokio::spawn(self.clone().keep_dialling(address.clone(), Some(key))).abort_handle();
-                dialers.entry((key, address.clone())).or_insert_with(dial);
+            let others = nodes(&roster).filter(|node| node.key != self.switchboard.me);
+            let addresses: BTreeSet<&String> = others.map(|node| &node.address).chain(&seeds).collect();
+            diallers.extract_if(|address, _| !addresses.contains(address)).for_each(|(_, task)| task.abort());
+            for address in addresses {
+                let dial = || tokio::spawn(self.clone().keep_dialling(address.clone(), seeds.contains(address)));
+                diallers.entry(address.clone()).or_insert_with(|| dial().abort_handle());
             }
             let links = self.switchboard.links().into_iter();
-            links
-                .filter(|link| link.origin != Origin::Seed && !peers.contains_key(&link.peer))
-                .for_each(|link| link.end());
+            links.filter(|link| link.origin != Origin::Seed && !self.is_member(&link.peer)).for_each(|link| link.end());
             if rosters.changed().await.is_err() {
                 return;
             }
         }
     }
 
-    /// Dials `address` whenever there is no link with the node that should be there, nor with the one last found
-    /// there. A seed has no `expected` key.
-    pub async fn keep_dialling(self: Arc<Self>, address: String, expected: Option<PublicKey>) {
+    /// Dials `address` whenever there is no link with the node that should be there, nor with the one last found there.
+    async fn keep_dialling(self: Arc<Self>, address: String, is_seed: bool) {
         let (mut found, mut retry, mut complaint) = (None, FIRST_RETRY, String::new());
         loop {
-            if let Some(link) = [expected, found].iter().flatten().find_map(|key| self.switchboard.link(key)) {
+            let keys = [self.key_at(&address), found];
+            if let Some(link) = keys.iter().flatten().find_map(|key| self.switchboard.link(key)) {
                 let since = Instant::now();
                 link.ended().await;
                 if since.elapsed() > SLOWEST_RETRY {
                     retry = FIRST_RETRY;
                 }
             } else {
-                match self.dial(&address, expected.is_none()).await {
-                    Ok(peer) if peer == self.switchboard.me => return,
+                match self.dial(&address, is_seed).await {
+                    // Operators share one list of seeds, so it may well name this node.
+                    Err(LinkError::Itself) if is_seed => return,
                     Ok(peer) => found = Some(peer),
                     Err(error) if error.needs_an_operator() && complaint != error.to_string() => {
                         complaint = error.to_string();
@@ -134,4 +138,8 @@ impl Keeper {
             }
         });
     }
+}
+
+fn nodes(roster: &Option<Arc<Roster>>) -> impl Iterator<Item = &Node> {
+    roster.iter().flat_map(|roster| &roster.map().firms).flat_map(|firm| &firm.nodes)
 }

@@ -64,10 +64,7 @@ impl Links {
         let keeper = Arc::new(Keeper { switchboard: switchboard.clone(), handshaker, rosters, carriers });
 
         let thread = TaskThread::spawn("links", Priority::Votes, || ())?;
-        thread.handle.spawn(keeper.clone().follow_rosters());
-        for seed in &config.links.seeds {
-            thread.handle.spawn(keeper.clone().keep_dialling(seed.clone(), None));
-        }
+        thread.handle.spawn(keeper.clone().follow_rosters(config.links.seeds.clone()));
         match (config.links.listen, bound) {
             (Some(_), Some(bound)) => thread.handle.spawn(async move { listener::listen(&keeper, bound).await }),
             (_, bound) => thread.handle.spawn(listener::listen_as_mapped(keeper, bound)),
