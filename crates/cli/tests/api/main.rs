@@ -1,0 +1,6 @@
+//! The HTTP API of real node processes, through the Rust client and through bare sockets.
+
+mod answers_are_right;
+mod network;
+mod reads_never_go_backward;
+mod safe_by_default;

@@ -1,0 +1,98 @@
+use std::time::Duration;
+
+use trellis_client::api::{Answer, Delay, ErrorCode, PaymentStatus};
+use trellis_client::{Client, ClientError};
+use trellis_ledger::Hash;
+
+use crate::network::{Network, OTHER, VALIDATOR, WATCHER, bob, eventually};
+
+fn paths(id: &Hash) -> Vec<String> {
+    let address = |route| format!("addresses/{}/{route}", bob().public().address());
+    let of_ledger =
+        ["ledgers/latest", "ledgers/1", "ledgers/1/seals", "ledgers?limit=1", "network", "outputs/0", "evidence"];
+    let of_payment = [format!("payments/{id}/details"), format!("payments/{id}/receipt")];
+    let all = of_ledger
+        .map(String::from)
+        .into_iter()
+        .chain(["balances", "outputs", "history"].map(address))
+        .chain(of_payment);
+    all.map(|path| format!("/v1/{path}")).collect()
+}
+
+/// Reads every route once, and says whether all answered.
+async fn read_all(client: &Client, id: &Hash, highest: &mut u64) -> bool {
+    let mut all = true;
+    for path in paths(id) {
+        match client.get::<serde_json::Value>(&path).await {
+            Ok(reply) => {
+                let as_of = reply["as_of"].as_u64().unwrap();
+                assert!(as_of >= *highest, "{path} went back from {highest} to {as_of}");
+                assert!(!path.ends_with("balances") || reply["balances"][0]["amount"] == "100", "{reply}");
+                *highest = as_of;
+            }
+            Err(ClientError::Api(error)) if error.code != ErrorCode::TryLater => panic!("{path}: {error}"),
+            Err(_) => all = false,
+        }
+    }
+    all
+}
+
+#[tokio::test]
+async fn not_across_routes_nor_after_losing_the_indexes_or_the_disk() {
+    let mut network = Network::running().await;
+    let payment = network.pay(0, 100, network.expiry_ms().await, "");
+    network.settle(WATCHER, &payment).await;
+    let (id, data, mut highest) = (payment.view().id(&network.id), network.configs[WATCHER].data.clone(), 0);
+    for lost in [None, Some(data.join("index")), Some(data)] {
+        for _ in 0..10 {
+            eventually(async || read_all(&network.client(WATCHER), &id, &mut highest).await.then_some(())).await;
+        }
+        network.kill(WATCHER);
+        lost.into_iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+        network.start(WATCHER);
+    }
+    eventually(async || read_all(&network.client(WATCHER), &id, &mut highest).await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_not_heard_from_its_quorum_shows_nothing() {
+    let mut network = Network::running().await;
+    let payment = network.pay(0, 100, network.expiry_ms().await, "");
+    let (id, confirmed) = (payment.view().id(&network.id), network.settle(VALIDATOR, &payment).await);
+    [OTHER, VALIDATOR].into_iter().for_each(|node| network.kill(node));
+    network.start(VALIDATOR);
+    let client = network.client(VALIDATOR);
+    let status = eventually(async || client.node_status().await.ok()).await;
+    assert_eq!((status.serving, status.tip), (false, None));
+    let others = ["1/raw", "1/payments", "1/trust-map", "stream"].map(|route| format!("/v1/ledgers/{route}"));
+    for path in paths(&id).into_iter().chain(others) {
+        let refusal = client.get::<serde_json::Value>(&path).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(ErrorCode::TryLater), "{path}");
+    }
+    for answer in [client.submit(&payment, Duration::ZERO).await, client.status(&id, Duration::ZERO).await] {
+        let answer = answer.unwrap();
+        assert!(matches!(
+            answer,
+            Answer { as_of: None, status: PaymentStatus::TryLater { reason: Delay::NotInSync, .. }, .. }
+        ));
+    }
+    network.start(OTHER);
+    assert_eq!(network.settle(VALIDATOR, &payment).await, confirmed);
+}
+
+#[tokio::test]
+async fn a_stream_resumes_at_any_node_without_a_gap() {
+    let network = Network::running().await;
+    let (mut next, mut parent) = (0, network.id);
+    for node in [VALIDATOR, OTHER, WATCHER] {
+        let mut stream = eventually(async || network.client(node).stream_ledgers(Some(next)).await.ok()).await;
+        for _ in 0..20 {
+            let ledger = stream.next().await.unwrap();
+            assert_eq!((ledger.header.sequence, ledger.header.parent), (next, parent));
+            (next, parent) = (next + 1, ledger.hash);
+        }
+        assert_eq!(network.client(node).ledger(next - 1).await.unwrap().header.hash(), parent);
+    }
+    assert_eq!(network.client(OTHER).ledger(1 << 50).await.unwrap_err().code(), Some(ErrorCode::NotYet));
+    assert_eq!(network.client(OTHER).genesis().await.unwrap(), network.genesis);
+}
