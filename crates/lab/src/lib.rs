@@ -1,5 +1,8 @@
 //! The trellis-lab program: load, faults, liars, checker and simulator.
 
+#[cfg(test)]
+mod fixtures;
+
 pub mod catch_up;
 pub mod check;
 pub mod clock;

@@ -11,6 +11,9 @@ mod reads;
 mod replay;
 mod signatures;
 
+#[cfg(test)]
+mod tests;
+
 pub use answers::check_answers;
 pub use evidence::{Evidence, gather};
 pub use findings::{Findings, Promise};

@@ -12,6 +12,9 @@ mod mix;
 mod order;
 mod spender;
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::{Arc, mpsc};
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -36,8 +39,12 @@ use crate::network::Network;
 use crate::record::Record;
 use crate::workload::Workload;
 
-/// What one thread signs and sends in a second, with room to spare.
-const RATE_PER_THREAD: f64 = 10_000.0;
+/// A thread could send ten times this, but a whole ledger's answers come at once, and each is timed when it is read.
+const RATE_PER_THREAD: f64 = 1_500.0;
+const MOST_THREADS: usize = 12;
+/// Real clients have processors of their own, and do not wait for a validator to finish with one.
+const NICENESS: i32 = -10;
+/// For errands, set aside before the run.
 const MOST_ROOM: usize = 1 << 25;
 
 /// One host's part of the load.
@@ -58,6 +65,8 @@ pub struct Load {
 impl Load {
     /// Blocks until the last phase is over and every client is done. The record has no polls yet.
     pub fn run(mut self, clock: Clock) -> anyhow::Result<(Record, Option<Void>)> {
+        // The runtime's threads inherit it. Where it is not allowed, the report shows what that cost in lateness.
+        _ = rustix::process::setpriority_process(None, NICENESS);
         let runtime = self.runtime()?;
         let entered = runtime.enter();
         let logs: Vec<Arc<Log>> = self.urls.iter().map(|_| Arc::default()).collect();
@@ -87,7 +96,7 @@ impl Load {
         let phases = self.workload.phases.iter().enumerate();
         let rates = phases.map(|(number, phase)| phase.highest_rate() * self.shares.of_firms(number, &self.firms));
         let wanted = 1 + (rates.fold(0.0, f64::max) / RATE_PER_THREAD).ceil() as usize;
-        let threads = wanted.min(std::thread::available_parallelism()?.get());
+        let threads = wanted.min(std::thread::available_parallelism()?.get().min(MOST_THREADS));
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name("load").enable_all().build()
     }
 

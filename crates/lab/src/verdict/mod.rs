@@ -4,6 +4,9 @@ mod costs;
 mod phases;
 mod print;
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use serde::Serialize;

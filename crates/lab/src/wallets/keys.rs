@@ -12,6 +12,7 @@ use super::Wallet;
 const ROW: u32 = 4_096;
 
 pub struct WalletKeys {
+    count: u32,
     first: Scalar,
     /// The points of the first [`ROW`] wallets.
     row: Vec<EdwardsPoint>,
@@ -27,25 +28,30 @@ impl WalletKeys {
         let first = scalar_of(&[b"trellis-lab/wallets"]);
         let row = steps(EdwardsPoint::mul_base(&first), BASE, ROW);
         let offsets = steps(EdwardsPoint::default(), BASE * Scalar::from(ROW), count.div_ceil(ROW));
-        WalletKeys { first, row, offsets }
+        WalletKeys { count, first, row, offsets }
     }
 
     /// Encoding a point takes an inversion, which costs twenty times the addition. These keys share one.
     pub fn public(&self, wallets: impl IntoIterator<Item = Wallet>) -> Vec<PublicKey> {
-        let point = |wallet| self.row[(wallet % ROW) as usize] + self.offsets[(wallet / ROW) as usize];
-        let points: Vec<EdwardsPoint> = wallets.into_iter().map(point).collect();
+        let points: Vec<EdwardsPoint> = wallets.into_iter().map(|wallet| self.point(wallet)).collect();
         EdwardsPoint::compress_batch_alloc(&points).into_iter().map(|point| PublicKey(point.0)).collect()
     }
 
     /// Ed25519 from the raw scalar, since these keys have no seed. `public` is the wallet's own key.
+    ///
+    /// The nonce comes from the tables too, which would give a real key away. Checking it costs what any other does.
     pub fn sign(&self, wallet: Wallet, public: &PublicKey, digest: &Hash) -> Signature {
-        let secret = self.first + Scalar::from(wallet);
-        let nonce = scalar_of(&[secret.as_bytes(), &digest.0]);
-        let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
+        let lender = (u32::from_le_bytes(digest.0.as_chunks().0[0]) ^ wallet) % self.count;
+        let (secret, nonce) = (self.first + Scalar::from(wallet), self.first + Scalar::from(lender));
+        let commitment = self.point(lender).compress().0;
         let response = nonce + scalar_of(&[&commitment, &public.0, &digest.0]) * secret;
         let mut signature = [0; 64];
         signature.copy_from_slice([commitment, response.to_bytes()].as_flattened());
         Signature(signature)
+    }
+
+    fn point(&self, wallet: Wallet) -> EdwardsPoint {
+        self.row[(wallet % ROW) as usize] + self.offsets[(wallet / ROW) as usize]
     }
 }
 

@@ -6,6 +6,9 @@ mod scale;
 mod selector;
 mod traffic;
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};

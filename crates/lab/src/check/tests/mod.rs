@@ -1,0 +1,3 @@
+mod doctored_records_fail;
+mod outages_are_held_to_the_promises;
+mod sound_run;

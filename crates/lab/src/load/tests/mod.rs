@@ -1,0 +1,2 @@
+mod clients_keep_the_retry_rules;
+mod traffic_is_as_described;

@@ -1,0 +1,1 @@
+mod expectations_are_enforced;

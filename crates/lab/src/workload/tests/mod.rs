@@ -1,0 +1,1 @@
+mod files_follow_the_format;
