@@ -24,6 +24,15 @@ pub fn setting(workload: &str) -> Setting {
     };
     let hosts = vec![Host { name: "127.0.0.1".into(), nodes: (0..15).collect(), firms: (0..10).collect() }];
     let (network, workload) = (SMALL.into(), workload.into());
-    Setting::new(Plan { options, network, workload, founded_unix_ms: 0, base_port: 1, link_delay: true, hosts })
-        .unwrap()
+    Setting::new(Plan {
+        options,
+        network,
+        workload,
+        founded_unix_ms: 0,
+        base_port: 1,
+        link_delay: true,
+        hosts,
+        behind: None,
+    })
+    .unwrap()
 }

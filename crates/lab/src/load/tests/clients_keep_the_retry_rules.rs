@@ -11,7 +11,7 @@ use trellis_ledger::{Hash, PaymentView};
 use crate::clock::{Clock, SECOND, unix_ms};
 use crate::fixtures::setting;
 use crate::record::{Ask, Exchange, Record};
-use crate::run::load_of;
+use crate::run::{Site, load_of};
 
 const WORKLOAD: &str = "wallets = { count = 1000, outputs = 2, assets = { USD = 1 } }
     [[phase]]\nname = 'p'\nduration_s = 0.5\nrate = 40\n";
@@ -40,7 +40,7 @@ fn record(traffic: &str, at_first: PaymentStatus, times: usize) -> Record {
     };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-    let mut load = load_of(&setting, 0, &genesis);
+    let mut load = load_of(&setting, 0, &Site { folder: "unused".into(), genesis, purses: Mutex::default() });
     load.urls.fill(listener.local_addr().unwrap().to_string());
     runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     let (record, void) = load.run(Clock::starting_at(unix_ms())).unwrap();
