@@ -89,7 +89,8 @@ impl Timeline<'_> {
         }
     }
 
-    /// The nodes that hear no group whose members all hear each other and hold a quorum.
+    /// The nodes that hear no group whose members all hear each other and hold a quorum, or whose own quorum set
+    /// the nodes that are up do not satisfy.
     fn starved(&self, roster: &Roster, at_s: f64) -> NodeSet {
         let (mut up, mut liars, mut cuts) = (roster.fbas().nodes(), NodeSet::EMPTY, Vec::new());
         for episode in self.episodes.iter().filter(|episode| (episode.from_s..episode.until_s).contains(&at_s)) {
@@ -113,7 +114,9 @@ impl Timeline<'_> {
         // A liar needs no quorum to speak, but liars alone are none.
         let is_live = |node: &NodeId| (roster.fbas().greatest_quorum(&group(*node), &liars) - liars).contains(*node);
         let live: Vec<NodeId> = up.iter().filter(is_live).collect();
-        roster.fbas().nodes().iter().filter(|node| !live.iter().any(|speaker| hears(*node, *speaker))).collect()
+        let is_fed =
+            |node: NodeId| roster.fbas().satisfies(node, &up) && live.iter().any(|speaker| hears(node, *speaker));
+        roster.fbas().nodes().iter().filter(|node| !is_fed(*node)).collect()
     }
 
     /// How long each node took to catch up after each fault that set it back or that has a bound.

@@ -5,6 +5,7 @@
 
 mod old_disk;
 mod patient;
+mod request;
 mod schedule;
 mod tolerance;
 
@@ -12,4 +13,5 @@ mod tolerance;
 mod tests;
 
 pub use patient::Patient;
+pub use request::TrustRequest;
 pub use schedule::{Episode, Schedule};

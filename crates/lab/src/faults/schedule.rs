@@ -6,6 +6,7 @@ use anyhow::ensure;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::TrustRequest;
 use super::tolerance::Tolerance;
 use crate::catch_up::Latecomer;
 use crate::network::Network;
@@ -40,6 +41,8 @@ pub struct Schedule {
     pub skipped: Vec<String>,
     /// A node that does not run at all until the first episode ends.
     pub latecomer: Option<Latecomer>,
+    /// What the `trust` episodes ask for, in order.
+    pub trust_requests: Vec<TrustRequest>,
     seed: u64,
 }
 
@@ -47,10 +50,9 @@ impl Schedule {
     pub fn new(network: &Network, workload: &Workload) -> anyhow::Result<Schedule> {
         let mut rng = ChaCha8Rng::seed_from_u64(workload.seed);
         rng.set_stream(PICKS_STREAM);
-        let (tolerance, end_s) = (Tolerance::of(network)?, workload.duration_s());
+        let (mut tolerance, end_s) = (Tolerance::of(network)?, workload.duration_s());
         let mut schedule = Schedule { seed: workload.seed, ..Schedule::default() };
         for (from_s, fault) in occurrences(workload) {
-            ensure!(!matches!(fault.action, Action::Trust { .. }), "this build cannot carry out a trust fault");
             // A plain restart takes no time, and yet counts against what begins at the same instant.
             let ongoing = |episode: &&Episode| from_s < episode.until_s || from_s == episode.from_s;
             let mut together: Vec<&Episode> = schedule.episodes.iter().filter(ongoing).collect();
@@ -59,18 +61,26 @@ impl Schedule {
                 action: fault.action.clone(),
                 targets: fault.target.nodes(network, &faulty, &mut rng)?.into_iter().collect(),
                 from_s,
-                until_s: fault.for_s.map_or(end_s, |for_s| end_s.min(from_s + for_s)),
+                until_s: end_s.min(from_s + fault.lasts_s()),
                 catch_up_s: fault.catch_up_s,
             };
             together.push(&episode);
+            let request = schedule.trust_request(network, &episode, &mut rng)?;
+            let edited = request.as_ref().map(|request| tolerance.after(request));
             let phase = workload.timed_phases().take_while(|(start_s, _)| *start_s <= from_s).last();
             let objection = match phase {
                 Some(_) if episode.targets.is_empty() => Some("no node is left to pick"),
-                Some((_, phase)) if from_s < end_s => tolerance.objection(&together, phase.may_stall),
+                Some((_, phase)) if from_s < end_s => {
+                    edited.as_ref().unwrap_or(&tolerance).objection(&together, phase.may_stall)
+                }
                 _ => Some("the run is over by then"),
             };
             match objection {
-                None => schedule.episodes.push(episode),
+                None => {
+                    schedule.episodes.push(episode);
+                    schedule.trust_requests.extend(request);
+                    tolerance = edited.unwrap_or(tolerance);
+                }
                 Some(why) => {
                     let names: Vec<&str> = episode.targets.iter().map(|node| network.name(*node)).collect();
                     schedule.skipped.push(format!("{:?} of [{}] at {from_s} s: {why}", fault.action, names.join(", ")));
@@ -88,6 +98,24 @@ impl Schedule {
 
     pub fn is_latecomer(&self, node: usize) -> bool {
         self.latecomer.is_some_and(|latecomer| latecomer.node == node)
+    }
+
+    fn trust_request(
+        &self,
+        network: &Network,
+        episode: &Episode,
+        rng: &mut ChaCha8Rng,
+    ) -> anyhow::Result<Option<TrustRequest>> {
+        let Action::Trust { need, trusts, expected } = &episode.action else { return Ok(None) };
+        let firms: BTreeSet<&String> =
+            episode.targets.iter().map(|node| &network.file.firms[network.nodes[*node].firm].name).collect();
+        Ok(Some(TrustRequest {
+            at_s: episode.from_s,
+            firms: firms.into_iter().cloned().collect(),
+            trusts: TrustRequest::trust_set(network, *need, trusts.firms(network, rng)?.into_iter()),
+            serial: self.trust_requests.len() as u64 + 1,
+            expected: *expected,
+        }))
     }
 
     /// Clients avoid a node while it lies, and the checker holds it to nothing that it said meanwhile.

@@ -1,25 +1,57 @@
 //! Which faults a network's slices can take together. Workloads are written for the full network, which is taken at
-//! its word; on a smaller one, what it cannot take is skipped.
+//! its word; on a smaller one, and on any once edits have changed it, what it cannot take is skipped.
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::Roster;
-use trellis_quorum::analysis::{Parties, find_split};
+use trellis_ledger::trust::{Edit, Gate, Roster, Verdict};
+use trellis_ledger::{Charter, Hash};
+use trellis_quorum::analysis::{Parties, find_split, for_steps};
 use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
 
-use super::Episode;
+use super::{Episode, TrustRequest};
 use crate::network::{Network, test_key};
 use crate::workload::{Action, DiskFate, FULL_FIRMS};
 
+/// What the gate's search may take here. An edit that needs more is taken not to pass.
+const GATE_STEPS: u64 = 200_000;
+
+#[derive(Clone)]
 pub(super) struct Tolerance {
-    fbas: Arc<Fbas>,
+    charter: Charter,
+    /// The map that the edits so far leave, if they take effect in order.
+    likeliest: Arc<Roster>,
+    /// Every map that may be in force and is not taken at its word.
+    possible: Vec<Arc<Fbas>>,
     is_full_size: bool,
+    /// The edit that led here must apply, and on this smaller network it would be refused.
+    is_thwarted: bool,
 }
 
 impl Tolerance {
     pub fn of(network: &Network) -> anyhow::Result<Tolerance> {
-        let roster = Roster::new(network.file.to_map(test_key, |_| "localhost:1".into())?);
-        Ok(Tolerance { fbas: roster.fbas().clone(), is_full_size: network.file.firms.len() >= FULL_FIRMS })
+        let likeliest = Arc::new(Roster::new(network.file.to_map(test_key, |_| "localhost:1".into())?));
+        let is_full_size = network.file.firms.len() >= FULL_FIRMS;
+        let possible = if is_full_size { Vec::new() } else { vec![likeliest.fbas().clone()] };
+        Ok(Tolerance { charter: network.file.charter.clone(), likeliest, possible, is_full_size, is_thwarted: false })
+    }
+
+    /// A schedule is made beforehand, so it cannot know which of a request's edits will win, or when. It allows for
+    /// each coming first, for all coming in order, and for none having come yet.
+    pub fn after(&self, request: &TrustRequest) -> Tolerance {
+        let edited = |roster: &Roster, edit: &Edit| {
+            let gate = Gate { charter: &self.charter, keep_going: &for_steps(GATE_STEPS) };
+            let passes = gate.judge(roster, edit, &roster.validators()) == Verdict::Endorse;
+            edit.applied_to(roster.map()).ok().filter(|_| passes).map(|map| Arc::new(Roster::new(map)))
+        };
+        let mut after = Tolerance { is_thwarted: false, ..self.clone() };
+        for (edit, _) in request.edits(Hash::default()) {
+            let (first, in_order) = (edited(&self.likeliest, &edit), edited(&after.likeliest, &edit));
+            after.is_thwarted |= in_order.is_none() && request.expected.must_apply && !self.is_full_size;
+            after.possible.extend(first.iter().chain(&in_order).map(|roster| roster.fbas().clone()));
+            after.likeliest = in_order.unwrap_or(after.likeliest);
+        }
+        after.possible.dedup();
+        after
     }
 
     /// Why `episodes` must not all be under way at once, if they must not.
@@ -28,32 +60,32 @@ impl Tolerance {
             let episodes = episodes.iter().filter(|episode| counts(&episode.action));
             episodes.flat_map(|episode| &episode.targets).map(|node| NodeId(*node as u16)).collect()
         };
-        if self.is_full_size {
-            None
-        } else if !self.is_safe_despite(targets(may_contradict_itself)) {
+        if self.is_thwarted {
+            Some("it must apply, and this network would refuse it")
+        } else if !self.possible.iter().all(|fbas| is_safe_despite(fbas, targets(may_contradict_itself))) {
             Some("with the other liars and lost disks, it could split this network")
-        } else if !may_stall && !self.is_live_without(targets(may_fall_silent)) {
+        } else if !may_stall && !self.possible.iter().all(|fbas| is_live_without(fbas, targets(may_fall_silent))) {
             Some("it would leave healthy nodes of this network without a quorum")
         } else {
             None
         }
     }
+}
 
-    fn is_live_without(&self, silent: NodeSet) -> bool {
-        let rest = self.fbas.nodes() - silent;
-        !rest.is_empty() && self.fbas.greatest_quorum(&rest, &NodeSet::EMPTY) == rest
-    }
+fn is_live_without(fbas: &Fbas, silent: NodeSet) -> bool {
+    let rest = fbas.nodes() - silent;
+    !rest.is_empty() && fbas.greatest_quorum(&rest, &NodeSet::EMPTY) == rest
+}
 
-    /// Liars agree with both sides, so it is as if every quorum set needed that many fewer.
-    fn is_safe_despite(&self, liars: NodeSet) -> bool {
-        let remainder = |node: NodeId| match without(self.fbas.quorum_set(node), &liars) {
-            _ if liars.contains(node) => QuorumSet::flat(2, [node]),
-            Some(rest) => rest,
-            None => QuorumSet::flat(1, [node]),
-        };
-        let fbas = Fbas::new(self.fbas.nodes().iter().map(remainder).collect());
-        liars.is_empty() || matches!(find_split(&fbas, &Parties::each_node(&fbas), 0, &|| true), Ok(None))
-    }
+/// Liars agree with both sides, so it is as if every quorum set needed that many fewer.
+fn is_safe_despite(fbas: &Fbas, liars: NodeSet) -> bool {
+    let remainder = |node: NodeId| match without(fbas.quorum_set(node), &liars) {
+        _ if liars.contains(node) => QuorumSet::flat(2, [node]),
+        Some(rest) => rest,
+        None => QuorumSet::flat(1, [node]),
+    };
+    let fbas = Fbas::new(fbas.nodes().iter().map(remainder).collect());
+    liars.is_empty() || matches!(find_split(&fbas, &Parties::each_node(&fbas), 0, &|| true), Ok(None))
 }
 
 /// What `set` still needs once `liars` have agreed, or `None` if they satisfy it alone.

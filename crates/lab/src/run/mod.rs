@@ -4,6 +4,7 @@
 //! [`Ward`], may [`carry`] a share of the load, and hands back a [`Summary`] for the [`crate::verdict`].
 
 mod clients;
+mod editor;
 mod plan;
 mod ports;
 mod site;
@@ -20,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
 pub use clients::{carry, load_of};
+pub use editor::EditOutcome;
 pub use plan::{Host, Options, Plan, Setting};
 pub use ports::Ports;
 pub use site::{Site, remove_folder};
@@ -107,17 +109,26 @@ pub async fn play(
         }
         carry(setting, &site.genesis, load_of(setting, host, site), clock).await.map(Some)
     };
+    let edits = async {
+        let is_the_editor =
+            from_s.is_none() && setting.plan.hosts.iter().position(|host| !host.firms.is_empty()) == Some(host);
+        if is_the_editor { editor::edit(setting, site.genesis.hash(), clock).await } else { Ok(Default::default()) }
+    };
     let arrival = async {
         let latecomer = setting.schedule.latecomer?;
         Some(await_arrival(ward.client(latecomer.node)?, latecomer, clock).await)
     };
-    let (troubles, usage, clients, arrival) = tokio::join!(
+    let (troubles, usage, clients, arrival, edits) = tokio::join!(
         ward.treat(clock, from_s.unwrap_or(0.0)),
         ward.measure(clock, setting.measured_s()),
         clients,
-        arrival
+        arrival,
+        edits
     );
     summary.arrival = arrival;
+    let (outcomes, misses) = edits?;
+    summary.trust_edits = outcomes;
+    summary.misses.extend(misses);
     let record;
     (summary.clients, record) = clients?.unzip();
     (summary.start_unix_ms, summary.troubles, summary.usage) = (clock.start_unix_ms, troubles, usage);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::Hash;
 use trellis_ledger::trust::{Roster, TrustSet};
 
+use super::EditOutcome;
 use super::ward::Troubles;
 use crate::catch_up::Arrival;
 use crate::check::{Closed, Findings, Sighting};
@@ -31,6 +32,7 @@ pub struct Summary {
     pub arrival: Option<Arrival>,
     pub troubles: Troubles,
     pub misses: Vec<String>,
+    pub trust_edits: Vec<EditOutcome>,
     pub clients: Option<ClientSummary>,
 }
 

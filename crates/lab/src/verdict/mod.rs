@@ -22,7 +22,7 @@ use crate::check::{CatchUp, Findings, Promise, Timeline};
 use crate::faults::Episode;
 use crate::measure::{Heard, TICK, Tally, Tick};
 use crate::report::Report;
-use crate::run::{ClientSummary, LedgerDigest, Options, Setting, Summary};
+use crate::run::{ClientSummary, EditOutcome, LedgerDigest, Options, Setting, Summary};
 use crate::workload::{Action, DiskFate};
 
 /// `docs/lab.md` says what each means.
@@ -46,6 +46,7 @@ pub struct Fields {
     pub catch_ups: Vec<CatchUp>,
     #[serde(flatten)]
     pub latecomer: Option<catch_up::Figures>,
+    pub trust_edits: Vec<EditOutcome>,
     pub ledgers: usize,
     #[serde(flatten)]
     pub costs: Costs,
@@ -121,6 +122,7 @@ pub fn judge(setting: &Setting, mut hosts: Vec<Summary>, outside: &[Episode]) ->
         outside_faults: outside.len(),
         catch_ups,
         latecomer,
+        trust_edits: hosts.iter().flat_map(|host| host.trust_edits.clone()).collect(),
         ledgers: closed_s.iter().filter(|closed_s| (0.0..setting.measured_s()).contains(*closed_s)).count(),
         costs: Costs::new(network, &hosts, &clients.ledgers),
         load: LoadFigures {

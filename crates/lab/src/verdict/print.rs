@@ -3,6 +3,7 @@
 use super::Fields;
 use super::costs::Costs;
 use crate::report::Report;
+use crate::run::EditOutcome;
 
 /// The rest are in the file.
 const MISSES_SHOWN: usize = 20;
@@ -24,6 +25,7 @@ pub fn print(Report { passed, violations, fields }: &Report<Fields>) {
         fields.faults_done, fields.faults_skipped, fields.outside_faults
     );
     fields.skipped.iter().for_each(|skipped| println!("  skipped: {skipped}"));
+    fields.trust_edits.iter().for_each(print_edit);
     if let Some(slowest_s) = fields.catch_ups.iter().filter_map(|catch_up| catch_up.took_s).reduce(f64::max) {
         println!("  the slowest node caught up {slowest_s:.1} s after its fault");
     }
@@ -34,6 +36,15 @@ pub fn print(Report { passed, violations, fields }: &Report<Fields>) {
     }
     findings.misses.iter().take(MISSES_SHOWN).for_each(|miss| println!("MISSED: {miss}"));
     println!("\n{}, with {violations} violations", if *passed { "PASSED" } else { "FAILED" });
+}
+
+fn print_edit(EditOutcome { at_s, firm, relies_on, in_force_after, refusal, .. }: &EditOutcome) {
+    let outcome = match (in_force_after, refusal) {
+        (Some(ledgers), _) => format!("in force after {ledgers} ledgers"),
+        (None, Some(refusal)) => format!("refused, since {refusal}"),
+        (None, None) => "neither applied nor refused".into(),
+    };
+    println!("  at {at_s} s {firm} asked to rely on {relies_on}: {outcome}");
 }
 
 fn print_phases(fields: &Fields) {

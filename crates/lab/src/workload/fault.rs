@@ -26,7 +26,16 @@ pub enum Action {
     Partition { one_way: bool },
     Lag { delay_ms: u64, loss: f64 },
     Lie(LieMode),
-    Trust { need: f64, trusts: Selector, must_apply: bool },
+    Trust { need: f64, trusts: Selector, expected: Expected },
+}
+
+/// What must become of the edits of one `trust` fault.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Expected {
+    pub must_apply: bool,
+    /// Exactly so many take effect, and the others are refused with a witness.
+    pub applied: Option<usize>,
+    pub within_ledgers: Option<u64>,
 }
 
 /// What a killed node finds on its disk when it starts again.
@@ -69,7 +78,7 @@ enum ActionEntry {
     Partition { one_way: Option<bool> },
     Lag { delay_ms: Option<u64>, loss: Option<f64> },
     Lie { mode: LieMode },
-    Trust { need: f64, trusts: Selector, must_apply: Option<bool> },
+    Trust { need: f64, trusts: Selector, must_apply: Option<bool>, applied: Option<usize>, within_ledgers: Option<u64> },
 }
 
 #[derive(Deserialize, PartialEq)]
@@ -79,6 +88,13 @@ enum DiskEntry {
     Synced,
     Empty,
     Old,
+}
+
+impl Fault {
+    /// An edit is for good, but asking for it takes no time.
+    pub fn lasts_s(&self) -> f64 {
+        if matches!(self.action, Action::Trust { .. }) { 0.0 } else { self.for_s.unwrap_or(f64::INFINITY) }
+    }
 }
 
 impl TryFrom<FaultEntry> for Fault {
@@ -122,9 +138,13 @@ impl TryFrom<ActionEntry> for Action {
                 Action::Lag { delay_ms: delay_ms.unwrap_or(0), loss }
             }
             ActionEntry::Lie { mode } => Action::Lie(mode),
-            ActionEntry::Trust { need, trusts, must_apply } => {
+            ActionEntry::Trust { need, trusts, must_apply, applied, within_ledgers } => {
                 check_share("need", need)?;
-                Action::Trust { need, trusts, must_apply: must_apply.unwrap_or(false) }
+                Action::Trust {
+                    need,
+                    trusts,
+                    expected: Expected { must_apply: must_apply.unwrap_or(false), applied, within_ledgers },
+                }
             }
         })
     }

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 
-pub use fault::{Action, DiskFate, Fault, LieMode};
+pub use fault::{Action, DiskFate, Expected, Fault, LieMode};
 pub use phase::{Burst, Phase};
 pub use scale::Scale;
 pub use selector::{FULL_FIRMS, Pick, Selector};

@@ -1,2 +1,3 @@
 mod an_old_disk_is_one_instant;
 mod schedules_follow_the_format;
+mod trust_faults_change_what_is_tolerated;
