@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trellis_ledger::trust::{Change, Edit, Firm, Node, Role, Roster, SignedEdit, TrustSet, Verdict as GateVerdict};
-use trellis_ledger::{Ledger, SecretKey};
+use trellis_ledger::{Charter, Ledger, SecretKey};
 use trellis_quorum::{Fbas, NodeSet};
 use trellis_replica::{Desk, Input, Inquiry};
 
@@ -48,6 +48,11 @@ impl World {
             .tell(self.now_ms, format_args!("node {machine} takes edit {serial} of {firm}, to {change}: {taken}"));
         self.wake(life, self.now_ms);
         taken
+    }
+
+    /// Checks each new map against other margins than the nodes do. For controls.
+    pub fn hold_maps_to(&mut self, charter: Charter) {
+        self.maps.charter = charter;
     }
 
     pub(super) fn next_edit(&mut self) {

@@ -11,7 +11,7 @@ use super::{Broken, Verdict, ensure};
 pub const MOST_EDITED_NODES: usize = 18;
 
 pub struct Maps {
-    charter: Charter,
+    pub charter: Charter,
     /// The chain, replayed only to learn what it does to the map.
     pub state: State,
     /// The ids of the edits that admins have signed.
