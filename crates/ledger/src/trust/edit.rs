@@ -46,7 +46,7 @@ pub struct SignedEdit {
 pub enum EditError {
     #[error("the edit was made for another network; make it again for this one")]
     Network,
-    #[error("the edit is over the limit of {MAX_EDIT_BYTES} bytes")]
+    #[error("the edit is over the limit of {MAX_EDIT_BYTES} bytes, or its groups are nested too deep; simplify it")]
     TooLarge,
     #[error("the edit has expired; make it again")]
     Expired,
@@ -114,7 +114,9 @@ impl SignedEdit {
 
     /// The keys that signed, if they are enough. Only keys with a say may sign, which bounds the work.
     pub fn verify(&self, roster: &Roster) -> Result<BTreeSet<PublicKey>, EditError> {
-        if encode(&self.edit).len() > MAX_EDIT_BYTES {
+        // One that came as JSON may be nested too deep for peers to decode, and would spoil the batch that carried it.
+        let bytes = encode(&self.edit);
+        if bytes.len() > MAX_EDIT_BYTES || Edit::try_from_slice(&bytes).is_err() {
             return Err(EditError::TooLarge);
         }
         self.edit.check_authority(roster, &self.approvals.iter().map(|approval| approval.signer).collect())?;

@@ -83,6 +83,13 @@ fn no_ledger_takes_an_edit_that_its_firm_did_not_sign_for_here_and_now() {
 }
 
 #[test]
+fn an_edit_that_peers_could_not_decode_is_not_taken_on() {
+    let nest = |set, _| TrustSet { need: 1, members: vec![Member::Group(set)] };
+    let nested = |levels| edit("m10", 1, Change::Trust((1..levels).fold(TrustSet::of_firms(5, TOP), nest)));
+    assert_eq!([4, 5].map(|levels| Small::new().check(&nested(levels))), [Ok(()), Err(EditError::TooLarge)]);
+}
+
+#[test]
 fn a_lane_full_of_forgeries_crowds_out_only_itself() {
     let mut small = Small::new();
     let (own, other) = (edit("m10", 1, trust(6, &TOP)), edit("m09", 1, trust(6, &TOP)));
