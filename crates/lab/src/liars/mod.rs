@@ -105,7 +105,13 @@ impl Lying {
         self.voice.take_outgoing()
     }
 
-    /// What to send on hearing `message`. The replica receives it unchanged.
+    /// Whether to keep `message` from the replica. Shown a forgery under its own key, it would fall silent, and the
+    /// lie with it.
+    pub fn hides(&self, message: &Message) -> bool {
+        matches!(message, Message::Statement(said) if said.node == self.voice.me())
+    }
+
+    /// What to send on hearing `message`. The replica receives it unchanged, unless the liar hides it.
     pub fn incoming(&mut self, from: PublicKey, message: &Message) -> Vec<Outgoing> {
         self.voice.notice_heard(from, message);
         self.liar.hear(&mut self.voice, from, message);

@@ -82,10 +82,9 @@ impl Interceptor for Weather {
         if now.conditions.cuts.iter().any(|cut| !cut.one_way && self.is_across(cut, &from)) {
             return false;
         }
-        if let Some(liar) = &now.liar {
-            liar.lock().incoming(from, message).into_iter().for_each(|lie| self.transmit(&now, lie, send));
-        }
-        true
+        let Some(mut liar) = now.liar.as_ref().map(Mutex::lock) else { return true };
+        liar.incoming(from, message).into_iter().for_each(|lie| self.transmit(&now, lie, send));
+        !liar.hides(message)
     }
 
     fn delay(&self, to: &PublicKey) -> Duration {

@@ -57,7 +57,9 @@ impl World {
         if let Some(lies) = self.machines[to.machine].lying.as_mut().map(|lying| lying.incoming(from, &message)) {
             lies.into_iter().for_each(|lie| self.transmit(to, lie));
         }
-        self.input(to, Input::Message { from, message: Rc::unwrap_or_clone(message) });
+        if !self.machines[to.machine].lying.as_ref().is_some_and(|lying| lying.hides(&message)) {
+            self.input(to, Input::Message { from, message: Rc::unwrap_or_clone(message) });
+        }
     }
 
     pub(super) fn turn(&mut self, life: Life) -> Verdict {

@@ -18,6 +18,8 @@ const ASK_AGAIN_MS: u64 = 1_000;
 const LINKS_UP_MS: u64 = 1_500;
 /// ...and linked peers this long to testify, since a liar never might.
 const LONGEST_WAIT_MS: u64 = 6_000;
+/// How far past a quorum's height a statement under our key is still taken for a vote, perhaps a twin's.
+const REACH_SLOTS: u64 = 8;
 
 struct Word {
     height: Option<u64>,
@@ -77,6 +79,12 @@ impl Replica {
         !self.handshake.heard_quorum
     }
 
+    /// Once we serve, all that we ever signed is at most one slot past our tip. A statement far beyond that is a forgery
+    /// with our key. Keeping silent until its slot would protect nobody, and might mean for ever.
+    pub(super) fn is_out_of_reach(&self, slot: u64) -> bool {
+        self.handshake.serving && slot > self.tip() + REACH_SLOTS
+    }
+
     fn is_asking(&self) -> bool {
         !self.handshake.serving || self.memory.journal().amnesia
     }
@@ -99,6 +107,10 @@ impl Replica {
                 // A quorum of this map knows nothing of slots that ran under an earlier one.
                 let same_map = self.header(height)?.is_some_and(|header| header.trust_map == self.seat.roster.hash());
                 let height = if same_map { height } else { self.tip() };
+                if self.is_out_of_reach(self.handshake.forgotten_slot) {
+                    let slot = std::mem::take(&mut self.handshake.forgotten_slot);
+                    tracing::error!(slot, "this node's key signed for a slot that no ledger is near; replace the key");
+                }
                 let fence = (height + 1).max(self.handshake.forgotten_slot).max(self.memory.journal().fence);
                 tracing::info!(fence, "caught up after amnesia; voting again above the fence");
                 self.memory.record(JournalEntry::Fence(fence));

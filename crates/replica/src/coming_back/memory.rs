@@ -93,7 +93,7 @@ impl Replica {
                 || shown.position() == ours.position() && shown.statement == ours.statement
         });
         let forgiven = journal.fence.max(self.config.override_amnesia_from.map_or(0, |slot| slot.saturating_add(1)));
-        if remembered || shown.slot <= forgiven.max(self.handshake.forgotten_slot) {
+        if remembered || shown.slot <= forgiven.max(self.handshake.forgotten_slot) || self.is_out_of_reach(shown.slot) {
             return;
         }
         if self.peers.charge(now, from, Cost::SIGNATURE) && shown.is_signed(&self.network) {
