@@ -7,6 +7,7 @@ pub mod catch_up;
 pub mod check;
 pub mod clock;
 pub mod faults;
+pub mod fuzz;
 pub mod genesis;
 pub mod hosts;
 pub mod liars;

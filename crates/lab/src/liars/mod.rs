@@ -15,6 +15,7 @@ mod garbler;
 mod lane_forker;
 mod meddler;
 mod polluter;
+mod scrambler;
 mod swap;
 mod voice;
 mod withholder;
@@ -50,10 +51,11 @@ pub enum Lie {
     FalseSeal,
     FalseWitness,
     Meddle,
+    Scramble,
 }
 
 impl Lie {
-    pub const ALL: [Lie; 12] = [
+    pub const ALL: [Lie; 13] = [
         Lie::Equivocate,
         Lie::Withhold,
         Lie::Invalid,
@@ -66,6 +68,7 @@ impl Lie {
         Lie::FalseSeal,
         Lie::FalseWitness,
         Lie::Meddle,
+        Lie::Scramble,
     ];
 
     fn liar(self) -> Box<dyn Liar> {
@@ -80,6 +83,7 @@ impl Lie {
             Lie::ForkLane => Box::new(lane_forker::LaneForker),
             Lie::BadProposal => Box::new(bad_proposer::BadProposer::default()),
             Lie::Meddle => Box::new(meddler::Meddler::default()),
+            Lie::Scramble => Box::new(scrambler::Scrambler::default()),
             Lie::FalseSeal => Box::new(false_sealer::FalseSealer),
             Lie::FalseWitness => Box::new(false_witness::FalseWitness::default()),
         }

@@ -1,13 +1,11 @@
 //! Wallets that send real signed payments, along with rivals, copies and bad ones.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use trellis_ledger::{Asset, Genesis, Hash, Output, Payment, PaymentBuilder, SecretKey, SupplyChange};
 use trellis_replica::Answer;
 
 use super::dice::Dice;
-use super::disk::SimDisk;
 use super::event::Event;
 use super::machine::EPOCH_MS;
 use super::oracle::Books;
@@ -34,26 +32,33 @@ struct Probe {
     due_ms: u64,
 }
 
+fn wallets() -> Vec<SecretKey> {
+    (0..WALLETS).map(|wallet| test_key(&format!("wallet-{wallet}"))).collect()
+}
+
+/// The genesis that funds the wallets, with its outputs and their bytes.
+pub fn genesis_of(plan: &Plan) -> (Genesis, Vec<Output>, Vec<u8>) {
+    let wallets = wallets();
+    let asset = |code: &str| Asset { code: code.into(), decimals: 2, issuer: wallets[0].public(), supply: 0 };
+    let mut genesis = Genesis {
+        name: format!("seed {}", plan.seed),
+        close_time_ms: EPOCH_MS,
+        charter: plan.charter.clone(),
+        assets: vec![asset("USD"), asset("EUR")],
+        map: plan.graph.map.clone(),
+        output_count: 0,
+        chunks: Vec::new(),
+    };
+    let output =
+        |at: usize| Output { owner: wallets[at % WALLETS].public(), asset: (at % 3 / 2) as u16, amount: 1 << 40 };
+    let outputs: Vec<Output> = (0..FIRST_OUTPUTS).map(output).collect();
+    let bytes = genesis.fund(&outputs).expect("both assets are listed");
+    (genesis, outputs, bytes)
+}
+
 impl Clients {
-    /// The wallets, the genesis that funds them, its outputs, and a disk that holds it.
-    pub fn found(plan: &Plan) -> (Clients, Arc<Genesis>, Vec<Output>, SimDisk) {
-        let wallets: Vec<SecretKey> = (0..WALLETS).map(|wallet| test_key(&format!("wallet-{wallet}"))).collect();
-        let asset = |code: &str| Asset { code: code.into(), decimals: 2, issuer: wallets[0].public(), supply: 0 };
-        let mut genesis = Genesis {
-            name: format!("seed {}", plan.seed),
-            close_time_ms: EPOCH_MS,
-            charter: plan.charter.clone(),
-            assets: vec![asset("USD"), asset("EUR")],
-            map: plan.graph.map.clone(),
-            output_count: 0,
-            chunks: Vec::new(),
-        };
-        let output =
-            |at: usize| Output { owner: wallets[at % WALLETS].public(), asset: (at % 3 / 2) as u16, amount: 1 << 40 };
-        let outputs: Vec<Output> = (0..FIRST_OUTPUTS).map(output).collect();
-        let (bytes, disk) = (genesis.fund(&outputs).expect("both assets are listed"), SimDisk::default());
-        trellis_store::write_genesis(Arc::new(disk.clone()), &genesis, &bytes).expect("a sound disk takes a genesis");
-        (Clients { wallets, sent: Vec::new(), probes: BTreeMap::new() }, Arc::new(genesis), outputs, disk)
+    pub fn new() -> Clients {
+        Clients { wallets: wallets(), sent: Vec::new(), probes: BTreeMap::new() }
     }
 
     /// Recent ones are likelier.
@@ -129,9 +134,7 @@ impl Clients {
 
 impl World {
     pub(super) fn next_payment(&mut self) {
-        if self.healing {
-            return;
-        }
+        let Some(gap_ms) = self.plan.payment_gap_ms.filter(|_| !self.healing) else { return };
         let (wall_ms, lifetime_ms) = (EPOCH_MS + self.now_ms, self.plan.charter.max_lifetime_ms);
         for payment in self.clients.draw(&mut self.dice, &self.books, wall_ms, lifetime_ms) {
             let machine = self.dice.count(0..=self.machines.len() - 1);
@@ -139,8 +142,15 @@ impl World {
         }
         // While ledgers stand still, more payments would add cost and nothing else.
         let stalled_ms = wall_ms.saturating_sub(self.books.tip().close_time_ms + 2 * self.plan.pace_ms());
-        let gap_ms = self.dice.within(0..=2 * self.plan.payment_gap_ms + stalled_ms / 4);
+        let gap_ms = self.dice.within(0..=2 * gap_ms + stalled_ms / 4);
         self.agenda.add(self.now_ms + gap_ms, Event::NextPayment);
+    }
+
+    /// One that a ledger can take from now on, for as long as the charter allows, unless a rival comes first.
+    pub fn sound_payment(&mut self) -> Payment {
+        let wall_ms = self.books.tip().close_time_ms.max(EPOCH_MS + self.now_ms);
+        let draft = self.clients.draft(&mut self.dice, &self.books, wall_ms + self.plan.charter.max_lifetime_ms);
+        self.clients.sign(&self.books, draft)
     }
 
     /// Each probe is sent again and again, and replaced once its node has said anything but "pending".
@@ -148,10 +158,7 @@ impl World {
         let due = self.clients.probes.iter().filter(|(_, probe)| probe.due_ms <= self.now_ms);
         for (machine, payment) in due.map(|(machine, probe)| (*machine, probe.payment.clone())).collect::<Vec<_>>() {
             let (id, payment) = payment.unwrap_or_else(|| {
-                let wall_ms = self.books.tip().close_time_ms.max(EPOCH_MS + self.now_ms);
-                let expiry_ms = wall_ms + self.plan.charter.max_lifetime_ms;
-                let draft = self.clients.draft(&mut self.dice, &self.books, expiry_ms);
-                let payment = self.clients.sign(&self.books, draft);
+                let payment = self.sound_payment();
                 (payment.view().id(&self.books.network), payment)
             });
             let due_ms = self.now_ms + self.dice.spread(PROBE_RETRY_MS);

@@ -12,7 +12,7 @@ use super::world::World;
 /// How long the intact nodes have. It is room for a dozen timeouts of the longest kind.
 const RECOVERY_BOUND_MS: u64 = 120_000;
 const FRESH_LEDGERS: u64 = 3;
-/// How many nodes must confirm a payment that is handed to them.
+/// How many nodes must confirm a payment that is handed to them. Where no faults were drawn, all must.
 const PROBES: usize = 3;
 const POLL_MS: u64 = 100;
 
@@ -26,25 +26,35 @@ impl World {
         if due.is_empty() {
             return self.run_for(5_000);
         }
+        if !self.demand_progress(due)? {
+            // An edit that was still under way has changed who is intact.
+            return self.heal();
+        }
+        due.iter().try_for_each(|node| self.blaming(node.index(), |world| world.check_history(node.index())))
+    }
+
+    /// Under whatever faults there are. It gives up, and returns false, if the trust map changes.
+    pub fn demand_progress(&mut self, due: NodeSet) -> Result<bool, super::Broken> {
+        self.healing = true;
         let (healed_ms, target, maps) = (self.now_ms, self.height() + FRESH_LEDGERS, self.past_maps.len());
         let has_lane = |node: &NodeId| {
             !(self.roster.nodes_of(self.roster.firm_index(*node)) & self.roster.validators())
                 .iter()
                 .any(|validator| !self.roster.validators().contains(*node) && !due.contains(validator))
         };
-        let probed = self.dice.some_of(due.iter().filter(has_lane).map(NodeId::index), PROBES);
+        let count = if self.plan.faults.is_empty() { due.len() } else { PROBES };
+        let probed = self.dice.some_of(due.iter().filter(has_lane).map(NodeId::index), count);
         self.clients.probe(probed);
         while let Some((at, lack)) = due.iter().find_map(|node| Some((node.0, self.lack(node, target)?))) {
             ensure!(self.now_ms < healed_ms + RECOVERY_BOUND_MS, Progress, "node {at} {lack}, long after the healing");
             self.send_probes();
             self.run_for(POLL_MS)?;
             if self.past_maps.len() > maps {
-                // An edit that was still under way has changed who is intact.
-                return self.heal();
+                return Ok(false);
             }
         }
         (self.tally.runs_healed, self.tally.slowest_recovery_ms) = (1, (self.now_ms - healed_ms, self.plan.seed));
-        due.iter().try_for_each(|node| self.blaming(node.index(), |world| world.check_history(node.index())))
+        Ok(true)
     }
 
     /// Returns the nodes that must make progress.

@@ -30,8 +30,7 @@ mod watch;
 mod world;
 
 pub use campaign::{Args, Campaign, Failure, run};
-pub use dice::Dice;
-pub use disk::SimDisk;
+pub use clients::genesis_of;
 pub use fault::{Aftermath, Damage, Fault, FaultKind, Topic};
 pub use graph::Graph;
 pub use inflict::FaultId;

@@ -35,7 +35,8 @@ pub struct Plan {
     /// The kinds that this run draws from. Leaving most out makes the rest meet each other more often.
     pub faults: Vec<FaultKind>,
     pub fault_gap_ms: u64,
-    pub payment_gap_ms: u64,
+    /// `None` leaves the payments to a scenario.
+    pub payment_gap_ms: Option<u64>,
     /// `None` draws no trust edits.
     pub edit_gap_ms: Option<u64>,
     /// The firms whose edits no check ever settles.
@@ -58,7 +59,7 @@ impl Plan {
             expect_too_much: false,
             faults: Vec::new(),
             fault_gap_ms: 1_000,
-            payment_gap_ms: 200,
+            payment_gap_ms: Some(200),
             edit_gap_ms: None,
             hard_edits: Vec::new(),
             work_ms: 2,
@@ -77,7 +78,7 @@ impl Plan {
         let share = dice.one_of([15, 30, 60, 100]);
         plan.faults = FaultKind::ALL.into_iter().filter(|_| dice.percent(share)).collect();
         plan.fault_gap_ms = plan.pace_ms() * dice.spread(3..=30) / 10;
-        plan.payment_gap_ms = plan.pace_ms() / dice.within(1..=5);
+        plan.payment_gap_ms = Some(plan.pace_ms() / dice.within(1..=5));
         plan.work_ms = dice.one_of([0, 2, 10, 40]);
         plan.ledgers = if graph.is_none() && dice.percent(3) { 60 } else { dice.within(7..=14) };
         if dice.percent(25) && Roster::new(plan.graph.map.clone()).node_count() + MOST_UNRUN <= MOST_EDITED_NODES {
@@ -121,7 +122,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         early_ballot: dice.percent(70),
         verify_direct_statements: dice.percent(30),
         cut_bytes: dice.one_of([1, 600, 64 << 10]),
-        cut_age_ms: dice.one_of([20, 250, 250]),
+        cut_age_ms: dice.one_of([20, 250, 1_000]),
         cut_margin_ms: dice.one_of([None, Some(0), Some(30), Some(30)]),
         ..Tuning::default()
     };

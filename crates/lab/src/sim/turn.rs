@@ -42,7 +42,7 @@ impl World {
         self.arrive(life, Arrival::Input(Box::new(input)));
     }
 
-    pub(super) fn submit(&mut self, machine: usize, payment: Payment) {
+    pub fn submit(&mut self, machine: usize, payment: Payment) {
         self.answers.sent(payment.view().id(&self.books.network), &payment);
         self.arrive(self.life(machine), Arrival::Payment(payment));
     }
@@ -159,6 +159,7 @@ impl World {
             let decoded = Message::decode(&bytes).expect("what was encoded decodes");
             assert_eq!(std::mem::replace(&mut message, decoded), message);
         }
+        self.overheard.iter_mut().for_each(|overheard| overheard.push(message.clone()));
         let busy_until_ms = self.process(from).map_or(0, |process| process.busy_until_ms);
         let (message, leaves_ms) = (Rc::new(message), self.now_ms.max(busy_until_ms));
         for &machine in to.iter().filter_map(|key| self.machines_of.get(key)).flatten() {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Checked, Hash, PublicKey};
 use trellis_quorum::{Fbas, NodeId, NodeSet};
-use trellis_replica::{Replica, Status};
+use trellis_replica::{Message, Replica, Status};
 
-use super::clients::Clients;
+use super::clients::{Clients, genesis_of};
 use super::dice::Dice;
 use super::disk::SimDisk;
 use super::event::{Agenda, Event, Life};
@@ -55,6 +55,8 @@ pub struct World {
     pub(super) answers: Answers,
     pub(super) story: Story,
     pub(super) tally: Tally,
+    /// Every message that was sent, if someone wants them.
+    pub(super) overheard: Option<Vec<Message>>,
     /// Folds in the time, place and outcome of every turn.
     pub(super) fingerprint: u64,
 }
@@ -63,7 +65,10 @@ impl World {
     pub fn new(plan: Plan) -> World {
         let mut dice = Dice::new(plan.seed);
         let roster = Arc::new(Roster::new(plan.graph.map.clone()));
-        let (clients, genesis, outputs, blank_disk) = Clients::found(&plan);
+        let ((genesis, outputs, bytes), blank_disk) = (genesis_of(&plan), SimDisk::default());
+        trellis_store::write_genesis(Arc::new(blank_disk.clone()), &genesis, &bytes)
+            .expect("a sound disk takes a genesis");
+        let genesis = Arc::new(genesis);
         let maps = Maps::new(&genesis);
         let books = Books::new(genesis, &outputs);
         let machines = machines(&plan, &roster, books.network, &blank_disk, &mut dice);
@@ -91,7 +96,8 @@ impl World {
             machines,
             machines_of,
             links,
-            clients,
+            clients: Clients::new(),
+            overheard: None,
             books,
             maps,
         };
@@ -107,7 +113,7 @@ impl World {
         for machine in 0..self.machines.len() {
             self.start_soon(machine, 50);
         }
-        self.agenda.add(self.plan.payment_gap_ms, Event::NextPayment);
+        self.agenda.add(self.plan.pace_ms(), Event::NextPayment);
         self.agenda.add(self.plan.pace_ms(), Event::NextEdit);
         let first_fault_ms = self.dice.one_of([0, 2_000, 2_000]) + self.dice.within(0..=2 * self.plan.pace_ms());
         self.agenda.add(first_fault_ms, Event::NextFault);
@@ -129,6 +135,11 @@ impl World {
     /// Prints every event from now on.
     pub fn trace(&mut self) {
         self.story.trace = true;
+    }
+
+    /// The messages that were sent since the last call. Before the first, none are kept.
+    pub fn overhear(&mut self) -> Vec<Message> {
+        self.overheard.replace(Vec::new()).unwrap_or_default()
     }
 
     /// The whole plan: faults, healing, progress.

@@ -1,0 +1,55 @@
+use trellis_lab::liars::Lie;
+use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Rarity};
+
+use crate::stage::{BOTH_PROTOCOLS, Scene, crash, play, with_liars};
+
+#[test]
+fn no_kind_of_liar_stops_ledgers_or_misleads_a_node_that_catches_up() {
+    for (seed, lie) in (0..).zip(Lie::ALL) {
+        play(with_liars(seed, Graph::flat(4, 5).with_watcher(4), &[(1, lie)]), |world| {
+            let away = world.begin(crash([5], Aftermath::Synced));
+            world.close_ledgers(15)?;
+            world.end(away);
+            world.heal()
+        });
+    }
+}
+
+#[test]
+fn an_equivocating_leader_is_outlived_and_caught() {
+    for seed in BOTH_PROTOCOLS {
+        play(with_liars(seed, Graph::flat(3, 4), &[(0, Lie::Equivocate)]), |world| {
+            world.close_ledgers(20)?;
+            // Only a relay brings one node both of its stories.
+            world.begin(Fault::Cut { pairs: vec![(0, 1), (2, 1)], noticed: false });
+            world.run_for(30_000)?;
+            world.heal()?;
+            assert!(world.tally().has_reached(Rarity::EvidenceKept));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn liars_that_can_block_the_honest_still_cannot_fork_them() {
+    for (seed, lie) in (0..).zip([Lie::Garble, Lie::Equivocate, Lie::Flatter, Lie::FalseSeal].repeat(2)) {
+        let mut world = trellis_lab::sim::World::new(with_liars(seed, Graph::flat(4, 5), &[(3, lie), (4, lie)]));
+        world.run_for(10_000).unwrap();
+        world.begin(Fault::Cut { pairs: vec![(0, 1), (1, 0), (0, 2), (2, 0)], noticed: true });
+        world.run_for(20_000).unwrap();
+        assert!(world.tally().has_reached(Rarity::Befouled));
+    }
+}
+
+#[test]
+fn a_clock_that_is_an_hour_wrong_moves_no_close_time_into_the_future() {
+    for ahead_ms in [-3_600_000, 3_600_000] {
+        play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+            world.begin(Fault::Skew { machine: 0, ahead_ms });
+            world.close_ledgers(15)?;
+            let founded_ms = world.replica(1).unwrap().genesis().close_time_ms;
+            assert!(world.status(1).unwrap().tip.close_time_ms <= founded_ms + world.now_ms() + 1_000);
+            world.heal()
+        });
+    }
+}

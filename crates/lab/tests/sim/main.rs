@@ -1,0 +1,10 @@
+//! Named scenarios in the simulator. Every promise is checked throughout each, whatever else it asserts.
+
+mod answers_stay_true;
+mod controls_must_fork;
+mod crashes_lose_nothing;
+mod drawn_runs_hold;
+mod liars_achieve_nothing;
+mod lost_memory_is_fenced;
+mod partitions_only_cost_time;
+mod stage;

@@ -1,0 +1,88 @@
+use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, World};
+use trellis_ledger::trust::TrustSet;
+use trellis_replica::Answer;
+
+use crate::stage::{BOTH_PROTOCOLS, Scene, crash, nodes, play};
+
+fn apart(machine: usize, from: impl IntoIterator<Item = usize>, noticed: bool) -> Fault {
+    Fault::Cut { pairs: from.into_iter().flat_map(|other| [(machine, other), (other, machine)]).collect(), noticed }
+}
+
+#[test]
+fn with_no_quorum_for_an_hour_nothing_closes_and_then_all_goes_on() {
+    play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+        world.begin(Fault::partition(&[0, 1], 4, true));
+        world.run_for(1_000)?;
+        let height = world.height();
+        world.run_for(3_600_000)?;
+        assert_eq!(world.height(), height);
+        world.heal()
+    });
+}
+
+#[test]
+fn a_minority_that_is_cut_off_stalls_while_the_rest_go_on() {
+    for noticed in [true, false] {
+        play(Plan::calm(0, Graph::flat(5, 7)), |world| {
+            world.begin(Fault::partition(&[0, 1], 7, noticed));
+            world.run_for(1_000)?;
+            let tip = world.tip_of(0);
+            world.close_ledgers(20)?;
+            assert_eq!(world.tip_of(0), tip);
+            world.heal()
+        });
+    }
+}
+
+#[test]
+fn a_quorum_that_is_connected_only_through_one_node_goes_on() {
+    for (seed, noticed) in BOTH_PROTOCOLS.into_iter().zip([true, false]) {
+        play(Plan::calm(seed, Graph::flat(4, 4)), |world| {
+            world.begin(apart(1, [2, 3], noticed));
+            world.begin(apart(2, [3], noticed));
+            world.restart([3], Aftermath::Synced);
+            world.demand_progress(nodes(0..4)).map(drop)
+        });
+    }
+}
+
+#[test]
+fn the_lane_of_a_validator_with_one_link_left_reaches_the_next_few_ledgers() {
+    play(Plan { payment_gap_ms: None, ..Plan::calm(0, Graph::flat(7, 10)) }, |world| {
+        world.begin(apart(0, 2..10, true));
+        world.run_for(5_000)?;
+        for _ in 0..8 {
+            let (payment, height) = (world.sound_payment(), world.height());
+            let id = payment.view().id(&world.replica(0).unwrap().state().network());
+            world.submit(0, payment);
+            let answer = |world: &World| world.replica(0).unwrap().payment(&id);
+            world.wait_for("an answer", |world| answer(world).is_final())?;
+            assert!(matches!(answer(world), Answer::Confirmed { ledger, .. } if ledger <= height + 5));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nodes_that_need_each_other_catch_up_together() {
+    let (top, outer) = (TrustSet::of_firms(3, ["f0", "f1", "f2"]), ["f0", "f1", "f2", "f3", "f4", "f5"]);
+    let firms = [vec![(1, top); 3], vec![(1, TrustSet::of_firms(6, outer)); 3]].concat();
+    for seed in BOTH_PROTOCOLS {
+        play(Plan::calm(seed, Graph::new("dependent", firms.clone())), |world| {
+            world.begin(crash(3..6, Aftermath::Synced));
+            world.close_ledgers(30)?;
+            world.heal()
+        });
+    }
+}
+
+#[test]
+fn a_watcher_that_is_several_ledgers_of_distance_away_still_takes_payments() {
+    let mut plan = Plan::calm(0, Graph::flat(1, 1).with_watcher(0));
+    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (50, vec![vec![200]]);
+    play(plan, |world| {
+        world.begin(crash([1], Aftermath::Kept));
+        world.close_ledgers(50)?;
+        world.heal()
+    });
+}
