@@ -36,20 +36,30 @@ export class Courier {
   async #drain(): Promise<void> {
     this.#isSending = true;
     while (this.#queue.length > 0) {
-      while (this.#queue.length > 0) {
-        const batch = new Set(this.#queue.splice(0, MAX_BATCH));
-        this.#seeThrough(batch).catch((error) => batch.forEach((parcel) => parcel.reject(error)));
-      }
+      while (this.#queue.length > 0) this.#dispatch(this.#queue.splice(0, MAX_BATCH));
       await sleep(GAP_MS);
     }
     this.#isSending = false;
+  }
+
+  #dispatch(parcels: Parcel[]): void {
+    const open = new Set(parcels);
+    this.#seeThrough(open).catch((error) => open.forEach((parcel) => parcel.reject(error)));
   }
 
   async #seeThrough(open: Set<Parcel>): Promise<void> {
     for (let round = 0; ; round++) {
       const nodes = this.nodes.round();
       for (const node of nodes) {
-        await this.#offer(node, open).catch((error) => isForGood(error) && open.forEach((parcel) => parcel.refusals.set(node, error)));
+        const error = await this.#offer(node, open).catch((error: unknown) => error);
+        if (error instanceof Refusal && error.code === "too_large" && open.size > 1) {
+          // A token may allow fewer payments at once.
+          const half = [...open].slice(open.size / 2);
+          half.forEach((parcel) => open.delete(parcel));
+          this.#dispatch(half);
+        } else if (isForGood(error)) {
+          open.forEach((parcel) => parcel.refusals.set(node, error));
+        }
         for (const parcel of open) {
           if (parcel.refusals.size === nodes.length && open.delete(parcel)) parcel.reject(unavailable(parcel.refusals));
         }

@@ -8,10 +8,12 @@ export const PATIENCE_MS = 10_000;
 
 /** A node's refusal of a request. */
 export class Refusal extends Error {
+  readonly code: string;
   readonly retry: boolean;
 
   constructor(error: ApiError) {
     super(error.message);
+    this.code = error.code;
     this.retry = error.retry;
   }
 }

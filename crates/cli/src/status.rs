@@ -1,22 +1,18 @@
 //! `trellis status`: one screen on one node. It exits with 0 only if the node serves clients and ledgers are closing.
 
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::Serialize;
 use trellis_client::Client;
-use trellis_client::api::NodeStatus;
-use trellis_ledger::trust::Roster;
-use trellis_quorum::NodeSet;
-use trellis_quorum::analysis::{Parties, halting_outages};
+use trellis_client::api::{Margin, Margins, NodeStatus};
+use trellis_ledger::trust::Firm;
 use trellis_replica::Stage;
 
 use crate::remote::{Access, block_on};
 
 /// A ledger this long overdue is a stall. A leader that misses its turn costs much less.
 const STALL_MS: u64 = 5_000;
-const SEARCH_TIME: Duration = Duration::from_millis(500);
 /// Longer lists of those who are well are only counted.
 const MAX_NAMES: usize = 16;
 
@@ -45,16 +41,8 @@ struct Report {
 #[derive(Serialize)]
 struct Peers {
     absent: Vec<String>,
-    firms_margin: Margin,
-    validators_margin: Margin,
-}
-
-#[derive(Serialize)]
-struct Margin {
-    /// The node keeps a quorum whichever this many others fail. Missing if it has none now.
-    can_lose: Option<usize>,
-    /// One more than that, who would stop it. Missing if the search ended first.
-    stopped_by: Option<Vec<String>>,
+    outages: Margin,
+    liars: Margin,
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
@@ -70,8 +58,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 impl Report {
     async fn fetch(client: Client) -> Result<Report> {
         let status = client.node_status().await?;
-        let map = client.trust_map_after(status.applied).await.ok().filter(|map| map.check().is_ok());
-        let peers = map.and_then(|map| Peers::of(&Roster::new(map), &status));
+        let peers = Peers::fetch(&client, &status).await;
         let stalled = status.serving && status.slot.open_ms > STALL_MS;
         Ok(Report { healthy: status.serving && !stalled, stalled, status, peers })
     }
@@ -102,10 +89,16 @@ impl Report {
             lines.push(("waiting for", slot.waiting_for.join(", ")));
         }
         lines.extend([("linked to", counted(&self.status.linked)), ("hears", counted(&self.status.present))]);
-        if let Some(Peers { absent, firms_margin, validators_margin }) = &self.peers {
+        if let Some(Peers { absent, outages, liars }) = &self.peers {
             lines.push(("misses", if absent.is_empty() { "no validator".into() } else { absent.join(", ") }));
-            lines
-                .extend([("can lose", firms_margin.describe("firm")), ("or", validators_margin.describe("validator"))]);
+            lines.push((
+                "can take",
+                describe(outages, "more firms down", "could stop it", "no more: it hears no quorum"),
+            ));
+            lines.push((
+                "and",
+                describe(liars, "firms lying", "could split the network", "no liar, as far as it can prove"),
+            ));
         }
         lines.extend(self.status.passed_over.iter().map(|(peer, why)| ("passes over", format!("{peer}: {why}"))));
         if self.status.missing_pieces > 0 {
@@ -135,39 +128,23 @@ impl Report {
 }
 
 impl Peers {
-    fn of(roster: &Roster, status: &NodeStatus) -> Option<Peers> {
-        let named = |names: &[String]| -> NodeSet {
-            roster.fbas().nodes().iter().filter(|node| names.contains(&roster.node(*node).name)).collect()
-        };
-        let (own, present) = (named(status.name.as_slice()).iter().next()?, named(&status.present));
-        let margin = |parties: Parties, names: &dyn Fn(&NodeSet) -> Vec<String>| {
-            let (began, mut can_lose) = (Instant::now(), None);
-            for failures in 0..parties.count() {
-                let go = || failures == 0 || began.elapsed() < SEARCH_TIME;
-                let Ok(outages) = halting_outages(roster.fbas(), &parties, &present, failures, &go) else { break };
-                if let Some(down) = outages[parties.party_of(own)] {
-                    return Margin { can_lose, stopped_by: Some(names(&down)) };
-                }
-                can_lose = Some(failures);
-            }
-            Margin { can_lose, stopped_by: None }
-        };
-        Some(Peers {
-            absent: roster.names(&(roster.validators() - present)),
-            firms_margin: margin(roster.parties(), &|down| roster.firm_names(down)),
-            validators_margin: margin(Parties::each_node(roster.fbas()), &|down| roster.names(down)),
-        })
+    async fn fetch(client: &Client, status: &NodeStatus) -> Option<Peers> {
+        let (map, margins) =
+            (client.trust_map().await.ok()?.map, client.get::<Margins>("/v1/trust/margins").await.ok()?);
+        let validators = map.firms.iter().flat_map(Firm::validators).map(|node| node.name.clone());
+        let own = margins.firms.into_iter().find(|margin| Some(&margin.firm) == status.firm.as_ref())?;
+        let absent = validators.filter(|name| !status.present.contains(name)).collect();
+        Some(Peers { absent, outages: own.outages, liars: margins.liars })
     }
 }
 
-impl Margin {
-    fn describe(&self, unit: &str) -> String {
-        let more = |count| format!("{count} more {unit}{}", if count == 1 { "" } else { "s" });
-        match (self.can_lose, &self.stopped_by) {
-            (None, _) => format!("no {unit}: those that it hears make no quorum for it"),
-            (Some(count), Some(names)) => format!("{}; losing {} would stop it", more(count), names.join(" and ")),
-            (Some(count), None) => format!("at least {}", more(count)),
-        }
+/// `harm` is what one more than the margin would do, and `none` what to say if there is no margin at all.
+fn describe(margin: &Margin, what: &str, harm: &str, none: &str) -> String {
+    let firms = |count| format!("{count} {}", what.replace("firms", if count == 1 { "firm" } else { "firms" }));
+    match (margin.takes, &margin.broken_by) {
+        (None, _) => none.into(),
+        (Some(count), Some(names)) => format!("{}; one more {harm} ({})", firms(count), names.join(", ")),
+        (Some(count), None) => format!("at least {}", firms(count)),
     }
 }
 

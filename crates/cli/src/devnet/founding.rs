@@ -12,7 +12,7 @@ use trellis_ledger::{Charter, Domain};
 use super::layout::{DevNode, Devnet, MANIFEST};
 use crate::files;
 use crate::founding::firm::key_at;
-use crate::founding::init::{Ports, found};
+use crate::founding::init::{Setup, found};
 use crate::founding::{AssetTerms, Funds, Terms};
 use crate::wallet::{Keyring, Settings};
 
@@ -70,8 +70,8 @@ fn found_in(dir: &Path, text: &str, port: Option<u16>) -> Result<()> {
     }
     devnet.network = file.genesis.hash();
     for (number, node) in devnet.nodes.iter().enumerate() {
-        let mut config = Ports { api: Some(api(number)), listen: None }.config(devnet.network);
-        config.api.indexes = Some(true);
+        // With indexes everywhere, any node can be asked anything, whichever others are stopped.
+        let config = Setup { api: Some(api(number)), listen: None, indexes: true }.config(devnet.network);
         found(&devnet.file(node, ""), &config, &file)?;
     }
     devnet.wallet().save(&wallet_settings(&devnet), &file.genesis)?;

@@ -96,7 +96,9 @@ async fn first_payment(devnet: &Devnet) -> Result<()> {
         }
     }
     // Issued money, so that this works whatever has been done with the wallets' balances.
-    let reply = wallet::issue(&devnet.wallet(), &PayArgs::parse_from(["", "mint", "alice", "1.00", "USD"])).await?;
+    let key = format!("--idempotency-key=start-{}", rand::random::<u64>());
+    let reply =
+        wallet::issue(&devnet.wallet(), &PayArgs::parse_from(["", "mint", "alice", "1.00", "USD", &key])).await?;
     ensure!(reply.holds, "the first payment failed: {}", reply.text);
     println!("{}", reply.text);
     Ok(())

@@ -23,7 +23,7 @@ pub struct InitArgs {
     #[arg(long, default_value = "genesis.json")]
     genesis: PathBuf,
     #[command(flatten)]
-    ports: Ports,
+    setup: Setup,
     #[command(flatten)]
     check: SafetyCheck,
 }
@@ -39,23 +39,27 @@ pub struct JoinArgs {
     #[arg(long = "seed", value_name = "HOST:PORT", required = true)]
     seeds: Vec<String>,
     #[command(flatten)]
-    ports: Ports,
+    setup: Setup,
 }
 
 #[derive(clap::Args)]
-pub struct Ports {
+pub struct Setup {
     /// Where clients connect [default: 127.0.0.1:7500]
     #[arg(long, value_name = "IP:PORT")]
     pub api: Option<SocketAddr>,
     /// Where peers connect [default: the node's address in the trust map]
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
+    /// Keep indexes even as a validator, so that wallets can use this node alone
+    #[arg(long)]
+    pub indexes: bool,
 }
 
-impl Ports {
+impl Setup {
     pub fn config(&self, network: Hash) -> NodeConfig {
         let mut config = NodeConfig::new(network);
         config.api.listen = self.api.unwrap_or(config.api.listen);
+        config.api.indexes = self.indexes.then_some(true);
         config.links.listen = self.listen;
         config
     }
@@ -63,7 +67,7 @@ impl Ports {
 
 pub fn init(args: &InitArgs) -> Result<ExitCode> {
     let file = GenesisFile::read(&args.genesis)?;
-    let config = args.ports.config(file.genesis.hash());
+    let config = args.setup.config(file.genesis.hash());
     let key = key_file::read(&args.dir.join(&config.key_file))?.public();
     let mut nodes = file.genesis.map.firms.iter().flat_map(|firm| &firm.nodes);
     ensure!(
@@ -100,7 +104,7 @@ pub fn found(dir: &Path, config: &NodeConfig, file: &GenesisFile) -> Result<()> 
 pub fn join(args: JoinArgs) -> Result<ExitCode> {
     let path = args.dir.join(CONFIG);
     ensure!(!path.exists(), "{} exists already; edit it, or choose another folder", path.display());
-    let mut config = args.ports.config(args.network);
+    let mut config = args.setup.config(args.network);
     config.links.seeds = args.seeds;
     let key = key_at(&args.dir.join(&config.key_file))?.public();
     config.save(&path)?;

@@ -1,0 +1,7 @@
+//! The `trellis` program and the wallet library, used as their documents say, against real processes.
+
+mod devnet_cleans_up_and_continues;
+mod founding_follows_the_guide;
+mod harness;
+mod wallet_commands;
+mod wallet_pays_exactly_once;
