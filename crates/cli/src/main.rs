@@ -77,7 +77,18 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// `println!` panics once its reader has gone, as after `| head`. Ending as SIGPIPE would is what a shell expects.
+/// That signal itself must stay ignored, or a peer that hangs up could kill a node.
+fn end_quietly_on_a_closed_pipe() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
+        Some(text) if text.starts_with("failed printing to stdout: Broken pipe") => std::process::exit(141),
+        _ => report(panic),
+    }));
+}
+
 fn main() -> ExitCode {
+    end_quietly_on_a_closed_pipe();
     run(Arguments::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         // A node that is down or behind is no fault of the input.

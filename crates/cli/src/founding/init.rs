@@ -15,6 +15,7 @@ use super::firm::key_at;
 use super::genesis::SafetyCheck;
 
 pub const CONFIG: &str = "node.toml";
+const MAX_SEEDS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct InitArgs {
@@ -98,6 +99,10 @@ pub fn found(dir: &Path, config: &NodeConfig, file: &GenesisFile) -> Result<()> 
     let staged = tempfile::tempdir_in(dir)?;
     write_genesis(Arc::new(Folder::new(staged.path())?), &file.genesis, &file.output_bytes()?)?;
     DataFolder::init(&dir.join(&config.data), config.network, staged.path())?;
+    // A node that loses its data loses the trust map with it, and must still know whom to ask.
+    let mut config = config.clone();
+    let firsts = file.genesis.map.firms.iter().filter_map(|firm| firm.validators().next());
+    config.links.seeds = firsts.map(|node| node.address.clone()).take(MAX_SEEDS).collect();
     Ok(config.save(&dir.join(CONFIG))?)
 }
 

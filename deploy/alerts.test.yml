@@ -1,0 +1,91 @@
+# For `promtool test rules`: each alert fires for an ailing node, and not for one that is well, or only briefly unwell.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="trellis", instance="ailing"}', values: 0x30 }
+      - { series: 'up{job="trellis", instance="well"}', values: 1 0 1x28 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisDown", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_slot_open_seconds{job="trellis", instance="ailing"}', values: 0+60x30 }
+      - { series: 'trellis_serving{job="trellis", instance="ailing"}', values: 1x30 }
+      - { series: 'trellis_slot_open_seconds{job="trellis", instance="well"}', values: 2x30 }
+      - { series: 'trellis_serving{job="trellis", instance="well"}', values: 1x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisStalled", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_serving{job="trellis", instance="ailing"}', values: 0x30 }
+      - { series: 'trellis_serving{job="trellis", instance="well"}', values: 1x15 0x14 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisNotServing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_stage{stage="amnesia", job="trellis", instance="ailing"}', values: 1x30 }
+      - { series: 'trellis_stage{stage="amnesia", job="trellis", instance="well"}', values: 1 0x29 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisAmnesia", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_confirm_seconds_bucket{le="4", job="trellis", instance="ailing"}', values: 0+90x30 }
+      - { series: 'trellis_confirm_seconds_bucket{le="8", job="trellis", instance="ailing"}', values: 0+100x30 }
+      - { series: 'trellis_confirm_seconds_bucket{le="+Inf", job="trellis", instance="ailing"}', values: 0+100x30 }
+      - { series: 'trellis_confirm_seconds_bucket{le="4", job="trellis", instance="well"}', values: 0+100x30 }
+      - { series: 'trellis_confirm_seconds_bucket{le="+Inf", job="trellis", instance="well"}', values: 0+100x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisSlowConfirmations", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_present_validators{job="trellis", instance="ailing"}', values: 14x5 12x25 }
+      - { series: 'trellis_present_validators{job="trellis", instance="well"}', values: 14x5 13x25 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisValidatorsMissing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_turn_seconds_bucket{le="0.4", job="trellis", instance="ailing"}', values: 0+90x30 }
+      - { series: 'trellis_turn_seconds_bucket{le="1.6", job="trellis", instance="ailing"}', values: 0+100x30 }
+      - { series: 'trellis_turn_seconds_bucket{le="+Inf", job="trellis", instance="ailing"}', values: 0+100x30 }
+      - { series: 'trellis_turn_seconds_bucket{le="0.4", job="trellis", instance="well"}', values: 0+100x30 }
+      - { series: 'trellis_turn_seconds_bucket{le="+Inf", job="trellis", instance="well"}', values: 0+100x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisSlowTurns", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_dropped_messages_total{job="trellis", instance="ailing"}', values: 0+5x30 }
+      - { series: 'trellis_dropped_messages_total{job="trellis", instance="well"}', values: 7x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisDroppingMessages", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_passed_over_peers{job="trellis", instance="ailing"}', values: 1x30 }
+      - { series: 'trellis_passed_over_peers{job="trellis", instance="well"}', values: 0x25 1x4 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisPassingOverPeers", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]

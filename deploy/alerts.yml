@@ -1,0 +1,65 @@
+groups:
+  - name: trellis
+    rules:
+      - alert: TrellisDown
+        expr: up{job="trellis"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The node does not answer. Start it again; that is always safe."
+
+      - alert: TrellisStalled
+        expr: trellis_slot_open_seconds > 15 and trellis_serving == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No ledger is closing. `trellis status` says whom the node is waiting for."
+
+      - alert: TrellisNotServing
+        expr: trellis_serving == 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The node has been starting or catching up for ten minutes. See `trellis status`."
+
+      - alert: TrellisAmnesia
+        expr: trellis_stage{stage="amnesia"} == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The validator may have forgotten its votes, and is still silent. See \"A lost disk\" in the operator's guide."
+
+      - alert: TrellisSlowConfirmations
+        expr: histogram_quantile(0.99, rate(trellis_confirm_seconds_bucket[5m])) > 5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One payment in a hundred waits more than five seconds at this node."
+
+      - alert: TrellisValidatorsMissing
+        expr: trellis_present_validators < 0.9 * max_over_time(trellis_present_validators[1d])
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over a tenth of the validators are absent. `trellis status` shows which, and what margin is left."
+
+      - alert: TrellisSlowTurns
+        expr: histogram_quantile(0.99, rate(trellis_turn_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The node's disk syncs slowly, or it is short of processor time."
+
+      - alert: TrellisDroppingMessages
+        expr: rate(trellis_dropped_messages_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A link cannot keep up. Check this node's bandwidth."
+
+      - alert: TrellisPassingOverPeers
+        expr: trellis_passed_over_peers > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A peer keeps misbehaving. `trellis status` says who, and how."

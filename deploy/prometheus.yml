@@ -1,0 +1,15 @@
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  # The alerts and the dashboard find nodes by this job's name.
+  - job_name: trellis
+    # For a node whose API is open beyond loopback:
+    # scheme: https
+    # authorization: { credentials_file: /etc/prometheus/trellis.token }
+    static_configs:
+      - targets: ["127.0.0.1:7500"]

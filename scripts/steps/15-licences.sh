@@ -1,0 +1,2 @@
+need python3 python3
+python3 scripts/check_licences.py
