@@ -1,12 +1,10 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
 
-use trellis_ledger::trust::NetworkFile;
-use trellis_ledger::{Domain, Genesis, Hash, SecretKey};
-use trellis_store::{Folder, write_genesis};
+use trellis_ledger::Hash;
 
+use super::found_network;
 use crate::key_file::{self, KeyFileError};
 use crate::{ConfigError, DataFolder, FolderProblem, NodeConfig};
 
@@ -14,16 +12,6 @@ const OURS: Hash = Hash([1; 32]);
 
 fn problem(path: &Path, network: Hash) -> Option<FolderProblem> {
     DataFolder::open(path, network).err().map(|error| error.problem)
-}
-
-fn found_network(folder: &Path) -> Hash {
-    let file = NetworkFile::parse(include_str!("../../../../networks/small.toml")).unwrap();
-    let key = |name: &str| SecretKey::from_seed(Domain::new("test").hash(name.as_bytes()).0);
-    let map = file.to_map(key, |_| "localhost:1".into()).unwrap();
-    let (name, charter) = ("test".into(), file.charter);
-    let genesis = Genesis { name, close_time_ms: 0, charter, assets: vec![], map, output_count: 0, chunks: vec![] };
-    write_genesis(Arc::new(Folder::new(folder).unwrap()), &genesis, &[]).unwrap();
-    genesis.hash()
 }
 
 #[test]
@@ -44,7 +32,7 @@ fn a_data_folder_serves_one_process_of_one_network_and_one_format() {
 fn a_node_is_founded_once_and_only_from_its_own_genesis() {
     let root = tempfile::tempdir().unwrap();
     let [genesis, founded, joined] = ["genesis", "founded", "joined"].map(|name| root.path().join(name));
-    let network = found_network(&genesis);
+    let network = found_network(&genesis, include_str!("../../../../networks/small.toml"));
     let init = |data, network| DataFolder::init(data, network, &genesis).map_err(|error| error.problem);
 
     assert!(matches!(init(&founded, OURS), Err(FolderProblem::Genesis(..))));
