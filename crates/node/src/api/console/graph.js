@@ -50,7 +50,6 @@ export function graph(firms, chosen) {
     return svg(
       "a",
       { href: `#/trust?firm=${firm.name}`, class: `firm ${firm.health} ${role}`, "aria-label": words, "data-key": firm.name },
-      svg("title", {}, words),
       svg("circle", { cx: x, cy: y, r: radius }),
       svg("text", { x, y, "font-size": (radius * 2.2) / Math.max(3, label.length) }, label),
     );

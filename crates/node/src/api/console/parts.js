@@ -4,7 +4,7 @@ import { h } from "./dom.js";
 
 export const count = (number) => number.toLocaleString("en");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
-export const seconds = (ms) => `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)} s`;
+export const seconds = (ms) => `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)}\u00a0s`;
 export const clock = (ms) => new Date(ms).toISOString().slice(11, 19);
 export const moment = (ms) => `${new Date(ms).toISOString().slice(0, 10)} ${clock(ms)} UTC`;
 export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;

@@ -29,10 +29,10 @@ export async function show({ status }) {
     status.slot.open_ms > 5000 && stall(status.slot),
     tiles(
       ["Ledger", ledgerLink(tip.sequence), `closed at ${clock(tip.close_time_ms)} UTC`],
-      ["Payments a second", ...rate(headers.slice(-RATED - 1))],
+      ["Payments / s", ...rate(headers.slice(-RATED - 1))],
       wait
-        ? ["Wait for “confirmed”", seconds(wait.p50_ms), `p99 ${seconds(wait.p99_ms)}, of the last ${count(wait.payments)} sent here`]
-        : ["Wait for “confirmed”", "–", "no payment was sent here yet"],
+        ? ["Median wait", seconds(wait.p50_ms), `p99 ${seconds(wait.p99_ms)}, of the last ${count(wait.payments)} sent here`]
+        : ["Median wait", "–", "no payment was sent here yet"],
       [
         "Validators up",
         `${validators.length - absent.length} of ${validators.length}`,
@@ -59,13 +59,14 @@ function rate([first, ...rest]) {
 
 function chart(headers) {
   const most = Math.max(0, ...headers.map((header) => header.confirmed_count));
+  const slots = Math.max(CHARTED / 3, headers.length);
   const bar = ({ sequence, confirmed_count }, index) => {
     const height = 2 + (98 * confirmed_count) / Math.max(1, most);
-    const shape = { x: 10 * (CHARTED - headers.length + index) + 1, y: 100 - height, width: 8, height };
+    const shape = { x: 10 * (slots - headers.length + index) + 1, y: 100 - height, width: 8, height };
     return svg("rect", shape, svg("title", {}, `Ledger ${sequence}: ${plural(confirmed_count, "payment")}`));
   };
   const words = `Payments in each of the last ${plural(headers.length, "ledger")}; the fullest has ${count(most)}.`;
-  const frame = { class: "chart", viewBox: `0 0 ${10 * CHARTED} 100`, preserveAspectRatio: "none", role: "img" };
+  const frame = { class: "chart", viewBox: `0 0 ${10 * slots} 100`, preserveAspectRatio: "none", role: "img" };
   return [note(words), svg("svg", { ...frame, "aria-label": words }, headers.map(bar))];
 }
 

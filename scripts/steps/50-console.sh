@@ -1,0 +1,7 @@
+need node nodejs npm
+need npm npm
+need "${CHROMIUM:-chromium}" chromium
+build
+cd tests
+npm ci --ignore-scripts
+CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node --test console.test.js

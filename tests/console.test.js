@@ -1,0 +1,160 @@
+// The console in headless Chromium. With SCREENSHOTS set to a folder, it leaves a picture of every page there.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { appendFile, readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import axe from "axe-core";
+import { chromium } from "playwright-core";
+
+import { startDevnet } from "./devnet.js";
+
+const SCREENS = {
+  desktop: { viewport: { width: 1280, height: 900 }, colorScheme: "light" },
+  phone: { viewport: { width: 360, height: 740 }, colorScheme: "dark", isMobile: true },
+};
+const MARKUP = "<img src=x onerror=alert(1)>";
+
+let devnet, browser, paid;
+
+before(async () => {
+  devnet = await startDevnet();
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+  await devnet.wallet("pay", "alice", "desk", "1234.56", "USD", "--reference", MARKUP);
+  paid = await devnet.wallet("pay", "alice", "bob", "12.50", "USD", "--reference", "invoice 7");
+});
+
+after(async () => {
+  await browser?.close();
+  await devnet?.stop();
+});
+
+/** A tab that fails its test on a script error, a breach of the content policy, or a request to anywhere else. */
+async function open(t, hash, { screen = "desktop", url = devnet.url } = {}) {
+  const [page, faults] = [await browser.newPage(SCREENS[screen]), []];
+  page.setDefaultTimeout(120_000);
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("console", (line) => line.text().includes("Content Security Policy") && faults.push(line.text()));
+  page.on("request", (request) => request.url().includes(url) || faults.push(request.url()));
+  t.after(() => page.close().then(() => assert.deepEqual(faults, [])));
+  await page.goto(`${url}/${hash}`);
+  return page;
+}
+
+const shows = (page, text) => page.getByText(text).filter({ visible: true }).first().waitFor();
+const titled = (page, name) => page.getByRole("heading", { level: 1, name }).waitFor();
+
+async function isFitForAll(page, name) {
+  const { width } = page.viewportSize();
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${width}.png`), fullPage: true });
+  assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= width, `${name} scrolls sideways`);
+  await page.evaluate(axe.source);
+  const { violations } = await page.evaluate(() => axe.run());
+  assert.deepEqual(violations.map(({ id, nodes }) => `${name}: ${id}: ${nodes[0].html}`), []);
+}
+
+async function download(page, button) {
+  const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: button }).press("Enter")]);
+  return file.path();
+}
+
+test("ledgers come in live, and the focus stays where it was", async (t) => {
+  const page = await open(t, "");
+  const newest = page.locator("[data-key=Ledgers] tbody a").first();
+  await newest.focus();
+  const focused = await page.locator(":focus").textContent();
+  await page.waitForFunction((old) => document.querySelector("[data-key=Ledgers] tbody a").textContent !== old, focused);
+  const kept = await page.evaluate((old) => {
+    const link = document.querySelector(`[data-key=Ledgers] [data-key="${old}"] a`);
+    return link === null || link === document.activeElement;
+  }, focused);
+  assert.ok(kept);
+  await shows(page, "13,000,000.01");
+});
+
+test("a payment, its ledger and its payee are found by keyboard alone", async (t) => {
+  const page = await open(t, "");
+  await titled(page, "devnet");
+  const search = async (text) => {
+    await page.keyboard.type(`/${text}`);
+    await page.keyboard.press("Enter");
+  };
+  await search(paid.id);
+  for (const text of ["confirmed", "invoice 7", "12.50 USD"]) await shows(page, text);
+  await devnet.wallet("verify", await download(page, "Download a receipt"));
+
+  await search(paid.ledger);
+  await titled(page, `Ledger ${paid.ledger}`);
+  await page.waitForFunction(() => document.activeElement.tagName === "MAIN");
+  for (const key of ["Tab", "Tab", "Tab", "Enter"]) await page.keyboard.press(key);
+  await titled(page, "Payment");
+
+  await search(devnet.addresses.bob);
+  await shows(page, "+12.50 USD");
+  assert.match(await readFile(await download(page, "Download CSV"), "utf8"), new RegExp(`${paid.id},invoice 7,12.50,`));
+  await search("999999999");
+  await titled(page, "Not here yet");
+});
+
+test("a reference is shown as text, whatever it holds", async (t) => {
+  await shows(await open(t, `#/address/${devnet.addresses.desk}`), MARKUP);
+});
+
+test("the trust page shows who is down, the margins, and why an edit is refused", async (t) => {
+  const key = join(devnet.dir, "admin/m09.key");
+  const unsafe = ["--firm", "m09", "--key", key, "--rely-on", "1 of (m09)", "--unchecked"];
+  await assert.rejects(devnet.trellis("trust", "propose", ...unsafe));
+  await devnet.trellis("devnet", "stop", "m05", "m02-3", "--dir", devnet.dir);
+  const page = await open(t, "#/trust");
+  await page.getByRole("link", { name: "m02: weakened" }).waitFor();
+  await page.getByRole("link", { name: "m05: down" }).press("Enter");
+  for (const text of ["Firm m05", "m05-1 down", "m09 asks to need 1 of (m09)", "could close different ledgers"]) await shows(page, text);
+  // m01 needs five of seven firms, and one of those is gone.
+  await page.locator(".tiles .card", { hasText: "More that m01 can lose" }).getByText("1", { exact: true }).waitFor();
+});
+
+for (const screen of Object.keys(SCREENS)) {
+  test(`every page fits a ${screen}, and passes the accessibility rules`, async (t) => {
+    const pages = [
+      ["overview", "#/", "devnet"],
+      ["trust", "#/trust", "Trust"],
+      ["node", "#/node", "Node m01-1"],
+      ["ledger", `#/ledger/${paid.ledger}`, "Ledger"],
+      ["payment", `#/payment/${paid.id}`, "Payment"],
+      ["unknown-payment", `#/payment/${"0".repeat(64)}`, "Payment"],
+      ["address", `#/address/${devnet.addresses.alice}`, "Address"],
+      ["mistyped-address", "#/address/trl1qqq", "Not found"],
+    ];
+    for (const [name, hash, title] of pages) {
+      const page = await open(t, hash, { screen });
+      await titled(page, title);
+      await isFitForAll(page, name);
+    }
+  });
+}
+
+test("it follows its node through a stop, and asks for a token where one is needed", async (t) => {
+  const { name, api } = devnet.nodes.at(-1);
+  const page = await open(t, "", { url: api });
+  await titled(page, "devnet");
+  await devnet.trellis("devnet", "stop", name, "--dir", devnet.dir);
+  await titled(page, "No answer");
+  const hash = createHash("sha256").update("sesame").digest("hex");
+  const client = `\n[[api.clients]]\nname = "office"\ntoken_sha256 = "${hash}"\nrequests_per_s = 100\n`;
+  await appendFile(join(devnet.dir, "nodes", name, "node.toml"), client);
+  await devnet.trellis("devnet", "start", name, "--dir", devnet.dir);
+  await titled(page, "This node needs a token");
+  await isFitForAll(page, "token");
+  await page.getByLabel("Token").fill("sesame");
+  await page.keyboard.press("Enter");
+  await titled(page, "devnet");
+});
+
+test("in a stall it says whom the node is waiting for", async (t) => {
+  await devnet.trellis("devnet", "stop", "m04", "m06", "m07", "--dir", devnet.dir);
+  const page = await open(t, "");
+  await shows(page, /overdue.*m04-1/);
+  await isFitForAll(page, "stall");
+});
