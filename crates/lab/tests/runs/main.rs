@@ -1,5 +1,6 @@
 //! The `trellis-lab` program itself, with real nodes.
 
+mod a_latecomer_catches_up;
 mod a_run_passes_and_reports;
 mod hosts_run_by_the_clock;
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use trellis_ledger::{Header, Ledger, PublicKey};
+use trellis_ledger::{Batch, Header, Ledger, PublicKey};
 
 use super::sources::{REST_MS, Sources};
 use crate::dice::Dice;
@@ -16,11 +16,23 @@ const REQUEST_BYTES: u64 = 1 << 20;
 /// How far past the tip bodies are asked for or held.
 const WINDOW_BYTES: u64 = 96 << 20;
 const WINDOW_REQUESTS: usize = 24;
+/// Ledgers apply in order, so one peer that dawdles within its time would set the pace for all. It is late already
+/// after this long, if this many requests that were sent after its own have been answered.
+const DAWDLE_MS: u64 = 750;
+const DAWDLE_OVERTAKERS: usize = WINDOW_REQUESTS / 2;
 
 struct Request {
     peer: PublicKey,
     count: u64,
+    sent_ms: u64,
     until_ms: u64,
+    overtakers: usize,
+}
+
+impl Request {
+    fn late_ms(&self) -> u64 {
+        if self.overtakers >= DAWDLE_OVERTAKERS { self.until_ms.min(self.sent_ms + DAWDLE_MS) } else { self.until_ms }
+    }
 }
 
 #[derive(Default)]
@@ -40,16 +52,20 @@ impl Downloads {
         sources: &mut Sources,
         dice: &mut Dice,
     ) -> Vec<(PublicKey, HistoryRequest)> {
-        for (_, late) in self.asked.extract_if(.., |_, request| request.until_ms <= now.steady_ms) {
+        for (_, late) in self.asked.extract_if(.., |_, request| request.late_ms() <= now.steady_ms) {
             sources.timed_out(now, late.peer);
         }
+        // Guesses leave out the payments that a ledger passed over, so what has really come is bounded too.
+        let held_bytes: usize = self.ready.values().flat_map(|ledger| &ledger.batches).map(Batch::size).sum();
+        let most_spans = if held_bytes as u64 >= WINDOW_BYTES { 1 } else { WINDOW_REQUESTS };
         let (mut requests, mut window_bytes, mut spans, mut index) = (Vec::new(), 0, 0, 0);
-        while let Some(first) = proved.get(index).filter(|_| window_bytes < WINDOW_BYTES && spans < WINDOW_REQUESTS) {
+        while let Some(first) = proved.get(index).filter(|_| window_bytes < WINDOW_BYTES && spans < most_spans) {
             let from = first.sequence;
             let (count, bytes) = self.span(proved, index);
             let is_wanted = !self.ready.contains_key(&from) && !self.asked.contains_key(&from);
             if is_wanted && let Some(peer) = dice.pick(&self.idle(sources.candidates(now, peers, from + count - 1))) {
-                self.asked.insert(from, Request { peer, count, until_ms: sources.deadline_ms(now, bytes) });
+                let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, bytes));
+                self.asked.insert(from, Request { peer, count, sent_ms, until_ms, overtakers: 0 });
                 requests.push((peer, HistoryRequest::Ledgers { from, count: count as u32 }));
             }
             (window_bytes, spans, index) = (window_bytes + bytes, spans + 1, index + count as usize);
@@ -87,7 +103,7 @@ impl Downloads {
         sources: &mut Sources,
     ) {
         let Some(first) = proved.front().map(|header| header.sequence) else { return };
-        let was_asked = self.asked.values().any(|request| request.peer == from);
+        let sent_ms = self.asked.values().find(|request| request.peer == from).map(|request| request.sent_ms);
         // A late answer is as good as any, but nobody can make us hold more than we asked for.
         let wanted_below = self.asked.last_key_value().map_or(first, |(from, request)| from + request.count);
         let mut useful = false;
@@ -100,8 +116,9 @@ impl Downloads {
             useful |= self.ready.insert(sequence, ledger).is_none();
             self.asked.remove(&sequence);
         }
-        if was_asked && useful {
+        if let Some(sent_ms) = sent_ms.filter(|_| useful) {
             sources.answered();
+            self.asked.values_mut().filter(|other| other.sent_ms <= sent_ms).for_each(|other| other.overtakers += 1);
         }
     }
 
@@ -110,7 +127,7 @@ impl Downloads {
     }
 
     pub fn next_timeout_ms(&self, now: Now) -> u64 {
-        self.asked.values().map(|request| request.until_ms).fold(now.steady_ms + REST_MS, u64::min)
+        self.asked.values().map(Request::late_ms).fold(now.steady_ms + REST_MS, u64::min)
     }
 
     pub fn forget_requests_to(&mut self, peer: &PublicKey) {

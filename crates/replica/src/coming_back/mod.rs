@@ -13,3 +13,7 @@ pub(crate) use handshake::Handshake;
 pub(crate) use memory::Memory;
 pub(crate) use repair::Repair;
 pub(crate) use sources::Sources;
+
+#[cfg(test)]
+#[path = "tests/no_peer_sets_the_pace.rs"]
+mod no_peer_sets_the_pace;

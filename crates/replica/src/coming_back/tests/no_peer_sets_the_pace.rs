@@ -1,0 +1,86 @@
+use std::collections::VecDeque;
+
+use trellis_ledger::trust::{NetworkFile, Roster};
+use trellis_ledger::{Hash, Header, Ledger, Proposal, PublicKey, Results, SecretKey};
+
+use super::Sources;
+use super::downloads::Downloads;
+use crate::dice::Dice;
+use crate::peers::Peers;
+use crate::{HistoryRequest, Now};
+
+const LEDGERS: u64 = 600;
+const PROMPT_MS: u64 = 200;
+/// Just inside the time that a peer gets for one of these ledgers.
+const DAWDLING_MS: u64 = 2_300;
+const ODD_ONE: PublicKey = PublicKey([0; 32]);
+
+/// Its header claims a full ledger, so that each is asked for alone.
+fn ledger(sequence: u64) -> Ledger {
+    let (none, results) = (Hash::default(), Results::default());
+    let mut header = Header {
+        sequence,
+        parent: none,
+        value: none,
+        close_time_ms: sequence,
+        results: results.hash(),
+        confirmed_count: 18_000,
+        confirmed: none,
+        created: none,
+        output_count: 0,
+        state: none,
+        trust_map: none,
+    };
+    let proposal = Proposal::sign(&SecretKey::from_seed([1; 32]), &header, sequence, Vec::new());
+    header.value = proposal.value.hash();
+    Ledger { header, proposal, batches: Vec::new(), results }
+}
+
+fn thirteen_peers() -> Peers {
+    let network =
+        NetworkFile::parse("[charter]\n[[firm]]\nname = 'a'\nvalidators = 1\ntrusts = ['a']\nneed = 1").unwrap();
+    let map = network.to_map(|name| SecretKey::from_seed([name.len() as u8; 32]), |_| "127.0.0.1:1".into());
+    let (roster, mut peers) = (Roster::new(map.unwrap()), Peers::default());
+    for key in (0..13).map(|number| PublicKey([number; 32])) {
+        peers.link_up(Now::default(), key, &roster);
+        peers.reached(&key, LEDGERS);
+    }
+    peers
+}
+
+/// How long all the ledgers take when one peer answers in `odd_ms`, and whom that gets passed over.
+fn fetch(odd_ms: u64, alter: impl Fn(&mut Ledger)) -> (u64, Vec<PublicKey>) {
+    let (peers, mut dice) = (thirteen_peers(), Dice::new([0; 32]));
+    let (mut downloads, mut sources) = (Downloads::default(), Sources::default());
+    let mut proved: VecDeque<Header> = (1..=LEDGERS).map(|sequence| ledger(sequence).header).collect();
+    let (mut now, mut replies) = (Now::default(), Vec::new());
+    while !proved.is_empty() {
+        for (peer, request) in downloads.requests(now, &proved, &peers, &mut sources, &mut dice) {
+            let HistoryRequest::Ledgers { from, count: 1 } = request else { panic!("{request:?}") };
+            let mut reply = ledger(from);
+            if peer == ODD_ONE {
+                alter(&mut reply);
+            }
+            replies.push((now.steady_ms + if peer == ODD_ONE { odd_ms } else { PROMPT_MS }, peer, reply));
+        }
+        now.steady_ms += 10;
+        for (_, peer, reply) in replies.extract_if(.., |(at_ms, ..)| *at_ms <= now.steady_ms) {
+            downloads.receive(now, peer, vec![reply], &proved, &mut sources);
+        }
+        while let Some(taken) = proved.front().and_then(|next| downloads.take(next.sequence)) {
+            assert_eq!(Some(taken), proved.pop_front().map(|header| ledger(header.sequence)));
+        }
+    }
+    (now.steady_ms, sources.passed_over(now).map(|(peer, _)| *peer).collect())
+}
+
+#[test]
+fn one_that_dawdles_is_silent_or_alters_ledgers_is_named_and_costs_little() {
+    let (prompt_ms, named) = fetch(PROMPT_MS, |_| ());
+    assert_eq!(named, []);
+    let altered = fetch(PROMPT_MS, |ledger| ledger.results.0.push(1));
+    for (took_ms, named) in [fetch(DAWDLING_MS, |_| ()), fetch(1_000_000, |_| ()), altered] {
+        assert_eq!(named, [ODD_ONE]);
+        assert!(took_ms < prompt_ms * 5 / 4, "{took_ms} ms against {prompt_ms}");
+    }
+}
