@@ -1,0 +1,45 @@
+# Trust edits: what the design left open
+
+The outline was given: edits wait in the ledger, validators check them in the background, and apply only counts endorsements.
+These are the decisions under it. Times are medians of 21 on a machine with a load average of 130, so they are upper bounds.
+
+| an edit to | the gate, if it passes | if it is refused | applying it |
+| --- | --- | --- | --- |
+| `meridian.toml` | 1.9 ms | 7.1 ms | 0.8 ms |
+| `meridian-mesh.toml` | 4.2 ms | 30 ms | 2.2 ms |
+
+On `small.toml` under load, with one-second ledgers, an edit was in force three ledgers after it was sent.
+
+**Safe against k liars does not mean that k liars are no quorum.** If everyone needs firm X, and X needs only itself, nobody can be
+split off, even when X lies. But X alone is then a quorum, and can endorse an edit that forks the network. The gate refuses such a
+map too (`capture`). It can arise only when the liveness margin is below the safety margin, which is so for `meridian.toml`.
+
+**The full liveness margin cannot be asked of every edit.** With absent validators counted, a network that has used up its margin
+could not replace the validator that died. So only a firm that picks a quorum set is owed the whole margin, and the others must be
+no worse off.
+
+**A refused edit must not wait for long.** Gathering offline signatures takes days, so an edit's expiry can be far off. But a
+pending edit is checked again under each new map, and could take effect long after its author was told no. It lapses after ten
+minutes in the ledger, whatever its expiry.
+
+**Hard edits.** One checker that takes the oldest first lets a firm hold up everyone by one full allowance for each ledger. Letting
+new edits interrupt it starves any honest edit that is slow. There are two threads instead: every edit gets 250 ms on the first,
+and only those that need more share the second. Hard edits still delay each other. And a firm that keeps making *safe* edits
+restarts every check every two or three ledgers, so an honest edit whose check takes longer than that would not get through. At the
+times above that is a factor of a hundred away.
+
+**Signatures at apply.** An edit's signatures are checked when a ledger is applied, so a liar's lane of forgeries could cost
+seconds. A ledger looks at two fresh edits of each lane. Endorsements need no check, since their batch is signed.
+
+**Past maps are not stored.** A header shows that the map changed, and the edit is in a ledger shortly before. Readers get the edit
+and its seals, not the map of 137 nodes, and compare hashes. The price is one pass over the headers after each start, made when a
+client first asks.
+
+## What went wrong
+
+- An edit that came as JSON could be nested deeper than the binary decoder allows. An honest validator would have signed a batch
+  that no node could read. Found by reading the code, not by a test; it has one now.
+- With margins of zero, the simulator's edits made one firm a quorum by itself. It ran ahead, and the others were left with a
+  decided slot whose body only it held, in history (3 of the first 1,500 seeds). Nothing in that needs an edit; edits only drew
+  graphs that the generator did not.
+- A test expected "2 of 7" to be unsafe with one liar on `small.toml`. It is safe: the second member is honest, and needs five.
