@@ -2,7 +2,7 @@
 
 use trellis_lab::liars::Lie;
 use trellis_lab::sim::{Aftermath, Conduct, Fault, Graph, Plan, Promise, World};
-use trellis_ledger::trust::{Change, Refusal, SignedEdit, Stage, TrustSet, Verdict};
+use trellis_ledger::trust::{Change, Node, Refusal, Role, SignedEdit, Stage, TrustSet, Verdict};
 use trellis_quorum::NodeId;
 
 const LONG_MS: u64 = 60_000;
@@ -131,6 +131,22 @@ fn an_edit_that_leans_on_an_absent_validator_waits_until_it_is_back() {
     assert!(matches!(refusal(&world, &signed), Some(Refusal::Stranded { absent, .. }) if absent == ["f6-1"]));
     world.end(outage);
     assert!(world.run_until(LONG_MS, |world| is_in_force(world, &signed)).unwrap());
+}
+
+#[test]
+fn a_firm_with_no_margin_to_spare_adds_a_validator_by_way_of_a_watcher() {
+    let mut world = started(plan(Graph::flat(3, 4).with_watcher(3)));
+    let outage = world.begin(crash(&[4], Aftermath::Kept));
+    run_ledgers(&mut world, 3);
+    let watcher = world.replica(0).unwrap().state().roster().node(NodeId(4)).clone();
+    let promotion = world.sign_edit(3, Change::PutNode(Node { role: Role::Validator, ..watcher }), LONG_MS);
+    assert!(world.submit_edit(3, promotion.clone()));
+    run_ledgers(&mut world, 5);
+    assert!(matches!(refusal(&world, &promotion), Some(Refusal::Stranded { .. })));
+    world.end(outage);
+    assert!(world.run_until(LONG_MS, |world| is_in_force(world, &promotion)).unwrap());
+    world.begin(crash(&[1], Aftermath::Kept));
+    run_ledgers(&mut world, 3);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use trellis_client::Client;
 use trellis_client::api::Network;
 use trellis_ledger::PublicKey;
-use trellis_ledger::trust::{Change, Edit, Node, Roster, SignedEdit, TrustMap};
+use trellis_ledger::trust::{Change, Edit, Node, Role, Roster, SignedEdit, TrustMap};
 use trellis_quorum::NodeSet;
 
 use super::expression;
@@ -65,7 +65,11 @@ impl Situation {
         let (network, map, status) = (node.network().await?, node.trust_map().await?.map, node.node_status().await?);
         map.check().context("the node gave an ill-formed trust map")?;
         let roster = Roster::new(map);
-        let present = roster.validators().iter().filter(|id| status.present.contains(&roster.node(*id).name)).collect();
+        let is_present = |node: &Node| match node.role {
+            Role::Validator => status.present.contains(&node.name),
+            Role::Watcher => status.linked.iter().chain(&status.name).any(|name| *name == node.name),
+        };
+        let present = roster.fbas().nodes().iter().filter(|id| is_present(roster.node(*id))).collect();
         Ok(Situation { network, roster, present })
     }
 }

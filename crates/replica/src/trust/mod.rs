@@ -62,7 +62,8 @@ impl Replica {
         }
         // Watchers check too, so that they can show why an edit is refused. A node that sees no quorum knows too
         // little of who is present to say.
-        let present = self.present();
+        // Watchers count too, so that a firm can warm a node up before it makes it a validator.
+        let present = self.present() | self.peers.at_least(self.tip().saturating_sub(1));
         if self.seat.roster.holds_a_quorum(&present) {
             let inquiries = self.endorser.inquire(&self.genesis.charter, &self.state, present);
             self.effects.extend(inquiries.into_iter().map(Effect::Inquire));
