@@ -39,6 +39,11 @@ impl Cost {
         Cost(messages as u64)
     }
 
+    /// However few the copies, one peer can have no more than 50 messages a second relayed.
+    pub fn of_relaying(copies: usize, bytes: usize) -> Cost {
+        Cost((copies as u64).max(CREDIT_A_SECOND / 50) + Cost::of_sending(copies * bytes).0)
+    }
+
     pub fn of_sending(bytes: usize) -> Cost {
         Cost(bytes as u64 / (32 << 10))
     }
@@ -118,12 +123,25 @@ impl Peers {
     }
 
     /// Whether the peer can afford `cost`. If not, its message is dropped like one that was lost.
-    pub fn charge(&mut self, now: Now, key: &PublicKey, Cost(cost): Cost) -> bool {
+    pub fn charge(&mut self, now: Now, key: &PublicKey, cost: Cost) -> bool {
+        self.charge_down_to(now, key, cost, 0)
+    }
+
+    /// For work that others asked for. It leaves the peer enough for its own messages.
+    pub fn charge_if_spare(&mut self, now: Now, key: &PublicKey, cost: Cost) -> bool {
+        self.charge_down_to(now, key, cost, MOST_CREDIT / 4)
+    }
+
+    fn charge_down_to(&mut self, now: Now, key: &PublicKey, Cost(cost): Cost, reserve: u64) -> bool {
         let Some(peer) = self.by_key.get_mut(key) else { return true };
         let earned = now.steady_ms.saturating_sub(peer.credited_ms).saturating_mul(CREDIT_A_SECOND);
         peer.credited_ms = now.steady_ms;
         peer.credit = peer.credit.saturating_add(earned).min(MOST_CREDIT * 1_000);
-        peer.credit.checked_sub(cost * 1_000).map(|left| peer.credit = left).is_some()
+        peer.credit
+            .checked_sub(cost * 1_000)
+            .filter(|left| *left >= reserve * 1_000)
+            .map(|left| peer.credit = left)
+            .is_some()
     }
 
     pub fn linked(&self) -> NodeSet {

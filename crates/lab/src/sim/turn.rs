@@ -152,6 +152,12 @@ impl World {
         }
     }
 
+    /// Sends a message in a machine's name that its replica knows nothing of, for a scenario to play a liar by hand.
+    pub fn forge(&mut self, from: usize, to: &[usize], message: Message) {
+        let to = to.iter().map(|machine| self.machines[*machine].public).collect();
+        self.transmit(self.life(from), Outgoing { to, message });
+    }
+
     fn transmit(&mut self, from: Life, Outgoing { to, mut message }: Outgoing) {
         if self.tally.messages.is_multiple_of(ENCODED_ONE_IN) {
             let bytes = message.encode();

@@ -1,5 +1,8 @@
 use trellis_lab::liars::Lie;
 use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Rarity};
+use trellis_ledger::Signature;
+use trellis_replica::{Envelope, Message};
+use trellis_scp::{Statement, Value};
 
 use crate::stage::{BOTH_PROTOCOLS, Scene, crash, play, with_liars};
 
@@ -52,4 +55,24 @@ fn a_clock_that_is_an_hour_wrong_moves_no_close_time_into_the_future() {
             world.heal()
         });
     }
+}
+
+#[test]
+fn a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for() {
+    play(with_liars(0, Graph::flat(5, 7), &[(6, Lie::Withhold)]), |world| {
+        let map = world.replica(0).unwrap().state().roster().map();
+        let (keys, honest): (Vec<_>, _) =
+            (map.firms.iter().map(|firm| firm.nodes[0].key).collect(), [0, 1, 2, 3, 4, 5]);
+        let (sent_before, flood) = (world.tally().messages, 10_000);
+        world.forge(6, &honest, Message::Waiting { slot: 1, unheard: keys.clone() });
+        for serial in 0..flood {
+            let (statement, signature) = (Statement::externalized(Value([0; 32])), Signature([0; 64]));
+            let said = Envelope { node: keys[6], slot: u64::MAX, serial, statement, signature };
+            world.forge(6, &honest, Message::Statement(said));
+            world.run_for(1)?;
+        }
+        let by_the_honest = world.tally().messages - sent_before - 6 * u64::from(flood);
+        assert!(by_the_honest < 3 * u64::from(flood), "the honest nodes sent {by_the_honest} messages");
+        world.heal()
+    });
 }

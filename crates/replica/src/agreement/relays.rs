@@ -71,7 +71,7 @@ impl Replica {
         } else if let Some(header) = self.header(slot)?.filter(|_| slot < self.tip()) {
             self.send(from, self.closed_message(header));
         }
-        if self.seat.roster.id(&from).is_none() {
+        if self.seat.roster.id(&from).is_none() || !self.peers.charge(now, &from, Cost::of_passing_on(unheard.len())) {
             return Ok(());
         }
         let heard = self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS));
@@ -94,21 +94,30 @@ impl Replica {
 
     /// Passes on news of `node`, which came by way of `from`, to those who cannot hear it themselves.
     pub(super) fn relay(&mut self, now: Now, from: &PublicKey, node: &PublicKey, message: impl FnOnce() -> Message) {
+        self.relay_bytes(now, from, node, 0, message);
+    }
+
+    /// The same for a batch or a proposal, which is passed on only when it comes straight from its author.
+    pub(crate) fn relay_body(&mut self, now: Now, author: &PublicKey, bytes: usize, message: impl FnOnce() -> Message) {
+        self.relay_bytes(now, author, author, bytes, message);
+    }
+
+    /// Each copy uses up credit that we have with its receiver. So `from` pays, or a liar could spend ours everywhere.
+    fn relay_bytes(
+        &mut self,
+        now: Now,
+        from: &PublicKey,
+        node: &PublicKey,
+        bytes: usize,
+        message: impl FnOnce() -> Message,
+    ) {
         let Some(leases) = self.relays.leases.get_mut(node) else { return };
         leases.retain(|_, until_ms| *until_ms > now.steady_ms);
         let to: Vec<PublicKey> = leases.keys().filter(|to| *to != from).copied().collect();
         if leases.is_empty() {
             self.relays.leases.remove(node);
-        } else if !to.is_empty() {
+        } else if !to.is_empty() && self.peers.charge_if_spare(now, from, Cost::of_relaying(to.len(), bytes)) {
             self.effects.push(Effect::Send { to, message: message() });
-        }
-    }
-
-    /// Passes on a batch or a proposal that came straight from its author, who pays for the copies.
-    pub(crate) fn relay_body(&mut self, now: Now, author: &PublicKey, bytes: usize, message: impl FnOnce() -> Message) {
-        let copies = self.relays.leases.get(author).map_or(0, BTreeMap::len);
-        if copies > 0 && self.peers.charge(now, author, Cost::of_sending(copies * bytes)) {
-            self.relay(now, author, author, message);
         }
     }
 }
