@@ -1,5 +1,6 @@
 //! All that the clients of one host asked and were told. The checker and every figure start from this.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -16,6 +17,8 @@ pub struct Record {
     pub errands: Vec<Errand>,
     pub exchanges: Vec<Exchange>,
     pub polls: Vec<Poll>,
+    /// How many requests broke, by the reason that the connection gave.
+    pub breaks: BTreeMap<String, u64>,
 }
 
 /// One valid payment as its client lived it, all retries together. A payment and its rival are one errand.

@@ -13,7 +13,7 @@ use trellis_ledger::MAX_PAYMENT_BYTES;
 use super::entry::Entrances;
 use super::order::Signed;
 use crate::clock::Clock;
-use crate::record::{Ask, Exchange, Word};
+use crate::record::{Ask, Exchange, Record, Word};
 use crate::workload::Flaw;
 
 /// Requests to one node are at least this far apart, and payments that fall due in between share one.
@@ -36,21 +36,25 @@ struct End {
     log: Arc<Log>,
 }
 
-/// In pages, so that growing never holds up the load.
 #[derive(Default)]
-pub struct Log(Mutex<Vec<Vec<Exchange>>>);
+pub struct Log {
+    /// In pages, so that growing never holds up the load.
+    exchanges: Mutex<Vec<Vec<Exchange>>>,
+    breaks: Mutex<Vec<String>>,
+}
 
 impl Log {
     fn push(&self, exchange: Exchange) {
-        let mut pages = self.0.lock();
+        let mut pages = self.exchanges.lock();
         match pages.last_mut().filter(|page| page.len() < LOG_PAGE) {
             Some(page) => page.push(exchange),
             None => pages.push(vec![exchange]),
         }
     }
 
-    pub fn take(&self) -> impl Iterator<Item = Exchange> + use<> {
-        std::mem::take(&mut *self.0.lock()).into_iter().flatten()
+    pub fn move_to(&self, record: &mut Record) {
+        record.exchanges.extend(self.exchanges.lock().drain(..).flatten());
+        self.breaks.lock().drain(..).for_each(|cause| *record.breaks.entry(cause).or_default() += 1);
     }
 }
 
@@ -127,6 +131,9 @@ impl Request {
 
     async fn submit(mut self) {
         if let Err(error) = self.read_answers().await {
+            if let ClientError::Unreachable { cause, .. } = &error {
+                self.end.log.breaks.lock().push(cause.clone());
+            }
             (0..self.questions.len()).for_each(|place| self.hear(place, Err(error.clone())));
         }
     }

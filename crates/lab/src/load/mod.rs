@@ -88,8 +88,9 @@ impl Load {
         // This ends the requests that nobody waits for any more, which puts them in the logs.
         drop(entered);
         drop(runtime);
-        let exchanges = logs.iter().flat_map(|log| log.take()).collect();
-        Ok((Record { errands, exchanges, polls: Vec::new() }, void.err()))
+        let mut record = Record { errands, ..Record::default() };
+        logs.iter().for_each(|log| log.move_to(&mut record));
+        Ok((record, void.err()))
     }
 
     fn runtime(&self) -> std::io::Result<tokio::runtime::Runtime> {

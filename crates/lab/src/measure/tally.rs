@@ -116,6 +116,7 @@ impl Tally {
                 self.tick(exchange.heard).try_later += 1;
             }
         }
+        self.answers.insert("requests that broke".into(), record.breaks.clone());
         for (ask, word, count) in counts {
             self.answers.entry(name_of(&ask)).or_default().insert(name_of(&word), count);
         }

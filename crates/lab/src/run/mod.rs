@@ -17,6 +17,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -138,6 +139,9 @@ pub async fn play(
 
 /// Runs `work` to its end, or drops it at Ctrl-C or SIGTERM, and with it every node that it started.
 pub fn interruptible<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    // A large network takes several connections for each node, here and in the nodes, which inherit the limit.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("lab").enable_all().build()?;
     runtime.block_on(async {

@@ -115,6 +115,7 @@ impl Site {
         let (home, mut config) = (self.folder.join(name), NodeConfig::new(self.genesis.hash()));
         let (links, api) = setting.listen_at(node);
         (config.links.listen, config.api.listen) = (Some(links), api);
+        config.api.open_test_network = !api.ip().is_loopback();
         if setting.plan.behind.is_some() {
             // A node that had lived through the history would have indexed it long ago, and not during the run.
             config.api.indexes = Some(false);

@@ -11,9 +11,10 @@ use trellis_lab::run::Ports;
 
 use crate::{expect_exit, lab, report_in};
 
+/// The one that goes by a name listens on every address, as a real host does.
 const HOSTS: &str = "
     127.0.0.1 nodes north-america,south-america,west-africa
-    127.0.0.1 nodes europe,south-asia,southeast-asia
+    localhost nodes europe,south-asia,southeast-asia
     127.0.0.1 nodes east-africa
     127.0.0.1 load north-america
     127.0.0.1 load south-asia";
