@@ -62,6 +62,13 @@ fn unspent_outputs_are_listed_and_counted_across_every_kind_of_page() {
 }
 
 #[test]
+fn a_range_that_ends_inside_a_word_is_counted_once() {
+    for end in [10, 70, 20_481] {
+        assert_eq!(SpentBits::default().count_unspent(0..end), end);
+    }
+}
+
+#[test]
 fn a_spent_input_is_a_final_answer() {
     let mut world = World::new();
     let [payment, ..] = world.three_payments();

@@ -42,6 +42,14 @@ fn three_of_four_withstand_a_liar() {
     );
 }
 
+#[test]
+fn infinite_counters_do_not_strand_three_of_four() {
+    holds_on(
+        Graph { quorum_sets: vec![of(3, &[0, 1, 2, 3]); 4], intact: true },
+        Bounds { counters: 1, window: 1, infinity: true },
+    );
+}
+
 /// Node 0 can form a quorum with the liar alone, and node 1 depends on node 0.
 #[test]
 fn a_lopsided_pair_withstands_a_liar() {

@@ -1,0 +1,73 @@
+# The exhaustive check of the ballot protocol
+
+`crates/scp/src/balloting/model_check` runs the shipped ballot rules under stateright.
+
+## The model
+
+There are two values and one liar. In one step, one honest node is rebuilt from what it would keep across a restart, and
+either leaves its counter, whether or not a timer is due, or runs the rules on:
+
+- for each honest peer, nothing, or one of that peer's last *window* statements;
+- from the liar, nothing, or any sane statement with counters up to *counters* (and infinite ones, if *infinity*);
+- either value from nomination, or none; and both bodies, or neither.
+
+Nodes remember nothing that they heard, so loss, reordering, equivocation and a restart at any point are all included.
+Nodes time out up to *counters*. They can get further by following others: to the ceiling of 1,000, or to infinity.
+
+Checked in every state:
+
+1. No two nodes externalize different values.
+2. Intact nodes never accept commit for different values.
+3. Intact nodes can finish: with the liar silent and nomination agreed on either value, exchanging statements and letting
+   timers fire makes all of them externalize.
+4. Every statement is sane, sorts after its sender's last, and does not contradict it.
+
+Each value must also be decided by everyone in some state.
+
+## What was covered
+
+Every run in the table went through its whole state space and found nothing. Most times are from a busy machine.
+
+| Graph | Counters | Window | Infinity | States | Time | In CI |
+| --- | --- | --- | --- | --- | --- | --- |
+| Three of four | 1 | 2 | no | 10,949 | 1 s | yes |
+| | 1 | 1 | yes | 6,173 | 7 s | yes |
+| | 1 | 4 | no | 1,316,523 | 21 s | |
+| | 1 | 2 | yes | 1,164,329 | 58 s | |
+| | 2 | 1 | no | 59,697 | 66 s | |
+| Lopsided pair: one node forms a quorum with the liar | 2 | 1 | no | 2,391 | 6 s | yes |
+| | 1 | all | yes | 129,787 | 1 s | |
+| | 2 | 3 | no | 723,909 | 5 s | |
+| | 2 | 2 | yes | 198,330 | 16 s | |
+| | 3 | 1 | no | 25,293 | 93 s | |
+| Befouled pair: three of three (claims 1 and 4 only) | 1 | 2 | no | 26,602 | under 1 s | yes |
+| | 1 | 1 | yes | 27,105 | 16 s | |
+| | 2 | 1 | no | 35,399 | 24 s | |
+| | 1 | all | no | 26,620,550 | 96 s | |
+
+To repeat a row: `SCP_MODEL=2,1,false cargo test --release -p trellis-scp --lib three_of_four_withstand -- --nocapture`.
+A window of 99 means all. Where the honest nodes are interchangeable, states that differ only in who is who count once.
+
+**Not covered:** nomination, a third value, a second liar, nested quorum sets, holding one body but not the other, and
+anything beyond the bounds above. Three of four with 2 counters and a window of 2 did not finish in ten minutes. The
+random networks in `crates/scp/tests/network` sample all of those.
+
+## Can it see a fault?
+
+The control, two of three, has quorums that share only the liar. It must fork, and does. The rules were also broken by
+hand, one at a time:
+
+| Change | Result |
+| --- | --- |
+| Externalize on a blocking set | Fork, in 3 steps |
+| A new counter ignores the ballot confirmed as prepared | Claims 2 and 3 fail |
+| Confirm as prepared on a blocking set | Claim 3 fails |
+| Drop the high counter when a lower rival is confirmed (a real bug, once) | Claim 4 fails |
+| A CONFIRM votes only from its commit counter up, as published | Claim 3 fails, but only with infinity |
+| Vote to commit below our own ballot | **Not seen** in CI's runs without infinity, nor on three of four with 2 counters |
+| Never withdraw a commit vote | **Not seen** in CI's runs without infinity; the run with 2 counters was cut short |
+
+The last two probably need a third counter to do harm. Scenario tests catch both.
+
+One alarm was the model's own fault: its recovery let only 100 ms pass, so the ceiling on counters never rose, and a node
+at counter 1,000 could not time out. Its exchanges are now a second apart.
