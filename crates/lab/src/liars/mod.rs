@@ -16,6 +16,7 @@ mod lane_forker;
 mod meddler;
 mod polluter;
 mod scrambler;
+mod stuffer;
 mod swap;
 mod voice;
 mod withholder;
@@ -52,10 +53,11 @@ pub enum Lie {
     FalseWitness,
     Meddle,
     Scramble,
+    Stuff,
 }
 
 impl Lie {
-    pub const ALL: [Lie; 13] = [
+    pub const ALL: [Lie; 14] = [
         Lie::Equivocate,
         Lie::Withhold,
         Lie::Invalid,
@@ -69,6 +71,7 @@ impl Lie {
         Lie::FalseWitness,
         Lie::Meddle,
         Lie::Scramble,
+        Lie::Stuff,
     ];
 
     fn liar(self) -> Box<dyn Liar> {
@@ -84,6 +87,7 @@ impl Lie {
             Lie::BadProposal => Box::new(bad_proposer::BadProposer::default()),
             Lie::Meddle => Box::new(meddler::Meddler::default()),
             Lie::Scramble => Box::new(scrambler::Scrambler::default()),
+            Lie::Stuff => Box::new(stuffer::Stuffer::default()),
             Lie::FalseSeal => Box::new(false_sealer::FalseSealer),
             Lie::FalseWitness => Box::new(false_witness::FalseWitness::default()),
         }

@@ -31,6 +31,7 @@ mod world;
 
 pub use campaign::{Args, Campaign, Failure, run};
 pub use clients::genesis_of;
+pub use dice::Dice;
 pub use fault::{Aftermath, Damage, Fault, FaultKind, Topic};
 pub use graph::Graph;
 pub use inflict::FaultId;

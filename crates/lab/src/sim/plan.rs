@@ -73,6 +73,7 @@ impl Plan {
         let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw_graph(dice)));
         plan.charter.ledger_ms = dice.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
         plan.charter.max_lifetime_ms = dice.one_of([5_000, 15_000, 150_000]) + 2 * plan.charter.ledger_ms;
+        (plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) = (1 << 20, dice.one_of([1, 2, 32]) << 20);
         plan.tuning = draw_tuning(dice);
         plan.liars = draw_liars(dice, &Roster::new(plan.graph.map.clone()));
         let share = dice.one_of([15, 30, 60, 100]);
@@ -140,11 +141,15 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
 fn draw_liars(dice: &mut Dice, roster: &Roster) -> Vec<(NodeId, Conduct)> {
     let (fbas, wanted, may_block) = (roster.fbas(), dice.one_of([0, 0, 1, 1, 2, 4]), dice.percent(12));
     let (mut liars, mut set) = (Vec::new(), NodeSet::EMPTY);
+    // Liars of one kind work together, as flatterers must to fork anything.
+    let (any, kinds) = (dice.one_of(Lie::ALL), Lie::ALL.to_vec());
+    let kinds = dice.one_of([kinds.clone(), kinds, vec![any], vec![any, Lie::Flatter, Lie::Garble]]);
     for node in dice.some_of(roster.validators().iter(), 2 * wanted) {
         let left = if may_block { intertwined(fbas, set.with(node)) } else { intact(fbas, set.with(node)) };
         if liars.len() < wanted && left.len() >= 2 {
             set.insert(node);
-            liars.push((node, if dice.percent(12) { Conduct::Twins } else { Conduct::Lies(dice.one_of(Lie::ALL)) }));
+            let lie = kinds[dice.count(0..=kinds.len() - 1)];
+            liars.push((node, if dice.percent(12) { Conduct::Twins } else { Conduct::Lies(lie) }));
         }
     }
     liars

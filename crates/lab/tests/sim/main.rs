@@ -7,4 +7,5 @@ mod drawn_runs_hold;
 mod liars_achieve_nothing;
 mod lost_memory_is_fenced;
 mod partitions_only_cost_time;
+mod speed_returns;
 mod stage;

@@ -1,0 +1,34 @@
+//! Nodes judge leaders by what each has seen, and a fault shows each something else. That must not outlast it.
+
+use trellis_lab::network::Network;
+use trellis_lab::sim::{Dice, FaultKind, Graph, Plan, World};
+
+use crate::stage::Scene;
+
+#[test]
+fn once_the_faults_are_over_ledgers_come_on_time_again() {
+    let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
+    for seed in 0..6 {
+        let mut plan = Plan::calm(2 * seed, Graph::of_network(&network).unwrap());
+        plan.charter.ledger_ms = 1_000;
+        let mut world = World::new(plan);
+        world.close_ledgers(3).unwrap();
+        let mut dice = Dice::new(seed);
+        let mut kinds = Vec::new();
+        for _ in 0..3 {
+            let kind = dice.one_of(FaultKind::ALL);
+            kinds.push(kind);
+            let fault = world.begin(kind.draw(&mut dice, world.machine_count()));
+            world.run_for(8_000).unwrap();
+            world.end(fault);
+            world.run_for(2_000).unwrap();
+        }
+        world.heal().unwrap();
+        world.run_for(5_000).unwrap();
+        world.close_ledgers(1).unwrap();
+        let began_ms = world.now_ms();
+        world.close_ledgers(20).unwrap();
+        let took_ms = world.now_ms() - began_ms;
+        assert!(took_ms < 24_000, "after {kinds:?}, 20 ledgers took {took_ms} ms");
+    }
+}
