@@ -106,9 +106,18 @@ impl World {
         } else if self.clients.is_probing(at) {
             Some("has not confirmed a fresh payment".into())
         } else {
-            let mute = self.roster.validators().contains(node) && self.status(at)?.stage != Stage::Voting;
-            mute.then(|| "does not vote".into())
+            let votes =
+                self.status(at)?.stage == Stage::Voting || (process.replica.may_vote() && self.outruns_its_links());
+            (self.roster.validators().contains(node) && !votes).then(|| "does not vote".into())
         }
+    }
+
+    /// Whether two ledgers or more close within one round trip, as when a validator is its own quorum. A distant node
+    /// that nobody needs is then always catching up, and all that can be asked is that it is free to vote.
+    fn outruns_its_links(&self) -> bool {
+        let round_trip_ms = 2 * self.plan.farthest_ms();
+        let mut newest_first = self.books.headers.iter().rev();
+        newest_first.nth(20).is_some_and(|old| self.books.tip().close_time_ms - old.close_time_ms < 10 * round_trip_ms)
     }
 
     /// Every ledger is in the node's log, whole. One with a damaged disk may not know of that yet.

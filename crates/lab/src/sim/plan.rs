@@ -98,8 +98,11 @@ impl Plan {
 
     /// About how long a ledger takes when all is well, but no less than a fault needs to be felt.
     pub fn pace_ms(&self) -> u64 {
-        let farthest = self.graph.one_way_ms.iter().flatten().max().copied().unwrap_or(0);
-        self.charter.ledger_ms.max(5 * farthest).max(150)
+        self.charter.ledger_ms.max(5 * self.farthest_ms()).max(150)
+    }
+
+    pub fn farthest_ms(&self) -> u64 {
+        self.graph.one_way_ms.iter().flatten().max().copied().unwrap_or(0)
     }
 
     pub fn liar_set(&self) -> NodeSet {

@@ -77,7 +77,7 @@ impl Memory {
 
 impl Replica {
     /// Whether we can be sure of not contradicting ourselves in the open slot.
-    pub(crate) fn may_vote(&self) -> bool {
+    pub fn may_vote(&self) -> bool {
         let (journal, slot) = (self.memory.journal(), self.open.sequence);
         let remembers = !journal.amnesia && slot > journal.fence && slot >= self.memory.last_slot();
         self.seat.validator().is_some() && self.handshake.heard_quorum && remembers && self.can_follow_slots()
