@@ -19,8 +19,6 @@ pub struct Tuning {
     pub timing: Timing,
     /// Start the first ballot on the leader's value: five message delays instead of seven.
     pub early_ballot: bool,
-    /// Catch up by fetching a checkpoint and the outputs first, and the ledgers afterwards.
-    pub state_first: bool,
     /// Check a statement's signature even when it comes straight from its signer.
     pub verify_direct_statements: bool,
     /// A lane cuts a batch once it holds this much.
@@ -41,7 +39,6 @@ impl Default for Tuning {
                 ballot_increment_ms: 500,
                 max_ms: 10_000,
             },
-            state_first: false,
             early_ballot: true,
             verify_direct_statements: false,
             cut_bytes: 64 << 10,

@@ -17,8 +17,6 @@ pub enum HistoryRequest {
     GenesisChunk(u64),
     Headers { from: u64 },
     Ledgers { from: u64, count: u32 },
-    State,
-    Created(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,8 +32,6 @@ pub enum HistoryReply {
     Ledgers(Vec<Ledger>),
     /// The sender does not hold that, or is too busy. Ask another.
     Unavailable(HistoryRequest),
-    State(Vec<u8>),
-    Created(u64, Vec<u8>),
 }
 
 pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryReply, StorageError> {
@@ -44,11 +40,6 @@ pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryRe
         HistoryRequest::GenesisChunk(index) => {
             history.genesis_chunk(index)?.map(|bytes| HistoryReply::GenesisChunk(index, bytes))
         }
-        HistoryRequest::State => history.checkpoint()?.map(HistoryReply::State),
-        HistoryRequest::Created(sequence) => history.ledger(sequence)?.map(|ledger| {
-            let outputs: Vec<&[u8]> = ledger.applied().map(|(payment, _)| payment.output_bytes()).collect();
-            HistoryReply::Created(sequence, outputs.concat())
-        }),
         HistoryRequest::Headers { from } => headers(history, from)?,
         HistoryRequest::Ledgers { from, count } => ledgers(history, from, count.min(MAX_LEDGERS))?,
     };

@@ -58,11 +58,6 @@ pub trait Storage: Send {
     /// False while a missing piece holds unspent outputs. Until then the replica can only replay sealed ledgers.
     fn has_all_outputs(&self) -> bool;
 
-    /// Moves the tip past these headers. Their outputs and bodies are missing afterwards.
-    fn leap(&mut self, headers: &[Header]) -> Result<(), StorageError>;
-
-    fn mend_created(&mut self, sequence: u64, outputs: &[u8]) -> Result<(), StorageError>;
-
     /// `outputs` have the hash that the genesis lists for this chunk.
     fn mend_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError>;
 
@@ -74,7 +69,6 @@ pub trait Storage: Send {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Missing {
     Chunk(u64),
-    Created { sequence: u64, hash: Hash },
     Ledger { sequence: u64, header: Hash },
 }
 
@@ -84,11 +78,6 @@ pub trait History: Send + Sync {
 
     /// The bytes that `Genesis::chunks[index]` is the hash of.
     fn genesis_chunk(&self, index: u64) -> Result<Option<Vec<u8>>, StorageError>;
-
-    /// The encoded state of the newest checkpoint.
-    fn checkpoint(&self) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(None)
-    }
 
     /// The sequence of the last durable ledger.
     fn tip(&self) -> u64;

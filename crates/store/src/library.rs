@@ -91,11 +91,6 @@ impl History for Library {
         Ok(chunk)
     }
 
-    fn checkpoint(&self) -> Result<Option<Vec<u8>>, StorageError> {
-        let checkpoint = crate::checkpoint::Checkpoint::load(&self.files, &self.genesis.hash())?;
-        Ok(checkpoint.map(|checkpoint| trellis_ledger::encode(&checkpoint.state)))
-    }
-
     fn tip(&self) -> u64 {
         self.tip.load(Ordering::Acquire)
     }

@@ -81,7 +81,6 @@ impl Store {
             unsynced: Unsynced::default(),
             checkpoint_due,
             recreated: None,
-            leapt_over: BTreeMap::new(),
         };
         let mut proposals = tail.proposals;
         proposals.retain(|proposal| proposal.value.sequence == state.tip().sequence + 1);

@@ -20,7 +20,6 @@ fn set(tuning: &mut Tuning, key: &str, value: &str) -> anyhow::Result<()> {
         "first_ballot_ms" => tuning.timing.first_ballot_ms = value.parse()?,
         "ballot_increment_ms" => tuning.timing.ballot_increment_ms = value.parse()?,
         "max_ms" => tuning.timing.max_ms = value.parse()?,
-        "state_first" => tuning.state_first = value.parse()?,
         "early_ballot" => tuning.early_ballot = value.parse()?,
         "verify_direct_statements" => tuning.verify_direct_statements = value.parse()?,
         "cut_bytes" => tuning.cut_bytes = value.parse()?,

@@ -124,7 +124,7 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn open_next(&mut self, now: Now, proposed_ms: Option<u64>) {
+    fn open_next(&mut self, now: Now, proposed_ms: Option<u64>) {
         // Timing from the close time keeps all nodes in step. The bounds keep a wrong clock, ours or the leader's,
         // from hurrying or holding up the next slot.
         let ledger_ms = self.genesis.charter.ledger_ms.max(SHORTEST_LEDGER_MS);

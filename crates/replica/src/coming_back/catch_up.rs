@@ -35,9 +35,7 @@ pub(crate) struct CatchUp {
     behind_since_ms: Option<u64>,
     source: Option<Source>,
     /// The headers after our tip that seals have proved.
-    pub(super) proved: VecDeque<Header>,
-    pub(super) leapt: bool,
-    pub(super) ask_state_ms: u64,
+    proved: VecDeque<Header>,
     downloads: Downloads,
     /// The tip and the time when this catching up began.
     began: Option<(u64, u64)>,
@@ -85,7 +83,7 @@ impl Replica {
         if !self.catch_up.is_replaying() {
             self.prove_headers(now);
         }
-        if self.catch_up.is_replaying() && !self.awaits_state(now) {
+        if self.catch_up.is_replaying() {
             self.replay(now)?;
             let CatchUp { proved, downloads, .. } = &mut self.catch_up;
             for (peer, request) in downloads.requests(now, proved, &self.peers, &mut self.sources, &mut self.dice) {
@@ -144,8 +142,6 @@ impl Replica {
                 self.sources.rest(now, from);
             }
             HistoryReply::GenesisChunk(index, outputs) => self.on_chunk(now, from, index, &outputs)?,
-            HistoryReply::State(bytes) => self.on_state(now, &bytes)?,
-            HistoryReply::Created(sequence, outputs) => self.on_created(now, from, sequence, &outputs)?,
             HistoryReply::Genesis(_) => {}
         }
         Ok(())

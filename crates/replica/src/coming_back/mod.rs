@@ -7,7 +7,6 @@ mod handshake;
 mod memory;
 mod repair;
 mod sources;
-mod state_first;
 
 pub(crate) use catch_up::CatchUp;
 pub(crate) use handshake::Handshake;

@@ -18,7 +18,7 @@ const MOST_ASKED: usize = 48;
 const MOST_ASKED_OF_ONE: usize = 4;
 const CHUNK_BYTES: u64 = GENESIS_CHUNK_OUTPUTS * OUTPUT_BYTES as u64;
 /// A ledger may be as large as the charter allows, so only a few are asked for at once.
-const LEDGER_WEIGHT: usize = 4;
+const LEDGER_WEIGHT: usize = 12;
 
 struct Request {
     peer: PublicKey,
@@ -50,7 +50,7 @@ impl Repair {
     }
 
     /// The piece that `request` is for, if we still want it. A late answer is as good as any.
-    pub(super) fn piece(&self, request: HistoryRequest) -> Option<Missing> {
+    fn piece(&self, request: HistoryRequest) -> Option<Missing> {
         self.asked.keys().chain(self.wanted.iter().take(MOST_ASKED)).copied().find(|it| request_for(*it) == request)
     }
 
@@ -61,18 +61,13 @@ impl Repair {
     }
 
     fn load(&self, counts: impl Fn(&Request) -> bool) -> usize {
-        let weight = |piece: &Missing| match piece {
-            Missing::Chunk(_) => 1,
-            Missing::Created { .. } => 2,
-            Missing::Ledger { .. } => LEDGER_WEIGHT,
-        };
+        let weight = |piece: &Missing| if matches!(piece, Missing::Chunk(_)) { 1 } else { LEDGER_WEIGHT };
         self.asked.iter().filter(|(_, request)| counts(request)).map(|(piece, _)| weight(piece)).sum()
     }
 }
 
 fn request_for(piece: Missing) -> HistoryRequest {
     match piece {
-        Missing::Created { sequence, .. } => HistoryRequest::Created(sequence),
         Missing::Chunk(index) => HistoryRequest::GenesisChunk(index),
         Missing::Ledger { sequence, .. } => HistoryRequest::Ledgers { from: sequence, count: 1 },
     }
@@ -106,7 +101,6 @@ impl Replica {
     /// False if no peer is free.
     fn ask_for_piece(&mut self, now: Now, piece: Missing) -> bool {
         let (sequence, bytes) = match piece {
-            Missing::Created { sequence, .. } => (sequence, 4 * CHUNK_BYTES),
             Missing::Chunk(_) => (0, CHUNK_BYTES * MOST_ASKED_OF_ONE as u64),
             Missing::Ledger { sequence, .. } => (sequence, self.genesis.charter.max_ledger_bytes),
         };
@@ -141,7 +135,7 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn judge_piece(&mut self, now: Now, from: PublicKey, piece: Missing, is_sound: bool) -> bool {
+    fn judge_piece(&mut self, now: Now, from: PublicKey, piece: Missing, is_sound: bool) -> bool {
         if is_sound {
             self.repair.got(piece);
             self.sources.answered();

@@ -55,8 +55,7 @@ impl Store {
             let chunks = damage.chunks.iter().take(limit).copied().map(Missing::Chunk);
             (chunks.collect(), damage.ledgers.iter().rev().take(limit).copied().collect())
         };
-        missing.extend(self.leapt_over.iter().map(|(&sequence, &(_, hash))| Missing::Created { sequence, hash }));
-        for sequence in ledgers.into_iter().take(limit.saturating_sub(missing.len())) {
+        for sequence in ledgers.into_iter().take(limit - missing.len()) {
             missing.extend(self.header_hash(sequence)?.map(|header| Missing::Ledger { sequence, header }));
         }
         Ok(missing)

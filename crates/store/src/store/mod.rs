@@ -50,8 +50,6 @@ pub struct Store {
     pub(crate) checkpoint_due: Due,
     /// The outputs that were last made again, since damage seldom takes only one.
     pub(crate) recreated: Option<Recreated>,
-    /// The first output and the outputs' hash of each ledger whose outputs are still to come.
-    pub(crate) leapt_over: BTreeMap<u64, (u64, Hash)>,
     /// The markers on disk of pieces without which some output cannot be read.
     pub(crate) wanted: BTreeSet<Name>,
 }
@@ -173,23 +171,7 @@ impl Storage for Store {
     }
 
     fn has_all_outputs(&self) -> bool {
-        self.wanted.is_empty() && self.leapt_over.is_empty() && self.first.is_complete()
-    }
-
-    fn leap(&mut self, headers: &[Header]) -> Result<(), StorageError> {
-        for header in headers {
-            self.leapt_over.insert(header.sequence, (self.tip.output_count, header.created));
-            let place = Place { start: Default::default(), length: 0 };
-            self.unsynced.ledgers.push(LedgerEntry { header: header.clone(), place });
-            self.library.damage.lock().ledgers.insert(header.sequence);
-            self.tip = header.clone();
-        }
-        self.checkpoint_due = Due { sequence: u64::MAX, appended_bytes: u64::MAX };
-        self.sync_log()
-    }
-
-    fn mend_created(&mut self, sequence: u64, outputs: &[u8]) -> Result<(), StorageError> {
-        self.leapt_over.remove(&sequence).map_or(Ok(()), |(first, _)| self.created.write(first, outputs).map(drop))
+        self.wanted.is_empty() && self.first.is_complete()
     }
 
     fn mend_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {

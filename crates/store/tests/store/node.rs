@@ -79,7 +79,6 @@ impl<'a> Node<'a> {
         let mut mended = Vec::new();
         while let [piece] = self.store.missing(1).unwrap()[..] {
             match piece {
-                Missing::Created { .. } => unreachable!("these stores never leap"),
                 Missing::Chunk(index) => {
                     let mut chunks = self.chain.first_outputs.chunks(16_384 * trellis_ledger::OUTPUT_BYTES);
                     self.store.mend_chunk(index, chunks.nth(index as usize).unwrap()).unwrap();
