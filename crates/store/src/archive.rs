@@ -87,7 +87,9 @@ impl Archiving {
     /// The folder's copy goes only after the archive has given the same bytes back.
     fn move_segment(&self, files: &Files, segment: u64) -> Result<(), StorageError> {
         let name = Name::Log(segment);
-        let bytes = files.open(name)?.map(|file| file.read_all()).transpose()?.unwrap_or_default();
+        let Some(file) = files.open(name)? else { return Ok(()) };
+        let bytes = file.read_vec(0, file.size()? as usize)?;
+        let bytes = bytes.ok_or_else(|| unreachable(&name.to_string(), io::Error::other("it has a bad sector")))?;
         let (hash, size) = (SEGMENT.hash(&bytes), bytes.len());
         if size > 0 {
             let object = format!("{name}-{hash}");

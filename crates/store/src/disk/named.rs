@@ -116,11 +116,12 @@ impl Handle {
         self.file.size().map_err(|error| explain(self.name, error))
     }
 
-    /// False if the file ends too soon, which is damage like any other.
+    /// False if the file ends too soon or has a bad sector there, which is damage like any other.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<bool, StorageError> {
         match self.file.read_at(offset, buffer) {
             Ok(()) => Ok(true),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(false),
             Err(error) => Err(explain(self.name, error)),
         }
     }
@@ -130,6 +131,7 @@ impl Handle {
         Ok(self.read(offset, &mut bytes)?.then_some(bytes))
     }
 
+    /// Empty if any of it cannot be read.
     pub fn read_all(&self) -> Result<Vec<u8>, StorageError> {
         Ok(self.read_vec(0, self.size()? as usize)?.unwrap_or_default())
     }

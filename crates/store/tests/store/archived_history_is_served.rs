@@ -69,3 +69,16 @@ fn a_node_runs_without_its_archive_and_says_what_it_lacks() {
     assert!(matches!(node.store.history().ledger(1), Err(StorageError::Unreachable(_))));
     assert_eq!(node.store.history().seals_at_hand(1), Ok(vec![]));
 }
+
+#[test]
+fn a_segment_with_a_bad_sector_stays_and_its_ledger_is_repaired() {
+    let (chain, shelf) = (Chain::new(40), Arc::default());
+    let tape = founded(&chain);
+    Node::open(&chain, &tape).run_to(20).unwrap();
+    tape.spoil_sector("log-00000001", 100);
+    let mut node = open(&chain, &tape, &shelf);
+    node.run_to(chain.tip()).unwrap();
+    assert_eq!(node.store.history().ledger(1), Ok(None));
+    assert_eq!(node.mend().len(), 1);
+    node.assert_whole();
+}

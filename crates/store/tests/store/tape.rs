@@ -21,6 +21,8 @@ struct Reel {
     /// Writes fail from this event on.
     full_from: Option<usize>,
     bytes_read: usize,
+    /// A file, and an offset in it that cannot be read.
+    bad_sector: Option<(usize, usize)>,
 }
 
 #[derive(Clone)]
@@ -96,6 +98,11 @@ impl Tape {
 
     pub fn bytes_read(&self) -> usize {
         self.0.lock().bytes_read
+    }
+
+    pub fn spoil_sector(&self, name: &str, offset: usize) {
+        let bad_sector = self.file_of(name).map(|file| (file, offset));
+        self.0.lock().bad_sector = bad_sector;
     }
 
     pub fn fill_at(&self, moment: Option<usize>) {
@@ -191,8 +198,12 @@ impl File for Track {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut reel = self.0.0.lock();
         reel.bytes_read += buffer.len();
+        let range = offset as usize..offset as usize + buffer.len();
+        if reel.bad_sector.is_some_and(|(file, at)| file == self.1 && range.contains(&at)) {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
         let content = reel.now.files.get(&self.1).map_or(&[][..], Vec::as_slice);
-        let found = content.get(offset as usize..offset as usize + buffer.len());
+        let found = content.get(range);
         buffer.copy_from_slice(found.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }
