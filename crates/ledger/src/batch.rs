@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ed25519::Claim;
 
 use crate::trust::Notice;
 use crate::{Domain, Hash, Malformed, PaymentView, PublicKey, SecretKey, Signature, encode};
@@ -120,8 +121,12 @@ impl Batch {
     }
 
     pub fn is_signed_by_its_author(&self, network: &Hash) -> bool {
+        self.author_claim(network).holds()
+    }
+
+    pub(crate) fn author_claim(&self, network: &Hash) -> Claim {
         let Parsed { fields, payments_hash, .. } = &*self.0;
-        fields.lane.verifies(&fields.signed_digest(network, payments_hash), &fields.signature)
+        fields.lane.claim(&fields.signed_digest(network, payments_hash), &fields.signature)
     }
 }
 

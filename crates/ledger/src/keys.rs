@@ -3,6 +3,7 @@
 //! Every signature in Trellis is over a 32-byte [`Hash`] whose domain says what is being signed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ed25519::Claim;
 
 use crate::Hash;
 use crate::hex_text::hex_text;
@@ -19,9 +20,11 @@ hex_text!(Signature, 64, "signature");
 
 impl PublicKey {
     pub fn verifies(&self, digest: &Hash, signature: &Signature) -> bool {
-        ed25519_zebra::VerificationKey::try_from(self.0)
-            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
-            .is_ok()
+        self.claim(digest, signature).holds()
+    }
+
+    pub(crate) fn claim(&self, digest: &Hash, signature: &Signature) -> Claim {
+        Claim { key: self.0, digest: digest.0, signature: signature.0 }
     }
 }
 

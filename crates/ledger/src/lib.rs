@@ -42,7 +42,7 @@ pub use payment_builder::PaymentBuilder;
 pub use proposal::{InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, Value};
 pub use receipt::{Receipt, ReceiptError};
 pub use rules::Rejection;
-pub use signatures::{Checked, check_batches, check_payments};
+pub use signatures::{Checked, check_authors, check_batches, check_payments};
 pub use spent::SpentBits;
 pub use state::State;
 
