@@ -121,6 +121,7 @@ impl Replica {
     /// Settles whether a body is valid, once we hold all of it or more of it than a ledger can have.
     pub(super) fn validate(&mut self, value: &Hash) -> Result<bool, Halt> {
         let Some(body) = self.open.bodies.get_mut(value).filter(|body| body.valid.is_none()) else { return Ok(false) };
+        self.pool.authenticate(&self.network);
         let batches = self.pool.batches(&body.proposal.manifest);
         let valid = batches.is_some_and(|batches| self.state.check_manifest(&self.genesis, &batches).is_ok());
         body.valid = Some(valid);

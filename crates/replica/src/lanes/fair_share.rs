@@ -33,7 +33,7 @@ impl Pool {
     fn queues_by_firm(&self, state: &State) -> Vec<Vec<&Batch>> {
         let roster = state.roster();
         let mut queues = vec![Vec::new(); roster.map().firms.len()];
-        for batch in self.held.values().map(|held| &held.batch) {
+        for batch in self.held.values().filter(|held| held.authentic == Some(true)).map(|held| &held.batch) {
             let lane = batch.lane();
             let usable = batch.number() > state.lane_tip(&lane) && !self.passes_over(&lane);
             if let Some(author) = roster.validator(&lane).filter(|_| usable) {

@@ -125,7 +125,13 @@ impl Replica {
         self.broadcast(Message::Batch(batch.clone()));
         // Each signature was checked at admission.
         let checked = Some(run.iter().map(|(id, _)| Checked { id: *id, signed: true }).collect());
-        self.pool.insert(Held { batch, checked, kept_at: self.tip(), delivered_ms: Some(now.steady_ms) });
+        self.pool.insert(Held {
+            batch,
+            checked,
+            authentic: Some(true),
+            kept_at: self.tip(),
+            delivered_ms: Some(now.steady_ms),
+        });
         self.counters.batches_cut += 1;
         Ok(())
     }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey, State};
+use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey, State, check_authors};
 
 use crate::LOOSE_BATCH_LEDGERS;
 use crate::peers::Peers;
@@ -15,6 +15,8 @@ const MOST_STRIKES: u32 = 8;
 pub(super) struct Held {
     pub batch: Batch,
     pub checked: Option<Vec<Checked>>,
+    /// Whether its author's signature is good. `None` while we have only the word of the author's link for it.
+    pub authentic: Option<bool>,
     /// The tip when it went into the log.
     pub kept_at: u64,
     /// When it reached us, unless we had to ask for it, or had it from our disk.
@@ -48,6 +50,17 @@ impl Pool {
         held.checked = Some(checked);
     }
 
+    /// Checks the authors' signatures that were put off, all together, which costs a tenth of checking each on arrival.
+    /// A manifest that we propose or vote for must hold none that others could refuse.
+    pub fn authenticate(&mut self, network: &Hash) {
+        let unsure: Vec<&mut Held> = self.held.values_mut().filter(|held| held.authentic.is_none()).collect();
+        let verdicts = check_authors(network, unsure.iter().map(|held| &held.batch));
+        for (held, authentic) in unsure.into_iter().zip(verdicts) {
+            held.authentic = Some(authentic);
+            self.spoiled.extend((!authentic).then(|| held.batch.lane()));
+        }
+    }
+
     pub fn get(&self, hash: &Hash) -> Option<&Batch> {
         self.held.get(hash).map(|held| &held.batch)
     }
@@ -72,8 +85,10 @@ impl Pool {
         (bytes, missing)
     }
 
+    /// `manifest`'s batches, if we hold them all and have found them authentic.
     pub fn batches(&self, manifest: &[Hash]) -> Option<Vec<Batch>> {
-        manifest.iter().map(|hash| self.get(hash).cloned()).collect()
+        let authentic = |hash| self.held.get(hash).filter(|held| held.authentic == Some(true));
+        manifest.iter().map(|hash| authentic(hash).map(|held| held.batch.clone())).collect()
     }
 
     /// The checks of all of `manifest`'s payments in order, once they are all done.

@@ -23,14 +23,21 @@ impl Replica {
             return Ok(());
         }
         let welcome = asked_for || self.has_room_for(&batch);
-        if welcome && batch.is_signed_by_its_author(&self.network) {
+        // From anyone but its author, an unchecked batch could use up that author's budget.
+        if welcome && (direct || batch.is_signed_by_its_author(&self.network)) {
             self.counters.batches_fetched += u64::from(delivered_ms.is_none());
             if direct {
                 self.relay_body(now, from, batch.size(), || Message::Batch(batch.clone()));
             }
             self.storage.keep_batch(&batch)?;
             self.effects.push(Effect::Check(batch.clone()));
-            self.pool.insert(Held { batch, checked: None, kept_at: self.tip(), delivered_ms });
+            self.pool.insert(Held {
+                batch,
+                checked: None,
+                authentic: (!direct).then_some(true),
+                kept_at: self.tip(),
+                delivered_ms,
+            });
         }
         Ok(())
     }
@@ -54,7 +61,7 @@ impl Replica {
                 self.lane.numbered_up_to(batch.number());
             }
             self.effects.push(Effect::Check(batch.clone()));
-            self.pool.insert(Held { batch, checked: None, kept_at, delivered_ms: None });
+            self.pool.insert(Held { batch, checked: None, authentic: None, kept_at, delivered_ms: None });
         }
     }
 }
