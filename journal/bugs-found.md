@@ -1,0 +1,20 @@
+# Bugs found by the simulator, and by reading beside it
+
+Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only on the commit before the fix.
+
+| What it was | Found by | Test |
+| --- | --- | --- |
+| A validator that is its own quorum, with ledgers back to back, closed ledgers for ever within one turn. It synced and sent nothing, and its memory grew. A slot is now due no sooner than 10 ms after the last. | Seeds 41, 46 and 78 hung, in the first hundred ever run | `a_validator_that_is_its_own_quorum_ends_its_turns_with_ledgers_back_to_back` |
+| A node asked for a missing proposal those who had voted for it, including ones that it heard only through a relay, over links that looked up but carried nothing. Slots took up to 8 s. It now asks those that it hears. | Seed 79: no fresh payment within the bound | None of its own: the next fix made the case rare |
+| Relays carried statements and seals, but no batches or proposals, and only toward the node that asked. A validator with few links voted well, while its lane starved. | Seeds 627 and 1040 | `the_lane_of_a_validator_with_one_link_left_reaches_the_next_few_ledgers` |
+| Nodes that need each other, and fell more than three ledgers behind together, never came back. No seals could prove history to any of them, and the bodies that they needed to go slot by slot had left their peers' memory. They now fetch a slot's body from history, and ask for its seals at once. | Seed 2018: three of eight nodes stayed at ledger 10 while the rest reached 420 | `nodes_that_need_each_other_catch_up_together` |
+| A node refused payments when three ledgers behind, however fresh its tip. Where ledgers come faster than a round trip, a distant node refused them for ever. | Seed 3863 | `a_watcher_that_is_several_ledgers_of_distance_away_still_takes_payments` |
+| Relaying was free for the source and cost the relay its credit with each receiver. Once relays went both ways, a liar could have had every honest node pass its flood to every other, until they dropped each other's batches. The source now pays. | Reading the fix for the starved lane | `a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for` |
+
+## Alarms that were the simulator's own fault
+
+- Its fresh payments lived for half the charter's lifetime, 2.5 s at the least, and were resent at the moment at which the last
+  one expired. With 3-second slots every try missed (seed 273). They now get the whole lifetime, and a drawn pause.
+- It demanded that every intact validator show the stage `voting`. One that nobody needs, and that is many ledgers of distance
+  from a validator that is its own quorum, is always catching up (seed 20696). Where two ledgers or more close within a round
+  trip, it now only has to be free to vote. It must still serve new ledgers and confirm payments.
