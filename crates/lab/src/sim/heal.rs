@@ -14,6 +14,7 @@ const RECOVERY_BOUND_MS: u64 = 120_000;
 const FRESH_LEDGERS: u64 = 3;
 /// How many nodes must confirm a payment that is handed to them. Where no faults were drawn, all must.
 const PROBES: usize = 3;
+const SEAL_REQUESTS: usize = 10;
 const POLL_MS: u64 = 100;
 
 impl World {
@@ -30,7 +31,9 @@ impl World {
             // An edit that was still under way has changed who is intact.
             return self.heal();
         }
-        due.iter().try_for_each(|node| self.blaming(node.index(), |world| world.check_history(node.index())))
+        due.iter().try_for_each(|node| self.blaming(node.index(), |world| world.check_history(node.index())))?;
+        let reader = self.dice.some_of(due.iter().map(NodeId::index), 1)[0];
+        self.blaming(reader, |world| world.check_seals(reader))
     }
 
     /// Under whatever faults there are. It gives up, and returns false, if the trust map changes.
@@ -118,6 +121,32 @@ impl World {
         let round_trip_ms = 2 * self.plan.farthest_ms();
         let mut newest_first = self.books.headers.iter().rev();
         newest_first.nth(20).is_some_and(|old| self.books.tip().close_time_ms - old.close_time_ms < 10 * round_trip_ms)
+    }
+
+    /// The node can gather a receipt's worth of seals on any ledger, also on one that it or its peers had to fetch.
+    /// That takes direct links to those it trusts, and whole logs. Under a changed map, other nodes may be needed.
+    fn check_seals(&mut self, at: usize) -> Verdict {
+        let is_cut = self.faults.values().any(|fault| matches!(fault, Fault::Cut { .. }));
+        if is_cut || self.past_maps.len() > 1 || self.machines.iter().any(|machine| machine.trouble.damaged) {
+            return Ok(());
+        }
+        let sequence = self.dice.within(1..=self.machines[at].record.closed);
+        let (header, roster, node) =
+            (self.books.headers[sequence as usize].clone(), self.roster.clone(), self.machines[at].node);
+        for _ in 0..SEAL_REQUESTS {
+            let (life, network) = (self.life(at), self.books.network);
+            let Some(offset_ms) = self.process(life).map(|process| process.steady_offset_ms) else { break };
+            let now = self.machines[at].clock(self.now_ms, offset_ms);
+            let replica = &mut self.running(at).replica;
+            let seals = replica.seals(sequence).and_then(|seals| replica.want_seals(now, sequence).map(|()| seals));
+            if seals.is_ok_and(|seals| roster.fbas().satisfies(node, &roster.sealers(&network, &header, &seals))) {
+                return Ok(());
+            }
+            self.wake(life, self.now_ms);
+            self.run_for(2 * self.plan.farthest_ms() + 200)?;
+        }
+        ensure!(self.past_maps.len() > 1, Progress, "it gathers too few seals on ledger {sequence} for a receipt");
+        Ok(())
     }
 
     /// Every ledger is in the node's log, whole. One with a damaged disk may not know of that yet.

@@ -72,7 +72,9 @@ impl Plan {
         let dice = &mut Dice::new(!seed);
         let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw_graph(dice)));
         plan.charter.ledger_ms = dice.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
-        plan.charter.max_lifetime_ms = dice.one_of([5_000, 15_000, 150_000]) + 2 * plan.charter.ledger_ms;
+        // Short ones make nodes forget ids, but a payment must outlive a slow slot or none could be confirmed.
+        let slow_slot_ms = 2 * plan.charter.ledger_ms + 25 * plan.farthest_ms();
+        plan.charter.max_lifetime_ms = dice.one_of([5_000, 15_000, 150_000]) + slow_slot_ms;
         (plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) = (1 << 20, dice.one_of([1, 2, 32]) << 20);
         plan.tuning = draw_tuning(dice);
         plan.liars = draw_liars(dice, &Roster::new(plan.graph.map.clone()));
