@@ -41,5 +41,10 @@ client first asks.
   that no node could read. Found by reading the code, not by a test; it has one now.
 - With margins of zero, the simulator's edits made one firm a quorum by itself. It ran ahead, and the others were left with a
   decided slot whose body only it held, in history (3 of the first 1,500 seeds). Nothing in that needs an edit; edits only drew
-  graphs that the generator did not.
+  graphs that the generator did not. Fetching that body from history cured those.
+- 5 of the next 4,500 seeds stalled or never caught up, each again behind a firm that had made itself a quorum (3807, 4493, 4667,
+  4898 and 5777, at `bcb92e2`). That showed a hole in the gate: with a margin of 0, that firm's one admin key could admit and expel
+  at will. The gate now refuses such an edit under any charter. Two weaknesses behind those seeds remain, for a genesis that has
+  such a firm: others cannot keep pace with it when ledgers come back to back, and a relay passes on only its newest statement,
+  which is no use to a node that is cut off from it in an older slot.
 - A test expected "2 of 7" to be unsafe with one liar on `small.toml`. It is safe: the second member is honest, and needs five.

@@ -119,7 +119,7 @@ fn holds(refusal: &Refusal, edit: &Edit, map: &TrustMap, charter: &Charter) -> b
             liars.len() <= charter.safety_margin as usize && split.holds_in(fbas)
         }
         Refusal::Capture { firms } => {
-            firms.len() <= charter.safety_margin as usize && roster.holds_a_quorum(&named(firms))
+            firms.len() <= charter.safety_margin.max(1) as usize && roster.holds_a_quorum(&named(firms))
         }
         Refusal::Stranded { firm, down, absent } => {
             let quorum = fbas.greatest_quorum(&(fbas.nodes() - named(down) - named(absent)), &NodeSet::EMPTY);

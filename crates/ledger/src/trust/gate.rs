@@ -56,6 +56,7 @@ impl Gate<'_> {
         };
         let checks = || {
             self.check_safety(&after)?;
+            self.check_no_firm_takes_over(before, &after)?;
             self.check_nobody_is_worse_off(before, &after, edit, present)
         };
         checks().err().unwrap_or(Verdict::Endorse)
@@ -83,10 +84,23 @@ impl Gate<'_> {
             let sides = split.sides.map(|side| roster.names(&side));
             return Err(Refusal::Split { liars: roster.firm_names(&split.liars), sides }.into());
         }
-        match analysis::find_small_quorum(roster.fbas(), &firms, margin, self.keep_going)? {
-            Some(quorum) => Err(Refusal::Capture { firms: roster.firm_names(&quorum) }.into()),
-            None => Ok(()),
+        self.quorum_within(roster, margin)?.map_or(Ok(()), |firms| Err(Refusal::Capture { firms }.into()))
+    }
+
+    /// Even under a charter that fears no liar, no firm may become a quorum by itself. Its one admin key could then
+    /// admit and expel firms, and it could close ledgers faster than the others can follow.
+    fn check_no_firm_takes_over(&self, before: &Roster, after: &Roster) -> Passed {
+        match self.quorum_within(after, 1)? {
+            Some(firms) if after.map().firms.len() > 1 && self.quorum_within(before, 1)?.is_none() => {
+                Err(Refusal::Capture { firms }.into())
+            }
+            _ => Ok(()),
         }
+    }
+
+    fn quorum_within(&self, roster: &Roster, firms: usize) -> Result<Option<Vec<String>>, OutOfTime> {
+        let quorum = analysis::find_small_quorum(roster.fbas(), &roster.parties(), firms, self.keep_going)?;
+        Ok(quorum.map(|quorum| roster.firm_names(&quorum)))
     }
 
     /// Every firm keeps what it had of the liveness margin, and one that picks a quorum set gets all of it. Asking

@@ -95,6 +95,19 @@ fn no_firm_that_might_lie_can_be_a_quorum_alone() {
 }
 
 #[test]
+fn a_firm_that_everyone_needs_cannot_make_itself_a_quorum_even_with_no_margins() {
+    let mut small = Small { charter: Charter::default(), ..Small::new() };
+    let mut map = small.roster().map().clone();
+    map.firms.iter_mut().for_each(|firm| firm.trusts = TrustSet::of_firms(7, TOP));
+    small.governance = Governance::new(map);
+    assert_eq!(small.judge("m04", trust(2, &["m04", "m05"]), &[]), Verdict::Endorse);
+    assert_eq!(
+        small.judge("m04", trust(1, &["m04", "m05"]), &[]),
+        Refusal::Capture { firms: vec!["m04".into()] }.into()
+    );
+}
+
+#[test]
 fn no_answer_in_time_is_no_endorsement() {
     let small = Small::new();
     let gate = Gate { keep_going: &|| false, ..small.gate() };
