@@ -15,7 +15,9 @@ export function keyOf(dir: string, name: string): Key {
 }
 
 /** Runs `story` against the devnet whose folder is the program's first argument. */
-export async function onDevnet(story: (network: Network, wallet: (name: string) => Promise<Wallet>) => Promise<void>): Promise<void> {
+export async function onDevnet(
+  story: (network: Network, wallet: (name: string) => Promise<Wallet>) => Promise<void>,
+): Promise<void> {
   const dir = process.argv[2] ?? "../devnet";
   const [network, journals] = [await Network.connect(optionsOf(dir)), [] as FileJournal[]];
   await mkdir(`${dir}/examples`, { recursive: true });

@@ -17,11 +17,17 @@ await onDevnet(async (network, wallet) => {
   const [employer, asset] = [await wallet("desk"), network.asset("KES")];
   const [before, began] = [await network.balance(employer.address, asset), performance.now()];
   const pay = async ({ number, address, salary }: (typeof staff)[number]) => {
-    const paid = await employer.pay(`salary/${month}/${number}`, { asset, payees: [{ address, amount: salary }], reference: `salary ${month}` });
+    const paid = await employer.pay(`salary/${month}/${number}`, {
+      asset,
+      payees: [{ address, amount: salary }],
+      reference: `salary ${month}`,
+    });
     assert.equal(paid.status, "confirmed");
   };
   await Promise.all(staff.map(pay));
   const seconds = ((performance.now() - began) / 1_000).toFixed(1);
   const spent = before - (await network.balance(employer.address, asset));
-  console.log(`${staff.length} salaries for ${month} confirmed in ${seconds} s; this run spent ${formatAmount(spent, 2)} KES`);
+  console.log(
+    `${staff.length} salaries for ${month} confirmed in ${seconds} s; this run spent ${formatAmount(spent, 2)} KES`,
+  );
 });

@@ -8,8 +8,15 @@ import { onDevnet } from "./devnet.js";
 await onDevnet(async (network, wallet) => {
   const [alice, desk, mother] = [await wallet("alice"), await wallet("desk"), Key.generate()];
   const quote = `quote-${Date.now()}`;
-  const dollars = { asset: network.asset("USD"), payees: [{ address: desk.address, amount: parseAmount("200.00", 2) }], reference: quote };
-  const shillings = { asset: network.asset("KES"), payees: [{ address: mother.address, amount: parseAmount("25840.00", 2) }] };
+  const dollars = {
+    asset: network.asset("USD"),
+    payees: [{ address: desk.address, amount: parseAmount("200.00", 2) }],
+    reference: quote,
+  };
+  const shillings = {
+    asset: network.asset("KES"),
+    payees: [{ address: mother.address, amount: parseAmount("25840.00", 2) }],
+  };
 
   // In real life this function is a request to the desk's own server.
   const askTheDesk = async (draft: Uint8Array) => (await desk.countersign(quote, draft, shillings, dollars)).payment;

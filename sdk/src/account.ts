@@ -36,7 +36,7 @@ export class Account {
     // Issuing spends an output too, so an issuer that spent its last could never issue again.
     const keep = addressOf(this.network.genesis.assets[this.asset]!.issuer) === this.owner ? 1n : 0n;
     const takeTurn = async () => {
-      for (let hasListed = false; ; ) {
+      for (let hasListed = false; ;) {
         const expiryMs = await this.network.expiryMs();
         if (performance.now() >= this.#listAgainAtMs) {
           await this.#list();
@@ -74,7 +74,10 @@ export class Account {
     if (outcome.status !== "confirmed") return this.release(reservation);
     this.#confirmedIn = Math.max(this.#confirmedIn, outcome.ledger);
     const numbered = outputs.map((output, place) => ({ ...output, number: outcome.first_output + place }));
-    this.purse.settle(reservation, numbered.filter((output) => this.isOwn(output)));
+    this.purse.settle(
+      reservation,
+      numbered.filter((output) => this.isOwn(output)),
+    );
     this.#wake();
   }
 

@@ -5,7 +5,11 @@ import { check } from "./error.js";
 export function parseAmount(text: string, decimals: number): bigint {
   const [, whole, fraction = ""] = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? [];
   check(whole, "malformed", `"${text}" is not an amount; write it like 12 or 12.50`);
-  check(/^0*$/.test(fraction.slice(decimals)), "malformed", `${text} has more than ${decimals} decimals; round it first`);
+  check(
+    /^0*$/.test(fraction.slice(decimals)),
+    "malformed",
+    `${text} has more than ${decimals} decimals; round it first`,
+  );
   return BigInt(whole + fraction.slice(0, decimals).padEnd(decimals, "0"));
 }
 

@@ -29,7 +29,9 @@ export interface OutputInfo {
   amount: string;
 }
 
-export type OutputReply = { as_of: number } & ({ status: "unspent"; output: OutputInfo } | { status: "spent" | "not_yet" });
+export type OutputReply = { as_of: number } & (
+  { status: "unspent"; output: OutputInfo } | { status: "spent" | "not_yet" }
+);
 
 /** What one payment did to one address. Change counts as received. */
 export interface HistoryEntry {

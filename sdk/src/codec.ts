@@ -68,7 +68,11 @@ function counter(length: number): Codec<number> {
     check(Number.isSafeInteger(value), "malformed", `${value} is not a whole number below 2^53`);
     return value;
   };
-  return adapt(unsigned(length), (value) => exact(Number(value)), (value) => BigInt(exact(value)));
+  return adapt(
+    unsigned(length),
+    (value) => exact(Number(value)),
+    (value) => BigInt(exact(value)),
+  );
 }
 
 export const u8 = counter(1);

@@ -30,13 +30,20 @@ export function otherLeg(whole: Payment, own: Payment): Payment {
     signers: cut(whole.signers, own.signers.length),
     signatures: [],
   });
-  const isKept = hex.encode(encodePayment(part((items, length) => items.slice(0, length)))) === hex.encode(encodePayment(own));
+  const isKept =
+    hex.encode(encodePayment(part((items, length) => items.slice(0, length)))) === hex.encode(encodePayment(own));
   check(isKept, "unfair", "the other party changed this wallet's side of the payment");
   return part((items, length) => items.slice(length));
 }
 
 /** Throws unless `leg` pays `wants`, and takes nothing of `owner`'s. */
-export async function checkLeg(network: Network, owner: string, accounts: Account[], leg: Payment, wants: Order): Promise<void> {
+export async function checkLeg(
+  network: Network,
+  owner: string,
+  accounts: Account[],
+  leg: Payment,
+  wants: Order,
+): Promise<void> {
   check(leg.supplyChanges.length === 0, "unfair", "the other party's side issues or redeems money");
   const offered = leg.outputs.map(describe);
   for (const wanted of outputsOf(wants).map(describe)) {
@@ -46,7 +53,8 @@ export async function checkLeg(network: Network, owner: string, accounts: Accoun
   for (const input of leg.inputs) {
     // An output that does not exist yet may turn out to be this wallet's.
     const reply = await network.output(input);
-    const isTheirs = reply.status === "unspent" && reply.output.owner !== owner && !accounts.some(({ purse }) => purse.holds(input));
+    const isTheirs =
+      reply.status === "unspent" && reply.output.owner !== owner && !accounts.some(({ purse }) => purse.holds(input));
     check(isTheirs, "unfair", `output ${input} is not known to be the other party's to spend`);
   }
 }

@@ -24,7 +24,13 @@ export class FileJournal implements Journal {
       const bytes = await file.readFile();
       // A line without its end was never synced, so its payment was never sent.
       const whole = bytes.subarray(0, bytes.lastIndexOf("\n") + 1);
-      const records = new Map<string, PaymentRecord>(whole.toString().split("\n").slice(0, -1).map((line) => JSON.parse(line)));
+      const records = new Map<string, PaymentRecord>(
+        whole
+          .toString()
+          .split("\n")
+          .slice(0, -1)
+          .map((line) => JSON.parse(line)),
+      );
       await file.truncate(whole.length);
       await file.sync();
       const folder = await open(dirname(path));

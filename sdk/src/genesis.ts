@@ -1,6 +1,20 @@
 // The genesis: docs/protocol.md, section 5.
 
-import { type Hex, type Value, amount, decode, encode, hash, hex32, list, struct, text, u32, u64, u8 } from "./codec.js";
+import {
+  type Hex,
+  type Value,
+  amount,
+  decode,
+  encode,
+  hash,
+  hex32,
+  list,
+  struct,
+  text,
+  u32,
+  u64,
+  u8,
+} from "./codec.js";
 import { trustMap } from "./trust.js";
 
 const genesis = struct({

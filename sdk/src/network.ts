@@ -73,7 +73,9 @@ export class Network {
   balance(address: string, asset: number): Promise<bigint> {
     return this.nodes.ask(async (node) => {
       const tip = await node.get<Tip>("/v1/network");
-      const reply = await node.get<{ as_of: number; balances: { asset: number; amount: string }[] }>(`/v1/addresses/${address}/balances`);
+      const reply = await node.get<{ as_of: number; balances: { asset: number; amount: string }[] }>(
+        `/v1/addresses/${address}/balances`,
+      );
       check(reply.as_of >= tip.as_of, "unavailable", "its indexes lag");
       return BigInt(reply.balances.find((balance) => balance.asset === asset)?.amount ?? 0);
     });
@@ -96,8 +98,11 @@ export class Network {
   /** A receipt that holds for this connection's firm, with the payment that it proves. */
   receipt(id: Hex): Promise<{ receipt: Receipt; ledger: number; payment: Payment }> {
     return this.nodes.ask(async (node) => {
-      const { receipt, trust_map } = await node.get<{ receipt: Receipt; trust_map: Hex }>(`/v1/payments/${id}/receipt?firm=${this.firm}`);
-      if (trust_map !== mapHash(this.genesis.map)) receipt.map_changes = await mapChanges(node, receipt.header.sequence);
+      const { receipt, trust_map } = await node.get<{ receipt: Receipt; trust_map: Hex }>(
+        `/v1/payments/${id}/receipt?firm=${this.firm}`,
+      );
+      if (trust_map !== mapHash(this.genesis.map))
+        receipt.map_changes = await mapChanges(node, receipt.header.sequence);
       const proved = verifyReceipt(receipt, this.genesis, this.firm);
       check(proved.id === id, "unproved", "its receipt is for another payment");
       return { receipt, ledger: proved.ledger, payment: proved.payment };
@@ -111,11 +116,18 @@ export class Network {
     let tip = await this.tip();
     // After a stall the last close time is old, and an expiry reckoned from it would pass with the next ledger. Two new
     // ledgers tell that from a wrong clock here.
-    for (const first = tip.as_of; Date.now() - tip.close_time_ms > this.#leadMs + lifetimeMs / 4; tip = await this.tip()) {
+    for (
+      const first = tip.as_of;
+      Date.now() - tip.close_time_ms > this.#leadMs + lifetimeMs / 4;
+      tip = await this.tip()
+    ) {
       if (tip.as_of >= first + 2) this.#leadMs = Date.now() - tip.close_time_ms;
       await sleep(POLL_MS);
     }
-    this.#expiry = { ms: tip.close_time_ms + Math.floor(lifetimeMs / 2), goodUntil: performance.now() + lifetimeMs / 32 };
+    this.#expiry = {
+      ms: tip.close_time_ms + Math.floor(lifetimeMs / 2),
+      goodUntil: performance.now() + lifetimeMs / 32,
+    };
     return this.#expiry.ms;
   }
 
@@ -129,7 +141,9 @@ export class Network {
         const look = async (): Promise<Outcome | undefined> => {
           const outcome = outcomeOf(await node.get<Answer>(`/v1/payments/${id}`));
           if (outcome || (await node.get<Tip>("/v1/network")).close_time_ms <= expiryMs) return outcome;
-          return (await node.get<OutputReply>(`/v1/outputs/${input}`)).status === "unspent" ? { status: "expired" } : undefined;
+          return (await node.get<OutputReply>(`/v1/outputs/${input}`)).status === "unspent"
+            ? { status: "expired" }
+            : undefined;
         };
         const outcome = await look().catch(() => undefined);
         if (outcome) return outcome;
@@ -142,7 +156,9 @@ export class Network {
 async function mapChanges(node: Node, before: number): Promise<MapChange[]> {
   const changes: MapChange[] = [];
   while (changes.length < MAX_MAP_CHANGES) {
-    const page = await node.get<{ changes: MapChange[] }>(`/v1/trust/changes?after=${changes.at(-1)?.header.sequence ?? 0}`);
+    const page = await node.get<{ changes: MapChange[] }>(
+      `/v1/trust/changes?after=${changes.at(-1)?.header.sequence ?? 0}`,
+    );
     const earlier = page.changes.filter((change) => change.header.sequence < before);
     if (earlier.length === 0) break;
     changes.push(...earlier);

@@ -42,7 +42,12 @@ export class Node {
   }
 
   /** A POST if there is a body. The time limit covers `read` too. */
-  async request<T>(path: string, read: (reply: Response) => Promise<T>, body?: Uint8Array<ArrayBuffer>, waitMs = 0): Promise<T> {
+  async request<T>(
+    path: string,
+    read: (reply: Response) => Promise<T>,
+    body?: Uint8Array<ArrayBuffer>,
+    waitMs = 0,
+  ): Promise<T> {
     const headers = {
       ...(this.token && { authorization: `Bearer ${this.token}` }),
       ...(body && { "content-type": "application/octet-stream" }),
@@ -51,7 +56,12 @@ export class Node {
     const timer = setTimeout(() => giveUp.abort(), PATIENCE_MS + waitMs);
     try {
       const signal = AbortSignal.any([giveUp.signal, this.closed]);
-      const reply = await fetch(this.url.replace(/\/$/, "") + path, { method: body ? "POST" : "GET", headers, body, signal });
+      const reply = await fetch(this.url.replace(/\/$/, "") + path, {
+        method: body ? "POST" : "GET",
+        headers,
+        body,
+        signal,
+      });
       if (reply.ok) return await read(reply);
       const error: Partial<ApiError> = await reply.json();
       throw error.code ? new Refusal(error as ApiError) : new Error(`HTTP ${reply.status}`);

@@ -2,7 +2,23 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { type Codec, type Hex, adapt, amount, decode, encode, hash, hex32, hex64, raw, repeat, struct, u16, u64, u8 } from "./codec.js";
+import {
+  type Codec,
+  type Hex,
+  adapt,
+  amount,
+  decode,
+  encode,
+  hash,
+  hex32,
+  hex64,
+  raw,
+  repeat,
+  struct,
+  u16,
+  u64,
+  u8,
+} from "./codec.js";
 import { check } from "./error.js";
 import { type Key, addressOf, keyOf } from "./keys.js";
 
@@ -79,7 +95,10 @@ export function decodePayment(bytes: Uint8Array): Payment {
 
 export function paymentId(network: Hex, payment: Payment): Hex {
   const bytes = encodePayment(payment);
-  return hash("payment", concatBytes(hex.decode(network), bytes.subarray(0, bytes.length - 64 * payment.signers.length)));
+  return hash(
+    "payment",
+    concatBytes(hex.decode(network), bytes.subarray(0, bytes.length - 64 * payment.signers.length)),
+  );
 }
 
 /** Adds the signature of `key`, which must be among the signers. */

@@ -58,9 +58,23 @@ export class Purse {
   }
 
   add(coins: Coin[]): void {
-    const known = new Set(this.#free.map((coin) => coin.number));
-    const fresh = coins.filter(({ number }) => !known.has(number) && !this.#reserved.has(number) && !this.#spent.has(number));
-    this.#free = [...this.#free, ...fresh].sort((left, right) => Number(right.amount - left.amount)).slice(0, MAX_COINS);
+    for (const coin of coins.filter(({ number }) => !this.#reserved.has(number) && !this.#spent.has(number))) {
+      const place = this.#placeOf(coin);
+      if (this.#free[place]?.number !== coin.number) this.#free.splice(place, 0, coin);
+    }
+    this.#free.splice(MAX_COINS);
+  }
+
+  /** How many free coins come before `coin`. */
+  #placeOf({ amount, number }: Coin): number {
+    let [low, high] = [0, this.#free.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      const other = this.#free[middle]!;
+      if (other.amount > amount || (other.amount === amount && other.number < number)) low = middle + 1;
+      else high = middle;
+    }
+    return low;
   }
 
   holds(number: number): boolean {
@@ -83,20 +97,23 @@ export class Purse {
     }
     const demand = this.#inFlight + need.waiting;
     if (demand >= this.#rush.demand || nowMs > this.#rush.atMs + RUSH_MEMORY_MS) this.#rush = { demand, atMs: nowMs };
-    const left = this.#free.slice(count);
-    const surplus = left.length + this.#returning.count + 1 - Math.max(MIN_POOL, 4 * this.#rush.demand);
-    const swept = Math.max(0, Math.min(surplus, MAX_SWEPT, need.maxInputs - count, left.length));
-    const coins = [...this.#free.slice(0, count), ...left.splice(left.length - swept)];
+    const left = this.#free.length - count;
+    const surplus = left + this.#returning.count + 1 - Math.max(MIN_POOL, 4 * this.#rush.demand);
+    const swept = Math.max(0, Math.min(surplus, MAX_SWEPT, need.maxInputs - count, left));
+    const coins = [...this.#free.slice(0, count), ...this.#free.slice(this.#free.length - swept)];
 
-    const useful = left.filter((coin) => coin.amount >= need.spend).length;
+    const useful = Math.max(0, this.#placeOf({ amount: need.spend, number: Infinity }) - coins.length);
     const lack = Math.max(0, Math.min(MAX_POOL, 2 * demand - 1) - useful - this.#returning.count - 1);
     const wanted = Math.min(need.maxChange, 1 + Math.ceil(lack / (useful + 1)));
     return { kind: "spend", coins, change: cut(sum(coins) - need.spend, wanted, need.spend) };
   }
 
   reserve({ coins, change }: Reservation): void {
-    for (const coin of coins) this.#reserved.add(coin.number);
-    this.#free = this.#free.filter((coin) => !this.#reserved.has(coin.number));
+    for (const coin of coins) {
+      const place = this.#placeOf(coin);
+      if (this.#free[place]?.number === coin.number) this.#free.splice(place, 1);
+      this.#reserved.add(coin.number);
+    }
     this.#count(change, 1);
   }
 

@@ -67,7 +67,11 @@ export function followPath(start: Hex, index: number, count: number, path: Hex[]
 }
 
 /** The payment that `receipt` proves to a reader who trusts what `firm` trusts. Throws if it proves nothing. */
-export function verifyReceipt(receipt: Receipt, genesis: Genesis, firm: string): { id: Hex; ledger: number; payment: Payment } {
+export function verifyReceipt(
+  receipt: Receipt,
+  genesis: Genesis,
+  firm: string,
+): { id: Hex; ledger: number; payment: Payment } {
   const network = networkOf(genesis);
   const payment = decodePayment(base64.decode(receipt.payment));
   const id = paymentId(network, payment);
@@ -91,7 +95,10 @@ export function verifyReceipt(receipt: Receipt, genesis: Genesis, firm: string):
 /** A firm had no quorum set before it was admitted, so for that time it relies on its sponsor's. */
 function standIn(firm: string, map: TrustMap, changes: MapChange[]): string {
   const isMember = (name: string) => map.firms.some((member) => member.name === name);
-  return changes.reduceRight((name, { edit }) => (edit.change.admit?.name === name && !isMember(name) ? edit.firm : name), firm);
+  return changes.reduceRight(
+    (name, { edit }) => (edit.change.admit?.name === name && !isMember(name) ? edit.firm : name),
+    firm,
+  );
 }
 
 function checkSeals(network: Hex, map: TrustMap, firm: string, { header, seals }: Sealed): void {

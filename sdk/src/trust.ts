@@ -1,6 +1,20 @@
 // The trust map, and what an edit makes of it: docs/protocol.md, sections 5 and 9.
 
-import { type Codec, type Hex, type Value, adapt, encode, hash, hex32, hex64, list, struct, text, u32, u8 } from "./codec.js";
+import {
+  type Codec,
+  type Hex,
+  type Value,
+  adapt,
+  encode,
+  hash,
+  hex32,
+  hex64,
+  list,
+  struct,
+  text,
+  u32,
+  u8,
+} from "./codec.js";
 
 export interface TrustSet {
   need: number;
@@ -12,7 +26,14 @@ export type Firm = Value<typeof firm>;
 
 export interface Edit {
   firm: string;
-  change: { trust?: TrustSet; put_node?: Value<typeof node>; retire_node?: string; rotate_admin?: Hex; admit?: Firm; expel?: string };
+  change: {
+    trust?: TrustSet;
+    put_node?: Value<typeof node>;
+    retire_node?: string;
+    rotate_admin?: Hex;
+    admit?: Firm;
+    expel?: string;
+  };
 }
 
 const member: Codec<Member> = {
@@ -23,11 +44,19 @@ const member: Codec<Member> = {
   },
   read(take) {
     const kind = u8.read(take);
-    return kind === 0 ? { firm: text.read(take) } : kind === 1 ? { validator: text.read(take) } : { group: trustSet.read(take) };
+    return kind === 0
+      ? { firm: text.read(take) }
+      : kind === 1
+        ? { validator: text.read(take) }
+        : { group: trustSet.read(take) };
   },
 };
 const trustSet: Codec<TrustSet> = struct({ need: u32, members: list(member) });
-const role = adapt(u8, (kind) => (kind === 0 ? "validator" : "watcher"), (name) => (name === "validator" ? 0 : 1));
+const role = adapt(
+  u8,
+  (kind) => (kind === 0 ? "validator" : "watcher"),
+  (name) => (name === "validator" ? 0 : 1),
+);
 const node = struct({ name: text, role, key: hex32, address: text, possession: hex64 });
 const firm = struct({ name: text, admin: hex32, trusts: trustSet, nodes: list(node) });
 export const trustMap = struct({ firms: list(firm) });
@@ -55,18 +84,33 @@ export function satisfies(map: TrustMap, names: Set<string>, set: TrustSet): boo
 export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap {
   const expelled = map.firms.find((firm) => firm.name === change.expel);
   const leavers = [change.retire_node, change.expel, ...(expelled?.nodes.map((node) => node.name) ?? [])];
-  const firms = map.firms.filter((firm) => firm !== expelled).map((firm) => {
-    const { trust, put_node: put, retire_node: retired, rotate_admin } = firm.name === editor ? change : ({} as Edit["change"]);
-    const nodes = firm.nodes.filter((node) => node.name !== retired).map((node) => (node.name === put?.name ? put : node));
-    if (put && !nodes.includes(put)) nodes.push(put);
-    return { name: firm.name, admin: rotate_admin ?? firm.admin, trusts: trust ?? without(firm.trusts, leavers), nodes };
-  });
+  const firms = map.firms
+    .filter((firm) => firm !== expelled)
+    .map((firm) => {
+      const {
+        trust,
+        put_node: put,
+        retire_node: retired,
+        rotate_admin,
+      } = firm.name === editor ? change : ({} as Edit["change"]);
+      const nodes = firm.nodes
+        .filter((node) => node.name !== retired)
+        .map((node) => (node.name === put?.name ? put : node));
+      if (put && !nodes.includes(put)) nodes.push(put);
+      return {
+        name: firm.name,
+        admin: rotate_admin ?? firm.admin,
+        trusts: trust ?? without(firm.trusts, leavers),
+        nodes,
+      };
+    });
   return { firms: change.admit ? [...firms, change.admit] : firms };
 }
 
 function without(set: TrustSet, leavers: (string | undefined)[]): TrustSet {
   const members = set.members.flatMap((member): Member[] => {
-    if (!("group" in member)) return leavers.includes("firm" in member ? member.firm : member.validator) ? [] : [member];
+    if (!("group" in member))
+      return leavers.includes("firm" in member ? member.firm : member.validator) ? [] : [member];
     const group = without(member.group, leavers);
     return group.members.length > 0 ? [{ group }] : [];
   });

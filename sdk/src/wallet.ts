@@ -68,33 +68,54 @@ export class Wallet {
    * with that key. It waits out a stalled network. Ask for many at once, and they go into the same ledgers.
    */
   async pay(idempotencyKey: string, order: Order): Promise<Paid> {
-    return this.#once(idempotencyKey, "pay", [order], (request) => this.#sign(request, order, MAX_PARTS, async (leg) => leg)).paid;
+    return this.#once(idempotencyKey, "pay", [order], (request) =>
+      this.#sign(request, order, MAX_PARTS, async (leg) => leg),
+    ).paid;
   }
 
   /**
    * Pays `gives` only if, in the same payment, the other party pays `wants`. `counterparty` takes this side, unsigned, to
    * the other's `countersign`, and brings back what that returns.
    */
-  async exchange(idempotencyKey: string, gives: Order, wants: Order, counterparty: (draft: Uint8Array) => Promise<Uint8Array>): Promise<Paid> {
+  async exchange(
+    idempotencyKey: string,
+    gives: Order,
+    wants: Order,
+    counterparty: (draft: Uint8Array) => Promise<Uint8Array>,
+  ): Promise<Paid> {
     const complete = async (leg: Payment) => {
       const whole = decodePayment(await counterparty(encodePayment(leg)));
       await checkLeg(this.network, this.address, this.#accounts, otherLeg(whole, leg), wants);
       return whole;
     };
-    return this.#once(idempotencyKey, "exchange", [gives, wants], (request) => this.#sign(request, gives, HALF, complete)).paid;
+    return this.#once(idempotencyKey, "exchange", [gives, wants], (request) =>
+      this.#sign(request, gives, HALF, complete),
+    ).paid;
   }
 
   /**
    * The other side of `exchange`: if `draft` pays `wants`, adds `gives` and signs. The outputs that it spends stay
    * reserved until `paid` resolves, which is at the payment's expiry if the other party never sends it.
    */
-  async countersign(idempotencyKey: string, draft: Uint8Array, gives: Order, wants: Order): Promise<{ payment: Uint8Array; paid: Promise<Paid> }> {
+  async countersign(
+    idempotencyKey: string,
+    draft: Uint8Array,
+    gives: Order,
+    wants: Order,
+  ): Promise<{ payment: Uint8Array; paid: Promise<Paid> }> {
     const theirs = decodePayment(draft);
-    const { recorded, paid } = this.#once(idempotencyKey, `countersign ${base64.encode(draft)}`, [gives, wants], async (request) => {
-      await checkLeg(this.network, this.address, this.#accounts, theirs, wants);
-      const { record, reservation } = await this.#sign(request, gives, HALF, async (leg) => joinLegs(theirs, leg, this.network));
-      return { record: { ...record, isHalfSigned: true }, reservation };
-    });
+    const { recorded, paid } = this.#once(
+      idempotencyKey,
+      `countersign ${base64.encode(draft)}`,
+      [gives, wants],
+      async (request) => {
+        await checkLeg(this.network, this.address, this.#accounts, theirs, wants);
+        const { record, reservation } = await this.#sign(request, gives, HALF, async (leg) =>
+          joinLegs(theirs, leg, this.network),
+        );
+        return { record: { ...record, isHalfSigned: true }, reservation };
+      },
+    );
     return { payment: base64.decode((await recorded).payment), paid };
   }
 
@@ -108,7 +129,11 @@ export class Wallet {
     check(idempotencyKey.length > 0, "malformed", "the idempotency key is empty");
     const [name, request] = [`order/${idempotencyKey}`, fingerprint([this.network.id, this.address, verb], orders)];
     const checkSame = (earlier: Hex) =>
-      check(earlier === request, "key_reused", `"${idempotencyKey}" was used for a different order; give each a key of its own`);
+      check(
+        earlier === request,
+        "key_reused",
+        `"${idempotencyKey}" was used for a different order; give each a key of its own`,
+      );
     const sending = this.#sending.get(name);
     if (sending) checkSame(sending.request);
     return (
@@ -122,7 +147,11 @@ export class Wallet {
   }
 
   /** Records what `prepare` gives, and sees it through. After an error its outputs stay reserved: it may yet be applied. */
-  #start(name: string, request: Hex, prepare: () => Promise<{ record: PaymentRecord; reservation?: Reservation }>): Sending {
+  #start(
+    name: string,
+    request: Hex,
+    prepare: () => Promise<{ record: PaymentRecord; reservation?: Reservation }>,
+  ): Sending {
     const prepared = prepare();
     const recorded = prepared.then(async ({ record, reservation }) => {
       if (reservation) await this.journal.put(name, record);
@@ -136,7 +165,9 @@ export class Wallet {
       if (record.outcome) return { id, ...record.outcome };
       try {
         await recorded;
-        const outcome = await (record.isHalfSigned ? this.network.watch(id, payment.expiryMs, record.coins[0]!.number) : this.network.courier.deliver(bytes));
+        const outcome = await (record.isHalfSigned
+          ? this.network.watch(id, payment.expiryMs, record.coins[0]!.number)
+          : this.network.courier.deliver(bytes));
         await this.journal.put(name, { ...record, outcome });
         if (reservation) account.settle(reservation, payment.outputs, outcome);
         return { id, ...outcome };
@@ -153,7 +184,12 @@ export class Wallet {
   }
 
   /** Reserves outputs for `order`, lets `complete` make a whole payment of that leg, and signs it. */
-  async #sign(request: Hex, order: Order, maxParts: number, complete: (leg: Payment) => Promise<Payment>): Promise<Signed> {
+  async #sign(
+    request: Hex,
+    order: Order,
+    maxParts: number,
+    complete: (leg: Payment) => Promise<Payment>,
+  ): Promise<Signed> {
     const [account, outputs, { asset }] = [this.#account(order.asset), outputsOf(order), order];
     check(outputs.length < maxParts, "malformed", `this order can have at most ${maxParts - 1} payees`);
     const leg = ({ coins, change }: Reservation, expiryMs: number, paying = outputs): Payment => ({
@@ -174,7 +210,10 @@ export class Wallet {
       const payment = leg(reservation, expiryMs, []);
       this.#start(`merge/${paymentId(this.network.id, payment)}`, request, async () => signed(payment, reservation));
     };
-    const { reservation, expiryMs } = await account.reserve({ spend: sum(outputs), maxInputs: maxParts, maxChange: maxParts - outputs.length }, merge);
+    const { reservation, expiryMs } = await account.reserve(
+      { spend: sum(outputs), maxInputs: maxParts, maxChange: maxParts - outputs.length },
+      merge,
+    );
     try {
       return signed(await complete(leg(reservation, expiryMs)), reservation);
     } catch (error) {

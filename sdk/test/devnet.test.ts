@@ -16,18 +16,26 @@ const { dir, stop } = await startDevnet();
 const options = optionsOf(dir);
 const network = await Network.connect(options);
 const [USD, KES] = [network.asset("USD"), network.asset("KES")];
-const to = ({ address }: { address: string }, amount: bigint, asset = USD): Order => ({ asset, payees: [{ address, amount }] });
+const to = ({ address }: { address: string }, amount: bigint, asset = USD): Order => ({
+  asset,
+  payees: [{ address, amount }],
+});
 
 /** A new key with one output. Issuing goes through the `trellis` program, which takes one payer at a time. */
 let issuing: Promise<unknown> = Promise.resolve();
 async function funded(amount: string, asset = "USD"): Promise<Key> {
   const key = Key.generate();
-  await (issuing = issuing.then(() => run(trellis, ["wallet", "--home", `${dir}/wallet`, "issue", "mint", key.address, amount, asset])));
+  await (issuing = issuing.then(() =>
+    run(trellis, ["wallet", "--home", `${dir}/wallet`, "issue", "mint", key.address, amount, asset]),
+  ));
   return key;
 }
 
 async function open(context: TestContext, key: Key, nodes = options.nodes) {
-  const [own, journal] = [await Network.connect({ ...options, nodes }), await FileJournal.open(`${dir}/${key.address}`)];
+  const [own, journal] = [
+    await Network.connect({ ...options, nodes }),
+    await FileJournal.open(`${dir}/${key.address}`),
+  ];
   let closing: Promise<void> | undefined;
   const close = () => (own.close(), (closing ??= journal.close()));
   context.after(close);
@@ -52,7 +60,10 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
 
   test("an order is paid once however often it is given, and both verifiers accept its receipt", async (context) => {
     const [{ wallet }, payee] = [await open(context, await funded("10")), Key.generate()];
-    const [first, second] = await Promise.all([wallet.pay("once", to(payee, 250n)), wallet.pay("once", to(payee, 250n))]);
+    const [first, second] = await Promise.all([
+      wallet.pay("once", to(payee, 250n)),
+      wallet.pay("once", to(payee, 250n)),
+    ]);
     assert.equal(first.status, "confirmed");
     assert.deepEqual([second, await wallet.pay("once", to(payee, 250n))], [first, first]);
     await assert.rejects(wallet.pay("once", to(payee, 251n)), { kind: "key_reused" });
@@ -60,7 +71,15 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     assert.equal((await network.incoming(payee.address).next()).value.payment, first.id);
     assert.equal(await network.balance(payee.address, USD), 250n);
     await writeFile(`${dir}/receipt.json`, JSON.stringify((await network.receipt(first.id)).receipt));
-    await run(trellis, ["wallet", "verify", `${dir}/receipt.json`, "--genesis", `${dir}/genesis.json`, "--firm", options.firm]);
+    await run(trellis, [
+      "wallet",
+      "verify",
+      `${dir}/receipt.json`,
+      "--genesis",
+      `${dir}/genesis.json`,
+      "--firm",
+      options.firm,
+    ]);
   });
 
   test("a lost answer sends the same bytes to the next node", async (context) => {
@@ -73,17 +92,26 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
 
   test("a wallet that dies before it hears of its payment does not pay again", async (context) => {
     const [key, payee, events] = [await funded("10"), Key.generate(), new EventTarget()];
-    const doomed = await open(context, key, [await swallowingAnswers(context, () => events.dispatchEvent(new Event("applied")))]);
+    const doomed = await open(context, key, [
+      await swallowingAnswers(context, () => events.dispatchEvent(new Event("applied"))),
+    ]);
     const unanswered = assert.rejects(doomed.wallet.pay("crash", to(payee, 100n)));
     await once(events, "applied");
     await Promise.all([doomed.close(), unanswered]);
     const { wallet } = await open(context, key);
-    assert.equal((await wallet.pay("crash", to(payee, 100n))).id, (await network.incoming(payee.address).next()).value.payment);
+    assert.equal(
+      (await wallet.pay("crash", to(payee, 100n))).id,
+      (await network.incoming(payee.address).next()).value.payment,
+    );
     assert.equal(await network.balance(key.address, USD), 900n);
   });
 
   test("more outputs than a payment can spend are merged first", async (context) => {
-    const [{ wallet: payer }, hoarder, payee] = [await open(context, await funded("10")), Key.generate(), Key.generate()];
+    const [{ wallet: payer }, hoarder, payee] = [
+      await open(context, await funded("10")),
+      Key.generate(),
+      Key.generate(),
+    ];
     const payees = Array(150).fill({ address: hoarder.address, amount: 1n });
     await Promise.all(["one", "two"].map((key) => payer.pay(key, { asset: USD, payees })));
     const arrivals = network.incoming(hoarder.address);
@@ -92,17 +120,27 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
   });
 
   test("neither side of an exchange signs what was not agreed", async (context) => {
-    const [{ wallet: sender }, { wallet: desk }] = [await open(context, await funded("10")), await open(context, await funded("99", "KES"))];
+    const [{ wallet: sender }, { wallet: desk }] = [
+      await open(context, await funded("10")),
+      await open(context, await funded("99", "KES")),
+    ];
     const [dollars, shillings] = [to(desk, 1_000n), to(sender, 9_000n, KES)];
-    const asking = (key: string, gives: Order, wants: Order) => async (draft: Uint8Array) => (await desk.countersign(key, draft, gives, wants)).payment;
+    const asking = (key: string, gives: Order, wants: Order) => async (draft: Uint8Array) =>
+      (await desk.countersign(key, draft, gives, wants)).payment;
     const unfair = { kind: "unfair" };
     await assert.rejects(sender.exchange("a", to(desk, 999n), shillings, asking("a", shillings, dollars)), unfair);
 
-    const { outputs } = await network.nodes.ask((node) => node.get<{ outputs: { number: number }[] }>(`/v1/addresses/${desk.address}/outputs`));
+    const { outputs } = await network.nodes.ask((node) =>
+      node.get<{ outputs: { number: number }[] }>(`/v1/addresses/${desk.address}/outputs`),
+    );
     const altered = (bytes: Uint8Array, change: object) => encodePayment({ ...decodePayment(bytes), ...change });
-    const thief = (draft: Uint8Array) => asking("b", shillings, dollars)(altered(draft, { inputs: [outputs[0]!.number] }));
+    const thief = (draft: Uint8Array) =>
+      asking("b", shillings, dollars)(altered(draft, { inputs: [outputs[0]!.number] }));
     await assert.rejects(sender.exchange("b", dollars, shillings, thief), unfair);
-    await assert.rejects(sender.exchange("c", dollars, shillings, async (draft) => altered(draft, { outputs: [] })), unfair);
+    await assert.rejects(
+      sender.exchange("c", dollars, shillings, async (draft) => altered(draft, { outputs: [] })),
+      unfair,
+    );
 
     // The desk signs for too little, the sender walks away, and the desk gets its outputs back at the expiry.
     let abandoned: Promise<{ status: string }> | undefined;
@@ -132,18 +170,40 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
 
   test("it runs in a browser, whose journal outlasts the wallet", async (context) => {
     const [key, payee, events] = [await funded("10"), Key.generate(), new EventTarget()];
-    const bundle = await build({ entryPoints: [inRepository("sdk/dist/test/browser-page.js")], bundle: true, format: "esm", write: false });
+    const bundle = await build({
+      entryPoints: [inRepository("sdk/dist/test/browser-page.js")],
+      bundle: true,
+      format: "esm",
+      write: false,
+    });
     const site = await serve(async (incoming, reply) => {
       if (incoming.url?.startsWith("/v1/")) return relay(await forward(incoming, options.nodes[0]!), reply);
       if (incoming.url === "/report") events.dispatchEvent(new CustomEvent("report", { detail: await json(incoming) }));
       const settings = { options: { ...options, nodes: [site.url] }, seed: key.exportSeed(), payee: payee.address };
       if (incoming.url === "/settings") reply.end(JSON.stringify(settings));
-      else reply.setHeader("content-type", "text/html").end(`<script type="module">${bundle.outputFiles[0]!.text}</script>`);
+      else
+        reply
+          .setHeader("content-type", "text/html")
+          .end(`<script type="module">${bundle.outputFiles[0]!.text}</script>`);
     });
     context.after(site.close);
-    const quiet = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
+    const quiet = [
+      "--disable-gpu",
+      "--disable-quic",
+      "--no-first-run",
+      "--disable-background-networking",
+      "--disable-component-update",
+      "--disable-sync",
+    ];
     const asRoot = process.getuid?.() === 0 ? ["--no-sandbox"] : [];
-    const flags = ["--headless", ...quiet, ...asRoot, `--user-data-dir=${dir}/browser`, "--remote-debugging-port=0", site.url];
+    const flags = [
+      "--headless",
+      ...quiet,
+      ...asRoot,
+      `--user-data-dir=${dir}/browser`,
+      "--remote-debugging-port=0",
+      site.url,
+    ];
     const browser = spawn(process.env.CHROMIUM ?? "chromium", flags, { stdio: "ignore" });
     const ended = once(browser, "exit");
     context.after(() => (browser.kill(), ended));

@@ -31,10 +31,15 @@ export async function startDevnet(): Promise<{ dir: string; stop(): Promise<void
   return { dir, stop };
 }
 
-export async function serve(handle: (incoming: IncomingMessage, reply: ServerResponse) => void): Promise<{ url: string; close(): void }> {
+export async function serve(
+  handle: (incoming: IncomingMessage, reply: ServerResponse) => void,
+): Promise<{ url: string; close(): void }> {
   const server = createServer(handle).listen(0, "127.0.0.1");
   await once(server, "listening");
-  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, close: () => server.close().closeAllConnections() };
+  return {
+    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    close: () => server.close().closeAllConnections(),
+  };
 }
 
 /** Passes a request on to `url`, and gives the node's reply. */

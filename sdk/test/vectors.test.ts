@@ -43,7 +43,11 @@ test("payments built and signed from their fields are the vectors' bytes", () =>
       expiryMs: vector.expiry_ms,
       inputs: vector.inputs,
       outputs: vector.outputs.map((output: any) => ({ ...output, amount: BigInt(output.amount) })),
-      supplyChanges: vector.supply_changes.map(({ asset, issued, redeemed }: any) => ({ asset, issued: BigInt(issued), redeemed: BigInt(redeemed) })),
+      supplyChanges: vector.supply_changes.map(({ asset, issued, redeemed }: any) => ({
+        asset,
+        issued: BigInt(issued),
+        redeemed: BigInt(redeemed),
+      })),
       signers: vector.signers,
       reference: hex.decode(vector.reference),
       signatures: [],
@@ -61,7 +65,9 @@ test("payments built and signed from their fields are the vectors' bytes", () =>
 
 test("Merkle paths lead to their roots, and headers to their hashes", () => {
   for (const { leaves, root, paths } of vectors.trees) {
-    leaves.forEach((leaf: string, index: number) => assert.equal(followPath(leaf, index, leaves.length, paths[index]), root));
+    leaves.forEach((leaf: string, index: number) =>
+      assert.equal(followPath(leaf, index, leaves.length, paths[index]), root),
+    );
   }
   for (const { header, hash, seal_digest } of vectors.ledgers) {
     assert.deepEqual([headerHash(header), sealDigest(network, header)], [hash, seal_digest]);
@@ -85,7 +91,11 @@ test("good receipts hold, and no other does", () => {
 });
 
 test("amounts are never rounded", () => {
-  assert.deepEqual(["12", "12.5", "12.500"].map((text) => sdk.parseAmount(text, 2)), [1200n, 1250n, 1250n]);
-  for (const text of ["", ".5", "-1", "1e3", "0.001"]) assert.throws(() => sdk.parseAmount(text, 2), { kind: "malformed" });
+  assert.deepEqual(
+    ["12", "12.5", "12.500"].map((text) => sdk.parseAmount(text, 2)),
+    [1200n, 1250n, 1250n],
+  );
+  for (const text of ["", ".5", "-1", "1e3", "0.001"])
+    assert.throws(() => sdk.parseAmount(text, 2), { kind: "malformed" });
   assert.deepEqual([sdk.formatAmount(-5n, 2), sdk.formatAmount(7n, 0)], ["-0.05", "7"]);
 });
