@@ -75,11 +75,15 @@ impl Handle {
         &self,
         work: impl FnOnce(&mut Replica, Now) -> Result<T, Halt> + Send + 'static,
     ) -> Result<T, Stopped> {
-        let place = self.calls.clone().acquire_owned().await.map_err(|_| Stopped)?;
         let (reply, replied) = oneshot::channel();
-        let call = move |replica: &mut Replica, now| work(replica, now).map(|outcome| drop(reply.send(outcome)));
-        self.inbox.push(Item::Call(Box::new(call)), Some(place), Haste::Soon);
+        self.post(move |replica, now| work(replica, now).map(|outcome| drop(reply.send(outcome)))).await;
         replied.await.map_err(|_| Stopped)
+    }
+
+    /// Like [`Handle::call`], but the caller is not woken afterwards. If the replica stops first, `work` is dropped.
+    pub async fn post(&self, work: impl FnOnce(&mut Replica, Now) -> Result<(), Halt> + Send + 'static) {
+        let place = self.calls.clone().acquire_owned().await.ok();
+        self.inbox.push(Item::Call(Box::new(work)), place, Haste::Soon);
     }
 
     /// Changes after each turn that changed it, and closes when the replica stops.

@@ -3,11 +3,14 @@
 //! Nothing waits for company. Payments that arrive while others are being checked make up the next group, so groups grow
 //! with the load, and the cost of a signature falls just when that matters.
 
+use std::sync::Arc;
+
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::Instant;
 use trellis_ledger::{Checked, Hash, PaymentView, Rejection, State, check_payments};
 use trellis_replica::{Answer, Halt, Now, Replica, TryLater};
 
-use super::waiting::Event;
+use super::door::Door;
 use super::{Item, Word};
 use crate::Handle;
 
@@ -22,7 +25,7 @@ pub(super) struct Submission {
     pub places: OwnedSemaphorePermit,
 }
 
-pub(super) fn start(handle: Handle, events: mpsc::UnboundedSender<Event>) -> mpsc::UnboundedSender<Submission> {
+pub(super) fn start(handle: Handle, door: Arc<Door>) -> mpsc::UnboundedSender<Submission> {
     let (queue, mut queued) = mpsc::unbounded_channel::<Submission>();
     let network = handle.genesis().hash();
     tokio::spawn(async move {
@@ -35,7 +38,7 @@ pub(super) fn start(handle: Handle, events: mpsc::UnboundedSender<Event>) -> mps
             }
             let signed = keep_signed(network, shed(&handle, items).await).await;
             if !signed.is_empty() {
-                tokio::spawn(submit(handle.clone(), signed, places, events.clone()));
+                submit(&handle, signed, places, door.clone()).await;
             }
         }
     });
@@ -74,16 +77,15 @@ async fn keep_signed(network: Hash, items: Vec<Item>) -> Vec<Item> {
     if signatures <= FEW_SIGNATURES { check() } else { tokio::task::spawn_blocking(check).await.unwrap_or_default() }
 }
 
-async fn submit(handle: Handle, items: Vec<Item>, places: OwnedSemaphorePermit, events: mpsc::UnboundedSender<Event>) {
+/// If the replica has stopped, the askers are dropped, and their inquiries say "try later".
+async fn submit(handle: &Handle, items: Vec<Item>, places: OwnedSemaphorePermit, door: Arc<Door>) {
     let submit = move |replica: &mut Replica, now| {
         let first_words = items.into_iter().map(|item| Ok((item.id, first_word(replica, now, &item)?, item.asker)));
-        let words = first_words.collect::<Result<_, Halt>>()?;
-        _ = events.send(Event::First { words, submitted: true });
+        door.first_words(first_words.collect::<Result<_, Halt>>()?, Some(Instant::now()));
+        drop(places);
         Ok(())
     };
-    // If the replica has stopped, the askers are dropped, and their inquiries say "try later".
-    _ = handle.call(submit).await;
-    drop(places);
+    handle.post(submit).await;
 }
 
 fn first_word(replica: &mut Replica, now: Now, item: &Item) -> Result<Word, Halt> {

@@ -11,7 +11,6 @@ use trellis_replica::{Answer, TryLater};
 use trellis_store::index::{Place, Reader};
 
 use super::admission::{FULL_GROUP, Submission};
-use super::waiting::Event;
 use super::{Asker, Item, Word};
 use crate::View;
 use crate::api::context::Api;
@@ -65,11 +64,10 @@ impl Inquiry {
     }
 
     pub async fn look_up(api: &Arc<Api>, id: Hash, wait: Duration) -> Inquiry {
-        let ((mut inquiry, asker), events) = (Inquiry::new(api, 1, wait), api.desk.events.clone());
+        let ((mut inquiry, asker), door) = (Inquiry::new(api, 1, wait), api.desk.door.clone());
         inquiry.payments[0].0 = id;
         let asked = api.handle.call(move |replica, _| {
-            let words = vec![(id, Word::Answer(replica.payment(&id)), asker)];
-            _ = events.send(Event::First { words, submitted: false });
+            door.first_words(vec![(id, Word::Answer(replica.payment(&id)), asker)], None);
             Ok(replica.state().tip().sequence)
         });
         asked.await.map(|as_of| api.show(as_of)).ok();
@@ -81,7 +79,7 @@ impl Inquiry {
         let deadline = (!wait.is_zero()).then(|| Instant::now() + wait);
         let payments = vec![(Hash::default(), Progress::Unheard); count];
         let inquiry = Inquiry { api: api.clone(), payments, unreplied: count, ready: Vec::new(), words, deadline };
-        (inquiry, Asker { words: sender, index: 0, waits: deadline.is_some() })
+        (inquiry, Asker { words: sender, index: 0, waits_until: deadline })
     }
 
     pub fn is_over(&self) -> bool {
@@ -116,6 +114,7 @@ impl Inquiry {
         match heard {
             Err(_) => {
                 self.deadline = None;
+                self.api.desk.door.ring();
                 return self.all(|progress| progress == Progress::Pending, Word::Answer(Answer::Pending));
             }
             // Nobody is left to say more, so the replica has stopped.
@@ -124,7 +123,7 @@ impl Inquiry {
         }
         words.retain(|(index, word)| {
             let progress = &mut self.payments[*index as usize].1;
-            let waits_on = self.deadline.is_some() && matches!(word, Word::Answer(Answer::Pending));
+            let waits_on = self.deadline.is_some() && word.is_pending();
             if waits_on && *progress == Progress::Unheard {
                 *progress = Progress::Pending;
             }

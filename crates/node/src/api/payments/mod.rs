@@ -1,22 +1,25 @@
 //! The way of a payment from a request to its answer.
 //!
 //! 1. [`admission`] checks the signatures of whatever has arrived, together, and hands the good payments to the replica.
-//! 2. The replica's first words, and later its last ones, reach the [`waiting`] room through one queue, so in order.
+//! 2. The replica's first words, and later its last ones, reach the [`waiting`] room through one [`door`], so in order.
 //! 3. The room passes each to the [`inquiry`] that asked, which turns it into what a client is told.
 
 mod admission;
+mod door;
 mod inquiry;
 mod waiting;
 
 use std::sync::Arc;
 
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 use trellis_client::api::Wait;
 use trellis_ledger::{Hash, Payment};
 use trellis_replica::Answer;
 
+use self::door::Door;
 pub(crate) use self::inquiry::Inquiry;
-use self::waiting::{Event, Waits};
+use self::waiting::Waits;
 use crate::{Handle, Observer};
 
 /// Payments that may be between their request and the replica's first word. Any more hear "try later".
@@ -27,7 +30,7 @@ pub(crate) struct Desk {
     /// Bounded by `room`.
     queue: mpsc::UnboundedSender<admission::Submission>,
     room: Arc<Semaphore>,
-    events: mpsc::UnboundedSender<Event>,
+    door: Arc<Door>,
     waits: Arc<Waits>,
 }
 
@@ -39,9 +42,10 @@ impl Desk {
 }
 
 pub(super) fn open(handle: &Handle) -> (Desk, impl Observer + use<>) {
-    let (events, waits) = waiting::start(handle.metrics());
-    let queue = admission::start(handle.clone(), events.clone());
-    (Desk { queue, room: Arc::new(Semaphore::new(MAX_QUEUED_PAYMENTS)), events: events.clone(), waits }, events)
+    let door = Arc::new(Door::default());
+    let waits = waiting::start(handle.metrics(), door.clone());
+    let queue = admission::start(handle.clone(), door.clone());
+    (Desk { queue, room: Arc::new(Semaphore::new(MAX_QUEUED_PAYMENTS)), door: door.clone(), waits }, door)
 }
 
 /// One payment of one inquiry.
@@ -50,8 +54,8 @@ struct Asker {
     /// Gets at most two words for each of the inquiry's payments.
     words: mpsc::UnboundedSender<(u32, Word)>,
     index: u32,
-    /// Whether it wants the last word after `Pending`.
-    waits: bool,
+    /// For how long it wants the last word after `Pending`, if at all.
+    waits_until: Option<Instant>,
 }
 
 impl Asker {
@@ -71,6 +75,12 @@ enum Word {
         as_of: u64,
         otherwise: Answer,
     },
+}
+
+impl Word {
+    fn is_pending(&self) -> bool {
+        matches!(self, Word::Answer(Answer::Pending))
+    }
 }
 
 struct Item {

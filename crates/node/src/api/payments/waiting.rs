@@ -4,18 +4,19 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
-use tokio::sync::mpsc;
+use tokio::time::Instant;
 use trellis_client::api::Wait;
 use trellis_ledger::Hash;
 use trellis_replica::{Answer, TryLater};
 
+use super::door::{Door, Event};
 use super::{Asker, Word};
-use crate::{Metrics, Observer};
+use crate::Metrics;
 
 /// Any more hear "try later", though their payments go on.
 const MAX_WAITERS: usize = 262_144;
@@ -23,22 +24,6 @@ const MAX_WAITERS: usize = 262_144;
 const SWEEP_GAP: Duration = Duration::from_secs(5);
 /// How many of the latest waits a node's status sums up.
 const LATEST_WAITS: usize = 1_000;
-
-/// All are sent from the replica's thread. They are bounded by the desk's room and by the replica's pending payments.
-pub(super) enum Event {
-    /// What the replica said at once of payments that were `submitted`, or else asked about by id.
-    First {
-        words: Vec<(Hash, Word, Asker)>,
-        submitted: bool,
-    },
-    Last(Vec<(Hash, Answer)>),
-}
-
-impl Observer for mpsc::UnboundedSender<Event> {
-    fn answers(&mut self, answers: Vec<(Hash, Answer)>) {
-        _ = self.send(Event::Last(answers));
-    }
-}
 
 struct Pending {
     submitted: Option<Instant>,
@@ -53,45 +38,47 @@ struct Room {
     waits: Arc<Waits>,
 }
 
-pub(super) fn start(metrics: &Metrics) -> (mpsc::UnboundedSender<Event>, Arc<Waits>) {
+pub(super) fn start(metrics: &Metrics, door: Arc<Door>) -> Arc<Waits> {
     let histogram = Histogram::new([0.25, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0, 7.5, 10.0, 20.0, 60.0]);
     let (waits, waiters_gauge) = (Arc::new(Waits { histogram, latest_ms: Mutex::default() }), Gauge::default());
     metrics.register("confirm_seconds", "From taking a payment on to its confirmation", waits.histogram.clone());
     metrics.register("api_waiters", "Clients' payments that wait for their answers", waiters_gauge.clone());
     let mut room = Room { pending: HashMap::new(), waiters: 0, waiters_gauge, waits: waits.clone() };
-    let (events, mut arrivals) = mpsc::unbounded_channel();
     tokio::spawn(async move {
         let mut swept = Instant::now();
-        while let Some(event) = arrivals.recv().await {
+        loop {
+            let events = door.open().await;
             let now = Instant::now();
             if now - swept >= SWEEP_GAP {
                 swept = now;
                 room.sweep();
             }
-            match event {
-                Event::First { words, submitted } => room.first_words(words, submitted.then_some(now)),
-                Event::Last(answers) => room.last_words(answers, now),
+            for event in events {
+                match event {
+                    Event::First { words, submitted } => room.first_words(words, submitted),
+                    Event::Last(answers) => room.last_words(answers, now),
+                }
             }
             room.waiters_gauge.set(room.waiters as i64);
         }
     });
-    (events, waits)
+    waits
 }
 
 impl Room {
     fn first_words(&mut self, words: Vec<(Hash, Word, Asker)>, submitted: Option<Instant>) {
         for (id, word, asker) in words {
-            let Word::Answer(Answer::Pending) = word else {
+            if !word.is_pending() {
                 asker.tell(word);
                 continue;
-            };
+            }
             let pending = self.pending.entry(id).or_insert(Pending { submitted, askers: Vec::with_capacity(1) });
-            if asker.waits && self.waiters >= MAX_WAITERS {
+            if asker.waits_until.is_some() && self.waiters >= MAX_WAITERS {
                 asker.tell(Word::Answer(Answer::TryLater(TryLater::Overloaded)));
                 continue;
             }
             asker.tell(word);
-            if asker.waits {
+            if asker.waits_until.is_some() {
                 pending.askers.push(asker);
                 self.waiters += 1;
             }
