@@ -104,7 +104,7 @@ impl Tables {
 }
 
 /// Keys are random, so nothing compresses; and reads are few beside writes, so filters cost more than they save.
-fn options() -> KeyspaceCreateOptions {
+pub(super) fn options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
         .filter_policy(FilterPolicy::disabled())
         .data_block_compression_policy(CompressionPolicy::disabled())
