@@ -20,7 +20,7 @@ const FORMAT: u32 = 1;
 const CACHE_BYTES: u64 = 16 << 20;
 const MAX_OPEN_FILES: usize = 128;
 /// How many new tables gather before they are merged. More means less rewriting, and more to search.
-const NEW_TABLES: u8 = 24;
+const NEW_TABLES: u8 = 64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Marker {
@@ -104,7 +104,7 @@ impl Tables {
 }
 
 /// Keys are random, so nothing compresses; and reads are few beside writes, so filters cost more than they save.
-pub(super) fn options() -> KeyspaceCreateOptions {
+fn options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
         .filter_policy(FilterPolicy::disabled())
         .data_block_compression_policy(CompressionPolicy::disabled())

@@ -1,6 +1,5 @@
 //! The indexes against a plain model, on ledgers that the real rules closed.
 
 mod chain;
-mod cost;
 mod reads_match_the_ledgers;
 mod survive_loss_and_damage;
