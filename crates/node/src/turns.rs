@@ -1,7 +1,7 @@
 //! The replica's thread: each turn takes all that has arrived, advances once, and hands out the effects.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use trellis_ledger::Ledger;
@@ -18,6 +18,7 @@ use crate::metrics::Metrics;
 
 /// A node that is catching up reports its progress this often.
 const PROGRESS_GAP_MS: u64 = 2_000;
+const SLOW_TURN: Duration = Duration::from_millis(750);
 
 pub(crate) struct Turns {
     pub replica: Replica,
@@ -43,7 +44,7 @@ impl Turns {
             let effects = self.replica.advance(now)?;
             let closed = self.carry_out(effects, now);
             reporter.report(&self.replica, now, closed.as_deref());
-            self.metrics.turn_seconds.observe(began.elapsed().as_secs_f64());
+            self.note_length(began.elapsed());
 
             let checks_due = self.checker.deadline();
             let deadline = self.clock.instant(self.replica.deadline());
@@ -53,6 +54,14 @@ impl Turns {
             if checks_due.is_some_and(|due| due <= Instant::now()) {
                 self.checker.hurry();
             }
+        }
+    }
+
+    /// From outside, a disk that stalls looks just like peers that are silent.
+    fn note_length(&self, turn: Duration) {
+        self.metrics.turn_seconds.observe(turn.as_secs_f64());
+        if turn >= SLOW_TURN {
+            tracing::warn!(took_ms = turn.as_millis(), "a turn was slow; the disk or the processors are overloaded");
         }
     }
 
