@@ -1,1 +1,2 @@
 mod expectations_are_enforced;
+mod summaries_are_small;
