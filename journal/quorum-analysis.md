@@ -48,9 +48,9 @@ but its way to the minimum.
 
 `pip` found no package called python-fbas, so that tool was not run beside these.
 
-With a load average of 7, all four on `meridian.toml` took 1.5 s. It was 4.5 s at first, nearly all of it to prove that six
+With a load average of 7, all four on `meridian.toml` took 1.5 s. It was 4.5 s at first (`a752080`), nearly all of it to prove that six
 lying *nodes* are too few. Pricing a firm at its whole majority when its validators cannot be on both sides did almost
-nothing for it (4.4 s), against the guess that it would, though it raised the meshes' lower bounds in nodes from 8 to 11 and
+nothing for it (4.4 s, `4472f34`), against the guess that it would, though it raised the meshes' lower bounds in nodes from 8 to 11 and
 from 12 to 18. Ordering twins by side, and not only by who lies, gave the factor of three.
 
 ## What is not solved

@@ -8,7 +8,8 @@ These are the decisions under it. Times are medians of 21 on a machine with a lo
 | `meridian.toml` | 1.9 ms | 7.1 ms | 0.8 ms |
 | `meridian-mesh.toml` | 4.2 ms | 30 ms | 2.2 ms |
 
-On `small.toml` under load, with one-second ledgers, an edit was in force three ledgers after it was sent.
+On `small.toml` under load, with one-second ledgers, an edit was in force three ledgers after it was sent. On `meridian.toml`, with
+`workloads/trust.toml` at 120 payments a second and a load average of 45 to 95, two edits took two and three ledgers, and p99 was 3.9 s.
 
 **Safe against k liars does not mean that k liars are no quorum.** If everyone needs firm X, and X needs only itself, nobody can be
 split off, even when X lies. But X alone is then a quorum, and can endorse an edit that forks the network. The gate refuses such a
