@@ -92,6 +92,31 @@ async fn slow_oversized_and_endless_requests_are_ended_while_payments_go_on() {
 }
 
 #[tokio::test]
+async fn a_stranger_cannot_pile_up_replies_by_never_reading_them() {
+    const HEADERS: u8 = 1;
+    const RESET: u8 = 3;
+    let mut network = Network::found();
+    network.configs[VALIDATOR].api.clients = vec![client_entry("wallets", 10)];
+    network.start(VALIDATOR);
+    let mut socket = eventually(async || TcpStream::connect(network.api(VALIDATOR)).ok()).await;
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    // In HTTP/2: settings that leave no room for any body, and then `GET /` again and again.
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0\0".to_vec();
+    for stream in (1..1_000_u32).step_by(2) {
+        bytes.extend([&[0, 0, 6, HEADERS, 5], &stream.to_be_bytes()[..], b"\x82\x86\x84\x01\x01x"].concat());
+    }
+    socket.write_all(&bytes).unwrap();
+    let (mut begun, mut reset) = (0, 0);
+    while begun + reset < 500 {
+        let mut head = [0; 9];
+        socket.read_exact(&mut head).unwrap();
+        socket.read_exact(&mut vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize]).unwrap();
+        (begun, reset) = (begun + u32::from(head[3] == HEADERS), reset + u32::from(head[3] == RESET));
+    }
+    assert_eq!(begun, 64);
+}
+
+#[tokio::test]
 async fn only_the_pages_that_the_operator_names_may_call_it() {
     let mut network = Network::found();
     network.configs[VALIDATOR].api.allow_origins = vec!["https://wallet.example".into()];

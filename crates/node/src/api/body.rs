@@ -36,19 +36,23 @@ impl Budget {
 
     /// Counts `bytes` against the budget until the last of them has left.
     pub fn hold(&self, bytes: Vec<u8>) -> Result<Bytes, Failure> {
-        Ok(Bytes::from_owner(Held { _share: self.take(bytes.len())?, bytes }))
+        let share = self.take(bytes.len())?;
+        Ok(holding(bytes.into(), share))
     }
 }
 
-struct Held {
-    bytes: Vec<u8>,
-    _share: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for Held {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+/// The same bytes, which keep `guard` for as long as any of them is in memory.
+pub(super) fn holding(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct Held<G> {
+        bytes: Bytes,
+        _guard: G,
     }
+    impl<G> AsRef<[u8]> for Held<G> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(Held { bytes, _guard: guard })
 }
 
 /// A request's whole body.

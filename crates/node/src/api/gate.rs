@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::header::{self, HeaderValue};
 use axum::http::{Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use prometheus_client::metrics::counter::Counter;
 use sha2::{Digest, Sha256};
@@ -17,12 +19,15 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower_service::Service;
 use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 
+use super::body::holding;
 use super::failure::Failure;
 use super::{ApiConfig, ApiConfigError};
 use crate::Metrics;
 
-/// Requests under way on all connections together, waiting ones and streams included.
+/// Clients' requests under way on all connections together, waiting ones and streams included.
 pub(super) const MAX_REQUESTS: u32 = 32_768;
+/// On each connection: requests beyond those, and strangers' requests, which so can never crowd a client out.
+const MAX_SIDE_REQUESTS: usize = 64;
 
 pub(super) struct Gate {
     /// By the hashes of their tokens, so the time that a look-up takes tells nothing about a token.
@@ -39,22 +44,37 @@ struct Client {
     limiter: DefaultDirectRateLimiter,
 }
 
-/// Set whenever a connection is put to use. The server closes those that are not.
-pub(super) type InUse = Arc<AtomicBool>;
+/// What the gate knows of one connection.
+pub(super) struct Line {
+    /// Set whenever a client puts it to use. The server closes connections that are not in use.
+    pub in_use: AtomicBool,
+    side_places: Arc<Semaphore>,
+}
 
-/// A request's right to be under way. A reply that streams keeps it for as long as it lasts.
+impl Default for Line {
+    fn default() -> Line {
+        Line { in_use: false.into(), side_places: Arc::new(Semaphore::new(MAX_SIDE_REQUESTS)) }
+    }
+}
+
+/// The request is dropped without a reply.
+#[derive(Debug, thiserror::Error)]
+#[error("the connection asks for replies faster than it reads them")]
+pub(super) struct Overrun;
+
+/// A request's right to be under way. It lasts until the last byte of the reply has left.
 #[derive(Clone)]
 pub(crate) struct Pass(Arc<Admitted>);
 
 struct Admitted {
     client: Option<Arc<Client>>,
-    in_use: InUse,
+    line: Arc<Line>,
     _place: OwnedSemaphorePermit,
 }
 
 impl Pass {
     pub fn keep_connection(&self) {
-        self.0.in_use.store(true, Ordering::Relaxed);
+        self.0.line.in_use.store(true, Ordering::Relaxed);
     }
 
     /// Counts a request of several payments as that many requests.
@@ -66,6 +86,10 @@ impl Pass {
             return Err(Failure::new(ErrorCode::TooLarge, message));
         }
         client.charge(further)
+    }
+
+    fn escort(self, body: Body) -> Body {
+        Body::new(body.map_frame(move |frame| frame.map_data(|bytes| holding(bytes, self.clone()))))
     }
 }
 
@@ -98,23 +122,29 @@ impl Gate {
         Ok(Gate { clients, origins: config.allow_origins.clone(), places, requests, turned_away })
     }
 
-    pub async fn serve(&self, mut router: Router, mut request: Request<Incoming>, in_use: InUse) -> Response {
+    pub async fn serve(
+        &self,
+        mut router: Router,
+        mut request: Request<Incoming>,
+        line: Arc<Line>,
+    ) -> Result<Response, Overrun> {
         self.requests.inc();
         let is_allowed = |origin: &&HeaderValue| self.origins.iter().any(|allowed| *origin == allowed);
         let origin = request.headers().get(header::ORIGIN).filter(is_allowed).cloned();
-        let mut response = if origin.is_some() && request.method() == Method::OPTIONS {
-            let allowed = (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type");
-            (StatusCode::NO_CONTENT, [allowed, (header::ACCESS_CONTROL_MAX_AGE, "3600")]).into_response()
-        } else {
-            match self.admit(&request, in_use) {
-                Ok(pass) => {
-                    request.extensions_mut().insert(pass.clone());
-                    router.call(request).await.into_response()
-                }
-                Err(failure) => {
-                    self.turned_away.inc();
-                    failure.into_response()
-                }
+        let (pass, verdict) = self.admit(&request, line)?;
+        let mut response = match verdict {
+            // A browser asks this before it sends a token.
+            _ if origin.is_some() && request.method() == Method::OPTIONS => {
+                let allowed = (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type");
+                (StatusCode::NO_CONTENT, [allowed, (header::ACCESS_CONTROL_MAX_AGE, "3600")]).into_response()
+            }
+            Ok(()) => {
+                request.extensions_mut().insert(pass.clone());
+                router.call(request).await.into_response()
+            }
+            Err(failure) => {
+                self.turned_away.inc();
+                failure.into_response()
             }
         };
         if let Some(origin) = origin {
@@ -123,28 +153,34 @@ impl Gate {
             headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static(AS_OF_HEADER));
             headers.insert(header::VARY, HeaderValue::from_static("origin"));
         }
-        response
+        Ok(response.map(|body| pass.escort(body)))
     }
 
-    fn admit(&self, request: &Request<Incoming>, in_use: InUse) -> Result<Pass, Failure> {
+    /// Even a refusal takes memory until it is read, so it needs a pass too.
+    fn admit(&self, request: &Request<Incoming>, line: Arc<Line>) -> Result<(Pass, Result<(), Failure>), Overrun> {
+        let client = self.client_of(request);
+        let is_known = client.is_some() || self.clients.is_empty();
         // The rest is the console's own files, the OpenAPI document and the two probes: nothing about the ledger.
         let needs_token = ["/v1/", "/metrics"].iter().any(|prefix| request.uri().path().starts_with(prefix));
-        let client = (needs_token && !self.clients.is_empty()).then(|| self.client_of(request)).transpose()?;
-        client.as_ref().map_or(Ok(()), |client| client.charge(NonZeroU32::MIN))?;
-        let place = self.places.clone().try_acquire_owned().map_err(|_| Failure::busy())?;
-        // A stranger cannot keep a connection open by asking for what is free.
-        if client.is_some() || self.clients.is_empty() {
-            in_use.store(true, Ordering::Relaxed);
-        }
-        Ok(Pass(Arc::new(Admitted { client, in_use, _place: place })))
+        let place = is_known.then(|| self.places.clone().try_acquire_owned().ok()).flatten();
+        let verdict = if place.is_some() {
+            line.in_use.store(true, Ordering::Relaxed);
+            client.as_ref().map_or(Ok(()), |client| client.charge(NonZeroU32::MIN))
+        } else if !needs_token {
+            Ok(())
+        } else if is_known {
+            Err(Failure::busy())
+        } else {
+            let message = "this node needs `Authorization: Bearer TOKEN`; ask its operator for a token";
+            Err(Failure::new(ErrorCode::Unauthorized, message))
+        };
+        let place = place.or_else(|| line.side_places.clone().try_acquire_owned().ok()).ok_or(Overrun)?;
+        Ok((Pass(Arc::new(Admitted { client, line, _place: place })), verdict))
     }
 
-    fn client_of(&self, request: &Request<Incoming>) -> Result<Arc<Client>, Failure> {
-        let credentials = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let bearer =
-            credentials.and_then(|text| text.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
-        let client = bearer.and_then(|(_, token)| self.clients.get(&<[u8; 32]>::from(Sha256::digest(token.trim()))));
-        let message = "this node needs `Authorization: Bearer TOKEN`; ask its operator for a token";
-        client.cloned().ok_or_else(|| Failure::new(ErrorCode::Unauthorized, message))
+    fn client_of(&self, request: &Request<Incoming>) -> Option<Arc<Client>> {
+        let (kind, token) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        let client = self.clients.get(&<[u8; 32]>::from(Sha256::digest(token.trim())));
+        client.filter(|_| kind.eq_ignore_ascii_case("bearer")).cloned()
     }
 }

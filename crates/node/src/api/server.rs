@@ -1,7 +1,6 @@
 //! Connections: HTTP/1.1 and HTTP/2, with TLS or without, bounded in number and closed when they are not in use.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::net::IpAddr;
 use std::path::Path;
 use std::pin::pin;
@@ -21,7 +20,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use trellis_client::api::MAX_WAIT_MS;
 
-use super::gate::{Gate, InUse, MAX_REQUESTS};
+use super::gate::{Gate, Line, MAX_REQUESTS};
 use super::{ApiConfig, ApiConfigError};
 use crate::NodeError;
 
@@ -96,15 +95,15 @@ impl Shared {
     }
 
     async fn serve(self: &Arc<Shared>, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-        let in_use = InUse::default();
+        let line = Arc::new(Line::default());
         let service = service_fn(|request| {
-            let (shared, in_use) = (self.clone(), in_use.clone());
-            async move { Ok::<_, Infallible>(shared.gate.serve(shared.router.clone(), request, in_use).await) }
+            let (shared, line) = (self.clone(), line.clone());
+            async move { shared.gate.serve(shared.router.clone(), request, line).await }
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         let mut patience = OPENING;
         while timeout(patience, connection.as_mut()).await.is_err() {
-            if !in_use.swap(false, Ordering::Relaxed) {
+            if !line.in_use.swap(false, Ordering::Relaxed) {
                 connection.as_mut().graceful_shutdown();
                 _ = timeout(CLOSING, connection).await;
                 return;

@@ -64,9 +64,9 @@ pub(super) async fn submit_many(
     let body = if inquiry.is_over() {
         Body::from(first)
     } else {
-        Body::from_stream(stream::unfold((Some(first), inquiry, pass), async |(first, mut inquiry, pass)| {
+        Body::from_stream(stream::unfold((Some(first), inquiry), async |(first, mut inquiry)| {
             let lines = if let Some(first) = first { first } else { next_lines(&mut inquiry).await };
-            (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, inquiry, pass)))
+            (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, inquiry)))
         }))
     };
     Ok(([(CONTENT_TYPE, const { axum::http::HeaderValue::from_static(LINES) })], body).into_response())

@@ -10,9 +10,9 @@ use crate::index::{Entry, Index, IndexError, Order, Reader};
 fn indexed() -> (Chain, Running, tempfile::TempDir) {
     let (mut chain, folder) = (Chain::new(1, 100), tempfile::tempdir().unwrap());
     let running = Running::start(folder.path(), &chain);
-    for ledger in 1..=40 {
-        chain.close([6, 0, 3, 100, 5, 4, 2, 7][ledger % 8]);
-        if ledger <= 32 || ledger == 40 {
+    for ledger in 1..=88 {
+        chain.close(if ledger % 40 == 3 { 150 } else { ledger % 8 });
+        if ledger <= 80 || ledger == 88 {
             running.catch_up(&chain);
         }
     }
@@ -38,7 +38,7 @@ pub fn assert_holdings_and_places(chain: &Chain, index: &Index, sequence: u64) {
 #[test]
 fn a_read_is_exact_for_the_ledger_that_it_names() {
     let (mut chain, running, _folder) = indexed();
-    for sequence in [0, 1, 2, 17, 17, 40, 5, 39] {
+    for sequence in [0, 1, 2, 17, 17, 88, 5, 87] {
         assert_holdings_and_places(&chain, &running.index, sequence);
     }
     chain.close(1);
