@@ -11,6 +11,7 @@ mod false_sealer;
 mod false_witness;
 mod flatterer;
 mod flooder;
+mod forger;
 mod garbler;
 mod lane_forker;
 mod meddler;
@@ -53,11 +54,12 @@ pub enum Lie {
     FalseWitness,
     Meddle,
     Scramble,
+    ForgeHistory,
     Stuff,
 }
 
 impl Lie {
-    pub const ALL: [Lie; 14] = [
+    pub const ALL: [Lie; 15] = [
         Lie::Equivocate,
         Lie::Withhold,
         Lie::Invalid,
@@ -71,6 +73,7 @@ impl Lie {
         Lie::FalseWitness,
         Lie::Meddle,
         Lie::Scramble,
+        Lie::ForgeHistory,
         Lie::Stuff,
     ];
 
@@ -88,6 +91,7 @@ impl Lie {
             Lie::Meddle => Box::new(meddler::Meddler::default()),
             Lie::Scramble => Box::new(scrambler::Scrambler::default()),
             Lie::Stuff => Box::new(stuffer::Stuffer::default()),
+            Lie::ForgeHistory => Box::new(forger::Forger::default()),
             Lie::FalseSeal => Box::new(false_sealer::FalseSealer),
             Lie::FalseWitness => Box::new(false_witness::FalseWitness::default()),
         }

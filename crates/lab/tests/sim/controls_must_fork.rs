@@ -77,3 +77,16 @@ fn the_promises_are_owed_to_the_right_nodes() {
     assert_eq!(intertwined(&tiers, nodes([0])), nodes(1..4));
     assert_eq!(intertwined(&tiers, nodes([1])), nodes([0, 2, 3, 4]));
 }
+
+#[test]
+fn forged_history_is_believed_when_the_forgers_satisfy_a_quorum_set_and_not_when_they_only_block_it() {
+    let forgers = |need| with_liars(0, Graph::flat(need, 5), &[(3, Lie::ForgeHistory), (4, Lie::ForgeHistory)]);
+    let believed = |need| {
+        let mut world = World::new(Plan { expect_too_much: true, ..forgers(need) });
+        world.begin(Fault::partition(&[1, 2], 5, true));
+        world.run_for(20_000).unwrap();
+        world.status(0).unwrap().counters.ledgers_fetched > 0
+    };
+    assert!(believed(3));
+    assert!(!believed(4));
+}

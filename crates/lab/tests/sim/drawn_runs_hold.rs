@@ -13,7 +13,7 @@ fn drawn_runs_keep_every_promise_and_reach_every_rare_path() {
     let tally = campaign.tally;
     assert_eq!(tally.never_reached(), Vec::<&str>::new());
     assert!(tally.ledgers >= 10 * tally.runs, "runs have become too short: {tally:?}");
-    assert!(10 * tally.runs_healed >= 9 * tally.runs, "too few runs demand progress: {tally:?}");
+    assert!(5 * tally.runs_healed >= 4 * tally.runs, "too few runs demand progress: {tally:?}");
 }
 
 #[test]

@@ -35,7 +35,9 @@ fn an_equivocating_leader_is_outlived_and_caught() {
 
 #[test]
 fn liars_that_can_block_the_honest_still_cannot_fork_them() {
-    for (seed, lie) in (0..).zip([Lie::Garble, Lie::Equivocate, Lie::Flatter, Lie::FalseSeal].repeat(2)) {
+    for (seed, lie) in
+        (0..).zip([Lie::Garble, Lie::Equivocate, Lie::Flatter, Lie::FalseSeal, Lie::ForgeHistory].repeat(2))
+    {
         let mut world = trellis_lab::sim::World::new(with_liars(seed, Graph::flat(4, 5), &[(3, lie), (4, lie)]));
         world.run_for(10_000).unwrap();
         world.begin(Fault::Cut { pairs: vec![(0, 1), (1, 0), (0, 2), (2, 0)], noticed: true });

@@ -12,8 +12,10 @@ fn a_disk_lost_after_any_statement_of_a_slot_leads_to_no_second_word_in_it() {
         play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
             let target = world.statements_of(0) + count;
             world.wait_for("the statements", |world| world.statements_of(0) >= target)?;
-            // The slot stays open until the node is back, so that it could speak in it again.
-            world.begin(Fault::Deaf { machines: (0..4).collect(), to: Topic::AcceptedCommits });
+            // The slot stays open until the node is back, so that it could speak in it again. If nobody has accepted
+            // a commit by then, the quorum's height is still the slot before.
+            let to = if count < 3 { Topic::CommitVotes } else { Topic::AcceptedCommits };
+            world.begin(Fault::Deaf { machines: (0..4).collect(), to });
             world.restart([0], Aftermath::Empty);
             world.wait_for("amnesia", |world| world.is_at(0, Stage::Amnesia))?;
             world.run_for(3_000)?;
