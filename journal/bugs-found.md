@@ -10,6 +10,7 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
 | Nodes that need each other, and fell more than three ledgers behind together, never came back. No seals could prove history to any of them, and the bodies that they needed to go slot by slot had left their peers' memory. They now fetch a slot's body from history, and ask for its seals at once. | Seed 2018: three of eight nodes stayed at ledger 10 while the rest reached 420 | `nodes_that_need_each_other_catch_up_together` |
 | A node refused payments when three ledgers behind, however fresh its tip. Where ledgers come faster than a round trip, a distant node refused them for ever. | Seed 3863 | `a_watcher_that_is_several_ledgers_of_distance_away_still_takes_payments` |
 | Relaying was free for the source and cost the relay its credit with each receiver. Once relays went both ways, a liar could have had every honest node pass its flood to every other, until they dropped each other's batches. The source now pays. | Reading the fix for the starved lane | `a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for` |
+| A relay could pass on only the seals that it held, and it takes none for ledgers far behind its tip. Two lagging nodes that needed each other, and had no link, waited for ever. The relay now asks for the seal. | Seed 3735 | `nodes_that_need_each_other_catch_up_together_also_through_relays` |
 
 ## Alarms that were the simulator's own fault
 

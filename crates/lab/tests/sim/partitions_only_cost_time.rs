@@ -63,12 +63,29 @@ fn the_lane_of_a_validator_with_one_link_left_reaches_the_next_few_ledgers() {
     });
 }
 
+/// Three firms that need only each other, and three that need everyone.
+fn dependent_firms() -> Graph {
+    let (top, outer) = (TrustSet::of_firms(3, ["f0", "f1", "f2"]), ["f0", "f1", "f2", "f3", "f4", "f5"]);
+    Graph::new("dependent", [vec![(1, top); 3], vec![(1, TrustSet::of_firms(6, outer)); 3]].concat())
+}
+
+#[test]
+fn nodes_that_need_each_other_catch_up_together_also_through_relays() {
+    for (seed, noticed) in (0..4).zip([true, false].repeat(2)) {
+        play(Plan::calm(seed, dependent_firms()), |world| {
+            let away = world.begin(crash(3..6, Aftermath::Synced));
+            world.close_ledgers(30)?;
+            world.begin(apart(3, [4, 5], noticed));
+            world.end(away);
+            world.demand_progress(nodes(0..6)).map(drop)
+        });
+    }
+}
+
 #[test]
 fn nodes_that_need_each_other_catch_up_together() {
-    let (top, outer) = (TrustSet::of_firms(3, ["f0", "f1", "f2"]), ["f0", "f1", "f2", "f3", "f4", "f5"]);
-    let firms = [vec![(1, top); 3], vec![(1, TrustSet::of_firms(6, outer)); 3]].concat();
     for seed in BOTH_PROTOCOLS {
-        play(Plan::calm(seed, Graph::new("dependent", firms.clone())), |world| {
+        play(Plan::calm(seed, dependent_firms()), |world| {
             world.begin(crash(3..6, Aftermath::Synced));
             world.close_ledgers(30)?;
             world.heal()

@@ -88,6 +88,24 @@ impl Replica {
         }
         if !unheard.is_empty() {
             self.serve_seals(from, slot)?;
+            self.fetch_late_seals(slot, unheard, heard)?;
+        }
+        Ok(())
+    }
+
+    /// A node that closed a ledger long after us sent its seal when we had stopped listening. The asker may need just
+    /// that one, so we have it said again, and it is relayed when it comes.
+    fn fetch_late_seals(&mut self, slot: u64, unheard: &[PublicKey], heard: NodeSet) -> Result<(), Halt> {
+        if slot >= self.tip() {
+            return Ok(());
+        }
+        let (sealed, roster) = (self.seals(slot)?, &self.seat.roster);
+        let sealed: NodeSet = sealed.iter().filter_map(|seal| roster.validator(&seal.signer)).collect();
+        let unheard: NodeSet = unheard.iter().filter_map(|key| roster.validator(key)).collect();
+        let late = (unheard & heard) - sealed;
+        if !late.is_empty() {
+            self.seals.want(slot);
+            self.send_to(late, Message::Waiting { slot, unheard: Vec::new() });
         }
         Ok(())
     }
