@@ -140,7 +140,8 @@ impl Replica {
 
     fn on_message(&mut self, now: Now, from: PublicKey, message: Message) -> Result<(), Halt> {
         self.peers.heard_from(now, &from);
-        if !self.peers.charge(now, &from, Cost::of(&message)) {
+        let charge = if self.is_for_others(&from, &message) { Peers::charge_if_spare } else { Peers::charge };
+        if !charge(&mut self.peers, now, &from, Cost::of(&message)) {
             return Ok(());
         }
         match message {
@@ -167,6 +168,19 @@ impl Replica {
             Message::HistoryReply(reply) => self.on_history(now, from, *reply)?,
         }
         Ok(())
+    }
+
+    /// Whether some third node, or a client, may have made `from` send this. Otherwise a liar could spend the credit
+    /// that one honest node has with another, whose batches and proposals would then be dropped.
+    fn is_for_others(&self, from: &PublicKey, message: &Message) -> bool {
+        match message {
+            Message::Ask { asker, .. } => asker != from,
+            Message::Testimony(testimony) => testimony.witness != *from || testimony.asker != self.key,
+            Message::Proposal(Proposal { value, .. }) => value.proposer != *from && !self.open.is_fetching(value),
+            Message::Batch(batch) => batch.lane() != *from && !self.open.missing.contains(&batch.hash()),
+            Message::WantSeals(_) => true,
+            _ => false,
+        }
     }
 
     /// Whatever we sent while the link was down is lost, so the peer gets all that still matters.

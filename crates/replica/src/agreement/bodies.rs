@@ -3,7 +3,7 @@
 //! We vote for a value only when its proposal and every batch are in our log, and synced. So whatever a quorum votes
 //! for, some honest node can still supply after any power cut.
 
-use trellis_ledger::{Batch, Hash, Ledger, Proposal, PublicKey};
+use trellis_ledger::{Batch, Hash, Ledger, Proposal, PublicKey, Value};
 
 use super::OpenSlot;
 use super::closing::LAST_LEDGERS;
@@ -46,6 +46,10 @@ impl OpenSlot {
         self.bodies.values().filter(|body| body.proposal.value.proposer == *proposer).count()
     }
 
+    pub fn is_fetching(&self, value: &Value) -> bool {
+        self.fetches.contains_key(&value.hash())
+    }
+
     /// When the leader that we follow made its proposal, by its own clock.
     pub fn proposed_close_time_ms(&self) -> Option<u64> {
         self.bodies.values().filter(|body| body.is_valid()).map(|body| body.proposal.value.close_time_ms).max()
@@ -62,7 +66,7 @@ impl Replica {
         }
         if value.sequence > self.open.sequence && proposer == *from && self.seat.roster.validator(from).is_some() {
             self.early_proposals.insert(proposer, proposal);
-        } else if has_room || self.open.fetches.contains_key(&value.hash()) {
+        } else if has_room || self.open.is_fetching(value) {
             self.admit_proposal(now, proposal);
         }
     }

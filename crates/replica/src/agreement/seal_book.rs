@@ -28,6 +28,7 @@ pub(crate) struct SealBook {
     pages: BTreeMap<u64, Page>,
     wanted: VecDeque<u64>,
     pub(super) saved_ms: u64,
+    pub(super) next_asking_ms: u64,
 }
 
 impl SealBook {

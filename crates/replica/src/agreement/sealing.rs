@@ -16,6 +16,8 @@ use crate::{Effect, Evidence, Halt, Message, Now, Replica};
 
 /// Seals trickle in, and go to the log together this often.
 const SAVE_EVERY_MS: u64 = 1_000;
+/// However many clients want receipts, our peers hear of it no more often than this.
+const ASKING_GAP_MS: u64 = 20;
 
 impl OpenSlot {
     pub(super) fn count_seal(&mut self, seat: &Seat, header: &Header, seal: &Seal) {
@@ -44,7 +46,7 @@ impl Replica {
             }
             // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it.
             if seal.signer == *from
-                || self.peers.charge(now, from, Cost::SIGNATURE) && seal.is_for(&self.network, header)
+                || self.peers.charge_if_spare(now, from, Cost::SIGNATURE) && seal.is_for(&self.network, header)
             {
                 self.seals.insert(header, hash, *seal);
                 if header.sequence == self.open.sequence {
@@ -107,8 +109,17 @@ impl Replica {
         Ok(all.map(|seal| (seal.signer, seal)).collect::<BTreeMap<_, _>>().into_values().collect())
     }
 
-    /// Asks those whom we trust for their seals on a ledger, as when we hold too few for a receipt.
+    /// For a client whose receipt lacks seals. It may do nothing, so call it again for as long as they are lacking.
     pub fn want_seals(&mut self, now: Now, sequence: u64) -> Result<(), Halt> {
+        if now.steady_ms < self.seals.next_asking_ms {
+            return Ok(());
+        }
+        self.seals.next_asking_ms = now.steady_ms + ASKING_GAP_MS;
+        self.ask_for_seals(now, sequence)
+    }
+
+    /// Asks those whom we trust for their seals on a ledger.
+    pub(crate) fn ask_for_seals(&mut self, now: Now, sequence: u64) -> Result<(), Halt> {
         self.seals.want(sequence);
         let trusted = self.seat.me.map_or(NodeSet::EMPTY, |me| self.seat.roster.fbas().quorum_set(me).members());
         // One more peer, drawn afresh, in case those are out of reach or we have no quorum set yet.

@@ -2,13 +2,16 @@
 
 use trellis_ledger::PublicKey;
 
-use crate::peers::Cost;
+use crate::peers::{Cost, Peers};
 use crate::{Envelope, Evidence, JournalEntry, Message, Now, Replica, Vote};
 
 impl Replica {
     pub(crate) fn on_statement(&mut self, now: Now, from: &PublicKey, envelope: Envelope) {
         if envelope.node == self.key {
-            return self.on_own_statement(now, from, &envelope);
+            if self.peers.charge(now, from, Cost::SIGNATURE) {
+                self.on_own_statement(now, &envelope);
+            }
+            return;
         }
         let direct = envelope.node == *from;
         if direct {
@@ -26,8 +29,9 @@ impl Replica {
         // The link has already proved who sent a statement of its own. Its signature matters only to third parties,
         // and is checked by whoever gets it relayed, or keeps it as evidence.
         let proven = direct && !self.config.tuning.verify_direct_statements;
+        let charge = if direct { Peers::charge } else { Peers::charge_if_spare };
         if envelope.statement.check().is_err()
-            || !(proven || self.peers.charge(now, from, Cost::SIGNATURE) && envelope.is_signed(&self.network))
+            || !(proven || charge(&mut self.peers, now, from, Cost::SIGNATURE) && envelope.is_signed(&self.network))
         {
             return;
         }
@@ -45,7 +49,7 @@ impl Replica {
 
     pub(super) fn weigh_evidence(&mut self, now: Now, from: &PublicKey, evidence: Evidence) {
         let is_news = evidence.is_contradiction() && !self.memory.journal().evidence.contains_key(&evidence.liar());
-        if is_news && self.peers.charge(now, from, Cost::SIGNATURE) && evidence.holds(&self.network) {
+        if is_news && self.peers.charge_if_spare(now, from, Cost::SIGNATURE) && evidence.holds(&self.network) {
             tracing::warn!(liar = %evidence.liar(), slot = evidence.slot(), "a validator contradicted itself");
             self.memory.record(JournalEntry::Evidence(Box::new(evidence)));
         }

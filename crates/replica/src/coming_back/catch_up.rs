@@ -167,7 +167,7 @@ impl Replica {
         self.on_seals(now, &from, &last, seals)?;
         self.prove_headers(now);
         if !self.catch_up.is_replaying() {
-            self.want_seals(now, last.sequence)?;
+            self.ask_for_seals(now, last.sequence)?;
         }
         Ok(())
     }

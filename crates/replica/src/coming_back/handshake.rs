@@ -198,8 +198,9 @@ impl Replica {
             }
             return;
         }
+        // A testimony's cost covers this check, so that its height can never count while what it shows goes unread.
         if let Some(shown) = testimony.heard.as_ref().filter(|shown| shown.node == self.key) {
-            self.on_own_statement(now, from, shown);
+            self.on_own_statement(now, shown);
         }
         // A witness of a later map than ours is remembered only if it is on the link itself, which bounds their number.
         let vouched =

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use trellis_ledger::PublicKey;
 use trellis_scp::Value;
 
-use crate::peers::Cost;
 use crate::{Envelope, Journal, JournalEntry, Now, Replica, Storage, StorageError, Vote};
 
 pub(crate) struct Memory {
@@ -85,7 +84,7 @@ impl Replica {
 
     /// A peer shows us a statement under our own key. If it is not one that we remember, our disk is old, or the key is
     /// in use on another machine.
-    pub(crate) fn on_own_statement(&mut self, now: Now, from: &PublicKey, shown: &Envelope) {
+    pub(crate) fn on_own_statement(&mut self, now: Now, shown: &Envelope) {
         let journal = self.memory.journal();
         let remembered = journal.vote.as_ref().is_some_and(|vote| {
             let ours = &vote.envelope;
@@ -96,7 +95,7 @@ impl Replica {
         if remembered || shown.slot <= forgiven.max(self.handshake.forgotten_slot) || self.is_out_of_reach(shown.slot) {
             return;
         }
-        if self.peers.charge(now, from, Cost::SIGNATURE) && shown.is_signed(&self.network) {
+        if shown.is_signed(&self.network) {
             tracing::warn!(
                 slot = shown.slot,
                 "a peer holds a statement of ours that our journal lacks; not voting until past it"
