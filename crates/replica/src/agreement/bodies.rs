@@ -111,7 +111,8 @@ impl Replica {
             }
             let (held, missing) = self.pool.sort_out(&body.proposal.manifest);
             let ahead_ms = body.proposal.value.close_time_ms.saturating_sub(now.wall_ms + MOST_AHEAD_MS);
-            if !missing.is_empty() && held <= self.genesis.charter.max_ledger_bytes {
+            // A rule that some of the batches break, all of them break. Fetching on would let a leader fill our memory.
+            if !missing.is_empty() && self.state.check_manifest(&self.genesis, &held).is_ok() {
                 self.fetch(now, value, missing);
             } else if self.open.scp.externalized() == Some(wanted)
                 || self.is_due(now, now.steady_ms.saturating_add(ahead_ms))
@@ -122,7 +123,7 @@ impl Replica {
         Ok(validated)
     }
 
-    /// Settles whether a body is valid, once we hold all of it or more of it than a ledger can have.
+    /// Settles whether a body is valid, once we hold all of it, or enough to see that it is not.
     pub(super) fn validate(&mut self, value: &Hash) -> Result<bool, Halt> {
         let Some(body) = self.open.bodies.get_mut(value).filter(|body| body.valid.is_none()) else { return Ok(false) };
         self.pool.authenticate(&self.network);

@@ -90,6 +90,8 @@ fn scp_config(seat: &Seat, tuning: &Tuning, voting: bool) -> trellis_scp::Config
 impl Replica {
     /// Takes the open slot as far as it can go. Returns whether that closed a ledger, and so opened another slot.
     pub(crate) fn step_slot(&mut self, now: Now) -> Result<bool, Halt> {
+        // Batches that are listed here get past every budget, so each turn lists them afresh.
+        self.open.missing.clear();
         // Once seals have proved this slot's ledger we say no more in it, since that proof may have counted on us.
         if !self.can_follow_slots() || self.catch_up.is_replaying() {
             return Ok(false);

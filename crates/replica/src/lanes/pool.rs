@@ -73,16 +73,16 @@ impl Pool {
         self.lane_bytes.get(lane).copied().unwrap_or(0)
     }
 
-    /// How many bytes of `manifest` we hold, and which of its batches we lack.
-    pub fn sort_out(&self, manifest: &[Hash]) -> (u64, Vec<Hash>) {
-        let (mut bytes, mut missing) = (0, Vec::new());
+    /// Those of `manifest`'s batches that we hold, and those that we lack.
+    pub fn sort_out(&self, manifest: &[Hash]) -> (Vec<Batch>, Vec<Hash>) {
+        let (mut held, mut missing) = (Vec::new(), Vec::new());
         for hash in manifest {
             match self.get(hash) {
-                Some(batch) => bytes += batch.size() as u64,
+                Some(batch) => held.push(batch.clone()),
                 None => missing.push(*hash),
             }
         }
-        (bytes, missing)
+        (held, missing)
     }
 
     /// `manifest`'s batches, if we hold them all and have found them authentic.
