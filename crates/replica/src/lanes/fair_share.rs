@@ -7,6 +7,7 @@ use std::collections::BinaryHeap;
 use trellis_ledger::{Batch, Charter, Hash, MAX_MANIFEST_BATCHES, State};
 
 use super::Pool;
+use super::pool::weight;
 
 impl Pool {
     /// `luck` breaks ties, so that no firm always goes last.
@@ -18,12 +19,12 @@ impl Pool {
         let (mut manifest, mut room) = (Vec::new(), charter.max_ledger_bytes);
         while let Some(Reverse((served, turn, firm))) = least_served.pop() {
             let Some(batch) = queues[firm].pop() else { continue };
-            let size = batch.size() as u64;
+            let (size, served) = (batch.size() as u64, served + weight(batch));
             // A firm whose next batch does not fit is done: taking a later one would pass that one by for good.
-            if size <= room && served + size <= charter.max_firm_bytes && manifest.len() < MAX_MANIFEST_BATCHES {
+            if size <= room && served <= charter.max_firm_bytes && manifest.len() < MAX_MANIFEST_BATCHES {
                 manifest.push(batch.hash());
                 room -= size;
-                least_served.push(Reverse((served + size, turn, firm)));
+                least_served.push(Reverse((served, turn, firm)));
             }
         }
         manifest

@@ -11,6 +11,13 @@ use crate::peers::Peers;
 /// A lane with this many more bad ledgers than good ones lately is left out of our proposals.
 const STRIKES_TO_PASS_OVER: u32 = 3;
 const MOST_STRIKES: u32 = 8;
+const LEAST_WEIGHT_BYTES: u64 = 4 << 10;
+
+/// What a batch counts as in budgets and shares. Each costs a message, a signature and a place in the manifest, so
+/// an empty one must not be nearly free.
+pub(super) fn weight(batch: &Batch) -> u64 {
+    (batch.size() as u64).max(LEAST_WEIGHT_BYTES)
+}
 
 pub(super) struct Held {
     pub batch: Batch,
@@ -35,7 +42,7 @@ pub(crate) struct Pool {
 
 impl Pool {
     pub(super) fn insert(&mut self, held: Held) {
-        let (lane, size) = (held.batch.lane(), held.batch.size() as u64);
+        let (lane, size) = (held.batch.lane(), weight(&held.batch));
         if self.held.insert(held.batch.hash(), held).is_none() {
             *self.lane_bytes.entry(lane).or_default() += size;
             self.bytes += size;

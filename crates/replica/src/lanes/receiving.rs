@@ -8,8 +8,6 @@ use crate::{Effect, Halt, LOOSE_BATCH_LEDGERS, Message, Now, Replica};
 /// In ledgers' worth: one being agreed, one filling, and as much again for a slot that runs late.
 const POOL_LEDGERS: u64 = 4;
 const FIRM_LEDGERS: u64 = 2;
-/// Tiny batches cost more than their bytes, so their number has a bound of its own.
-const MOST_BATCHES: usize = 1 << 16;
 /// With a blocking set this far ahead, live batches would be in history by the time that we needed them.
 const FAR_BEHIND: u64 = 8;
 
@@ -48,7 +46,7 @@ impl Replica {
         let Some(author) = roster.validator(&batch.lane()) else { return false };
         let firm_bytes: u64 = roster.firm(author).validators().map(|node| self.pool.bytes_of(&node.key)).sum();
         let pool_bytes = POOL_LEDGERS * charter.max_ledger_bytes;
-        let room_to_spare = self.pool.bytes() < pool_bytes && self.pool.held.len() < MOST_BATCHES;
+        let room_to_spare = self.pool.bytes() < pool_bytes;
         let budget = if room_to_spare { u64::MAX } else { pool_bytes / roster.map().firms.len() as u64 / 2 };
         firm_bytes < budget.min(FIRM_LEDGERS * charter.max_firm_bytes)
             && batch.number() > self.state.lane_tip(&batch.lane())
