@@ -135,6 +135,7 @@ impl Replica {
             self.must_sync_log |= self.seat.validator().is_some();
             self.open.scp.validated(trellis_scp::Value(value.0));
             // The signatures get checked while the votes go round.
+            self.effects.extend(self.pool.take_put_off(&body.proposal.manifest).into_iter().map(Effect::Check));
             self.effects.push(Effect::HurryChecks);
         }
         Ok(valid)

@@ -128,6 +128,7 @@ impl Replica {
         self.pool.insert(Held {
             batch,
             checked,
+            check_put_off: false,
             authentic: Some(true),
             kept_at: self.tip(),
             delivered_ms: Some(now.steady_ms),

@@ -11,6 +11,8 @@ use crate::peers::Peers;
 /// A lane with this many more bad ledgers than good ones lately is left out of our proposals.
 const STRIKES_TO_PASS_OVER: u32 = 3;
 const MOST_STRIKES: u32 = 8;
+/// No honest lane ever carries a bad signature, and a bad one costs many times as much to check as a good one.
+const STRIKES_FOR_A_BAD_SIGNATURE: u32 = 64;
 const LEAST_WEIGHT_BYTES: u64 = 4 << 10;
 
 /// What a batch counts as in budgets and shares. Each costs a message, a signature and a place in the manifest, so
@@ -22,6 +24,8 @@ pub(super) fn weight(batch: &Batch) -> u64 {
 pub(super) struct Held {
     pub batch: Batch,
     pub checked: Option<Vec<Checked>>,
+    /// Its lane is passed over, so its payments are not checked unless a valid proposal lists it.
+    pub check_put_off: bool,
     /// Whether its author's signature is good. `None` while we have only the word of the author's link for it.
     pub authentic: Option<bool>,
     /// The tip when it went into the log.
@@ -66,6 +70,15 @@ impl Pool {
             held.authentic = Some(authentic);
             self.spoiled.extend((!authentic).then(|| held.batch.lane()));
         }
+    }
+
+    /// Those of `manifest`'s batches whose checks were put off, and must begin now.
+    pub fn take_put_off(&mut self, manifest: &[Hash]) -> Vec<Batch> {
+        let put_off = |hash| {
+            let held = self.held.get_mut(hash)?;
+            std::mem::take(&mut held.check_put_off).then(|| held.batch.clone())
+        };
+        manifest.iter().filter_map(put_off).collect()
     }
 
     pub fn get(&self, hash: &Hash) -> Option<&Batch> {
@@ -119,13 +132,14 @@ impl Pool {
 
     /// Strikes each lane that carried a bad signature, or had a batch in `ledger` that it never sent us.
     pub fn judge_lanes(&mut self, ledger: &Ledger, peers: &Peers) {
-        let mut struck = std::mem::take(&mut self.spoiled);
         let undelivered = |batch: &&Batch| self.held.get(&batch.hash()).is_some_and(|held| held.delivered_ms.is_none());
-        struck.extend(ledger.batches.iter().filter(undelivered).map(Batch::lane).filter(|lane| peers.is_linked(lane)));
-        for lane in &struck {
-            let strikes = self.strikes.entry(*lane).or_default();
-            *strikes = (*strikes + 1).min(MOST_STRIKES) + 1;
+        let lanes = ledger.batches.iter().filter(undelivered).map(Batch::lane);
+        for lane in lanes.filter(|lane| peers.is_linked(lane)).collect::<BTreeSet<_>>() {
+            let strikes = self.strikes.entry(lane).or_default();
+            *strikes += 1 + u32::from(*strikes < MOST_STRIKES);
         }
+        let spoiled = std::mem::take(&mut self.spoiled);
+        self.strikes.extend(spoiled.into_iter().map(|lane| (lane, STRIKES_FOR_A_BAD_SIGNATURE)));
         self.strikes.retain(|_, strikes| {
             *strikes -= 1;
             *strikes > 0

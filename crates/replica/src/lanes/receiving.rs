@@ -28,9 +28,11 @@ impl Replica {
                 self.relay_body(now, from, batch.size(), || Message::Batch(batch.clone()));
             }
             self.storage.keep_batch(&batch)?;
-            self.effects.push(Effect::Check(batch.clone()));
+            let check_put_off = self.pool.passes_over(&batch.lane());
+            self.effects.extend((!check_put_off).then(|| Effect::Check(batch.clone())));
             self.pool.insert(Held {
                 batch,
+                check_put_off,
                 checked: None,
                 authentic: (!direct).then_some(true),
                 kept_at: self.tip(),
@@ -59,7 +61,14 @@ impl Replica {
                 self.lane.numbered_up_to(batch.number());
             }
             self.effects.push(Effect::Check(batch.clone()));
-            self.pool.insert(Held { batch, checked: None, authentic: None, kept_at, delivered_ms: None });
+            self.pool.insert(Held {
+                batch,
+                checked: None,
+                check_put_off: false,
+                authentic: None,
+                kept_at,
+                delivered_ms: None,
+            });
         }
     }
 }
