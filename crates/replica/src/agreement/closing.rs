@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::{Applied, Batch, Checked, Hash, Ledger, Proposal};
+use trellis_ledger::{Applied, Batch, Checked, Hash, Ledger, Proposal, PublicKey};
 
 use super::OpenSlot;
 use crate::seat::Seat;
@@ -79,9 +79,7 @@ impl Replica {
         if first_key != winner && late && self.fit_leaders().contains(first) {
             self.bench.add(first_key, sequence, "it missed its turn to lead");
         }
-        let overlooked = self.pool.overlooked(ledger, arrived_ms.saturating_sub(SURELY_ARRIVED_MS));
-        let size: u64 = ledger.batches.iter().map(|batch| batch.size() as u64).sum();
-        if overlooked > size && size < self.genesis.charter.max_firm_bytes / 2 {
+        if self.left_out_too_much(ledger, arrived_ms) {
             self.bench.add(winner, sequence, "its ledger left out most of what was waiting");
         } else if self.open.proposals_by(&winner) == 1 {
             self.bench.pardon(&winner);
@@ -91,6 +89,29 @@ impl Replica {
                 self.bench.add(proposer, sequence, "it made two proposals for one slot");
             }
         }
+        self.bench.keep_at_most(self.seat.roster.validators().len() / 2, sequence);
+    }
+
+    /// The leader's own firm counts for nothing, or it could pad its ledger. Nor do the firms that had most left out,
+    /// as many as may be lying, since a liar can send its batches to everyone but the leader.
+    fn left_out_too_much(&self, ledger: &Ledger, arrived_ms: u64) -> bool {
+        let (roster, charter) = (&self.seat.roster, &self.genesis.charter);
+        let firm_of = |key: &PublicKey| roster.id(key).map(|node| roster.firm_index(node));
+        let leading = firm_of(&ledger.proposal.value.proposer);
+        let by_firm = |batches: &mut dyn Iterator<Item = &Batch>| {
+            let mut bytes = vec![0; roster.map().firms.len()];
+            for batch in batches {
+                if let Some(firm) = firm_of(&batch.lane()).filter(|firm| Some(*firm) != leading) {
+                    bytes[firm] += batch.size() as u64;
+                }
+            }
+            bytes
+        };
+        let taken: u64 = by_firm(&mut ledger.batches.iter()).iter().sum();
+        let mut overlooked = by_firm(&mut self.pool.overlooked(ledger, arrived_ms.saturating_sub(SURELY_ARRIVED_MS)));
+        overlooked.sort_unstable();
+        let surely: u64 = overlooked.iter().rev().skip(charter.safety_margin.max(1) as usize).sum();
+        surely > taken && taken < charter.max_firm_bytes / 2
     }
 
     /// Takes in a ledger that `state` has just applied, agreed or fetched, and opens the next slot.

@@ -62,6 +62,13 @@ impl Bench {
         self.0.remove(leader);
     }
 
+    /// Lets off those whose time is nearest its end. A liar who got every honest leader benched would lead every slot.
+    pub(super) fn keep_at_most(&mut self, most: usize, sequence: u64) {
+        let mut serving: Vec<&mut Sentence> = self.0.values_mut().filter(|it| it.until > sequence).collect();
+        serving.sort_by_key(|sentence| sentence.until);
+        serving.into_iter().rev().skip(most).for_each(|sentence| sentence.until = sequence);
+    }
+
     pub fn benched(&self, sequence: u64) -> impl Iterator<Item = (&PublicKey, &'static str)> {
         self.0.iter().filter(move |(_, sentence)| sentence.until > sequence).map(|(key, sentence)| (key, sentence.why))
     }

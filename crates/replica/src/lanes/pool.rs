@@ -154,14 +154,15 @@ impl Pool {
         self.strikes.keys().filter(|lane| self.passes_over(lane))
     }
 
-    /// How many bytes `ledger` left out, of good lanes, that had reached us by `since_ms`.
-    pub fn overlooked(&self, ledger: &Ledger, since_ms: u64) -> u64 {
-        let taken: BTreeSet<&Hash> = ledger.proposal.manifest.iter().collect();
-        let waiting = self.held.iter().filter(|(hash, held)| {
+    /// The batches that `ledger` left out, of good lanes, that had reached us by `since_ms`.
+    pub fn overlooked(&self, ledger: &Ledger, since_ms: u64) -> impl Iterator<Item = &Batch> {
+        let taken: BTreeSet<Hash> = ledger.proposal.manifest.iter().copied().collect();
+        let sequence = ledger.header.sequence;
+        let waiting = self.held.iter().filter(move |(hash, held)| {
             // Only a batch's first ledger counts. Otherwise a lane that leaders rightly pass over would count against them.
-            let is_new = held.kept_at + 1 == ledger.header.sequence && !self.strikes.contains_key(&held.batch.lane());
+            let is_new = held.kept_at + 1 == sequence && !self.strikes.contains_key(&held.batch.lane());
             is_new && !taken.contains(hash) && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms)
         });
-        waiting.map(|(_, held)| held.batch.size() as u64).sum()
+        waiting.map(|(_, held)| &held.batch)
     }
 }
