@@ -25,6 +25,8 @@ pub enum JournalEntry {
     /// Whatever it forgot was in slots up to this one, so it may sign above.
     Fence(u64),
     Evidence(Box<Evidence>),
+    /// This key has left the trust map, so nothing that it said need be kept.
+    Retired(PublicKey),
 }
 
 /// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
@@ -46,6 +48,7 @@ impl Journal {
             JournalEntry::Amnesia => self.amnesia = true,
             JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, slot),
             JournalEntry::Evidence(evidence) => drop(self.evidence.insert(evidence.liar(), *evidence)),
+            JournalEntry::Retired(key) => drop((self.heard.remove(&key), self.evidence.remove(&key))),
         }
     }
 }

@@ -130,6 +130,8 @@ impl Replica {
         if self.state.roster().hash() != self.seat.roster.hash() {
             self.seat = Seat::new(self.state.roster().clone(), &self.key);
             self.peers.renumber(&self.seat.roster);
+            let is_member = |key: &PublicKey| self.seat.roster.id(key).or(self.tip_roster.id(key)).is_some();
+            self.memory.forget_retired(ledger.header.sequence, is_member);
             self.effects.push(Effect::Roster(self.seat.roster.clone()));
         }
         self.recent.push(&ledger.header, applied.confirmations, &self.genesis.charter);

@@ -7,6 +7,9 @@ use trellis_scp::Value;
 
 use crate::{Envelope, Journal, JournalEntry, Now, Replica, Storage, StorageError, Vote};
 
+/// Evidence is worth keeping after its liar has changed keys, but not without a bound.
+const MOST_RETIRED_LIARS: usize = 4;
+
 pub(crate) struct Memory {
     journal: Journal,
     /// Entries that must be on disk before this turn's effects leave.
@@ -41,6 +44,20 @@ impl Memory {
     pub fn hear(&mut self, envelope: Envelope) {
         self.heard_anew.insert(envelope.node);
         self.journal.apply(JournalEntry::Heard(envelope));
+    }
+
+    /// A firm can change keys every few ledgers, and a journal that outgrows its file is written whole for every vote.
+    pub fn forget_retired(&mut self, tip: u64, is_member: impl Fn(&PublicKey) -> bool) {
+        // Behind our own journal, we have yet to reach the maps that it knows of.
+        if tip < self.last_slot() {
+            return;
+        }
+        let Journal { heard, evidence, .. } = &self.journal;
+        let liars = evidence.keys().filter(|key| !is_member(key)).skip(MOST_RETIRED_LIARS);
+        let others = heard.keys().filter(|key| !is_member(key) && !evidence.contains_key(key));
+        for key in liars.chain(others).copied().collect::<Vec<_>>() {
+            self.record(JournalEntry::Retired(key));
+        }
     }
 
     pub fn write(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
