@@ -5,6 +5,7 @@ mod controls_must_fork;
 mod crashes_lose_nothing;
 mod drawn_runs_hold;
 mod liars_achieve_nothing;
+mod liars_cannot_spend_what_others_need;
 mod lost_memory_is_fenced;
 mod partitions_only_cost_time;
 mod speed_returns;
