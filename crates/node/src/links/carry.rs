@@ -20,6 +20,8 @@ use super::switchboard::{Link, Switchboard};
 const SMALLEST_CHARGE_BYTES: usize = 4 << 10;
 /// A peer that relays for a whole network of 250, with ledgers back to back, stays below this.
 const MAX_MESSAGES_PER_S: f64 = 2_000.0;
+/// By channel, each this many bytes count as one more message. Decoding and checking a long one is that much more work.
+const BYTES_A_MESSAGE: [usize; 3] = [1 << 10, 32 << 10, usize::MAX];
 const BURST: Duration = Duration::from_secs(2);
 /// Under an upload cap, peers take turns at this much each.
 const UPLOAD_TURN_BYTES: usize = 16 << 10;
@@ -73,11 +75,11 @@ async fn read(
     let share = Arc::new(Semaphore::new(channel.max_message_bytes()));
     let pace = Pace::new(MAX_MESSAGES_PER_S, BURST);
     loop {
-        pace.wait_for(1).await;
         let length = reader.read_u32_le().await? as usize;
         if length > channel.max_message_bytes() {
             return Err(LinkError::Protocol("a message longer than its channel allows"));
         }
+        pace.wait_for(1 + length / BYTES_A_MESSAGE[channel as usize]).await;
         switchboard.metrics.received_bytes.add(channel, LENGTH_BYTES + length);
         switchboard.metrics.received_messages.add(channel, 1);
         let mut body = (&mut reader).take(length as u64);

@@ -43,9 +43,11 @@ impl Keeper {
         name.unwrap_or_else(|| key.to_string())
     }
 
-    /// The key that the trust map lists at `address`.
+    /// The key that the trust map lists at `address`, unless it lists several: a firm can claim another's address.
     fn key_at(&self, address: &str) -> Option<PublicKey> {
-        nodes(&self.rosters.borrow()).find(|node| node.address == address).map(|node| node.key)
+        let roster = self.rosters.borrow();
+        let mut keys = nodes(&roster).filter(|node| node.address == address).map(|node| node.key);
+        keys.next().filter(|_| keys.next().is_none())
     }
 
     /// Keeps one dialler for each seed and each address in the map.

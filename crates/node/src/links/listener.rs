@@ -14,6 +14,7 @@ use trellis_ledger::PublicKey;
 
 use super::handshake::{Connection, HANDSHAKE_TIMEOUT, LinkError};
 use super::keeper::Keeper;
+use super::pace::Pace;
 use super::switchboard::Origin;
 
 /// One more pushes out the oldest, so strangers who connect and then stall cannot keep members out.
@@ -21,6 +22,9 @@ const MAX_HANDSHAKES: usize = 1_024;
 /// Strangers must not be able to fill the log either.
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_secs(1);
+/// A new link comes with fresh rations, and is sent our whole lane again. So a member cannot have one at will.
+const LINKS_PER_S: f64 = 1.0;
+const LINKS_BURST: Duration = Duration::from_secs(10);
 
 pub(super) fn bind(address: &str) -> io::Result<std::net::TcpListener> {
     let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
@@ -72,6 +76,7 @@ pub(super) async fn listen(keeper: &Arc<Keeper>, listener: std::net::TcpListener
         tasks: JoinSet::new(),
         oldest: VecDeque::new(),
         met: HashMap::new(),
+        paces: HashMap::new(),
         quiet_until: Instant::now(),
     };
     loop {
@@ -99,6 +104,8 @@ struct Porch<'a> {
     oldest: VecDeque<AbortHandle>,
     /// At most two connections of each member.
     met: HashMap<PublicKey, Vec<Connection>>,
+    /// How fast each member has been opening links.
+    paces: HashMap<PublicKey, Pace>,
     quiet_until: Instant,
 }
 
@@ -121,9 +128,17 @@ impl Porch<'_> {
         met.retain(|earlier| earlier.session == connection.session && earlier.channel != connection.channel);
         met.push(connection);
         match <[Connection; 3]>::try_from(met) {
-            Ok(connections) => self.keeper.open(connections, Origin::Accepted),
+            Ok(connections) if self.may_link(peer) => self.keeper.open(connections, Origin::Accepted),
+            Ok(_) => _ = self.keeper.switchboard.metrics.links_refused.inc(),
             Err(met) => drop(self.met.insert(peer, met)),
         }
+    }
+
+    fn may_link(&mut self, peer: PublicKey) -> bool {
+        // A key that was retired must not hold its sockets for good.
+        self.met.retain(|key, _| self.keeper.is_member(key));
+        self.paces.retain(|key, _| self.keeper.is_member(key));
+        self.paces.entry(peer).or_insert_with(|| Pace::new(LINKS_PER_S, LINKS_BURST)).allows_one()
     }
 
     fn refuse(&mut self, address: SocketAddr, error: LinkError) {

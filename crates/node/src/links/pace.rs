@@ -24,6 +24,15 @@ impl Pace {
         earned_at.duration_since(now + self.burst)
     }
 
+    /// Spends one if that needs no wait. A refusal costs nothing, so whoever slows down is soon let in again.
+    pub fn allows_one(&self) -> bool {
+        let is_spent = *self.earned_at.lock() > Instant::now() + self.burst;
+        if !is_spent {
+            self.spend(1);
+        }
+        !is_spent
+    }
+
     pub async fn wait_for(&self, amount: usize) {
         let wait = self.spend(amount);
         if !wait.is_zero() {

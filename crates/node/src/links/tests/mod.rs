@@ -1,3 +1,4 @@
+mod members_cannot_hog_links;
 mod only_members_get_links;
 mod peer;
 mod queues_are_bounded;

@@ -1,0 +1,46 @@
+use std::time::{Duration, Instant};
+
+use trellis_ledger::Hash;
+use trellis_replica::{Channel, Input, Message};
+
+use super::peer::{NETWORK, NOWHERE, Peer, free_address, key, linked_pair, roster};
+use crate::NodeConfig;
+use crate::inbox::Item;
+use crate::links::handshake::Handshaker;
+
+/// A busy machine only makes it take longer.
+#[test]
+fn long_messages_use_up_a_peers_rate_by_their_length() {
+    let ((one, mut two), began) = (linked_pair(), Instant::now());
+    for _ in 0..24 {
+        one.send(&two, Message::WantBatches(vec![Hash::default(); 8 << 10]));
+        two.next_message();
+    }
+    assert!(began.elapsed() > Duration::from_secs(1), "6 MiB of votes came in {:?}", began.elapsed());
+}
+
+#[test]
+fn a_member_that_dials_over_and_over_gets_a_few_links() {
+    let (address, began) = (free_address(), Instant::now());
+    let member = Peer::start(1, &roster(&[(1, &address), (2, NOWHERE)]));
+    let (runtime, handshaker) = (tokio::runtime::Runtime::new().unwrap(), Handshaker::new(NETWORK, &key(2)).unwrap());
+    for session in 0..100 {
+        let _held = Channel::ALL.map(|channel| runtime.block_on(handshaker.dial(&address, session, channel)));
+    }
+    let mut inputs = Vec::new();
+    member.inbox.take(Instant::now(), &mut inputs);
+    let links = inputs.iter().filter(|(item, _)| matches!(item, Item::Input(Input::LinkUp(_)))).count() as u64;
+    assert!((1..=12 + began.elapsed().as_secs()).contains(&links), "it got {links} links");
+}
+
+#[test]
+fn a_node_whose_address_another_has_claimed_is_still_dialled() {
+    let (ours, claimed) = (free_address(), free_address());
+    let mut config = NodeConfig::new(NETWORK);
+    config.links.listen = Some("127.0.0.1:0".parse().unwrap());
+    let map = roster(&[(1, &ours), (2, &claimed), (3, &claimed)]);
+    let (mut one, squatter) = (Peer::start(1, &map), Peer::configured(2, Some(map), &config));
+    one.until_linked(squatter.key);
+    let victim = Peer::start(3, &roster(&[(1, NOWHERE), (3, &claimed)]));
+    one.until_linked(victim.key);
+}
