@@ -47,13 +47,19 @@ impl Replica {
     pub(crate) fn remind(&mut self, now: Now) {
         self.open.reminded_ms = now.steady_ms;
         self.wake_at(now.steady_ms + OVERDUE_MS);
+        let (slot, relays) = (self.open.sequence, self.ask_for_relays(now));
+        self.send_to(self.peers.linked() - relays, Message::Waiting { slot, unheard: Vec::new() });
+    }
+
+    /// Returns whom it asked.
+    pub(crate) fn ask_for_relays(&mut self, now: Now) -> NodeSet {
         let (slot, heard) = (self.open.sequence, self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS)));
         let unheard = (self.seat.roster.validators() - heard).iter().map(|node| self.key_of(node));
         let unheard: Vec<PublicKey> = unheard.filter(|key| *key != self.key).collect();
         let candidates: Vec<_> = heard.iter().collect();
         let relays: NodeSet = (0..RELAYS_ASKED).filter_map(|_| self.dice.pick(&candidates)).collect();
         self.send_to(relays, Message::Waiting { slot, unheard });
-        self.send_to(self.peers.linked() - relays, Message::Waiting { slot, unheard: Vec::new() });
+        relays
     }
 
     pub(crate) fn on_waiting(

@@ -94,7 +94,7 @@ impl Replica {
     pub(crate) fn settle_pending(&mut self, now: Now, ledger: &Ledger) -> Result<(), Halt> {
         let crowded = self.update_share(ledger);
         let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
-        let (mut answers, mut doubtful) = (Vec::new(), Vec::new());
+        let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         for (id, entry) in &self.pending.entries {
             let waited = tip - entry.placed_at.min(tip);
             let patience = if crowded { 3 * LOST_LEDGERS } else { LOST_LEDGERS };
@@ -104,6 +104,7 @@ impl Replica {
                 Place::Batch(number) => number <= lane_tip || lost,
                 Place::HandedTo(_) => lost,
             };
+            batch_lost |= lost && matches!(entry.place, Place::Batch(number) if number > lane_tip);
             // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
             let beaten = || entry.payment.view().inputs().any(|input| self.state.spent().is_spent(input));
             match self.recent.confirmed_by_tip(id) {
@@ -111,6 +112,10 @@ impl Replica {
                 None if again || beaten() => doubtful.push((*id, entry.payment.clone())),
                 None => {}
             }
+        }
+        // Ledgers can come on time from leaders that we have no link with, so no overdue slot will bring a relay.
+        if batch_lost && !crowded {
+            self.ask_for_relays(now);
         }
         for (id, payment) in doubtful {
             match self.verdict(now, &payment, &id)? {
