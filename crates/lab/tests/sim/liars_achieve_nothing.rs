@@ -78,3 +78,17 @@ fn a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for() {
         world.heal()
     });
 }
+
+#[test]
+fn altered_history_is_refused_and_its_sender_is_named() {
+    play(with_liars(0, Graph::flat(5, 7).with_watcher(6), &[(0, Lie::BadHistory), (1, Lie::BadHistory)]), |world| {
+        let mut named = std::collections::BTreeSet::new();
+        for _ in 0..12 {
+            world.restart([7], Aftermath::Empty);
+            world.wait_for("its return", |world| world.replica(7).is_some_and(|replica| replica.is_serving()))?;
+            named.extend(world.status(7).unwrap().passed_over.into_iter().map(|(name, _)| name));
+        }
+        assert!(named.contains("f0-1") && named.contains("f1-1"), "{named:?}");
+        Ok(())
+    });
+}
