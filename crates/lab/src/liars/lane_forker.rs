@@ -1,5 +1,6 @@
-//! Signs two batches under one number, and sends each to half of its peers.
+//! Signs two batches under one number, and sends each to half of its peers. Now and then it spoils a signature.
 
+use rand::RngExt;
 use trellis_ledger::{Batch, PublicKey};
 use trellis_replica::Message;
 
@@ -17,6 +18,11 @@ impl Liar for LaneForker {
         let all_but_one = batch.payments().skip(1).flat_map(|payment| payment.bytes()).copied().collect();
         if let Ok(twin) = Batch::sign(&voice.network, &voice.key, batch.number(), Vec::new(), all_but_one) {
             voice.publish(&others, Message::Batch(twin));
+        }
+        if voice.dice.random_bool(0.3) {
+            let mut bytes = message.encode();
+            bytes.iter_mut().rev().nth(40).into_iter().for_each(|of_signature| *of_signature ^= 1);
+            return Message::decode(&bytes).into_iter().for_each(|spoiled| voice.publish(&some, spoiled));
         }
         voice.send(&some, message);
     }

@@ -1,8 +1,8 @@
 //! The oracles hold a node to all that it ever stated and served, on whichever disk.
 
 use trellis_lab::liars::Lie;
-use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Rarity, Topic};
-use trellis_replica::Stage;
+use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Rarity, Topic, World};
+use trellis_replica::{Message, Stage};
 
 use crate::stage::{BOTH_PROTOCOLS, Scene, crash, play, with_liars};
 
@@ -87,4 +87,22 @@ fn every_node_in_turn_loses_its_disk() {
         assert_eq!(world.tally().faults_skipped, 0);
         world.heal()
     });
+}
+
+#[test]
+fn true_testimonies_from_an_earlier_start_do_not_count() {
+    let mut world = World::new(with_liars(0, Graph::flat(5, 7), &[(6, Lie::Withhold)]));
+    world.overhear();
+    world.close_ledgers(5).unwrap();
+    let mut old = world.overhear();
+    old.retain(|message| matches!(message, Message::Testimony(_)));
+    // The liar relays nothing but what it has saved up.
+    world.begin(Fault::Cut { pairs: vec![(0, 6)], noticed: false });
+    world.begin(Fault::Cut { pairs: (1..6).map(|peer| (peer, 0)).collect(), noticed: false });
+    world.restart([0], Aftermath::Kept);
+    for _ in 0..10 {
+        world.run_for(1_000).unwrap();
+        old.iter().for_each(|testimony| world.forge(6, &[0], testimony.clone()));
+    }
+    assert!(world.is_at(0, Stage::Starting));
 }

@@ -46,6 +46,8 @@ impl Books {
         let Header { sequence, parent, close_time_ms, output_count, .. } = ledger.header;
         let follows = parent == self.tip().hash() && close_time_ms > self.tip().close_time_ms;
         ensure!(follows && ledger.check_body().is_ok(), Order, "ledger {sequence} does not follow from the last");
+        let authentic = ledger.batches.iter().all(|batch| batch.is_signed_by_its_author(&self.network));
+        ensure!(authentic, Money, "ledger {sequence} holds a batch that its author did not sign");
         let existing = self.outputs.len();
         for (payment, applied) in ledger.payments() {
             let id = payment.id(&self.network);
