@@ -1,0 +1,65 @@
+# The simulator: what it costs, and whether it can see a bug
+
+## Choices
+
+**Faults are drawn as the run goes, and a disk is lost only if the graph can bear it then.** Fixing the faulty nodes beforehand
+would allow one lost disk in most runs. Instead a node counts as faulty until everyone is past the slots that it forgot, so a run
+can lose every disk in turn. One with a damaged file counts as faulty for good, since the damage may be found at any time.
+
+**Faults thin out while no ledger closes.** At first they came at a fixed rate, and 9 of the first 40 seeds ended with five
+ledgers or fewer: the start-up handshake never got its second and a half. Now five faults come at the drawn rate, and one every
+five seconds after that.
+
+**Signatures are real, and only wallets' are remembered.** Curve arithmetic is about 60% of a run's time. A memo for the rest
+would need a hook in `PublicKey::verifies`, and could not save the signing, so there is none.
+
+On a busy machine a drawn seed takes 0.19 to 0.27 core-seconds, for about 16 ledgers, 22 faults and 9,000 messages. A seed on
+`meridian.toml` takes from 30 s to over 170 s, and 0.5 GB, or 2.7 GB in the worst of nine.
+
+## Planted bugs
+
+The first 500 seeds found no broken promise of safety, which could mean good code or blind oracles. So 21 bugs were planted in
+the shipped code, one at a time. The table gives how many of seeds 0..200 failed, and whether a named scenario did.
+
+| Bug | Seeds | Scenario |
+| --- | --- | --- |
+| The journal is not synced | 101 | yes |
+| The log is not synced when a ledger closes | 176 | yes |
+| A body is not synced before the vote for it | 18 | yes |
+| The log's tail is not synced at a start | 6 | no |
+| A restart forgets the open slot's vote | 113 | yes |
+| A slot is decided on accepting its commit | 189 | yes |
+| The fence is one slot too low | 4 | after mending one |
+| A node serves before it has reached the height | 10 | yes |
+| A node ignores a statement of its own that a peer shows | 6 | yes |
+| Peers' statements are not journaled | 0 | yes |
+| A node with amnesia testifies to a height | 0 | yes |
+| A testimony's nonce is not checked | 0 | after adding one |
+| A relayed testimony's signature is not checked | 7 | yes |
+| A relayed seal's signature is not checked | 13 | yes |
+| A relayed statement's signature is not checked | 3 | no |
+| A batch's author's signature is not checked | 0, then 1 | no |
+| History is believed on a blocking set's seals | 0 | after adding one |
+| A fetched ledger's body is not checked | 0 | after adding one |
+| The memory of ids is always taken for complete | 0 | yes |
+| A close time may be any way ahead | 0 | yes |
+| A node seals without first journaling its acceptance | 0 | **no** |
+
+Five got past everything at first. Four of them led to a liar that forges history, one that spoils its batches' signatures, a
+check of every ledger's authors, and new scenarios. The last is still unseen. To do harm it needs the log to lose a ledger
+while that slot is still open elsewhere.
+
+## Fuzzing
+
+libFuzzer, through cargo-fuzz 0.13.2 with no sanitizer, on 132 samples of a real run: 2.6 million inputs in 46 s on 8 busy cores,
+and no crash. Coverage was still rising, at 7,587 edges, so a longer search is worth its time.
+
+## Campaigns
+
+Each fix changes what a seed does, so a campaign speaks only for its commit.
+
+| Commit | Seeds | Failed | Slowest recovery |
+| --- | --- | --- | --- |
+| `355315a` | 4000..9000 | none | 36 s |
+| `a89c484` | 0..4000 | 3735, a stall; since fixed | 58 s |
+| `a89c484` | 0..10 on `meridian.toml` | none of nine; seed 3 was stopped after 170 s | 5 s |
