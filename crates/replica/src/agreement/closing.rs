@@ -51,16 +51,7 @@ impl Replica {
             self.state.close(&self.genesis, proposal, batches, &checked, |number| storage.output(number))?;
         self.counters.ledgers_agreed += 1;
         self.counters.first_ballot_ledgers += u64::from(self.open.scp.decided_on_first_ballot());
-        tracing::debug!(
-            sequence = ledger.header.sequence,
-            payments = checked.len(),
-            batches = ledger.batches.len(),
-            round = self.open.scp.round(),
-            counter = self.open.scp.counter(),
-            proposal_after_due_ms = arrived_ms as i64 - self.open.due_ms as i64,
-            decided_after_due_ms = now.steady_ms as i64 - self.open.due_ms as i64,
-            "agreed a ledger"
-        );
+        self.log_if_slow(now, &ledger, arrived_ms);
         self.judge_leaders(&ledger, arrived_ms);
         self.pool.judge_lanes(&ledger, &self.peers);
         self.can_lead = self.open.voting;
@@ -69,6 +60,24 @@ impl Replica {
         self.update_leaders(now);
         self.ping_leader(now);
         Ok(())
+    }
+
+    /// Says where the time went in a slot that needed a second leader or a second ballot.
+    fn log_if_slow(&self, now: Now, ledger: &Ledger, arrived_ms: u64) {
+        let (open, roster, proposer) = (&self.open, &self.seat.roster, ledger.proposal.value.proposer);
+        if !open.scp.decided_on_first_ballot() || proposer != self.key_of(open.leaders[0]) {
+            tracing::info!(
+                ledger = ledger.header.sequence,
+                expected = roster.node(open.leaders[0]).name,
+                proposer = roster.id(&proposer).map(|node| &roster.node(node).name),
+                proposals = open.bodies.len(),
+                round = open.scp.round(),
+                counter = open.scp.counter(),
+                proposal_after_due_ms = arrived_ms as i64 - open.due_ms as i64,
+                decided_after_due_ms = now.steady_ms as i64 - open.due_ms as i64,
+                "a slow slot"
+            );
+        }
     }
 
     fn judge_leaders(&mut self, ledger: &Ledger, arrived_ms: u64) {

@@ -54,6 +54,7 @@ impl Bench {
             Some(_) => return,
             None => FIRST_BENCH_SLOTS,
         };
+        tracing::info!(%leader, slots, "passing over a leader: {why}");
         self.0.insert(leader, Sentence { until: sequence + slots, slots, why });
     }
 
