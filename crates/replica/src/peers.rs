@@ -152,6 +152,10 @@ impl Peers {
         self.by_key.contains_key(key)
     }
 
+    pub fn has_reached(&self, key: &PublicKey, sequence: u64) -> bool {
+        self.by_key.get(key).is_some_and(|peer| peer.closed >= sequence)
+    }
+
     /// The furthest ledger that any peer claims, truly or not.
     pub fn highest(&self) -> u64 {
         self.highest

@@ -179,6 +179,7 @@ impl Replica {
             Message::Proposal(Proposal { value, .. }) => value.proposer != *from && !self.open.is_fetching(value),
             Message::Batch(batch) => batch.lane() != *from && !self.open.missing.contains(&batch.hash()),
             Message::WantSeals(_) => true,
+            Message::Waiting { slot, .. } => self.peers.has_reached(from, *slot),
             _ => false,
         }
     }

@@ -76,20 +76,24 @@ fn batches_fetched(world: &World, machine: usize) -> u64 {
 
 #[test]
 fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
-    play(Plan { payment_gap_ms: Some(20), ..plan(500) }, |world| {
-        let before = batches_fetched(world, 1);
-        for _ in 0..3_000 {
-            for liar in LIARS {
-                let (witness, asker, signature) = (key(liar).public(), key(1).public(), Signature([0; 64]));
-                let (nonce, height, heard) = (Hash::default(), None, None);
-                let testimony = Testimony { witness, asker, nonce, height, starting: false, heard, signature };
-                world.forge(liar, &[0], Message::Testimony(Box::new(testimony)));
+    let (victim, nonce) = (key(1).public(), Hash::default());
+    let errands = |witness| {
+        let (height, heard, signature) = (None, None, Signature([0; 64]));
+        let testimony = Testimony { witness, asker: victim, nonce, height, starting: false, heard, signature };
+        [Message::Testimony(Box::new(testimony)), Message::Ask { asker: witness, nonce, unreached: vec![victim] }]
+    };
+    let errands = LIARS.map(|liar| errands(key(liar).public()));
+    for (kind, gap_ms) in [5, 7].into_iter().enumerate() {
+        play(Plan { payment_gap_ms: Some(20), ..plan(500) }, |world| {
+            let before = batches_fetched(world, 1);
+            for _ in 0..15_000 / gap_ms {
+                LIARS.iter().zip(&errands).for_each(|(liar, errands)| world.forge(*liar, &[0], errands[kind].clone()));
+                world.run_for(gap_ms)?;
             }
-            world.run_for(5)?;
-        }
-        assert_eq!(batches_fetched(world, 1), before);
-        Ok(())
-    });
+            assert_eq!(batches_fetched(world, 1), before, "after a flood of {:?}", errands[0][kind]);
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
 /// How far to either side of the tip seals are kept.
-const WINDOW: u64 = 3;
+pub(super) const WINDOW: u64 = 3;
 const MOST_WANTED: usize = 32;
 
 struct Entry {
@@ -27,6 +27,8 @@ struct Page {
 pub(crate) struct SealBook {
     pages: BTreeMap<u64, Page>,
     wanted: VecDeque<u64>,
+    /// The ledger that catching up waits for. It is kept apart, since peers and clients can push others out of `wanted`.
+    pub proving: Option<u64>,
     pub(super) saved_ms: u64,
     pub(super) next_asking_ms: u64,
 }
@@ -39,7 +41,7 @@ impl SealBook {
     }
 
     pub(super) fn takes(&self, tip: u64, sequence: u64) -> bool {
-        sequence.abs_diff(tip) <= WINDOW || self.wanted.contains(&sequence)
+        sequence.abs_diff(tip) <= WINDOW || self.proving == Some(sequence) || self.wanted.contains(&sequence)
     }
 
     pub(super) fn held(&self, sequence: u64, signer: &PublicKey) -> Option<(&Header, Seal)> {

@@ -10,6 +10,7 @@ use trellis_quorum::{MAX_NODES, NodeSet};
 use trellis_scp::Statement;
 
 use super::OpenSlot;
+use super::seal_book::WINDOW;
 use crate::peers::Cost;
 use crate::seat::Seat;
 use crate::{Effect, Evidence, Halt, Message, Now, Replica};
@@ -154,7 +155,12 @@ impl Replica {
     }
 
     pub(crate) fn save_seals_on(&mut self, header: &Header) -> Result<(), Halt> {
-        let seals = self.seals.take_unsaved(header);
+        let mut seals = self.seals.take_unsaved(header);
+        // An old ledger's page comes and goes, and a liar could make its seals go to the log again each time.
+        if !seals.is_empty() && header.sequence + WINDOW < self.tip() {
+            let saved = self.history.seals_at_hand(header.sequence)?;
+            seals.retain(|seal| saved.iter().all(|saved| saved.signer != seal.signer));
+        }
         if header.sequence > 0 && !seals.is_empty() {
             self.storage.append_seals(header.sequence, &seals)?;
         }

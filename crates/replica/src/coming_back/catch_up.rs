@@ -163,7 +163,7 @@ impl Replica {
             return Ok(());
         }
         self.catch_up.source = Some(Source { peer: from, until_ms: now.steady_ms + HEADERS_TIMEOUT_MS, headers });
-        self.seals.want(last.sequence);
+        self.seals.proving = Some(last.sequence);
         self.on_seals(now, &from, &last, seals)?;
         self.prove_headers(now);
         if !self.catch_up.is_replaying() {
