@@ -117,6 +117,28 @@ async fn a_stranger_cannot_pile_up_replies_by_never_reading_them() {
 }
 
 #[tokio::test]
+async fn one_client_cannot_use_up_the_room_for_uploads() {
+    let mut network = Network::found();
+    network.configs[VALIDATOR].api.clients = vec![client_entry("hog", 1_000), client_entry("other", 1_000)];
+    network.start(VALIDATOR);
+    let headers = |token: &str, length: usize| {
+        format!("authorization: Bearer {token}\r\ncontent-type: application/json\r\ncontent-length: {length}\r\n\r\n")
+    };
+    let mut unfinished = Vec::new();
+    for _ in 0..40 {
+        let mut socket = eventually(async || TcpStream::connect(network.api(VALIDATOR)).ok()).await;
+        write!(socket, "POST /v1/payments HTTP/1.1\r\nhost: test\r\n{}", headers("hog", 1 << 20)).unwrap();
+        // The node hangs up on those that it has no room for.
+        _ = socket.write_all(&vec![b' '; (1 << 20) - 1]);
+        unfinished.push(socket);
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    let blank = " ".repeat(MAX_BODY_BYTES);
+    let reply = network.raw(VALIDATOR, "POST /v1/payments", &(headers("other", blank.len()) + &blank));
+    assert!(reply.contains("bad_request"), "its body was not read: {reply}");
+}
+
+#[tokio::test]
 async fn only_the_pages_that_the_operator_names_may_call_it() {
     let mut network = Network::found();
     network.configs[VALIDATOR].api.allow_origins = vec!["https://wallet.example".into()];

@@ -14,6 +14,7 @@ use trellis_client::api::{ErrorCode, MAX_BODY_BYTES};
 
 use super::context::Api;
 use super::failure::Failure;
+use super::gate::Pass;
 
 pub(crate) const JSON: &str = "application/json";
 pub(crate) const BYTES: &str = "application/octet-stream";
@@ -29,7 +30,7 @@ impl Budget {
         Budget(Arc::new(Semaphore::new(bytes)))
     }
 
-    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Failure> {
+    pub fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Failure> {
         let bytes = u32::try_from(bytes).map_err(|_| Failure::busy())?;
         self.0.clone().try_acquire_many_owned(bytes).map_err(|_| Failure::busy())
     }
@@ -84,17 +85,23 @@ impl FromRequest<Arc<Api>> for Upload {
         let is_declared = |known: &&str| declared.is_some_and(|declared| declared.trim().eq_ignore_ascii_case(known));
         let media_type = [JSON, BYTES].into_iter().find(is_declared).ok_or_else(unsupported)?;
         let slow = |_| Failure::new(ErrorCode::TooSlow, "the body took more than ten seconds to arrive; send it again");
-        let bytes = tokio::time::timeout(BODY_TIME, read(request.into_body(), &api.uploads)).await.map_err(slow)??;
+        let (parts, body) = request.into_parts();
+        let own = parts.extensions.get::<Pass>().and_then(Pass::uploads);
+        let bytes = tokio::time::timeout(BODY_TIME, read(body, own, &api.uploads)).await.map_err(slow)??;
         Ok(Upload { bytes, media_type })
     }
 }
 
-async fn read(mut body: axum::body::Body, budget: &Budget) -> Result<Vec<u8>, Failure> {
+async fn read(mut body: axum::body::Body, own: Option<&Budget>, budget: &Budget) -> Result<Vec<u8>, Failure> {
     let (mut bytes, mut share) = (Vec::new(), budget.take(0)?);
+    let mut own_share = own.map(|own| own.take(0)).transpose()?;
     while bytes.len() as u64 + body.size_hint().lower().min(u32::MAX.into()) <= MAX_BODY_BYTES as u64 {
         let Some(frame) = body.frame().await else { return Ok(bytes) };
         let frame = frame.map_err(|_| Failure::new(ErrorCode::BadRequest, "the body broke off; send it again"))?;
         if let Some(data) = frame.data_ref() {
+            if let Some((own, own_share)) = own.zip(own_share.as_mut()) {
+                own_share.merge(own.take(data.len())?);
+            }
             share.merge(budget.take(data.len())?);
             bytes.extend_from_slice(data);
         }

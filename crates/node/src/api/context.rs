@@ -30,9 +30,9 @@ const MAX_WORKERS: usize = 4;
 /// How long a request waits for one of those.
 const WORKER_WAIT: Duration = Duration::from_secs(5);
 const PULSE_GAP: Duration = Duration::from_secs(1);
-const UPLOAD_BYTES: usize = 32 << 20;
+pub(super) const UPLOAD_BYTES: usize = 32 << 20;
 /// Room for two of the largest ledgers.
-const DOWNLOAD_BYTES: usize = 128 << 20;
+pub(super) const DOWNLOAD_BYTES: usize = 128 << 20;
 
 pub(crate) struct Api {
     pub handle: Handle,

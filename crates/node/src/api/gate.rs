@@ -12,14 +12,15 @@ use axum::http::{Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use prometheus_client::metrics::counter::Counter;
 use sha2::{Digest, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower_service::Service;
 use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 
-use super::body::holding;
+use super::body::{Budget, holding};
+use super::context::{DOWNLOAD_BYTES, UPLOAD_BYTES};
 use super::failure::Failure;
 use super::{ApiConfig, ApiConfigError};
 use crate::Metrics;
@@ -42,6 +43,10 @@ struct Client {
     name: String,
     requests_per_s: NonZeroU32,
     limiter: DefaultDirectRateLimiter,
+    /// Its part of what all clients share: half, unless it is the only one. So no one token can shut the rest out.
+    places: Arc<Semaphore>,
+    uploads: Budget,
+    downloads: Budget,
 }
 
 /// What the gate knows of one connection.
@@ -70,6 +75,7 @@ struct Admitted {
     client: Option<Arc<Client>>,
     line: Arc<Line>,
     _place: OwnedSemaphorePermit,
+    _own_place: Option<OwnedSemaphorePermit>,
 }
 
 impl Pass {
@@ -88,8 +94,19 @@ impl Pass {
         client.charge(further)
     }
 
-    fn escort(self, body: Body) -> Body {
-        Body::new(body.map_frame(move |frame| frame.map_data(|bytes| holding(bytes, self.clone()))))
+    pub fn uploads(&self) -> Option<&Budget> {
+        self.0.client.as_ref().map(|client| &client.uploads)
+    }
+
+    /// Counts the reply against its client's part of the downloads, and puts "try later" in its place if that is spent.
+    fn escort(self, response: Response) -> Response {
+        let length = response.body().size_hint().lower() as usize;
+        let (response, share) = match self.0.client.as_ref().map(|client| client.downloads.take(length)).transpose() {
+            Ok(share) => (response, share.map(Arc::new)),
+            Err(failure) => (failure.into_response(), None),
+        };
+        let guard = (self, share);
+        response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(|data| holding(data, guard.clone())))))
     }
 }
 
@@ -108,8 +125,15 @@ impl Gate {
         let mut clients = HashMap::new();
         for entry in &config.clients {
             let (name, requests_per_s) = (entry.name.clone(), entry.requests_per_s);
-            let client =
-                Client { name, requests_per_s, limiter: RateLimiter::direct(Quota::per_second(requests_per_s)) };
+            let parts = config.clients.len().min(2);
+            let client = Client {
+                name,
+                requests_per_s,
+                limiter: RateLimiter::direct(Quota::per_second(requests_per_s)),
+                places: Arc::new(Semaphore::new(MAX_REQUESTS as usize / parts)),
+                uploads: Budget::new(UPLOAD_BYTES / parts),
+                downloads: Budget::new(DOWNLOAD_BYTES / parts),
+            };
             if clients.insert(entry.token_sha256.0, Arc::new(client)).is_some() {
                 return Err(ApiConfigError::SharedToken(entry.name.clone()));
             }
@@ -132,7 +156,7 @@ impl Gate {
         let is_allowed = |origin: &&HeaderValue| self.origins.iter().any(|allowed| *origin == allowed);
         let origin = request.headers().get(header::ORIGIN).filter(is_allowed).cloned();
         let (pass, verdict) = self.admit(&request, line)?;
-        let mut response = match verdict {
+        let response = match verdict {
             // A browser asks this before it sends a token.
             _ if origin.is_some() && request.method() == Method::OPTIONS => {
                 let allowed = (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type");
@@ -147,13 +171,14 @@ impl Gate {
                 failure.into_response()
             }
         };
+        let mut response = pass.escort(response);
         if let Some(origin) = origin {
             let headers = response.headers_mut();
             headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
             headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static(AS_OF_HEADER));
             headers.insert(header::VARY, HeaderValue::from_static("origin"));
         }
-        Ok(response.map(|body| pass.escort(body)))
+        Ok(response)
     }
 
     /// Even a refusal takes memory until it is read, so it needs a pass too.
@@ -162,7 +187,10 @@ impl Gate {
         let is_known = client.is_some() || self.clients.is_empty();
         // The rest is the console's own files, the OpenAPI document and the two probes: nothing about the ledger.
         let needs_token = ["/v1/", "/metrics"].iter().any(|prefix| request.uri().path().starts_with(prefix));
-        let place = is_known.then(|| self.places.clone().try_acquire_owned().ok()).flatten();
+        let own_place = client.as_ref().and_then(|client| client.places.clone().try_acquire_owned().ok());
+        let place = (own_place.is_some() || self.clients.is_empty())
+            .then(|| self.places.clone().try_acquire_owned().ok())
+            .flatten();
         let verdict = if place.is_some() {
             line.in_use.store(true, Ordering::Relaxed);
             client.as_ref().map_or(Ok(()), |client| client.charge(NonZeroU32::MIN))
@@ -175,7 +203,7 @@ impl Gate {
             Err(Failure::new(ErrorCode::Unauthorized, message))
         };
         let place = place.or_else(|| line.side_places.clone().try_acquire_owned().ok()).ok_or(Overrun)?;
-        Ok((Pass(Arc::new(Admitted { client, line, _place: place })), verdict))
+        Ok((Pass(Arc::new(Admitted { client, line, _place: place, _own_place: own_place })), verdict))
     }
 
     fn client_of(&self, request: &Request<Incoming>) -> Option<Arc<Client>> {
