@@ -109,7 +109,7 @@ fn use_message(message: Message) {
         Message::Proposal(proposal) => _ = (proposal.is_whole(), state.check_value(&proposal.value)),
         Message::Seals { header, seals } => _ = state.roster().sealers(network, &header, &seals),
         Message::Testimony(testimony) => _ = testimony.is_signed(network),
-        Message::Batch(batch) => use_batch(batch),
+        Message::Batch(batch) | Message::Spread(batch) => use_batch(batch),
         Message::Handoff(payments) => payments.iter().for_each(|payment| use_payment(payment.view())),
         Message::Edit(signed) => use_edit(&signed),
         Message::HistoryReply(reply) => match *reply {

@@ -27,6 +27,8 @@ pub struct Tuning {
     pub cut_age_ms: u64,
     /// A lane also cuts just in time for the leader's proposal, with this much to spare. `None` never does.
     pub cut_margin_ms: Option<u64>,
+    /// A lane that carries this much sends one copy to each firm, to be passed on there. `None` never does.
+    pub spread_from_bytes_per_s: Option<u64>,
 }
 
 impl Default for Tuning {
@@ -44,6 +46,7 @@ impl Default for Tuning {
             cut_bytes: 64 << 10,
             cut_age_ms: 1_000,
             cut_margin_ms: Some(30),
+            spread_from_bytes_per_s: Some(16_000),
         }
     }
 }

@@ -74,6 +74,12 @@ pub enum Message {
     HistoryReply(Box<HistoryReply>),
     /// A trust edit that a watcher took on, for a validator of its firm to pack.
     Edit(Box<SignedEdit>),
+    /// From its author, a batch to pass on to the receiver's colleagues. From a colleague, one that is being passed on.
+    Spread(Batch),
+    /// The receiver's batches have not been reaching the sender, which wants them with no go-between up to this ledger.
+    WantDirect {
+        until: u64,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -83,7 +89,7 @@ pub struct Undecodable(#[from] std::io::Error);
 impl Message {
     pub fn channel(&self) -> Channel {
         match self {
-            Message::Batch(_) | Message::Handoff(_) | Message::Edit(_) => Channel::Lanes,
+            Message::Batch(_) | Message::Spread(_) | Message::Handoff(_) | Message::Edit(_) => Channel::Lanes,
             Message::HistoryReply(_) => Channel::History,
             _ => Channel::Votes,
         }

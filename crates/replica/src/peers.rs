@@ -29,6 +29,7 @@ impl Cost {
             // Anyone's are checked against headers that we trust, and we asked for them.
             Message::HistoryReply(_) => 0,
             Message::Batch(_) | Message::Handoff(_) | Message::Ping(_) | Message::HistoryRequest(_) => 1,
+            Message::Spread(_) | Message::WantDirect { .. } => 1,
             Message::Edit(signed) => 1 + signed.approvals.len() as u64,
             Message::Proposal(_) | Message::Testimony(_) | Message::Ask { .. } => 2,
             Message::WantProposal(_) | Message::WantBatches(_) | Message::WantSeals(_) | Message::Waiting { .. } => 5,

@@ -12,7 +12,7 @@ use crate::agreement::{Bench, OpenSlot, Relays, SealBook};
 use crate::clients::{Pending, Recent};
 use crate::coming_back::{CatchUp, Handshake, Memory, Repair, Sources};
 use crate::dice::Dice;
-use crate::lanes::{Lane, Pool};
+use crate::lanes::{Lane, Pool, Spreading};
 use crate::peers::{Cost, Peers};
 use crate::seat::Seat;
 use crate::trust::{Endorser, Outbox};
@@ -49,6 +49,7 @@ pub struct Replica {
 
     pub(crate) pool: Pool,
     pub(crate) lane: Lane,
+    pub(crate) spreading: Spreading,
     pub(crate) pending: Pending,
     pub(crate) recent: Recent,
 
@@ -90,6 +91,7 @@ impl Replica {
             can_lead: false,
             pool: Pool::default(),
             lane: Lane::default(),
+            spreading: Spreading::default(),
             pending: Pending::default(),
             recent: Recent::load(&*history, &state, dice.roll())?,
             outbox: Outbox::default(),
@@ -162,6 +164,8 @@ impl Replica {
             Message::Ping(sent_ms) => self.send(from, Message::Pong(sent_ms)),
             Message::Pong(sent_ms) => self.peers.measured(&from, now.steady_ms.saturating_sub(sent_ms)),
             Message::Batch(batch) => self.on_batch(now, &from, batch)?,
+            Message::Spread(batch) => self.on_spread(now, &from, batch)?,
+            Message::WantDirect { until } => self.on_want_direct(from, until),
             Message::Handoff(payments) => self.on_handoff(now, &from, payments)?,
             Message::Edit(signed) => self.on_edit(&from, *signed),
             Message::HistoryRequest(request) => self.effects.push(Effect::Serve { to: from, request }),

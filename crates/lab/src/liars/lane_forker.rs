@@ -11,12 +11,15 @@ pub(super) struct LaneForker;
 impl Liar for LaneForker {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
         let batch = match &message {
-            Message::Batch(batch) if batch.lane() == voice.me() => batch,
+            Message::Batch(batch) | Message::Spread(batch) if batch.lane() == voice.me() => batch,
             _ => return voice.send(to, message),
         };
         let (some, others) = voice.halves(to, batch.number());
         let all_but_one = batch.payments().skip(1).flat_map(|payment| payment.bytes()).copied().collect();
         if let Ok(twin) = Batch::sign(&voice.network, &voice.key, batch.number(), Vec::new(), all_but_one) {
+            if matches!(message, Message::Spread(_)) {
+                voice.send(&others, Message::Spread(twin.clone()));
+            }
             voice.publish(&others, Message::Batch(twin));
         }
         if voice.dice.random_bool(0.3) {

@@ -18,7 +18,7 @@ pub(super) struct Meddler {
 
 impl Meddler {
     fn overhear(&mut self, message: &Message) {
-        let Message::Batch(batch) = message else { return };
+        let (Message::Batch(batch) | Message::Spread(batch)) = message else { return };
         for notice in batch.notices() {
             match notice {
                 Notice::Edit(signed) if !self.overheard.contains(signed) => {

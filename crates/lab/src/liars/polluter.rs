@@ -65,7 +65,7 @@ impl Liar for Polluter {
     }
 
     fn hear(&mut self, _voice: &mut Voice, _from: PublicKey, message: &Message) {
-        if let Message::Batch(batch) = message
+        if let Message::Batch(batch) | Message::Spread(batch) = message
             && let Some(payment) = batch.payments().next()
         {
             remember(&mut self.overheard, payment.to_payment());

@@ -105,14 +105,14 @@ impl Voice {
             Message::Closed { header, .. } if self.headers.back() != Some(header) => {
                 remember(&mut self.headers, header.clone());
             }
-            Message::Batch(batch) => self.batch_number = self.batch_number.max(batch.number()),
+            Message::Batch(batch) | Message::Spread(batch) => self.batch_number = self.batch_number.max(batch.number()),
             _ => {}
         }
     }
 
     pub(super) fn notice_heard(&mut self, from: PublicKey, message: &Message) {
         self.peers.insert(from);
-        if let Message::Batch(batch) = message {
+        if let Message::Batch(batch) | Message::Spread(batch) = message {
             self.batch_number = self.batch_number.max(batch.number());
         }
         let wanted = self.published.iter().filter(|forgery| match (message, forgery) {

@@ -79,7 +79,7 @@ impl Topic {
     /// A statement that is past a step counts as that step too, since it implies it.
     pub fn covers(self, message: &Message) -> bool {
         match (self, message) {
-            (Topic::Batches, Message::Batch(_) | Message::Handoff(_))
+            (Topic::Batches, Message::Batch(_) | Message::Spread(_) | Message::Handoff(_))
             | (Topic::Proposals, Message::Proposal(_))
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
             | (Topic::Testimonies, Message::Testimony(_))

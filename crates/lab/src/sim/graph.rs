@@ -57,7 +57,7 @@ impl Graph {
 
     /// It need not have quorum intersection.
     pub fn draw(dice: &mut Dice) -> Graph {
-        let shapes = [flat, flat, tiers, tiers, mesh, ring, nested, lopsided];
+        let shapes = [flat, flat, tiers, tiers, mesh, ring, nested, lopsided, crowded];
         let mut graph = dice.one_of(shapes)(dice);
         let firms = graph.map.firms.len();
         let farthest = dice.one_of([2, 30, 80, 160, 160, 400]);
@@ -74,6 +74,11 @@ fn add_node(firm: &mut Firm, suffix: &str, role: Role) {
 fn flat(dice: &mut Dice) -> Graph {
     let (need, count) = dice.one_of([(1, 1), (2, 2), (2, 3), (3, 4), (3, 4), (3, 4), (4, 5), (4, 5), (5, 7), (5, 7)]);
     Graph::flat(need, count)
+}
+
+/// Enough firms of several validators that some are neither a batch's author nor about to lead, and so have go-betweens.
+fn crowded(dice: &mut Dice) -> Graph {
+    Graph::new("crowded", (0..6).map(|_| (dice.one_of([1, 2, 3, 3]), of_firms(5, 0..6))))
 }
 
 /// A top tier that trusts itself, in which a firm may run three validators, and outer firms that trust part of it.

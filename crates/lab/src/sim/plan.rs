@@ -130,6 +130,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         cut_bytes: dice.one_of([1, 600, 64 << 10]),
         cut_age_ms: dice.one_of([20, 250, 1_000]),
         cut_margin_ms: dice.one_of([None, Some(0), Some(30), Some(30)]),
+        spread_from_bytes_per_s: dice.one_of([None, Some(0), Some(0), Some(100)]),
         ..Tuning::default()
     };
     if dice.percent(50) {
@@ -173,6 +174,7 @@ impl fmt::Display for Plan {
         let Tuning { timing, early_ballot, cut_margin_ms, .. } = self.tuning;
         writeln!(f, "a ledger every {} ms, early ballot {early_ballot}, {timing:?}", self.charter.ledger_ms)?;
         writeln!(f, "payments live {} ms, cut margin {cut_margin_ms:?}", self.charter.max_lifetime_ms)?;
+        writeln!(f, "batches are spread from {:?} bytes a second", self.tuning.spread_from_bytes_per_s)?;
         let (safety, liveness) = (self.charter.safety_margin, self.charter.liveness_margin);
         writeln!(f, "a trust edit every {:?} ms, within margins of {safety} and {liveness}", self.edit_gap_ms)?;
         write!(f, "liars: {:?}", self.liars.iter().map(|(node, conduct)| (node.0, conduct)).collect::<Vec<_>>())

@@ -4,6 +4,7 @@ mod answers_stay_true;
 mod controls_must_fork;
 mod crashes_lose_nothing;
 mod drawn_runs_hold;
+mod go_betweens_fail_only_their_firm;
 mod liars_achieve_nothing;
 mod liars_cannot_spend_what_others_need;
 mod lost_memory_is_fenced;

@@ -53,7 +53,8 @@ impl Replica {
         self.counters.first_ballot_ledgers += u64::from(self.open.scp.decided_on_first_ballot());
         self.log_if_slow(now, &ledger, arrived_ms);
         self.judge_leaders(&ledger, arrived_ms);
-        self.pool.judge_lanes(&ledger, &self.peers);
+        let withholders = self.find_withholders(&ledger);
+        self.pool.judge_lanes(withholders);
         self.can_lead = self.open.voting;
         self.append(now, ledger, applied, Some(arrived_ms))?;
         self.announce_tip(now)?;

@@ -110,6 +110,15 @@ impl Replica {
         }
     }
 
+    /// The few validators most likely to propose a batch that is cut now.
+    pub(crate) fn coming_leaders(&self) -> NodeSet {
+        let fit = self.fit_leaders();
+        let next = schedule(&self.network, self.open.sequence + 1, &self.seat);
+        let this =
+            self.open.leaders.iter().copied().take(if self.open.proposed_close_time_ms().is_some() { 0 } else { 2 });
+        this.chain(next.into_iter().filter(|node| fit.contains(*node)).take(2)).take(3).collect()
+    }
+
     /// Keeps the way to the next leader measured, for [`Replica::step_lane`].
     pub(super) fn ping_leader(&mut self, now: Now) {
         if self.seat.validator().is_some() {

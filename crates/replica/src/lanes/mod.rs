@@ -4,6 +4,8 @@ mod fair_share;
 mod own_lane;
 mod pool;
 mod receiving;
+mod spreading;
 
 pub(crate) use own_lane::{Lane, LastCall};
 pub(crate) use pool::Pool;
+pub(crate) use spreading::Spreading;

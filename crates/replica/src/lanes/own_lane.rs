@@ -13,6 +13,9 @@ use crate::{Answer, Halt, Message, Now, Replica, TryLater};
 
 /// How long a watcher gathers payments for one handoff.
 const HANDOFF_MS: u64 = 5;
+/// How much a watcher hands to one validator before it turns to the next. A quiet watcher so keeps one lane cutting
+/// batches, not all of its firm's, and a busy one shares out the upload.
+const STINT_BYTES: usize = 16 << 10;
 /// About how long a slot takes from accepting a commit to the end.
 const LAST_STEP_MS: u64 = 250;
 
@@ -33,6 +36,8 @@ pub(crate) struct Lane {
     bytes: usize,
     oldest_ms: u64,
     last_number: u64,
+    /// All that a watcher has handed off.
+    handed_bytes: usize,
 }
 
 impl Lane {
@@ -122,7 +127,7 @@ impl Replica {
             self.pending.place(id, Place::Batch(number), self.state.tip().sequence, now);
         }
         self.storage.keep_batch(&batch)?;
-        self.broadcast(Message::Batch(batch.clone()));
+        self.publish(now, &batch);
         // Each signature was checked at admission.
         let checked = Some(run.iter().map(|(id, _)| Checked { id: *id, signed: true }).collect());
         self.pool.insert(Held {
@@ -130,6 +135,7 @@ impl Replica {
             checked,
             check_put_off: false,
             authentic: Some(true),
+            passed_on: false,
             kept_at: self.tip(),
             delivered_ms: Some(now.steady_ms),
         });
@@ -146,17 +152,20 @@ impl Replica {
         }
     }
 
-    /// The validator of our firm that a watcher's payments go to. Keeping to one makes fewer, fuller batches.
+    /// The validator of our firm that a watcher's payments go to for now.
     pub(crate) fn packer(&self) -> Option<PublicKey> {
         let present = self.present() & self.seat.colleagues;
-        let in_step = (present & self.peers.willing_to_lead()).iter().last();
-        in_step.or_else(|| present.iter().last()).map(|validator| self.key_of(validator))
+        let in_step = present & self.peers.willing_to_lead();
+        let able = if in_step.is_empty() { present } else { in_step };
+        let turn = (self.lane.handed_bytes / STINT_BYTES).checked_rem(able.len())?;
+        able.iter().nth(turn).map(|validator| self.key_of(validator))
     }
 
     fn hand_off(&mut self, now: Now) {
         let Some(packer) = self.packer() else { return self.give_up_queued(TryLater::NoValidator) };
         for run in self.take_runs() {
-            for (id, _) in &run {
+            for (id, payment) in &run {
+                self.lane.handed_bytes = self.lane.handed_bytes.wrapping_add(payment.bytes().len());
                 self.pending.place(id, Place::HandedTo(packer), self.state.tip().sequence, now);
             }
             self.send(packer, Message::Handoff(run.into_iter().map(|(_, payment)| payment).collect()));

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey, State, check_authors};
 
 use crate::LOOSE_BATCH_LEDGERS;
-use crate::peers::Peers;
 
 /// A lane with this many more bad ledgers than good ones lately is left out of our proposals.
 const STRIKES_TO_PASS_OVER: u32 = 3;
@@ -28,6 +27,8 @@ pub(super) struct Held {
     pub check_put_off: bool,
     /// Whether its author's signature is good. `None` while we have only the word of the author's link for it.
     pub authentic: Option<bool>,
+    /// Whether its author has had us pass it on to our colleagues.
+    pub passed_on: bool,
     /// The tip when it went into the log.
     pub kept_at: u64,
     /// When it reached us, unless we had to ask for it, or had it from our disk.
@@ -130,11 +131,15 @@ impl Pool {
         }
     }
 
-    /// Strikes each lane that carried a bad signature, or had a batch in `ledger` that it never sent us.
-    pub fn judge_lanes(&mut self, ledger: &Ledger, peers: &Peers) {
+    /// The lanes that have a batch in `ledger` that came only because we asked for it.
+    pub(super) fn undelivered_lanes(&self, ledger: &Ledger) -> BTreeSet<PublicKey> {
         let undelivered = |batch: &&Batch| self.held.get(&batch.hash()).is_some_and(|held| held.delivered_ms.is_none());
-        let lanes = ledger.batches.iter().filter(undelivered).map(Batch::lane);
-        for lane in lanes.filter(|lane| peers.is_linked(lane)).collect::<BTreeSet<_>>() {
+        ledger.batches.iter().filter(undelivered).map(Batch::lane).collect()
+    }
+
+    /// After each ledger, strikes `withholders` and each lane that carried a bad signature.
+    pub fn judge_lanes(&mut self, withholders: BTreeSet<PublicKey>) {
+        for lane in withholders {
             let strikes = self.strikes.entry(lane).or_default();
             *strikes += 1 + u32::from(*strikes < MOST_STRIKES);
         }

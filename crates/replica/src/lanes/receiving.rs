@@ -35,6 +35,7 @@ impl Replica {
                 check_put_off,
                 checked: None,
                 authentic: (!direct).then_some(true),
+                passed_on: false,
                 kept_at: self.tip(),
                 delivered_ms,
             });
@@ -66,6 +67,7 @@ impl Replica {
                 checked: None,
                 check_put_off: false,
                 authentic: None,
+                passed_on: false,
                 kept_at,
                 delivered_ms: None,
             });
