@@ -13,9 +13,19 @@ const FAR_BEHIND: u64 = 8;
 
 impl Replica {
     pub(crate) fn on_batch(&mut self, now: Now, from: &PublicKey, batch: Batch) -> Result<(), Halt> {
+        self.take_in(now, from, batch, false)
+    }
+
+    pub(super) fn take_in(
+        &mut self,
+        now: Now,
+        from: &PublicKey,
+        batch: Batch,
+        by_go_between: bool,
+    ) -> Result<(), Halt> {
         let (direct, asked_for) = (batch.lane() == *from, self.open.missing.contains(&batch.hash()));
         // One that a relay brings before it is needed is as good as one from its author.
-        let delivered_ms = (direct || !asked_for).then_some(now.steady_ms);
+        let delivered_ms = (direct || by_go_between || !asked_for).then_some(now.steady_ms);
         if let Some(held) = self.pool.held.get_mut(&batch.hash()) {
             held.delivered_ms = held.delivered_ms.or(delivered_ms);
             return Ok(());

@@ -85,14 +85,11 @@ impl Replica {
     }
 
     pub(crate) fn on_spread(&mut self, now: Now, from: &PublicKey, batch: Batch) -> Result<(), Halt> {
-        self.on_batch(now, from, batch.clone())?;
+        let from_colleague = self.seat.roster.id(from).is_some_and(|node| self.seat.colleagues.contains(node));
+        self.take_in(now, from, batch.clone(), from_colleague)?;
         // Only what the pool took goes further, so an author's budget bounds this too.
-        let Some(held) = self.pool.held.get_mut(&batch.hash()) else { return Ok(()) };
-        if batch.lane() != *from {
-            if self.seat.roster.id(from).is_some_and(|node| self.seat.colleagues.contains(node)) {
-                held.delivered_ms.get_or_insert(now.steady_ms);
-            }
-        } else if !std::mem::replace(&mut held.passed_on, true)
+        let Some(held) = self.pool.held.get_mut(&batch.hash()).filter(|_| batch.lane() == *from) else { return Ok(()) };
+        if !std::mem::replace(&mut held.passed_on, true)
             && self.peers.charge_if_spare(now, from, Cost::of_relaying(self.seat.colleagues.len(), batch.size()))
             && self.spreading.may_pass_on(now)
         {
