@@ -69,13 +69,18 @@ impl Shared {
         }
     }
 
-    /// The oldest request whose sender's link has room for a reply.
+    /// The oldest request whose sender's link has room for a reply. That sender's others go to the back, so that one
+    /// who asks for much cannot make the rest time out.
     fn next_request(&self) -> Option<(PublicKey, HistoryRequest)> {
         let mut requests = self.requests.lock();
         loop {
             let waiting = requests.as_mut()?;
             match waiting.iter().position(|(peer, _)| self.switchboard.has_room_for_history(peer)) {
-                Some(place) => return waiting.remove(place),
+                Some(place) => {
+                    let (served, request) = waiting.remove(place)?;
+                    waiting.make_contiguous().sort_by_key(|(peer, _)| *peer == served);
+                    return Some((served, request));
+                }
                 None if waiting.is_empty() => self.woken.wait(&mut requests),
                 None => drop(self.woken.wait_for(&mut requests, BACKLOG_PAUSE)),
             }
