@@ -1,6 +1,7 @@
 use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, World};
 use trellis_ledger::trust::TrustSet;
 use trellis_replica::Answer;
+use trellis_replica::Message;
 
 use crate::stage::{BOTH_PROTOCOLS, Scene, crash, nodes, play};
 
@@ -101,5 +102,28 @@ fn a_watcher_that_is_several_ledgers_of_distance_away_still_takes_payments() {
         world.begin(crash([1], Aftermath::Kept));
         world.close_ledgers(50)?;
         world.heal()
+    });
+}
+
+#[test]
+fn a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue() {
+    let mut plan = Plan::calm(0, Graph::flat(2, 3));
+    plan.charter.ledger_ms = 1_000;
+    play(plan, |world| {
+        let [leader, lane] = ["f1-1", "f2-1"].map(|name| trellis_lab::network::test_key(name).public());
+        world.begin(Fault::Cut { pairs: vec![(1, 2), (2, 1)], noticed: true });
+        world.close_ledgers(3)?;
+        world.overhear();
+        world.close_ledgers(40)?;
+        let (mut batches, mut listed) = (Vec::new(), Vec::new());
+        for message in world.overhear() {
+            match message {
+                Message::Batch(batch) if batch.lane() == lane => batches.push(batch.hash()),
+                Message::Proposal(proposal) if proposal.value.proposer == leader => listed.extend(proposal.manifest),
+                _ => {}
+            }
+        }
+        assert!(batches.iter().any(|batch| listed.contains(batch)));
+        Ok(())
     });
 }

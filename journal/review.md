@@ -1,0 +1,71 @@
+# An adversarial review
+
+Someone who had written none of it read `ed25519`, `scp`, `ledger`, `replica`, `store` and `node` line by line, asking first for
+wrong answers and lost data, and then what a stranger, a client and one lying firm can do. `quorum`, `client`, `cli` and the
+console's scripts were not read. It was reading and the simulator: no attack was run on real processes or at full size.
+[SECURITY.md](../SECURITY.md) has the outcome for operators.
+
+## Safety
+
+No way was found to a fork, a wrong final answer, the loss of synced data, or a panic. What was checked:
+
+- **The wide signature check.** A product's limbs stay below 2^61, and so below the 2048 p that a subtraction adds. Decoding
+  takes what ZIP-215 takes: y of p or more, and x of zero with the sign set. A large `s` fails the group. Digits cannot carry
+  out of the top. Weights have 128 bits and hang on every byte of every claim, and the factor of 8 removes what reducing
+  `z k` does to a key of mixed order.
+- **SCP's departures.** All of them widen what counts as a vote or an acceptance of the *same* value. None lets a node accept
+  commit for a second one.
+- **Durability.** Effects leave only at the end of a turn, after the log and then the journal are synced.
+- **The fence**, also when the map changes and changes back. **Catching up**, also when a node counts its own seal.
+- **Final answers**, at the edges of the memory of ids, after damage, and through the indexes.
+
+One gap touched safety. A testimony was paid for in two steps: the message, and then the check of the statement that it shows.
+With the witness's credit nearly spent, its height could count while the proof of an old disk went unread. A liar could arrange
+that, by the first finding below. The message's cost now covers both (`703ba95`). No test reaches that narrow window.
+
+## What a lying firm could do, and no longer can
+
+The liars in the simulator each act alone, and against the protocol. These attacks use a firm's several nodes together, and turn
+the *defences* against honest nodes. Each test failed before its fix. They are in `liars_cannot_spend_what_others_need` and
+`members_cannot_hog_links`.
+
+| Attack | Seen in the test | Fix |
+| --- | --- | --- |
+| Have A pass testimonies or questions on to B, until A's credit with B is spent and B drops A's batches and proposals | B had to fetch A's batches | What is sent for others is paid from spare credit only (`703ba95`) |
+| List 8,192 batches in a proposal. Listed batches passed every budget: up to 2 GiB to store and check | 59 of 60 taken, at a ceiling of 5 | Stop once those in hand break a rule (`085a46b`) |
+| Send a batch to all but the leader, who is then benched for leaving it out. Repeat until only liars lead | An honest leader benched | The firms with most left out do not count, and at most half are ever benched (`3846974`) |
+| Lead, leave everyone out, and pad the ledger so as not to be benched | Not benched | The leader's own firm does not count (`3846974`) |
+| Fill manifests and pools with empty batches | A manifest of 1,007 | A batch counts as 4 KiB at least (`8e525a4`) |
+| Send bad signatures, which cost most to check, ahead of what a ledger needs | Lane not kept out | 64 strikes at once, and no checks for a lane that is passed over (`caa489e`) |
+| Change keys over and over. The vote journal kept a statement of each, and past its file's size is written whole for every vote | Old keys kept | Retired keys are dropped (`9096eae`) |
+| Send 512 KiB messages on the votes' channel, 2,000 a second | 6 MiB in 19 ms | Links are paced by bytes too (`c425c3e`) |
+| Link again and again, for fresh credit and a copy of the peer's lane each time | 100 links of 100 | One a second (`c425c3e`) |
+| Claim another node's address, so that nobody dials it | Never dialled | An address that two claim stands for neither (`c425c3e`) |
+
+A client with a token could hold all the room for requests, uploads or replies; it now gets half (`47ec362`;
+`one_client_cannot_use_up_the_room_for_uploads` tests one of the three).
+
+Fixed on reading alone, with no test: clients who asked for receipts could spend their node's credit with every peer (`703ba95`);
+a liar could have old seals logged again and again, and push out those that a catch-up waited for (`829b890`); and history was
+served in order of asking, so that a firm's 128 requests went ahead of an honest node's one.
+
+**One fix exposed a bug.** With a leader no longer benched on one firm's word, seed 465 failed to make progress. A validator had no
+link with the node that kept winning, and relays began only in an overdue slot, so its payments were never confirmed. Benching had
+hidden that. A lane whose batches keep missing ledgers now asks for relays (`0e33960`;
+`a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue`). After all the fixes, seeds 2000 to 3499 passed.
+
+## What is left, and why
+
+- **Batches sent to the leader alone.** By arithmetic, 12 MiB to 130 nodes is 13 s of a gigabit link, and a liar can do it in every
+  slot. Strikes do not stop it: they fade in a ledger or two, and a liar that drops its other links gets none. Long sentences
+  would also fall on honest lanes after a partition or an overload. The cure is for a leader to list only what others have
+  acknowledged. That adds a round trip before every proposal, and wants measuring.
+- **Junk within a firm's share**, and batches that no ledger takes, stay in the log. Without fees only the charter bounds them.
+- **Sentences go by key, and one good turn ends them.** That pardon is what brings nodes' views of the leaders back together.
+- **A peer that claims to be ahead is asked for bodies**, and each wasted request costs 400 ms or more.
+- **Old seals are read on the replica's thread**, up to 100 times a second for each peer. On a cold, slow disk that delays votes.
+- **Statements that come straight from their signer are not verified**, so a liar that signs badly leaves no evidence.
+- **Two liars can guard each other** from expulsion, if each one's quorum set needs the other for its margin.
+- **The API's four workers and its queue of payments** are first come, first served.
+- **After a failed sync**, a restart without a reboot may read pages that never reached the disk. The journal is written afresh at
+  each start. A ledger in such pages would later be found damaged and fetched again, but it was counted as durable meanwhile.
