@@ -69,7 +69,7 @@ fn write_history(cheat: Cheat) -> TempDir {
         let batches = vec![batch.unwrap()];
         let mut proposal = Proposal::sign(&validator, state.tip(), sequence, vec![batches[0].hash()]);
         proposal.value.signature.0[0] ^= u8::from(now(Cheat::ForgedValue));
-        let checked = [Checked { id: payment.view().id(&network), signed: !now(Cheat::Censorship) }];
+        let checked = [Checked { id: payment.view().id(&network), signed: !now(Cheat::Censorship), funded: false }];
         let read = |_| Ok::<_, Infallible>(Output { owner: signer.public(), ..coin });
         let Ok((mut ledger, applied)) = state.close(&genesis, proposal, batches, &checked, read);
         ledger.header.confirmed_count += u32::from(now(Cheat::Header));

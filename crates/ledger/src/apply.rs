@@ -55,7 +55,8 @@ impl State {
         let mut results = Results::none_applied(checked.len());
         let mut applied = Applied::with_room_for(checked.len());
         for (position, (payment, checked)) in batches.iter().flat_map(Batch::payments).zip(checked).enumerate() {
-            if checked.signed && self.judge(genesis, payment, proposal.value.close_time_ms, &mut read)?.is_ok() {
+            let funding = || if checked.funded { Ok(Ok(())) } else { payment.check_funding(&mut read) };
+            if checked.signed && self.judge_with(genesis, payment, proposal.value.close_time_ms, funding)?.is_ok() {
                 self.take(payment, checked.id, &mut applied).expect("the rules allowed this payment");
                 results.set_applied(position);
             }

@@ -53,7 +53,18 @@ impl State {
         genesis: &Genesis,
         payment: PaymentView,
         close_time_ms: u64,
-        mut read: impl FnMut(u64) -> Result<Output, E>,
+        read: impl FnMut(u64) -> Result<Output, E>,
+    ) -> Result<Result<(), Rejection>, E> {
+        self.judge_with(genesis, payment, close_time_ms, || payment.check_funding(read))
+    }
+
+    /// The same, for a caller that may know what `funding` comes to without reading.
+    pub(crate) fn judge_with<E>(
+        &self,
+        genesis: &Genesis,
+        payment: PaymentView,
+        close_time_ms: u64,
+        funding: impl FnOnce() -> Result<Result<(), Rejection>, E>,
     ) -> Result<Result<(), Rejection>, E> {
         let before_reading = check_shape(genesis, payment)
             .and_then(|()| check_time(genesis, payment, close_time_ms))
@@ -61,15 +72,7 @@ impl State {
         if before_reading.is_err() {
             return Ok(before_reading);
         }
-        let mut balance = Balance::default();
-        for input in payment.inputs() {
-            let output = read(input)?;
-            if !payment.signers().any(|signer| signer == output.owner) {
-                return Ok(Err(Rejection::WrongOwner { input }));
-            }
-            balance.add(output.asset, output.amount.into());
-        }
-        Ok(balance.settle(payment).and_then(|()| self.check_supply(payment)))
+        Ok(funding()?.and_then(|()| self.check_supply(payment)))
     }
 
     fn check_unspent(&self, payment: PaymentView) -> Result<(), Rejection> {
@@ -85,6 +88,21 @@ impl State {
         let overflow =
             payment.supply_changes().find(|change| self.supply(change.asset).checked_add(change.issued).is_none());
         overflow.map_or(Ok(()), |change| Err(Rejection::SupplyOverflow { asset: change.asset }))
+    }
+}
+
+impl PaymentView<'_> {
+    /// Whether the signers own the inputs, and each asset balances. Outputs never change, so neither does the answer.
+    pub fn check_funding<E>(self, mut read: impl FnMut(u64) -> Result<Output, E>) -> Result<Result<(), Rejection>, E> {
+        let mut balance = Balance::default();
+        for input in self.inputs() {
+            let output = read(input)?;
+            if !self.signers().any(|signer| signer == output.owner) {
+                return Ok(Err(Rejection::WrongOwner { input }));
+            }
+            balance.add(output.asset, output.amount.into());
+        }
+        Ok(balance.settle(self))
     }
 }
 

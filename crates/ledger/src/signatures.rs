@@ -4,11 +4,13 @@ use trellis_ed25519::Claim;
 
 use crate::{Batch, Hash, PaymentView};
 
-/// The costly part of judging one payment, which needs no ledger state.
+/// The costly part of judging one payment, which needs nothing that a later ledger could change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Checked {
     pub id: Hash,
     pub signed: bool,
+    /// Whether it is already known to pass [`PaymentView::check_funding`]. If not, apply finds out.
+    pub funded: bool,
 }
 
 /// Checks several batches as one, and returns a list for each.
@@ -30,7 +32,7 @@ pub fn check_payments(network: &Hash, payments: &[PaymentView]) -> Vec<Checked> 
     let mut rest = &verdicts[..];
     let checked = |(payment, id): (&PaymentView, Hash)| {
         let own = rest.split_off(..payment.signers().len()).expect("each signer made one claim");
-        Checked { id, signed: !own.contains(&false) }
+        Checked { id, signed: !own.contains(&false), funded: false }
     };
     payments.iter().zip(ids).map(checked).collect()
 }

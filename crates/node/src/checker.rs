@@ -1,6 +1,6 @@
-//! Checks the wallet signatures in batches, off the replica's thread and below it in priority.
+//! Checks the signatures and reads the inputs of each batch, off the replica's thread and below it in priority.
 //!
-//! A signature costs a third less in a group of a thousand than in one of thirty, so batches wait for company until
+//! A signature costs a quarter as much in a group of a thousand as in one of thirty, so batches wait for company until
 //! a ledger needs them. The replica's byte budgets bound how many can wait.
 
 use std::collections::VecDeque;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use trellis_ledger::{Batch, Hash, check_batches};
-use trellis_replica::Input;
+use trellis_replica::{History, Input, mark_funded};
 
 use crate::inbox::{Haste, Inbox, Item};
 use crate::threads::{Priority, Thread};
@@ -65,12 +65,13 @@ impl Queue {
 }
 
 impl Checker {
-    pub fn start(network: Hash, inbox: &Arc<Inbox>) -> io::Result<Checker> {
+    pub fn start(network: Hash, history: &Arc<dyn History>, inbox: &Arc<Inbox>) -> io::Result<Checker> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut checker = Checker { shared: Arc::default(), _workers: Vec::new() };
         for _ in 0..cores.min(MAX_WORKERS) {
-            let (shared, inbox) = (checker.shared.clone(), inbox.clone());
-            checker._workers.push(Thread::spawn("checker", Priority::Checks, move || shared.work(&network, &inbox))?);
+            let (shared, history, inbox) = (checker.shared.clone(), history.clone(), inbox.clone());
+            let work = move || shared.work(&network, &*history, &inbox);
+            checker._workers.push(Thread::spawn("checker", Priority::Checks, work)?);
         }
         Ok(checker)
     }
@@ -103,9 +104,10 @@ impl Checker {
 }
 
 impl Shared {
-    fn work(&self, network: &Hash, inbox: &Inbox) {
+    fn work(&self, network: &Hash, history: &dyn History, inbox: &Inbox) {
         while let Some(group) = self.next_group() {
-            for (batch, checked) in group.iter().zip(check_batches(network, &group)) {
+            for (batch, mut checked) in group.iter().zip(check_batches(network, &group)) {
+                mark_funded(history, batch, &mut checked);
                 inbox.push_quietly(Item::Input(Input::Checked { batch: batch.hash(), checked }), None, Haste::Now);
             }
             inbox.nudge();

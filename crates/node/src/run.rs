@@ -127,7 +127,7 @@ impl Node {
         };
         let replica = Replica::start(settings, Box::new(store), recovered, clock.now())?;
         let links = Links::start(config, key, Some(replica.state().roster().clone()), hooks, &inbox, &metrics)?;
-        let checker = Checker::start(config.network, &inbox)?;
+        let checker = Checker::start(config.network, &history, &inbox)?;
         let inquirer = Inquirer::start(&inbox)?;
         let history_server = HistoryServer::start(history.clone(), links.switchboard.clone())?;
         let (view, viewed) = watch::channel(View::of(&replica, clock.now()));

@@ -42,8 +42,8 @@ pub enum Effect {
         to: Vec<PublicKey>,
         message: Message,
     },
-    /// Run [`trellis_ledger::check_batches`] on this, together with others for as long as nobody is waiting.
-    /// Each must be answered by an [`Input::Checked`].
+    /// Run [`trellis_ledger::check_batches`] on this, together with others for as long as nobody is waiting, and then
+    /// [`crate::mark_funded`]. Each must be answered by an [`Input::Checked`].
     Check(Batch),
     /// A ledger is about to need every batch that is still unchecked.
     HurryChecks,

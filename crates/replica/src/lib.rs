@@ -43,6 +43,7 @@ pub use history::{HistoryReply, HistoryRequest, serve};
 pub use io::{Effect, Halt, Input, Now};
 pub use joining::Joining;
 pub use journal::{Journal, JournalEntry, Vote};
+pub use lanes::mark_funded;
 pub use message::{Channel, Message, Undecodable, WIRE_VERSION};
 pub use replica::Replica;
 pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status};

@@ -82,6 +82,9 @@ pub trait History: Send + Sync {
     /// The sequence of the last durable ledger.
     fn tip(&self) -> u64;
 
+    /// For each number its output, if a durable ledger made it and it can be read. It may well be spent.
+    fn outputs_at_hand(&self, numbers: &[u64]) -> Result<Vec<Option<Output>>, StorageError>;
+
     /// Ledger 0 has a header, but no body.
     fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError>;
 

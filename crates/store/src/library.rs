@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use trellis_ledger::{Genesis, Header, Ledger, Seal, State};
+use trellis_ledger::{Genesis, Header, Ledger, Output, Seal, State};
 use trellis_replica::{History, StorageError};
 
 use crate::chores::{Chore, Queue};
@@ -23,8 +23,11 @@ pub(crate) struct Library {
     pub index: Index,
     pub damage: Mutex<Damage>,
     pub queue: Queue,
+    pub readers: outputs::Readers,
     first_header: Header,
     tip: AtomicU64,
+    /// How many outputs the ledgers up to the tip have made.
+    output_count: AtomicU64,
     /// No ledger above this one was in the log when it was opened.
     last_found: AtomicU64,
 }
@@ -36,7 +39,9 @@ impl Library {
             reader: Reader { files: files.clone(), archive },
             index: Index::open(&files)?,
             first_header: State::at_genesis(&genesis).tip().clone(),
+            output_count: AtomicU64::new(genesis.output_count),
             genesis: Arc::new(genesis),
+            readers: outputs::Readers::default(),
             files,
             options,
             damage: Mutex::default(),
@@ -48,6 +53,14 @@ impl Library {
 
     pub fn set_tip(&self, sequence: u64) {
         self.tip.store(sequence, Ordering::Release);
+    }
+
+    pub fn output_count(&self) -> u64 {
+        self.output_count.load(Ordering::Acquire)
+    }
+
+    pub fn set_output_count(&self, count: u64) {
+        self.output_count.store(count, Ordering::Release);
     }
 
     pub fn set_last_found(&self, sequence: u64) {
@@ -93,6 +106,10 @@ impl History for Library {
 
     fn tip(&self) -> u64 {
         self.tip.load(Ordering::Acquire)
+    }
+
+    fn outputs_at_hand(&self, numbers: &[u64]) -> Result<Vec<Option<Output>>, StorageError> {
+        self.readers.read(self, numbers)
     }
 
     fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError> {

@@ -128,6 +128,7 @@ fn replay(library: &Library, state: &mut State, created: &mut Created) -> Result
     if last_found > tip {
         tracing::warn!("ledger {} is torn or damaged in the log; fetching it from peers", tip + 1);
     }
+    library.set_output_count(state.tip().output_count);
     library.set_tip(tip);
     library.set_last_found(last_found);
     Ok(())

@@ -204,7 +204,7 @@ fn check_signatures(network: &Hash, ledger: &Ledger) -> Vec<Checked> {
 
 /// `closed` is what the body of `held` really leads to.
 fn compare(held: &Ledger, closed: &Ledger, checked: &[Checked]) -> Result<(), LedgerFlaw> {
-    for (position, Checked { id, signed }) in checked.iter().enumerate() {
+    for (position, Checked { id, signed, .. }) in checked.iter().enumerate() {
         match (held.results.is_applied(position), closed.results.is_applied(position)) {
             (true, false) if !signed => return Err(LedgerFlaw::PaymentSignature(*id)),
             (true, false) => return Err(LedgerFlaw::Forbidden(*id)),

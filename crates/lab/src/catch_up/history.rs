@@ -78,7 +78,7 @@ impl Authors<'_> {
             Batch::sign(&network, self.validator(sequence + place as u64), number, Vec::new(), bytes)
         });
         // The checker verifies these signatures at the end of the run, with all the others.
-        let checked = payments.iter().map(|payment| Checked { id: payment.id, signed: true }).collect();
+        let checked = payments.iter().map(|payment| Checked { id: payment.id, signed: true, funded: false }).collect();
         Ok(Body { close_time_ms, batches: batches.collect::<Result<_, _>>()?, checked })
     }
 

@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use trellis_ledger::{Payment, PublicKey, check_batches};
-use trellis_replica::{Answer, Effect, Halt, HistoryReply, HistoryRequest, Input, Message, Now, StorageError, serve};
+use trellis_replica::{
+    Answer, Effect, Halt, HistoryReply, HistoryRequest, Input, Message, Now, StorageError, mark_funded, serve,
+};
 
 use super::event::{Event, Life};
 use super::machine::{Arrival, Process};
@@ -182,8 +184,14 @@ impl World {
         let batches = self.process(life).map(|process| std::mem::take(&mut process.unchecked));
         for batch in batches.unwrap_or_default() {
             let (hash, network) = (batch.hash(), &self.books.network);
-            let checked =
-                self.checked.entry(hash).or_insert_with(|| check_batches(network, &[batch]).remove(0)).clone();
+            let mut checked = self
+                .checked
+                .entry(hash)
+                .or_insert_with(|| check_batches(network, std::slice::from_ref(&batch)).remove(0))
+                .clone();
+            if let Some(process) = self.process(life) {
+                mark_funded(&*process.history, &batch, &mut checked);
+            }
             self.input(life, Input::Checked { batch: hash, checked });
         }
     }

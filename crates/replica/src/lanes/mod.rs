@@ -1,11 +1,13 @@
 //! Lanes: each payment travels once, from the validator that admitted it to every node, ahead of agreement.
 
 mod fair_share;
+mod funding;
 mod own_lane;
 mod pool;
 mod receiving;
 mod spreading;
 
+pub use funding::mark_funded;
 pub(crate) use own_lane::{Lane, LastCall};
 pub(crate) use pool::Pool;
 pub(crate) use spreading::Spreading;

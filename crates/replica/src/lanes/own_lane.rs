@@ -128,8 +128,8 @@ impl Replica {
         }
         self.storage.keep_batch(&batch)?;
         self.publish(now, &batch);
-        // Each signature was checked at admission.
-        let checked = Some(run.iter().map(|(id, _)| Checked { id: *id, signed: true }).collect());
+        // Each payment's signatures and inputs were checked at admission.
+        let checked = Some(run.iter().map(|(id, _)| Checked { id: *id, signed: true, funded: true }).collect());
         self.pool.insert(Held {
             batch,
             checked,

@@ -4,6 +4,7 @@
 //! range of numbers. They repeat what the log says, so they are never synced on the way to "confirmed", and any that
 //! is lost is made again from the log. A finished segment that is mostly spent is packed, or removed.
 
+mod ahead;
 mod compact;
 mod first;
 pub(crate) mod record;
@@ -18,6 +19,7 @@ use std::ops::Range;
 use trellis_ledger::{OUTPUT_BYTES, Output};
 use trellis_replica::StorageError;
 
+pub(crate) use ahead::Readers;
 pub(crate) use compact::compact;
 pub use first::CHUNKS_PER_FILE;
 pub(crate) use first::{First, chunk_place, read_chunk};

@@ -115,7 +115,10 @@ impl Storage for Store {
         if self.library.stranded_ledger(sequence)?.is_none_or(|held| held.header != ledger.header) {
             self.write_ledger(ledger)?;
         }
-        self.library.queue.take_replaced().into_iter().for_each(|segment| self.created.close(segment));
+        for segment in self.library.queue.take_replaced() {
+            self.created.close(segment);
+            self.library.readers.close();
+        }
         self.created.write(self.tip.output_count, &applied.created)?;
         self.tip = ledger.header.clone();
         self.loose.retain(|_, loose| loose.outlasts(sequence));
@@ -144,6 +147,7 @@ impl Storage for Store {
         let Library { index, queue, .. } = &*self.library;
         ledgers.into_iter().try_for_each(|entry| index.ledgers.put(entry.header.sequence, &entry))?;
         seals.into_iter().try_for_each(|(sequence, place)| index.seals.put(sequence, &place))?;
+        self.library.set_output_count(self.tip.output_count);
         self.library.set_tip(self.tip.sequence);
         queue.note_synced(self.log.end())?;
         if let Some(checkpoint) = checkpoint {

@@ -95,7 +95,7 @@ impl Chain {
             (3 * sequence..).zip(payments.chunks(3)).flat_map(|(n, part)| batch(n, part)).collect();
         let payments = batches.iter().flat_map(Batch::payments);
         let checked: Vec<Checked> =
-            payments.map(|payment| Checked { id: payment.id(&network), signed: true }).collect();
+            payments.map(|payment| Checked { id: payment.id(&network), signed: true, funded: false }).collect();
         let proposal = Proposal::sign(&key(), state.tip(), sequence, batches.iter().map(Batch::hash).collect());
         let read = |number: u64| Ok::<_, Infallible>(self.outputs[number as usize]);
         let Ok((ledger, applied)) = state.close(&self.genesis, proposal, batches, &checked, read);

@@ -33,6 +33,10 @@ pub struct Log {
 }
 
 impl History for Log {
+    fn outputs_at_hand(&self, numbers: &[u64]) -> Result<Vec<Option<Output>>, StorageError> {
+        Ok(vec![None; numbers.len()])
+    }
+
     fn genesis(&self) -> Arc<Genesis> {
         self.genesis.clone()
     }
@@ -122,7 +126,7 @@ impl Chain {
         let bytes: Vec<u8> = (0..payments).flat_map(|_| self.payment()).collect();
         let batch = Batch::sign(&network, &key, self.state.tip().sequence + 1, Vec::new(), bytes).unwrap();
         let checked: Vec<Checked> =
-            batch.payments().map(|view| Checked { id: view.id(&network), signed: true }).collect();
+            batch.payments().map(|view| Checked { id: view.id(&network), signed: true, funded: false }).collect();
         let proposal = Proposal::sign(&key, &self.tip(), self.tip().close_time_ms + 1_000, vec![batch.hash()]);
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
         let Ok((ledger, _)) = self.state.close(&self.log.genesis, proposal, vec![batch], &checked, read);
