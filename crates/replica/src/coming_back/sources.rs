@@ -12,9 +12,13 @@ const TIMEOUT_MS: u64 = 1_500;
 const BYTES_A_SECOND: u64 = 4 << 20;
 const MOST_PATIENCE: u64 = 16;
 const PASS_OVER_MS: u64 = 30_000;
+/// An honest peer is slow now and then, since it serves history below its live work. So the first time costs it only
+/// this long, and each time that follows within [`PASS_OVER_MS`] four times as long as the last.
+const FIRST_SLOW_MS: u64 = 1_000;
 pub(super) const REST_MS: u64 = 500;
 
 struct Absence {
+    since_ms: u64,
     until_ms: u64,
     /// `None` if it only said that it was busy.
     why: Option<&'static str>,
@@ -23,6 +27,8 @@ struct Absence {
 #[derive(Default)]
 pub(crate) struct Sources {
     absent: BTreeMap<PublicKey, Absence>,
+    /// When each peer was last slow, and how long it was passed over for that.
+    slow: BTreeMap<PublicKey, (u64, u64)>,
     /// Rises with each timeout and falls with each answer, in case the slow link is our own.
     timeouts: u64,
 }
@@ -34,11 +40,10 @@ impl Sources {
         let absent_until = |peer: &PublicKey| self.absent.get(peer).map_or(0, |absence| absence.until_ms);
         let (mut good, absent): (Vec<_>, Vec<_>) =
             peers.keys_at_least(sequence).partition(|peer| absent_until(peer) <= now.steady_ms);
-        let rested = |peer: &PublicKey| {
-            self.absent[peer].why.is_some() && absent_until(peer) + REST_MS <= now.steady_ms + PASS_OVER_MS
-        };
+        let rested =
+            |peer: &PublicKey| self.absent[peer].why.is_some() && self.absent[peer].since_ms + REST_MS <= now.steady_ms;
         if good.is_empty() {
-            good.extend(absent.into_iter().filter(rested).min_by_key(absent_until));
+            good.extend(absent.into_iter().filter(rested).min_by_key(|peer| self.absent[peer].since_ms));
         }
         good
     }
@@ -54,12 +59,24 @@ impl Sources {
 
     pub fn timed_out(&mut self, now: Now, peer: PublicKey) {
         self.timeouts = (self.timeouts + 1).min(MOST_PATIENCE);
-        self.pass_over(now, peer, "it was slow to send history, or sent none");
+        self.slow.retain(|_, (at_ms, for_ms)| *at_ms + *for_ms + PASS_OVER_MS > now.steady_ms);
+        let for_ms = match self.slow.get(&peer) {
+            None => FIRST_SLOW_MS,
+            Some(&(at_ms, for_ms)) if now.steady_ms < at_ms + for_ms => for_ms,
+            Some(&(_, for_ms)) => PASS_OVER_MS.min(4 * for_ms),
+        };
+        self.slow.insert(peer, (now.steady_ms, for_ms));
+        self.keep_away(now, peer, for_ms, "it was slow to send history, or sent none");
     }
 
     pub fn pass_over(&mut self, now: Now, peer: PublicKey, why: &'static str) {
+        self.keep_away(now, peer, PASS_OVER_MS, why);
+    }
+
+    fn keep_away(&mut self, now: Now, peer: PublicKey, for_ms: u64, why: &'static str) {
         self.absent.retain(|_, absence| absence.until_ms > now.steady_ms);
-        let absence = Absence { until_ms: now.steady_ms + PASS_OVER_MS, why: Some(why) };
+        let until_ms = self.absent.get(&peer).map_or(0, |before| before.until_ms).max(now.steady_ms + for_ms);
+        let absence = Absence { since_ms: now.steady_ms, until_ms, why: Some(why) };
         if self.absent.insert(peer, absence).is_none_or(|before| before.why != Some(why)) {
             tracing::warn!(%peer, "passing over a peer while catching up: {why}");
         }
@@ -68,7 +85,11 @@ impl Sources {
     /// Leaves a peer alone for a moment, and holds nothing against it.
     pub fn rest(&mut self, now: Now, peer: PublicKey) {
         self.absent.retain(|_, absence| absence.until_ms > now.steady_ms);
-        self.absent.entry(peer).or_insert(Absence { until_ms: now.steady_ms + REST_MS, why: None });
+        self.absent.entry(peer).or_insert(Absence {
+            since_ms: now.steady_ms,
+            until_ms: now.steady_ms + REST_MS,
+            why: None,
+        });
     }
 
     pub fn passed_over(&self, now: Now) -> impl Iterator<Item = (&PublicKey, &'static str)> {

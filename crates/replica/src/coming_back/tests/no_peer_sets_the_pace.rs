@@ -1,4 +1,4 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use trellis_ledger::trust::{NetworkFile, Roster};
 use trellis_ledger::{Hash, Header, Ledger, Proposal, PublicKey, Results, SecretKey};
@@ -49,11 +49,11 @@ fn thirteen_peers() -> Peers {
 }
 
 /// How long all the ledgers take when one peer answers in `odd_ms`, and whom that gets passed over.
-fn fetch(odd_ms: u64, alter: impl Fn(&mut Ledger)) -> (u64, Vec<PublicKey>) {
+fn fetch(odd_ms: u64, alter: impl Fn(&mut Ledger)) -> (u64, BTreeSet<PublicKey>) {
     let (peers, mut dice) = (thirteen_peers(), Dice::new([0; 32]));
     let (mut downloads, mut sources) = (Downloads::default(), Sources::default());
     let mut proved: VecDeque<Header> = (1..=LEDGERS).map(|sequence| ledger(sequence).header).collect();
-    let (mut now, mut replies) = (Now::default(), Vec::new());
+    let (mut now, mut replies, mut named) = (Now::default(), Vec::new(), BTreeSet::new());
     while !proved.is_empty() {
         for (peer, request) in downloads.requests(now, &proved, &peers, &mut sources, &mut dice) {
             let HistoryRequest::Ledgers { from, count: 1 } = request else { panic!("{request:?}") };
@@ -67,20 +67,29 @@ fn fetch(odd_ms: u64, alter: impl Fn(&mut Ledger)) -> (u64, Vec<PublicKey>) {
         for (_, peer, reply) in replies.extract_if(.., |(at_ms, ..)| *at_ms <= now.steady_ms) {
             downloads.receive(now, peer, vec![reply], &proved, &mut sources);
         }
+        named.extend(sources.passed_over(now).map(|(peer, _)| *peer));
         while let Some(taken) = proved.front().and_then(|next| downloads.take(next.sequence)) {
             assert_eq!(Some(taken), proved.pop_front().map(|header| ledger(header.sequence)));
         }
     }
-    (now.steady_ms, sources.passed_over(now).map(|(peer, _)| *peer).collect())
+    (now.steady_ms, named)
 }
 
 #[test]
 fn one_that_dawdles_is_silent_or_alters_ledgers_is_named_and_costs_little() {
     let (prompt_ms, named) = fetch(PROMPT_MS, |_| ());
-    assert_eq!(named, []);
+    assert_eq!(named, BTreeSet::new());
     let altered = fetch(PROMPT_MS, |ledger| ledger.results.0.push(1));
     for (took_ms, named) in [fetch(DAWDLING_MS, |_| ()), fetch(1_000_000, |_| ()), altered] {
-        assert_eq!(named, [ODD_ONE]);
+        assert_eq!(named, BTreeSet::from([ODD_ONE]));
         assert!(took_ms < prompt_ms * 5 / 4, "{took_ms} ms against {prompt_ms}");
     }
+}
+
+#[test]
+fn one_that_was_slow_once_is_soon_asked_again() {
+    let (peers, mut sources) = (thirteen_peers(), Sources::default());
+    sources.timed_out(Now::default(), ODD_ONE);
+    let is_asked_at = |steady_ms| sources.candidates(Now { steady_ms, wall_ms: 0 }, &peers, 0).contains(&ODD_ONE);
+    assert!(!is_asked_at(900) && is_asked_at(1_000));
 }
