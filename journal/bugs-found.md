@@ -11,6 +11,7 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
 | A node refused payments when three ledgers behind, however fresh its tip. Where ledgers come faster than a round trip, a distant node refused them for ever. | Seed 3863 | `a_watcher_that_is_several_ledgers_of_distance_away_still_takes_payments` |
 | Relaying was free for the source and cost the relay its credit with each receiver. Once relays went both ways, a liar could have had every honest node pass its flood to every other, until they dropped each other's batches. The source now pays. | Reading the fix for the starved lane | `a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for` |
 | A relay could pass on only the seals that it held, and it takes none for ledgers far behind its tip. Two lagging nodes that needed each other, and had no link, waited for ever. The relay now asks for the seal. | Seed 3735 | `nodes_that_need_each_other_catch_up_together_also_through_relays` |
+| Two lagging nodes needed each other, but those ahead could not block one of them, so it asked for each slot's seals only once the slot was overdue. The pair closed a ledger every 2 s while the rest closed one a second. Any quorum that is ahead now makes it ask at once. | Seed 4965 | `a_node_that_those_ahead_cannot_block_does_not_hold_back_one_that_needs_it` |
 
 ## Alarms that were the simulator's own fault
 

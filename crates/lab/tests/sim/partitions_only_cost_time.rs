@@ -84,6 +84,20 @@ fn nodes_that_need_each_other_catch_up_together_also_through_relays() {
 }
 
 #[test]
+fn a_node_that_those_ahead_cannot_block_does_not_hold_back_one_that_needs_it() {
+    let of = |need, firms: &[&str]| (1, TrustSet::of_firms(need, firms.iter().copied()));
+    let mut firms = vec![of(3, &["f0", "f1", "f2"]); 3];
+    firms.extend([of(5, &["f0", "f1", "f2", "f3", "f4"]), of(2, &["f0", "f3", "f5"]), of(3, &["f0", "f1", "f2"])]);
+    play(Plan::calm(0, Graph::new("dependent", firms)), |world| {
+        world.begin(crash([5], Aftermath::Synced));
+        let away = world.begin(crash(3..5, Aftermath::Synced));
+        world.close_ledgers(30)?;
+        world.end(away);
+        world.demand_progress(nodes(0..5)).map(drop)
+    });
+}
+
+#[test]
 fn nodes_that_need_each_other_catch_up_together() {
     for seed in BOTH_PROTOCOLS {
         play(Plan::calm(seed, dependent_firms()), |world| {

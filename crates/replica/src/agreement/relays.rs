@@ -37,11 +37,24 @@ impl Replica {
         }
         // Nodes that need each other, and fell behind together, find no seals that prove history to any of them. They
         // have to agree on each slot in turn, faster than the others go on.
-        let left_behind = self.open.reminders == 0 && self.is_behind_by(LAST_LEDGERS as u64 + 1);
+        let left_behind = self.open.reminders == 0 && self.is_left_behind();
         if left_behind || self.is_due(now, self.open.due_ms.max(self.open.reminded_ms) + OVERDUE_MS) {
             self.open.reminders += 1;
             self.remind(now);
         }
+    }
+
+    /// Like [`Replica::is_behind_by`], but it counts those whom we hear only through a relay, and any quorum will do:
+    /// those who went on may be unable to block us without a node that is as far behind as we are.
+    fn is_left_behind(&self) -> bool {
+        let far = self.tip() + LAST_LEDGERS as u64 + 1;
+        let linked = self.peers.at_least(far);
+        if linked.is_empty() {
+            return false;
+        }
+        let heard = self.memory.journal().heard.values().filter(|envelope| envelope.slot > far);
+        let ahead = linked | heard.filter_map(|envelope| self.seat.roster.validator(&envelope.node)).collect();
+        self.seat.is_blocking(&ahead) || self.seat.roster.holds_a_quorum(&ahead)
     }
 
     pub(crate) fn remind(&mut self, now: Now) {
