@@ -1,0 +1,72 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"trellis/outside-check/protocol"
+)
+
+func (j *judge) proofs() {
+	proved := map[uint64]bool{}
+	for _, h := range j.on("payments/*/receipt") {
+		body := parse[struct {
+			Receipt  protocol.Receipt
+			TrustMap protocol.Hash `json:"trust_map"`
+		}](j, h)
+		if header := body.Receipt.Header; j.isTrue(h, header) {
+			before := j.chain.Maps[max(header.Sequence, 1)-1]
+			id, err := body.Receipt.Verify(j.chain.Network, before, before.Firm(h.query.Get("firm")).Trusts)
+			j.require(Receipts, err == nil && id == h.id && body.TrustMap == before.Hash(), "%v, or it is of another payment or map: %v", err, h)
+			proved[header.Sequence] = true
+		}
+	}
+	for sequence, payments := range j.chain.Payments {
+		if slices.ContainsFunc(payments, func(p *protocol.Applied) bool { return j.sent[p.ID] != nil }) {
+			j.require(Receipts, proved[uint64(sequence)], "no node gave a receipt for ledger %d", sequence)
+		}
+	}
+	for _, h := range j.on("evidence") {
+		accused := parse[struct{ Evidence []struct{ Liar protocol.Key } }](j, h).Evidence
+		j.Counts["pieces of evidence"] += len(accused)
+		validators := j.chain.Maps[0].Validators()
+		j.require(Evidence, !slices.ContainsFunc(accused, func(e struct{ Liar protocol.Key }) bool {
+			return !j.lied(validators[e.Liar].Name, 0, math.MaxInt64)
+		}), "an honest node is accused: %v", h)
+	}
+}
+
+// edits requires that no firm came to rely on itself alone, although one asked to; and that every node can lead a reader
+// from the genesis' map to the last.
+func (j *judge) edits() {
+	asked := false
+	for _, motion := range j.chain.Motions {
+		set := motion.Edit.Change.Trust
+		asked = asked || set != nil && j.chain.Maps[0].Satisfies(j.chain.Maps[0].Firm(motion.Edit.Firm).ValidatorKeys(), *set)
+	}
+	j.require(TrustEdits, asked, "no ledger took the unsafe edit as pending, so nothing is known of its refusal")
+	var changed []uint64
+	for sequence, m := range j.chain.Maps {
+		if sequence == 0 || m == j.chain.Maps[sequence-1] {
+			continue
+		}
+		changed = append(changed, uint64(sequence))
+		for _, firm := range m.Firms {
+			j.require(TrustEdits, len(m.LargestQuorum(firm.ValidatorKeys())) == 0, "ledger %d makes %s a quorum by itself", sequence, firm.Name)
+		}
+	}
+	j.Counts["trust edits enacted"] = len(changed)
+	for _, h := range j.on("trust/changes") {
+		var listed []uint64
+		for _, change := range parse[struct{ Changes []protocol.Receipt }](j, h).Changes {
+			if sequence := change.Header.Sequence; j.isTrue(h, change.Header) && sequence > 0 {
+				before := j.chain.Maps[sequence-1]
+				own := slices.IndexFunc(before.Nodes(), func(n protocol.Placed) bool { return n.Name == h.Node })
+				j.require(TrustEdits, own >= 0 && before.Proves(j.chain.Network, change.Header, change.Seals, before.Nodes()[own].Firm.Trusts),
+					"the seals do not prove the change to the node's own firm: %v", h)
+				listed = append(listed, sequence)
+			}
+		}
+		j.require(TrustEdits, slices.Equal(listed, changed), "the map changed in ledgers %v: %v", changed, h)
+	}
+}

@@ -1,0 +1,198 @@
+package clients
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"trellis/outside-check/protocol"
+	"trellis/outside-check/record"
+	"trellis/outside-check/testnet"
+)
+
+const maxUnderWay = 20_000
+
+type settled struct {
+	*protocol.Payment
+	ledger uint64 // 0 unless it was confirmed
+}
+
+// Pay starts errands by the clock until `stop`, and returns when each has had its last word or `giveUp` has come.
+func (c *Clients) Pay(stop, giveUp context.Context, perSecond int) {
+	var all sync.WaitGroup
+	underWay := make(chan struct{}, maxUnderWay)
+	for due := time.Now(); stop.Err() == nil; due = due.Add(time.Second / time.Duration(perSecond)) {
+		time.Sleep(time.Until(due))
+		select {
+		case underWay <- struct{}{}:
+			all.Add(1)
+			go func() { defer all.Done(); c.errand(giveUp); <-underWay }()
+		default:
+		}
+	}
+	all.Wait()
+}
+
+func together(tasks ...func()) {
+	var all sync.WaitGroup
+	for _, task := range tasks {
+		all.Add(1)
+		go func() { defer all.Done(); task() }()
+	}
+	all.Wait()
+}
+
+// expiry is reckoned from the clock, which is the nodes' own.
+func expiry(inMs int) uint64 { return uint64(time.Now().UnixMilli()) + uint64(inMs) }
+
+func (c *Clients) lifetime() int { return c.network.Charter["max_lifetime_ms"] }
+
+func (c *Clients) errand(ctx context.Context) {
+	coins := c.wallets.take(pick([]int{1, 1, 1, 1, 1, 2, 2, 4}))
+	if coins == nil {
+		return
+	}
+	p, twoLedgers := c.wallets.draft(coins, expiry(c.lifetime()/2)), 2*c.network.Charter["ledger_ms"]+500
+	switch roll := rand.IntN(100); {
+	case roll < 6: // rivals for an output, sent to two nodes at once
+		rival := c.wallets.draft(coins[:1], p.Expiry)
+		together(func() { c.settle(ctx, p, nil) }, func() { c.settle(ctx, rival, nil) })
+		return
+	case roll < 12: // copies, at once
+		payment := c.sign(p)
+		copyOf := func() { c.submit(c.anyNode(false), payment) }
+		together(copyOf, copyOf, func() { c.settle(ctx, p, coins) })
+		return
+	case roll < 16: // a damaged copy gets to a node first, or races the real one
+		node, payment := c.anyNode(false), c.sign(p)
+		c.submit(node, damaged(payment))
+		together(func() { c.submit(node, payment) }, func() { c.submit(node, damaged(payment)) })
+	case roll < 18: // bytes that never come in a valid form
+		payment := c.sign(p)
+		c.submit(c.anyNode(false), pick([][]byte{damaged(payment), payment[:1+rand.IntN(len(payment)-1)], append(payment, 0)}))
+		c.wallets.give(coins...)
+		return
+	case roll < 19:
+		c.payMany(ctx, coins)
+		return
+	case roll < 27: // expires about when a ledger could take it; a copy makes two nodes judge that
+		p.Expiry = expiry(rand.IntN(twoLedgers))
+		payment := c.sign(p)
+		together(func() { c.submit(c.anyNode(false), payment) }, func() { c.settle(ctx, p, coins) })
+		return
+	case roll < 29: // too early, for now
+		p.Expiry = expiry(c.lifetime() + rand.IntN(twoLedgers))
+	case roll < 31:
+		c.changeSupply(p)
+	case roll < 32: // a signer of small order, which only ZIP 215 accepts
+		p.Signers = append(p.Signers, protocol.Key{})
+	case roll < 38:
+		c.breakARule(p)
+	}
+	c.settle(ctx, p, coins)
+}
+
+func (c *Clients) sign(p *protocol.Payment) []byte {
+	if p.Signatures == nil {
+		c.wallets.sign(c.network.Hash, p)
+	}
+	return p.Bytes()
+}
+
+// damaged flips a bit in the last signature.
+func damaged(payment []byte) []byte {
+	spoiled := bytes.Clone(payment)
+	spoiled[len(spoiled)-1-rand.IntN(64)] ^= 1 << rand.IntN(8)
+	return spoiled
+}
+
+func (c *Clients) changeSupply(p *protocol.Payment) {
+	output := &p.Outputs[0]
+	change := protocol.SupplyChange{Asset: output.Asset, Issued: 1 + rand.Uint64N(1000), Redeemed: rand.Uint64N(output.Amount)}
+	output.Amount += change.Issued - change.Redeemed
+	p.Changes, p.Signers = append(p.Changes, change), append(p.Signers, c.wallets.issuer)
+}
+
+func (c *Clients) breakARule(p *protocol.Payment) {
+	first := p.Outputs[0]
+	half := protocol.Output{Owner: first.Owner, Asset: first.Asset, Amount: 1 << 63}
+	pick([]func(){
+		func() { p.Inputs = nil },
+		func() { p.Inputs = append(p.Inputs, p.Inputs[0]) },
+		func() { p.Inputs[0], p.Expiry = 1<<40, expiry(2000) },
+		func() { p.Outputs[0].Asset = 9 },
+		func() { p.Outputs[0].Amount++ },
+		func() { p.Outputs = append(p.Outputs, half, half) },
+		func() { p.Outputs = append(p.Outputs, protocol.Output{Owner: first.Owner}) },
+		func() { p.Signers = []protocol.Key{c.wallets.issuer} },
+		func() { c.changeSupply(p); p.Signers = p.Signers[:len(p.Signers)-1] },
+		func() { c.changeSupply(p); p.Changes = append(p.Changes, protocol.SupplyChange{Asset: first.Asset}) },
+		func() { // overflows the supply
+			p.Changes, p.Signers = []protocol.SupplyChange{{Asset: first.Asset, Issued: 1<<64 - 1, Redeemed: 1<<64 - 1}}, append(p.Signers, c.wallets.issuer)
+			p.Expiry = expiry(2000)
+		},
+		func() { // spends what an earlier payment has spent
+			if old, ok := c.anyPast(); ok && old.ledger > 0 {
+				p.Inputs, p.Outputs, p.Changes, p.Signers = old.Inputs, old.Outputs, old.Changes, old.Signers
+			}
+		},
+	})()
+}
+
+// settle sends the same bytes until a node gives a final answer, and then acts on it as a wallet would: it spends the
+// outputs of a confirmed payment, and the coins of one that failed.
+func (c *Clients) settle(ctx context.Context, p *protocol.Payment, coins []coin) {
+	payment, reply := c.sign(p), record.Reply{}
+	for pause := 100 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 3*time.Second) {
+		node := c.anyNode(reply.Status == "unknown")
+		if reply = c.submit(node, payment); reply.Final() {
+			c.actOn(node, reply, p, coins)
+			return
+		}
+		time.Sleep(pause/2 + rand.N(pause))
+	}
+}
+
+func (c *Clients) actOn(node *testnet.Node, reply record.Reply, p *protocol.Payment, coins []coin) {
+	c.lock.Lock()
+	c.past = append(c.past, settled{p, reply.Ledger})
+	c.lock.Unlock()
+	if reply.Status != "confirmed" {
+		c.wallets.give(coins...)
+		return
+	}
+	c.wallets.receive(p.Outputs, reply.FirstOutput)
+	if rand.IntN(10) == 0 {
+		c.readAbout(node, settled{p, reply.Ledger})
+	}
+}
+
+// payMany uses /v1/submissions, with a copy and a damaged copy among the payments.
+func (c *Clients) payMany(ctx context.Context, coins []coin) {
+	var payments []*protocol.Payment
+	var sent [][]byte
+	for _, one := range append(coins, c.wallets.take(10)...) {
+		p := c.wallets.draft([]coin{one}, expiry(c.lifetime()/2))
+		payments, sent = append(payments, p), append(sent, c.sign(p))
+	}
+	sent = slices.Concat([][]byte{damaged(sent[0])}, sent, sent[:1])
+	limited, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	e, response := c.open(limited, c.anyNode(false), "/v1/submissions"+waitQuery, "application/octet-stream", slices.Concat(sent...))
+	lines(e, response, func(line record.Exchange) {
+		var which struct{ Index *int }
+		if json.Unmarshal(line.JSON, &which) == nil && which.Index != nil && *which.Index >= 0 && *which.Index < len(sent) {
+			line.Sent = sent[*which.Index]
+		}
+		c.keep(line)
+	})
+	var rest []func()
+	for _, p := range payments {
+		rest = append(rest, func() { c.settle(ctx, p, nil) })
+	}
+	together(rest...)
+}

@@ -1,0 +1,107 @@
+package protocol
+
+import (
+	"regexp"
+	"slices"
+)
+
+type Change struct {
+	Trust       *TrustSet
+	PutNode     *Node   `json:"put_node"`
+	RetireNode  *string `json:"retire_node"`
+	RotateAdmin *Key    `json:"rotate_admin"`
+	Admit       *Firm
+	Expel       *string
+}
+
+func (Change) isChoice() {}
+
+// Changed is the map that an edit leaves, or nil if that is not well formed.
+func (m *TrustMap) Changed(edit Edit) *TrustMap {
+	next := &TrustMap{}
+	if Decode(Encode(*m), next) != nil || next.Firm(edit.Firm) == nil {
+		return nil
+	}
+	firm, gone := next.Firm(edit.Firm), map[string]bool{}
+	switch change := edit.Change; {
+	case change.Trust != nil:
+		firm.Trusts = *change.Trust
+	case change.RotateAdmin != nil:
+		firm.Admin = *change.RotateAdmin
+	case change.Admit != nil:
+		next.Firms = append(next.Firms, *change.Admit)
+	case change.PutNode != nil:
+		if i := slices.IndexFunc(firm.Nodes, func(n Node) bool { return n.Name == change.PutNode.Name }); i >= 0 {
+			firm.Nodes[i] = *change.PutNode
+		} else {
+			firm.Nodes = append(firm.Nodes, *change.PutNode)
+		}
+	case change.RetireNode != nil:
+		i := slices.IndexFunc(firm.Nodes, func(n Node) bool { return n.Name == *change.RetireNode })
+		if i < 0 {
+			return nil
+		}
+		gone[*change.RetireNode], firm.Nodes = true, slices.Delete(firm.Nodes, i, i+1)
+	case next.Firm(*change.Expel) == nil:
+		return nil
+	default:
+		gone[*change.Expel] = true
+		for _, node := range next.Firm(*change.Expel).Nodes {
+			gone[node.Name] = true
+		}
+		next.Firms = slices.DeleteFunc(next.Firms, func(f Firm) bool { return gone[f.Name] })
+	}
+	for i := 0; len(gone) > 0 && i < len(next.Firms); i++ {
+		next.Firms[i].Trusts.strike(gone)
+	}
+	if !next.wellFormed() {
+		return nil
+	}
+	return next
+}
+
+func (set *TrustSet) strike(names map[string]bool) {
+	set.Members = slices.DeleteFunc(set.Members, func(member Member) bool {
+		if member.Group != nil {
+			member.Group.strike(names)
+			return len(member.Group.Members) == 0
+		}
+		return member.Firm != nil && names[*member.Firm] || member.Validator != nil && names[*member.Validator]
+	})
+	set.Need = min(set.Need, uint32(len(set.Members)))
+}
+
+var namePattern, addressPattern = regexp.MustCompile(`^[a-z0-9-]{1,32}$`), regexp.MustCompile(`:[0-9]{1,5}$`)
+
+func (m *TrustMap) wellFormed() bool {
+	sound, names, keys := len(m.Firms) > 0 && len(m.Nodes()) <= 1024, map[string]bool{}, Keys{}
+	claim := func(name string, key Key) {
+		sound = sound && namePattern.MatchString(name) && !names[name] && !keys[key]
+		names[name], keys[key] = true, true
+	}
+	for _, firm := range m.Firms {
+		claim(firm.Name, firm.Admin)
+		sound = sound && len(firm.ValidatorKeys()) > 0 && len(firm.Nodes) <= 8 && m.usable(firm.Trusts, 1, Keys{})
+		for _, node := range firm.Nodes {
+			claim(node.Name, node.Key)
+			sound = sound && len(node.Address) <= 255 && addressPattern.MatchString(node.Address) &&
+				Verify(node.Key, H("key-possession", firm.Name, node.Key), node.Possession)
+		}
+	}
+	return sound
+}
+
+func (m *TrustMap) usable(set TrustSet, level int, counted Keys) bool {
+	sound := level <= 4 && set.Need >= 1 && int(set.Need) <= len(set.Members)
+	for _, member := range set.Members {
+		if member.Group != nil {
+			sound = sound && m.usable(*member.Group, level+1, counted)
+			continue
+		}
+		sound = sound && len(m.named(member)) > 0
+		for key := range m.named(member) {
+			sound, counted[key] = sound && !counted[key], true
+		}
+	}
+	return sound
+}

@@ -1,0 +1,70 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"github.com/hdevalence/ed25519consensus"
+	"lukechampine.com/blake3"
+)
+
+type (
+	Hash      [32]byte
+	Key       = Hash
+	Signature [64]byte
+)
+
+func (h Hash) String() string                        { return hex.EncodeToString(h[:]) }
+func (h Hash) MarshalText() ([]byte, error)          { return []byte(h.String()), nil }
+func (h *Hash) UnmarshalText(text []byte) error      { return fromHex(h[:], text) }
+func (s *Signature) UnmarshalText(text []byte) error { return fromHex(s[:], text) }
+
+func fromHex(into, text []byte) error {
+	if len(text) != 2*len(into) {
+		return fmt.Errorf("%q is not %d bytes of hexadecimal", text, len(into))
+	}
+	_, err := hex.Decode(into, text)
+	return err
+}
+
+// HashBytes is H(name, x) for bytes laid end to end.
+func HashBytes(name string, bytes []byte) Hash {
+	var key [32]byte
+	copy(key[:], "trellis/"+name)
+	hasher := blake3.New(32, key[:])
+	hasher.Write(bytes)
+	return Hash(hasher.Sum(nil))
+}
+
+// H is H(name, x) for a structure with these fields.
+func H(name string, fields ...any) Hash { return HashBytes(name, Encode(fields...)) }
+
+// Verify follows ZIP 215.
+func Verify(key Key, message Hash, signature Signature) bool {
+	return ed25519consensus.Verify(key[:], message[:], signature[:])
+}
+
+// Address is the key in Bech32m.
+func Address(key Key) string {
+	const prefix, alphabet, bech32m = "trl", "qpzry9x8gf2tvdw0s3jn54khce6mua7l", 0x2bc830a3
+	groups := make([]byte, 52, 58)
+	for bit := range 256 {
+		groups[bit/5] |= (key[bit/8] >> (7 - bit%8) & 1) << (4 - bit%5)
+	}
+	expanded := []byte{prefix[0] >> 5, prefix[1] >> 5, prefix[2] >> 5, 0, prefix[0] & 31, prefix[1] & 31, prefix[2] & 31}
+	sum := uint32(1)
+	for _, group := range append(append(expanded, groups...), 0, 0, 0, 0, 0, 0) {
+		top := sum >> 25
+		sum = (sum&0x1ffffff)<<5 ^ uint32(group)
+		for i, generator := range []uint32{0x3b6a57b2, 0x26508e6d, 0x1ea119fa, 0x3d4233dd, 0x2a1462b3} {
+			sum ^= generator * (top >> i & 1)
+		}
+	}
+	for i := range 6 {
+		groups = append(groups, byte((sum^bech32m)>>(5*(5-i))&31))
+	}
+	for i, group := range groups {
+		groups[i] = alphabet[group]
+	}
+	return prefix + "1" + string(groups)
+}

@@ -1,0 +1,199 @@
+package protocol
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+)
+
+type Notice struct {
+	Endorsement *struct{ Edit, Map Hash }
+	Edit        *SignedEdit
+}
+
+func (Notice) isChoice() {}
+
+type SignedEdit struct {
+	Edit      Edit
+	Approvals []Signed
+}
+
+type Edit struct {
+	Network Hash
+	Firm    string
+	Serial  uint64
+	Expiry  uint64 `json:"expiry_ms"`
+	Change  Change
+}
+
+type Stage struct {
+	Pending *struct{}
+	Enacted *uint64
+	Lapsed  *struct{}
+}
+
+func (Stage) isChoice() {}
+
+type Motion struct {
+	ID              Hash
+	Edit            Edit
+	TakenIn, Lapses uint64
+	Stage           Stage
+	Signers         []Key
+	Endorsers       []uint16
+}
+
+// Motions holds each firm's latest edit.
+type Motions map[string]*Motion
+
+var lapsed = Stage{Lapsed: &struct{}{}}
+
+func (motion *Motion) end(stage Stage) {
+	motion.Stage, motion.Signers, motion.Endorsers = stage, nil, nil
+}
+
+func compareKeys(a, b Key) int { return bytes.Compare(a[:], b[:]) }
+
+func (motions Motions) hash() Hash {
+	encoded := Encode(uint32(len(motions)))
+	for _, firm := range slices.Sorted(maps.Keys(motions)) {
+		encoded = append(encoded, Encode(firm, *motions[firm])...)
+	}
+	return HashBytes("trust-motions", encoded)
+}
+
+// pending gives the oldest first, and among equals that of the firm whose name sorts first.
+func (motions Motions) pending() (found []*Motion) {
+	for _, firm := range slices.Sorted(maps.Keys(motions)) {
+		if motions[firm].Stage.Pending != nil {
+			found = append(found, motions[firm])
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *Motion) int { return int(a.TakenIn) - int(b.TakenIn) })
+	return found
+}
+
+// advance takes the four steps of section 9, and gives the map that the ledger leaves.
+func (motions Motions) advance(network Hash, m *TrustMap, ledger *Ledger) *TrustMap {
+	for _, motion := range motions.pending() {
+		if motion.Lapses < ledger.Value.CloseTime {
+			motion.end(lapsed)
+		}
+	}
+	motions.takeEdits(network, m, ledger)
+	motions.takeEndorsements(m, ledger)
+	return motions.enact(m, ledger.Value.Sequence)
+}
+
+func (motions Motions) takeEdits(network Hash, m *TrustMap, ledger *Ledger) {
+	now, lookedAt := ledger.Value.CloseTime, map[Key]int{}
+	for _, batch := range ledger.Batches {
+		for _, notice := range batch.Notices {
+			if notice.Edit == nil {
+				continue
+			}
+			edit, serial := notice.Edit.Edit, uint64(0)
+			if last := motions[edit.Firm]; last != nil {
+				serial = last.Edit.Serial
+			}
+			if edit.Network != network || edit.Serial <= serial || edit.Expiry < now {
+				continue
+			}
+			lookedAt[batch.Lane]++
+			if signers := m.authorizers(notice.Edit); signers != nil && lookedAt[batch.Lane] <= 2 && len(Encode(edit)) <= 49152 {
+				motions[edit.Firm] = &Motion{H("trust-edit", edit), edit, ledger.Value.Sequence, min(edit.Expiry, now+600_000),
+					Stage{Pending: &struct{}{}}, signers, nil}
+			}
+		}
+	}
+}
+
+func (motions Motions) takeEndorsements(m *TrustMap, ledger *Ledger) {
+	inForce, validators, pending := m.Hash(), m.Validators(), motions.pending()
+	for _, batch := range ledger.Batches {
+		for _, notice := range batch.Notices {
+			for _, motion := range pending {
+				if e := notice.Endorsement; e != nil && e.Edit == motion.ID && e.Map == inForce {
+					motion.Endorsers = append(motion.Endorsers, validators[batch.Lane].Number)
+					slices.Sort(motion.Endorsers)
+					motion.Endorsers = slices.Compact(motion.Endorsers)
+				}
+			}
+		}
+	}
+}
+
+func (motions Motions) enact(m *TrustMap, sequence uint64) *TrustMap {
+	nodes := m.Nodes()
+	for _, chosen := range motions.pending() {
+		endorsers := Keys{}
+		for _, number := range chosen.Endorsers {
+			endorsers[nodes[number].Key] = true
+		}
+		if len(m.LargestQuorum(endorsers)) == 0 {
+			continue
+		}
+		next := m.Changed(chosen.Edit)
+		if next == nil {
+			chosen.end(lapsed)
+			return m
+		}
+		chosen.end(Stage{Enacted: &sequence})
+		if next.Hash() == m.Hash() {
+			return m
+		}
+		for _, other := range motions.pending() {
+			if other.Endorsers = nil; !next.hasNeededKeys(other.Edit, other.Signers) {
+				other.end(lapsed)
+			}
+		}
+		return next
+	}
+	return m
+}
+
+// ownKeys are the admin keys that an edit needs by name. Its firm is in the map.
+func (m *TrustMap) ownKeys(edit Edit) []Key {
+	keys := []Key{m.Firm(edit.Firm).Admin}
+	if edit.Change.RotateAdmin != nil {
+		keys = append(keys, *edit.Change.RotateAdmin)
+	} else if edit.Change.Admit != nil {
+		keys = append(keys, edit.Change.Admit.Admin)
+	}
+	return keys
+}
+
+func (c Change) needsMembers() bool { return c.Admit != nil || c.Expel != nil }
+
+func (m *TrustMap) hasNeededKeys(edit Edit, signers []Key) bool {
+	if m.Firm(edit.Firm) == nil || slices.ContainsFunc(m.ownKeys(edit), func(k Key) bool { return !slices.Contains(signers, k) }) {
+		return false
+	}
+	approving := Keys{}
+	for _, firm := range m.Firms {
+		if slices.Contains(signers, firm.Admin) {
+			maps.Copy(approving, firm.ValidatorKeys())
+		}
+	}
+	return !edit.Change.needsMembers() || len(m.LargestQuorum(approving)) > 0
+}
+
+// authorizers gives an authorized edit's signers in order, and nil for any other.
+func (m *TrustMap) authorizers(signed *SignedEdit) (signers []Key) {
+	edit := signed.Edit
+	if m.Firm(edit.Firm) == nil {
+		return nil
+	}
+	for _, approval := range signed.Approvals {
+		member := slices.ContainsFunc(m.Firms, func(f Firm) bool { return f.Admin == approval.Signer })
+		allowed := slices.Contains(m.ownKeys(edit), approval.Signer) || member && edit.Change.needsMembers()
+		if !allowed || slices.Contains(signers, approval.Signer) || !Verify(approval.Signer, H("trust-edit", edit), approval.Signature) {
+			return nil
+		}
+		signers = append(signers, approval.Signer)
+	}
+	if !m.hasNeededKeys(edit, signers) {
+		return nil
+	}
+	return slices.SortedFunc(slices.Values(signers), compareKeys)
+}

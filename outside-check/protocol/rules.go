@@ -1,0 +1,103 @@
+package protocol
+
+import (
+	"math"
+	"math/big"
+	"slices"
+)
+
+// Rejection is a rule of section 3 that a payment breaks, with the input or the asset that the rule names.
+type Rejection struct {
+	Reason string
+	Input  uint64
+	Asset  uint16
+}
+
+// Lasting says whether no later ledger can apply the payment either.
+func (r Rejection) Lasting() bool {
+	return r.Reason != "too_early" && r.Reason != "unknown_input" && r.Reason != "supply_overflow"
+}
+
+// Faults lists every rule but that of signatures which a payment breaks in the ledger after `parent`, closing at `closeTime`.
+// Inputs count as spent if a ledger up to `spentBy` has spent them.
+func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejection {
+	faults := c.faultsOfForm(p)
+	if closeTime > p.Expiry {
+		faults = append(faults, Rejection{Reason: "expired"})
+	} else if p.Expiry-closeTime > c.Genesis.Charter.MaxLifetime {
+		faults = append(faults, Rejection{Reason: "too_early"})
+	}
+	var inputs []Output
+	for _, input := range p.Inputs {
+		if input >= c.Headers[parent].OutputCount {
+			faults = append(faults, Rejection{Reason: "unknown_input", Input: input})
+			continue
+		}
+		inputs = append(inputs, c.Outputs[input])
+		if c.Spent(input, spentBy) {
+			faults = append(faults, Rejection{Reason: "spent_input", Input: input})
+		}
+		if !slices.Contains(p.Signers, c.Outputs[input].Owner) {
+			faults = append(faults, Rejection{Reason: "wrong_owner", Input: input})
+		}
+	}
+	if len(inputs) == len(p.Inputs) {
+		faults = append(faults, imbalances(p, inputs)...)
+	}
+	for _, change := range p.Changes {
+		if supplies := c.Supplies[spentBy]; int(change.Asset) < len(supplies) && change.Issued > math.MaxUint64-supplies[change.Asset] {
+			faults = append(faults, Rejection{Reason: "supply_overflow", Asset: change.Asset})
+		}
+	}
+	return faults
+}
+
+func (c *Chain) faultsOfForm(p *Payment) (faults []Rejection) {
+	add := func(broken bool, rejection Rejection) {
+		if broken {
+			faults = append(faults, rejection)
+		}
+	}
+	assets := c.Genesis.Assets
+	add(len(p.Inputs) == 0, Rejection{Reason: "no_inputs"})
+	for i, input := range p.Inputs {
+		add(slices.Contains(p.Inputs[:i], input), Rejection{Reason: "repeated_input", Input: input})
+	}
+	for _, output := range p.Outputs {
+		add(int(output.Asset) >= len(assets), Rejection{Reason: "unknown_asset", Asset: output.Asset})
+		add(output.Amount == 0, Rejection{Reason: "zero_amount"})
+	}
+	for i, change := range p.Changes {
+		known := int(change.Asset) < len(assets)
+		repeated := slices.ContainsFunc(p.Changes[:i], func(other SupplyChange) bool { return other.Asset == change.Asset })
+		add(!known, Rejection{Reason: "unknown_asset", Asset: change.Asset})
+		add(known && !slices.Contains(p.Signers, assets[change.Asset].Issuer), Rejection{Reason: "missing_issuer", Asset: change.Asset})
+		add(repeated, Rejection{Reason: "repeated_supply_change", Asset: change.Asset})
+	}
+	return faults
+}
+
+func imbalances(p *Payment, inputs []Output) (faults []Rejection) {
+	left := map[uint16]*big.Int{}
+	move := func(asset uint16, in, out uint64) {
+		if left[asset] == nil {
+			left[asset] = new(big.Int)
+		}
+		left[asset].Add(left[asset], new(big.Int).SetUint64(in)).Sub(left[asset], new(big.Int).SetUint64(out))
+	}
+	for _, input := range inputs {
+		move(input.Asset, input.Amount, 0)
+	}
+	for _, output := range p.Outputs {
+		move(output.Asset, 0, output.Amount)
+	}
+	for _, change := range p.Changes {
+		move(change.Asset, change.Issued, change.Redeemed)
+	}
+	for asset, amount := range left {
+		if amount.Sign() != 0 {
+			faults = append(faults, Rejection{Reason: "unbalanced", Asset: asset})
+		}
+	}
+	return faults
+}

@@ -1,0 +1,155 @@
+// Package record is what a run leaves behind: all that clients sent and got back, and what was done to the nodes.
+package record
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"trellis/outside-check/protocol"
+)
+
+// Micros is a time on the clock that the clients, the faults and the nodes share: microseconds since 1970.
+type Micros int64
+
+func Now() Micros { return Micros(time.Now().UnixMicro()) }
+
+// Exchange is a request and its reply, or one line of a reply that has many.
+type Exchange struct {
+	Node         string
+	Began, Ended Micros
+	Path         string
+	// The payment's bytes, for a submission.
+	Sent []byte `json:",omitempty"`
+	// The HTTP status, or 0 if no reply came.
+	Status int
+	// The header Trellis-As-Of.
+	AsOf *uint64 `json:",omitempty"`
+	// A reply is kept as JSON or as bytes. Of a raw ledger that the record has already, only the digest is kept.
+	JSON   json.RawMessage `json:",omitempty"`
+	Bytes  []byte          `json:",omitempty"`
+	Digest *protocol.Hash  `json:",omitempty"`
+	// Made after the load, to collect the chain. Its as_of may lie beyond the last ledger collected.
+	Closing bool `json:",omitempty"`
+}
+
+func Digest(raw []byte) protocol.Hash { return protocol.HashBytes("outside-check", raw) }
+
+// Fault had taken hold by From, and had not begun to end before Until. Began is before anything was done.
+type Fault struct {
+	Kind               string
+	Nodes              []string
+	Began, From, Until Micros
+}
+
+// The kinds of fault. Every kill loses what the node had not synced.
+const (
+	Kill, Pause, OldDisk, EmptyDisk, PowerLoss = "kill", "pause", "old_disk", "empty_disk", "power_loss"
+	Cut, OneWayCut, Lossy                      = "cut", "one_way_cut", "lossy"
+	// Followed by the way of lying.
+	Lie = "lie_"
+)
+
+// Disk is what `trellis audit` made of a node's folder after a loss of power.
+type Disk struct {
+	Node    string
+	At      Micros
+	Sound   bool
+	Ledgers uint64
+	Said    string
+}
+
+// Setup names the network. Its hash is the one printed at the founding, not a node's word.
+type Setup struct {
+	Network protocol.Hash
+	Indexed []string
+}
+
+type Record struct {
+	Setup     Setup
+	Exchanges []Exchange
+	Faults    []Fault
+	Disks     []Disk
+	// What had not happened two minutes after a fault ended.
+	Overdue []string
+}
+
+// Entry is one line of a record's file, with one field set.
+type Entry struct {
+	Setup    *Setup    `json:",omitempty"`
+	Exchange *Exchange `json:",omitempty"`
+	Fault    *Fault    `json:",omitempty"`
+	Disk     *Disk     `json:",omitempty"`
+	Overdue  string    `json:",omitempty"`
+}
+
+// Writer makes a file of gzipped lines of JSON.
+type Writer struct {
+	lock sync.Mutex
+	file *os.File
+	zip  *gzip.Writer
+	err  error
+}
+
+func Create(path string) (*Writer, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	zip, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	return &Writer{file: file, zip: zip}, err
+}
+
+// Add keeps its first error for Close.
+func (w *Writer) Add(entry Entry) {
+	line, err := json.Marshal(entry)
+	w.lock.Lock()
+	defer w.lock.Unlock()
+	if err == nil {
+		_, err = w.zip.Write(append(line, '\n'))
+	}
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *Writer) Close() error {
+	w.lock.Lock()
+	defer w.lock.Unlock()
+	return errors.Join(w.err, w.zip.Close(), w.file.Close())
+}
+
+func Read(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	zip, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	for r, lines := (&Record{}), json.NewDecoder(zip); ; {
+		var entry Entry
+		switch err := lines.Decode(&entry); {
+		case err == io.EOF:
+			return r, nil
+		case err != nil:
+			return nil, err
+		case entry.Setup != nil:
+			r.Setup = *entry.Setup
+		case entry.Exchange != nil:
+			r.Exchanges = append(r.Exchanges, *entry.Exchange)
+		case entry.Fault != nil:
+			r.Faults = append(r.Faults, *entry.Fault)
+		case entry.Disk != nil:
+			r.Disks = append(r.Disks, *entry.Disk)
+		default:
+			r.Overdue = append(r.Overdue, entry.Overdue)
+		}
+	}
+}
