@@ -29,5 +29,6 @@ pub trait Interceptor: Send + Sync {
     fn incoming(&self, from: PublicKey, message: &Message, send: Sender) -> bool;
 
     /// How long a message to this peer waits before it leaves. It never overtakes an earlier one of its channel.
+    /// This may be called from within a [`Sender`], so it must take no lock that the other two hold.
     fn delay(&self, to: &PublicKey) -> Duration;
 }

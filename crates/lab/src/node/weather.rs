@@ -1,6 +1,7 @@
 //! What happens to a node's messages on their way: distance, partitions, lag, loss and lies.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -22,6 +23,8 @@ pub(super) struct Weather {
     /// Each peer's number, and the time that a message takes to reach it.
     peers: HashMap<PublicKey, (usize, Duration)>,
     now: RwLock<Current>,
+    /// Apart from `now`, because `delay` is called while that is held, and a waiting writer would block it for ever.
+    lag_ms: AtomicU64,
 }
 
 struct Current {
@@ -39,7 +42,7 @@ impl Weather {
         let delay = |peer| Duration::from_millis(if link_delay { round_trip(peer) } else { 0 }) / 2;
         let peers = keys.into_iter().enumerate().map(|(peer, key)| (key, (peer, delay(peer)))).collect();
         let calm = Current { conditions: Conditions::default(), dice: ChaCha8Rng::seed_from_u64(0).into(), liar: None };
-        Ok(Weather { network: hash, key, peers, now: RwLock::new(calm) })
+        Ok(Weather { network: hash, key, peers, now: RwLock::new(calm), lag_ms: AtomicU64::new(0) })
     }
 
     pub fn set(&self, conditions: Conditions) {
@@ -50,6 +53,7 @@ impl Weather {
             now.liar = conditions.lie.map(lying).map(Mutex::new);
         }
         now.dice = ChaCha8Rng::seed_from_u64(conditions.seed).into();
+        self.lag_ms.store(conditions.lag_ms, Ordering::Relaxed);
         now.conditions = conditions;
     }
 
@@ -89,7 +93,7 @@ impl Interceptor for Weather {
 
     fn delay(&self, to: &PublicKey) -> Duration {
         let distance = self.peers.get(to).map_or(Duration::ZERO, |(_, delay)| *delay);
-        distance + Duration::from_millis(self.now.read().conditions.lag_ms)
+        distance + Duration::from_millis(self.lag_ms.load(Ordering::Relaxed))
     }
 }
 

@@ -1,1 +1,2 @@
+mod conditions_change_under_traffic;
 mod unsynced_writes_are_lost;
