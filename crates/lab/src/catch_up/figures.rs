@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_client::Client;
+use trellis_replica::Stage;
 
 use super::{Behind, COMPLETE_BOUND_S, Latecomer, VOTING_BOUND_S};
 use crate::check::Findings;
@@ -14,21 +15,25 @@ const POLL_EVERY: Micros = SECOND / 10;
 /// In seconds after its start. `None` if not within the longer bound.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Arrival {
-    /// It has signed a statement.
+    /// It has signed a statement in a slot that the network is in.
     pub voting_after_s: Option<f64>,
     /// It serves the network's ledgers, lacks none, and has all the first outputs.
     pub complete_after_s: Option<f64>,
 }
 
 pub async fn await_arrival(client: &Client, latecomer: Latecomer, clock: Clock) -> Arrival {
-    let mut arrival = Arrival::default();
+    let (mut arrival, mut stale_statements) = (Arrival::default(), 0);
     clock.until(micros(latecomer.starts_s)).await;
     loop {
         let status = client.node_status().await;
         let after_s = seconds(clock.now()) - latecomer.starts_s;
         if let Ok(status) = status {
-            let (voting, complete) =
-                (status.counters.statements_signed > 0, status.serving && status.missing_pieces == 0);
+            // Before it knows how far behind it is, it may vote in a slot that is long over.
+            if !status.serving || status.stage != Stage::Voting {
+                stale_statements = status.counters.statements_signed;
+            }
+            let voting = status.counters.statements_signed > stale_statements;
+            let complete = status.serving && status.missing_pieces == 0;
             arrival.voting_after_s = arrival.voting_after_s.or(voting.then_some(after_s));
             arrival.complete_after_s = arrival.complete_after_s.or(complete.then_some(after_s));
         }
