@@ -30,6 +30,8 @@ pub enum TryLater {
     Stalled,
     #[error("this watcher reaches none of its firm's validators; try another node")]
     NoValidator,
+    #[error("leaders are leaving this node's payments out of ledgers for now; try another")]
+    LeftOut,
     #[error("another payment that spends output {input} is pending here; try again after the next ledger")]
     InputPending { input: u64 },
     /// The rules refuse it now, but may not later.

@@ -23,7 +23,7 @@ pub struct Tuning {
     pub verify_direct_statements: bool,
     /// A lane cuts a batch once it holds this much.
     pub cut_bytes: usize,
-    /// A lane cuts a batch once its oldest payment has waited this long.
+    /// A lane cuts a batch once its oldest payment has waited this long, unless ledgers are less than a second apart.
     pub cut_age_ms: u64,
     /// A lane also cuts just in time for the leader's proposal, with this much to spare. `None` never does.
     pub cut_margin_ms: Option<u64>,
@@ -36,7 +36,7 @@ impl Default for Tuning {
         Tuning {
             timing: Timing {
                 first_round_ms: 700,
-                round_increment_ms: 300,
+                round_increment_ms: 100,
                 first_ballot_ms: 1_000,
                 ballot_increment_ms: 500,
                 max_ms: 10_000,

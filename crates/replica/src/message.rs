@@ -80,6 +80,8 @@ pub enum Message {
     WantDirect {
         until: u64,
     },
+    /// The sender would leave the receiver's lane out of a proposal.
+    LeavingOut,
 }
 
 #[derive(Debug, thiserror::Error)]

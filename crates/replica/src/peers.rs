@@ -29,7 +29,7 @@ impl Cost {
             // Anyone's are checked against headers that we trust, and we asked for them.
             Message::HistoryReply(_) => 0,
             Message::Batch(_) | Message::Handoff(_) | Message::Ping(_) | Message::HistoryRequest(_) => 1,
-            Message::Spread(_) | Message::WantDirect { .. } => 1,
+            Message::Spread(_) | Message::WantDirect { .. } | Message::LeavingOut => 1,
             Message::Edit(signed) => 1 + signed.approvals.len() as u64,
             Message::Proposal(_) | Message::Testimony(_) | Message::Ask { .. } => 2,
             Message::WantProposal(_) | Message::WantBatches(_) | Message::WantSeals(_) | Message::Waiting { .. } => 5,
@@ -55,6 +55,8 @@ struct Peer {
     /// The last ledger that it claims to have applied.
     closed: u64,
     can_lead: bool,
+    /// It says that it leaves our lane out, and that holds while our tip is below this.
+    leaves_us_out_until: u64,
     heard_ms: u64,
     round_trip_ms: Option<u64>,
     /// In thousandths of a [`Cost`].
@@ -75,6 +77,7 @@ impl Peers {
             id: roster.id(&key),
             closed: 0,
             can_lead: false,
+            leaves_us_out_until: 0,
             heard_ms: now.steady_ms,
             round_trip_ms: None,
             credit: MOST_CREDIT * 1_000,
@@ -114,6 +117,14 @@ impl Peers {
         if let Some(peer) = self.by_key.get_mut(key) {
             peer.can_lead = can_lead;
         }
+    }
+
+    /// Notes that a peer leaves our lane out, and returns all that do at `tip`.
+    pub fn leaves_us_out(&mut self, key: &PublicKey, until: u64, tip: u64) -> NodeSet {
+        if let Some(peer) = self.by_key.get_mut(key) {
+            peer.leaves_us_out_until = until;
+        }
+        self.those(|peer| peer.leaves_us_out_until > tip)
     }
 
     pub fn measured(&mut self, key: &PublicKey, round_trip_ms: u64) {

@@ -165,6 +165,7 @@ impl Replica {
             Message::Pong(sent_ms) => self.peers.measured(&from, now.steady_ms.saturating_sub(sent_ms)),
             Message::Batch(batch) => self.on_batch(now, &from, batch)?,
             Message::Spread(batch) => self.on_spread(now, &from, batch)?,
+            Message::LeavingOut => self.on_leaving_out(&from),
             Message::WantDirect { until } => self.on_want_direct(from, until),
             Message::Handoff(payments) => self.on_handoff(now, &from, payments)?,
             Message::Edit(signed) => self.on_edit(&from, *signed),

@@ -156,6 +156,7 @@ impl Nominating {
         let dissenters = self.heard - self.support_for(value).voted;
         if !dissenters.is_empty() && !trust.is_quorum(&(trust.counted - dissenters), &NodeSet::EMPTY) {
             self.paths.insert(Path::RoundCutShort);
+            self.rounds.cut_first_short();
             self.start_next_round();
         }
     }

@@ -10,18 +10,21 @@ pub(crate) struct Rounds {
     schedule: Vec<NodeId>,
     round: u32,
     ends_ms: u64,
+    /// How much sooner every later round ends, because the first was cut short.
+    saved_ms: u64,
     /// Everyone who has led so far (L), earliest first.
     leaders: Vec<NodeId>,
 }
 
 impl Rounds {
     pub fn new(timing: Timing) -> Rounds {
-        Rounds { timing, schedule: Vec::new(), round: 1, ends_ms: 0, leaders: Vec::new() }
+        Rounds { timing, schedule: Vec::new(), round: 1, ends_ms: 0, saved_ms: 0, leaders: Vec::new() }
     }
 
     pub fn set_schedule(&mut self, schedule: Vec<NodeId>, start_ms: u64) {
         self.schedule = schedule;
         self.ends_ms = (1..=self.round).map(|round| self.timing.round_ms(round)).fold(start_ms, u64::saturating_add);
+        self.ends_ms -= self.saved_ms;
         self.admit_leaders();
     }
 
@@ -47,6 +50,13 @@ impl Rounds {
         self.round += 1;
         self.ends_ms = self.ends_ms.saturating_add(self.timing.round_ms(self.round));
         self.admit_leaders();
+    }
+
+    /// Ends the first round early. A split shows about halfway through it, so the rounds after it move up by that
+    /// much: by a fixed time, which keeps nodes in step.
+    pub fn cut_first_short(&mut self) {
+        self.saved_ms = self.timing.round_ms(1) / 2;
+        self.ends_ms -= self.saved_ms;
     }
 
     fn admit_leaders(&mut self) {

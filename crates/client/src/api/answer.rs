@@ -73,6 +73,7 @@ pub enum Delay {
     Stalled,
     /// A watcher reaches none of its firm's validators.
     NoValidator,
+    LeftOut,
     /// Another payment that spends one of its inputs is pending.
     InputPending,
     /// An input does not exist yet, as far as this node knows.
@@ -96,6 +97,7 @@ impl From<TryLater> for PaymentStatus {
             TryLater::Overloaded => Delay::Overloaded,
             TryLater::Stalled => Delay::Stalled,
             TryLater::NoValidator => Delay::NoValidator,
+            TryLater::LeftOut => Delay::LeftOut,
             TryLater::InputPending { .. } => Delay::InputPending,
             TryLater::NotYet(Rejection::UnknownInput { .. }) => Delay::UnknownInput,
             TryLater::NotYet(Rejection::TooEarly) => Delay::TooEarly,

@@ -50,9 +50,8 @@ impl OpenSlot {
         self.fetches.contains_key(&value.hash())
     }
 
-    /// When the leader that we follow made its proposal, by its own clock.
-    pub fn proposed_close_time_ms(&self) -> Option<u64> {
-        self.bodies.values().filter(|body| body.is_valid()).map(|body| body.proposal.value.close_time_ms).max()
+    pub fn has_valid_body(&self) -> bool {
+        self.bodies.values().any(Body::is_valid)
     }
 }
 

@@ -58,6 +58,7 @@ impl Replica {
         self.can_lead = self.open.voting;
         self.append(now, ledger, applied, Some(arrived_ms))?;
         self.announce_tip(now)?;
+        self.tell_lanes_left_out();
         self.update_leaders(now);
         self.ping_leader(now);
         Ok(())
@@ -95,8 +96,11 @@ impl Replica {
             self.bench.pardon(&winner);
         }
         for proposer in self.open.bodies.values().map(|body| body.proposal.value.proposer) {
-            if self.open.proposals_by(&proposer) > 1 {
-                self.bench.add(proposer, sequence, "it made two proposals for one slot");
+            // No accident does this, so the rest of its firm would most likely do the same in their turns.
+            if let Some(liar) = self.seat.roster.id(&proposer).filter(|_| self.open.proposals_by(&proposer) > 1) {
+                for colleague in self.seat.roster.firm(liar).validators() {
+                    self.bench.add(colleague.key, sequence, "its firm made two proposals for one slot");
+                }
             }
         }
         self.bench.keep_at_most(self.seat.roster.validators().len() / 2, sequence);

@@ -114,8 +114,7 @@ impl Replica {
     pub(crate) fn coming_leaders(&self) -> NodeSet {
         let fit = self.fit_leaders();
         let next = schedule(&self.network, self.open.sequence + 1, &self.seat);
-        let this =
-            self.open.leaders.iter().copied().take(if self.open.proposed_close_time_ms().is_some() { 0 } else { 2 });
+        let this = self.open.leaders.iter().copied().take(if self.open.has_valid_body() { 0 } else { 2 });
         this.chain(next.into_iter().filter(|node| fit.contains(*node)).take(2)).take(3).collect()
     }
 

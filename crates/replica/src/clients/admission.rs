@@ -49,6 +49,8 @@ impl Replica {
             Some(TryLater::NotInSync)
         } else if self.is_overdue(now, STALLED_AFTER) {
             Some(TryLater::Stalled)
+        } else if self.is_left_out() {
+            Some(TryLater::LeftOut)
         } else if self.pending.is_over(self.genesis.charter.max_firm_bytes * 3 / 2 / validators) {
             Some(TryLater::Overloaded)
         } else if self.seat.validator().is_none() && self.packer().is_none() {

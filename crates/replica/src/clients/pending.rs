@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use trellis_ledger::{Hash, Ledger, MAX_BATCH_BYTES, Payment, PublicKey};
 
-use crate::{Answer, Effect, Halt, Now, Replica};
+use crate::{Answer, Effect, Halt, Now, Replica, TryLater};
 
 /// How many refusals are remembered for clients that ask by id.
 const MOST_REFUSALS: usize = 1 << 15;
@@ -94,6 +94,7 @@ impl Replica {
     pub(crate) fn settle_pending(&mut self, now: Now, ledger: &Ledger) -> Result<(), Halt> {
         let crowded = self.update_share(ledger);
         let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
+        let mut failed_packers = BTreeSet::new();
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         for (id, entry) in &self.pending.entries {
             let waited = tip - entry.placed_at.min(tip);
@@ -109,7 +110,7 @@ impl Replica {
             let beaten = || entry.payment.view().inputs().any(|input| self.state.spent().is_spent(input));
             match self.recent.confirmed_by_tip(id) {
                 Some(confirmed) => answers.push((*id, confirmed)),
-                None if again || beaten() => doubtful.push((*id, entry.payment.clone())),
+                None if again || beaten() => doubtful.push((*id, entry.payment.clone(), entry.place)),
                 None => {}
             }
         }
@@ -117,11 +118,19 @@ impl Replica {
         if batch_lost && !crowded {
             self.ask_for_relays(now);
         }
-        for (id, payment) in doubtful {
+        for (id, payment, place) in doubtful {
             match self.verdict(now, &payment, &id)? {
                 Some(answer) => answers.push((id, answer)),
-                None => self.queue_again(now, id, &payment),
+                None => {
+                    if let Place::HandedTo(packer) = place {
+                        failed_packers.insert(packer);
+                    }
+                    self.queue_again(now, id, &payment);
+                }
             }
+        }
+        if !crowded {
+            self.lane.rest_packers(failed_packers, tip);
         }
         self.finish(answers);
         Ok(())
@@ -152,6 +161,11 @@ impl Replica {
         for (id, payment) in handed {
             self.queue_again(now, id, &payment);
         }
+    }
+
+    /// They may still get into a ledger, which is why the answer is not final.
+    pub(crate) fn give_up_pending(&mut self, why: TryLater) {
+        self.finish(self.pending.entries.keys().map(|id| (*id, Answer::TryLater(why))).collect());
     }
 
     fn queue_again(&mut self, now: Now, id: Hash, payment: &Payment) {

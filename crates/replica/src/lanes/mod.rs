@@ -6,6 +6,7 @@ mod own_lane;
 mod pool;
 mod receiving;
 mod spreading;
+mod standing;
 
 pub use funding::mark_funded;
 pub(crate) use own_lane::{Lane, LastCall};

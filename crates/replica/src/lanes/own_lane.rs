@@ -3,9 +3,10 @@
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
 //! proposal waits a whole ledger. So a lane cuts at leisure, and once more just in time to reach the leader.
 
+use std::collections::BTreeMap;
+
 use trellis_ledger::trust::Notice;
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment, PublicKey, check_payments};
-use trellis_scp::Phase;
 
 use super::pool::Held;
 use crate::clients::Place;
@@ -16,8 +17,11 @@ const HANDOFF_MS: u64 = 5;
 /// How much a watcher hands to one validator before it turns to the next. A quiet watcher so keeps one lane cutting
 /// batches, not all of its firm's, and a busy one shares out the upload.
 const STINT_BYTES: usize = 16 << 10;
-/// About how long a slot takes from accepting a commit to the end.
-const LAST_STEP_MS: u64 = 250;
+const PACKER_REST_LEDGERS: u64 = 6;
+/// With ledgers closer than this, a slot ends about when the next is due, and nobody can tell when that will be
+/// proposed. A lane then cuts often instead.
+const HURRIED_LEDGER_MS: u64 = 1_000;
+const HURRIED_CUT_MS: u64 = 50;
 
 /// The proposals that a lane may cut a batch for during one slot, in order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,8 +29,6 @@ pub(crate) enum LastCall {
     FirstLeader,
     /// The first leader has not been heard from.
     SecondLeader,
-    /// Ledgers come back to back, so the next proposal is one message away once this slot accepts its commit.
-    NextSlot,
 }
 
 #[derive(Default)]
@@ -38,6 +40,10 @@ pub(crate) struct Lane {
     last_number: u64,
     /// All that a watcher has handed off.
     handed_bytes: usize,
+    /// Validators that lost what a watcher handed them, each with the tip until which it hands them no more.
+    resting: BTreeMap<PublicKey, u64>,
+    /// Leaders leave this lane out while the tip is below this.
+    pub(super) left_out_until: u64,
 }
 
 impl Lane {
@@ -47,6 +53,11 @@ impl Lane {
         }
         self.queue.push(id);
         self.bytes += payment.bytes().len();
+    }
+
+    pub fn rest_packers(&mut self, failed: impl IntoIterator<Item = PublicKey>, tip: u64) {
+        self.resting.retain(|_, until| *until > tip);
+        self.resting.extend(failed.into_iter().map(|packer| (packer, tip + PACKER_REST_LEDGERS)));
     }
 
     pub(super) fn numbered_up_to(&mut self, number: u64) {
@@ -62,7 +73,11 @@ impl Replica {
         if self.lane.queue.is_empty() {
             return Ok(());
         }
-        let longest_ms = if is_validator { tuning.cut_age_ms } else { HANDOFF_MS };
+        let longest_ms = match self.genesis.charter.ledger_ms {
+            _ if !is_validator => HANDOFF_MS,
+            ..HURRIED_LEDGER_MS => HURRIED_CUT_MS,
+            _ => tuning.cut_age_ms,
+        };
         if last_call || self.lane.bytes >= tuning.cut_bytes || self.is_due(now, self.lane.oldest_ms + longest_ms) {
             if is_validator { self.cut(now)? } else { self.hand_off(now) }
         }
@@ -77,16 +92,10 @@ impl Replica {
             let leader = self.key_of(open.leaders[place.min(open.leaders.len() - 1)]);
             proposal_ms.saturating_sub(self.peers.one_way_ms(&leader) + margin_ms)
         };
-        let (call, at_ms) = match open.proposed_close_time_ms() {
-            None if open.last_call.is_none() => (LastCall::FirstLeader, before(open.due_ms, 0)),
-            None => (LastCall::SecondLeader, before(open.due_ms + self.config.tuning.timing.first_round_ms, 1)),
-            Some(close_time_ms) => {
-                let next_ms = close_time_ms.saturating_add(self.genesis.charter.ledger_ms);
-                if open.scp.phase() < Phase::Confirm || next_ms > now.wall_ms + LAST_STEP_MS {
-                    return false;
-                }
-                (LastCall::NextSlot, now.steady_ms)
-            }
+        let (call, at_ms) = match open.last_call {
+            _ if open.has_valid_body() => return false,
+            None => (LastCall::FirstLeader, before(open.due_ms, 0)),
+            Some(_) => (LastCall::SecondLeader, before(open.due_ms + self.config.tuning.timing.first_round_ms, 1)),
         };
         let is_now = self.open.last_call < Some(call) && self.is_due(now, at_ms);
         if is_now {
@@ -154,7 +163,8 @@ impl Replica {
 
     /// The validator of our firm that a watcher's payments go to for now.
     pub(crate) fn packer(&self) -> Option<PublicKey> {
-        let present = self.present() & self.seat.colleagues;
+        let unfit = self.lane.resting.keys().chain(self.pool.passed_over()).filter_map(|key| self.seat.roster.id(key));
+        let present = (self.present() & self.seat.colleagues) - unfit.collect();
         let in_step = present & self.peers.willing_to_lead();
         let able = if in_step.is_empty() { present } else { in_step };
         let turn = (self.lane.handed_bytes / STINT_BYTES).checked_rem(able.len())?;

@@ -122,7 +122,7 @@ fn a_candidate_leaves_alone_a_ballot_that_peers_made_us_open() {
 fn a_split_that_leaves_no_quorum_calls_the_next_leader_at_once() {
     let mut node = Node::at("NOMINATE x").led_by(&[1, 2, 3]);
     node.hears(&[2, 4], "NOMINATE y").says("NOMINATE xy").took(&[Path::RoundAboveOne, Path::RoundCutShort]);
-    assert_eq!(node.has_deadline(Some(600 + 800)).slot.round(), 2);
+    assert_eq!(node.has_deadline(Some(600 / 2 + 800)).slot.round(), 2);
 }
 
 fn numbered(range: std::ops::Range<usize>) -> Vec<Value> {
