@@ -247,7 +247,7 @@ func (s *storm) editTrust() error {
 	reversed := slices.Clone(careful.Trusts)
 	slices.Reverse(reversed)
 	sent := make(chan error)
-	go func() { sent <- propose(reckless, 1, []string{reckless.Name}, "--unchecked", "--wait-s", "1") }()
+	go func() { sent <- propose(reckless, 1, []string{reckless.Name}, "--unchecked", "--wait-s", "5") }()
 	defer func() { <-sent }() // The ledgers show what became of it.
 	return propose(careful, careful.Need, reversed, "--wait-s", fmt.Sprint(int(patience.Seconds())))
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,7 +40,8 @@ func Found(file *File, bin, dir, money string) (*Network, error) {
 			return nil, err
 		}
 	}
-	for _, step := range []func() error{n.placeNodes, n.borrowKeys, n.assemble, n.initNodes} {
+	n.placeNodes()
+	for _, step := range []func() error{n.borrowKeys, n.assemble, n.initNodes} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -61,31 +61,22 @@ func (n *Network) Run(program string, arguments ...string) (string, error) {
 	return strings.TrimSpace(string(out)), err
 }
 
-func (n *Network) placeNodes() error {
-	// Below the ports that the kernel hands out, so that nothing takes a node's while it is down.
-	const firstPort, ports = 15000, 1000
-	var free []string
-	for i, start := 0, rand.IntN(ports); i < ports; i++ {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+(start+i)%ports)); err == nil {
-			free = append(free, listener.Addr().String())
-			listener.Close()
-		}
-	}
+// placeNodes gives the network a loopback address of its own, so that no other takes a node's port while it is down.
+func (n *Network) placeNodes() {
+	const firstPort = 15000
+	host := fmt.Sprintf("127.%d.%d.%d:", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	for _, firm := range n.Firms {
 		for i := range firm.validators + firm.watchers {
-			if len(free) < 2 {
-				return fmt.Errorf("too few free ports from %d up", firstPort)
-			}
+			port := firstPort + 2*len(n.Nodes)
 			node := &Node{Name: fmt.Sprintf("%s-%d", firm.Name, i+1), Firm: firm.Name, Watcher: i >= firm.validators,
-				API: free[0], address: free[1], number: len(n.Nodes), network: n}
+				API: fmt.Sprint(host, port), address: fmt.Sprint(host, port+1), number: len(n.Nodes), network: n}
 			if node.Watcher {
 				node.Name = fmt.Sprintf("%s-w%d", firm.Name, i+1-firm.validators)
 			}
 			node.Indexed = node.Watcher || node.number%4 == 2
-			free, firm.Nodes, n.Nodes = free[2:], append(firm.Nodes, node), append(n.Nodes, node)
+			firm.Nodes, n.Nodes = append(firm.Nodes, node), append(n.Nodes, node)
 		}
 	}
-	return nil
 }
 
 // borrowKeys takes the nodes' keys from a founding of the lab's, because `trellis-lab node` knows its peers by those.
