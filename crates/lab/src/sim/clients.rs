@@ -24,6 +24,8 @@ pub struct Clients {
     sent: Vec<Payment>,
     /// After the healing, by machine, until it has confirmed one.
     probes: BTreeMap<usize, Probe>,
+    /// The last thing that each machine said of each payment.
+    told: BTreeMap<(usize, Hash), Answer>,
 }
 
 #[derive(Default)]
@@ -58,7 +60,7 @@ pub fn genesis_of(plan: &Plan) -> (Genesis, Vec<Output>, Vec<u8>) {
 
 impl Clients {
     pub fn new() -> Clients {
-        Clients { wallets: wallets(), sent: Vec::new(), probes: BTreeMap::new() }
+        Clients { wallets: wallets(), sent: Vec::new(), probes: BTreeMap::new(), told: BTreeMap::new() }
     }
 
     /// Recent ones are likelier.
@@ -121,6 +123,7 @@ impl Clients {
     }
 
     pub fn hear(&mut self, machine: usize, id: &Hash, answer: Answer) {
+        self.told.insert((machine, *id), answer);
         let Some(probe) = self.probes.get_mut(&machine) else { return };
         if probe.payment.as_ref().is_some_and(|(probed, _)| probed == id) {
             match answer {
@@ -151,6 +154,11 @@ impl World {
         let wall_ms = self.books.tip().close_time_ms.max(EPOCH_MS + self.now_ms);
         let draft = self.clients.draft(&mut self.dice, &self.books, wall_ms + self.plan.charter.max_lifetime_ms);
         self.clients.sign(&self.books, draft)
+    }
+
+    /// What the machine last told whoever submitted the payment, if it is held to the promises.
+    pub fn last_answer(&self, machine: usize, payment: &Payment) -> Option<Answer> {
+        self.clients.told.get(&(machine, payment.view().id(&self.books.network))).copied()
     }
 
     /// Each probe is sent again and again, and replaced once its node has said anything but "pending".

@@ -5,6 +5,7 @@ mod damage_gives_no_wrong_answer;
 mod disk_follows_unspent_outputs;
 mod formats_are_pinned;
 mod genesis_arrives_in_pieces;
+mod inputs_read_ahead_change_nothing;
 mod node;
 mod tape;
 mod votes_are_never_forgotten;
