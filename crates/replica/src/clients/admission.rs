@@ -47,7 +47,7 @@ impl Replica {
         let tip_is_old = now.wall_ms.abs_diff(self.state.tip().close_time_ms) > TOO_OLD_MS;
         if !self.is_serving() || tip_is_old && self.is_behind_by(TOO_FAR_BEHIND) {
             Some(TryLater::NotInSync)
-        } else if self.is_overdue(now, STALLED_AFTER) {
+        } else if self.is_overdue(now, STALLED_AFTER) || self.is_overdue(now, 1) && !self.hears_a_quorum() {
             Some(TryLater::Stalled)
         } else if self.is_left_out() {
             Some(TryLater::LeftOut)
@@ -58,6 +58,13 @@ impl Replica {
         } else {
             None
         }
+    }
+
+    /// Whether a quorum has said anything since the open slot was due. A node that is cut off finds out this way well
+    /// before the slot counts as stalled, and every payment that it takes meanwhile costs its client a timeout.
+    fn hears_a_quorum(&self) -> bool {
+        let heard = self.peers.heard_since(self.open.due_ms);
+        self.seat.me.is_some_and(|me| self.seat.roster.fbas().satisfies(me, &heard.with(me)))
     }
 
     /// What to say of a payment that the next ledger could not take, or `None` if it could.
