@@ -35,10 +35,10 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             timing: Timing {
-                first_round_ms: 700,
+                first_round_ms: 550,
                 round_increment_ms: 100,
-                first_ballot_ms: 1_000,
-                ballot_increment_ms: 500,
+                first_ballot_ms: 800,
+                ballot_increment_ms: 400,
                 max_ms: 10_000,
             },
             early_ballot: true,

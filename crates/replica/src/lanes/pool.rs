@@ -10,8 +10,13 @@ use crate::LOOSE_BATCH_LEDGERS;
 /// A lane with this many more bad ledgers than good ones lately is left out of our proposals.
 const STRIKES_TO_PASS_OVER: u32 = 3;
 const MOST_STRIKES: u32 = 8;
-/// No honest lane ever carries a bad signature, and a bad one costs many times as much to check as a good one.
-const STRIKES_FOR_A_BAD_SIGNATURE: u32 = 64;
+/// No honest lane ever carries a bad signature, and a bad one costs many times as much to check as a good one. A lane
+/// stays out for two ledgers after the last that is found, and four times as long each time that it comes back to
+/// offend again. So a firm that was mended is soon back, and one that lies by turns is soon out for long.
+const STRIKES_FOR_A_BAD_SIGNATURE: u32 = STRIKES_TO_PASS_OVER + 2;
+const MOST_RELAPSES: u32 = 4;
+/// How many payments of a lane that is passed over are still checked in each slot, to see whether it has stopped.
+const SPOT_CHECK_PAYMENTS: usize = 64;
 const LEAST_WEIGHT_BYTES: u64 = 4 << 10;
 
 /// What a batch counts as in budgets and shares. Each costs a message, a signature and a place in the manifest, so
@@ -43,6 +48,10 @@ pub(crate) struct Pool {
     strikes: BTreeMap<PublicKey, u32>,
     /// Lanes that carried a bad signature since the last ledger.
     spoiled: BTreeSet<PublicKey>,
+    /// How often each lane has done so again after it was let back in.
+    relapses: BTreeMap<PublicKey, u32>,
+    /// The payments of each lane that were spot-checked since the last ledger.
+    spot_checked: BTreeMap<PublicKey, usize>,
 }
 
 impl Pool {
@@ -143,12 +152,27 @@ impl Pool {
             let strikes = self.strikes.entry(lane).or_default();
             *strikes += 1 + u32::from(*strikes < MOST_STRIKES);
         }
-        let spoiled = std::mem::take(&mut self.spoiled);
-        self.strikes.extend(spoiled.into_iter().map(|lane| (lane, STRIKES_FOR_A_BAD_SIGNATURE)));
+        for lane in std::mem::take(&mut self.spoiled) {
+            let was_in = !self.passes_over(&lane);
+            let relapse = |relapses: &mut u32| *relapses = (*relapses + u32::from(was_in)).min(MOST_RELAPSES);
+            let relapses = *self.relapses.entry(lane).and_modify(relapse).or_default();
+            self.strikes.insert(lane, STRIKES_FOR_A_BAD_SIGNATURE << (2 * relapses));
+        }
+        self.spot_checked.clear();
         self.strikes.retain(|_, strikes| {
             *strikes -= 1;
             *strikes > 0
         });
+    }
+
+    /// Whether checking this batch can wait until a valid proposal lists it.
+    pub(super) fn puts_off_check(&mut self, batch: &Batch) -> bool {
+        if !self.passes_over(&batch.lane()) {
+            return false;
+        }
+        let checked = self.spot_checked.entry(batch.lane()).or_default();
+        *checked += batch.payment_count();
+        *checked > SPOT_CHECK_PAYMENTS
     }
 
     pub(super) fn passes_over(&self, lane: &PublicKey) -> bool {

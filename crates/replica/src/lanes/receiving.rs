@@ -38,7 +38,7 @@ impl Replica {
                 self.relay_body(now, from, batch.size(), || Message::Batch(batch.clone()));
             }
             self.storage.keep_batch(&batch)?;
-            let check_put_off = self.pool.passes_over(&batch.lane());
+            let check_put_off = self.pool.puts_off_check(&batch);
             self.effects.extend((!check_put_off).then(|| Effect::Check(batch.clone())));
             self.pool.insert(Held {
                 batch,
