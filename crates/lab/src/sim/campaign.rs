@@ -1,6 +1,6 @@
 //! `trellis-lab sim`: many seeds, on all cores.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -45,6 +45,9 @@ pub struct Campaign {
     /// The exclusive or of the runs' digests, so that those of parts of a range combine into that of the whole.
     pub digest: Hash,
     pub failures: BTreeMap<u64, Failure>,
+    /// The seeds whose runs showed no progress, because they failed or left no quorum intact.
+    #[serde(skip)]
+    pub unhealed_seeds: BTreeSet<u64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -88,7 +91,9 @@ impl Campaign {
     }
 
     fn add(&mut self, seed: u64, world: &mut World, broken: Option<Broken>) {
-        self.tally.add(world.tally());
+        let tally = world.tally();
+        self.unhealed_seeds.extend((tally.runs_healed == 0).then_some(seed));
+        self.tally.add(tally);
         self.digest.0.iter_mut().zip(world.digest().0).for_each(|(all, one)| *all ^= one);
         if let Some(broken) = broken {
             eprintln!("seed {seed} FAILED. {broken}");
