@@ -9,6 +9,9 @@ import { test } from "node:test";
 
 import { startDevnet } from "./devnet.js";
 
+/** Fixed, so that a commit passes or fails by its own merits. Set another to search further. */
+const SEED = process.env.OPENAPI_SEED ?? "1";
+
 /** No schema can say that a checksum or a signature must be right, so 400 is a fair reply to what it allows. */
 const CHECKS = `
 [checks]
@@ -28,7 +31,7 @@ test("no request gets a server error, and every reply is as documented", async (
     await writeFile(config, parameters + CHECKS);
     // The stream of ledgers never ends, and is tested in Rust.
     const run = ["run", `${devnet.url}/openapi.json`, "--exclude-path", "/v1/ledgers/stream", ...only];
-    const options = ["--max-examples", "20", "--suppress-health-check", "all", "--request-timeout", "120"];
+    const options = ["--seed", SEED, "--max-examples", "20", "--suppress-health-check", "all", "--request-timeout", "120"];
     const program = process.env.SCHEMATHESIS ?? "schemathesis";
     const child = spawn(program, ["--config-file", config, ...run, ...options], { cwd: devnet.folder, stdio: "inherit" });
     assert.deepEqual(await once(child, "exit"), [0, null]);

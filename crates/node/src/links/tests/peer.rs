@@ -1,7 +1,7 @@
 //! A node's links on real sockets, with the test in the replica's place.
 
 use std::collections::VecDeque;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,8 +24,10 @@ pub fn key(number: u8) -> SecretKey {
     SecretKey::from_seed([number; 32])
 }
 
+/// On a loopback address of its own, so that no other test can take the port before it is used.
 pub fn free_address() -> String {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
 }
 
 pub fn roster(nodes: &[(u8, &str)]) -> Arc<Roster> {
