@@ -73,6 +73,7 @@ pub enum Delay {
     Stalled,
     /// A watcher reaches none of its firm's validators.
     NoValidator,
+    /// Leaders are leaving this validator's batches out of ledgers.
     LeftOut,
     /// Another payment that spends one of its inputs is pending.
     InputPending,
