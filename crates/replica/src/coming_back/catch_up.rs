@@ -178,8 +178,10 @@ impl Replica {
         let mut sealers = self.seals.sealers(last, &self.seat.roster);
         // Our slices may need ourselves. Counting ourselves is accepting these commits, so it takes what a vote takes.
         let free = self.memory.accepted_commit(first.sequence).is_none_or(|value| value.0 == first.value.0);
+        // And we will not check the results, so the others must be a quorum without us: the rest of a slice may all lie.
         if let Some(me) = self.seat.validator().filter(|_| self.may_vote() && free)
             && !self.seat.is_convinced_by(&NodeSet::EMPTY.with(me))
+            && self.seat.contains_any_quorum(&sealers)
         {
             sealers.insert(me);
         }
