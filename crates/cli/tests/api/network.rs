@@ -1,12 +1,13 @@
 //! Two validators that need each other, and a watcher, closing ledgers ten times a second.
 
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::net::TcpSocket;
 use trellis_client::api::{Answer, PaymentStatus};
 use trellis_client::{Client, ClientOptions};
 use trellis_ledger::trust::{Firm, Node, Role, TrustMap, TrustSet};
@@ -32,6 +33,14 @@ pub fn bob() -> SecretKey {
     SecretKey::from_seed([2; 32])
 }
 
+/// It does not listen. A process that another test is starting holds a copy of it for a moment, and a listener there
+/// would take our first connection, or keep our node from its port.
+fn reserve_port(host: Ipv4Addr) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).and_then(|()| socket.bind((host, 0).into())).unwrap();
+    socket
+}
+
 pub struct Network {
     pub genesis: Genesis,
     pub id: Hash,
@@ -44,8 +53,8 @@ impl Network {
     pub fn found() -> Network {
         // A loopback address of its own, so that no other test can take a port while its node is down.
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        let listeners = [(); 6].map(|()| TcpListener::bind((host, 0)).unwrap());
-        let ports = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        let sockets = [(); 6].map(|()| reserve_port(host));
+        let ports = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
         let (folder, keys) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| key_file::generate()));
         let node =
             |firm, name, role, number: usize| Node::new(firm, name, role, &ports[number].to_string(), &keys[number]);

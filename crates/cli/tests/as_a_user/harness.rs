@@ -1,7 +1,7 @@
 //! A folder to run commands in, and a devnet in it.
 
 use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -36,7 +36,9 @@ impl Ports {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |port| Some(Ports { first: port + 1, _claim: bind(port)? });
         let mut claimed = (15_200..16_000).step_by(BLOCK.into()).filter_map(claim);
-        claimed.find(|ports| (ports.first..ports.first + BLOCK - 1).all(|port| bind(port).is_some())).unwrap()
+        // A trial bind could live on for a moment in a process that another test is starting.
+        let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
+        claimed.find(|ports| (ports.first..ports.first + BLOCK - 1).all(is_free)).unwrap()
     }
 }
 
