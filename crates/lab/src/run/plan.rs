@@ -1,6 +1,7 @@
 //! All that the hosts of a run must agree on. A run on one machine is a plan with one host.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -43,6 +44,9 @@ pub struct Options {
     /// Caps what each of these nodes sends to its peers, such as m01=100
     #[arg(long, value_name = "SELECTOR=MBIT_S")]
     pub upload: Vec<String>,
+    /// Keeps all the nodes of a machine, together, to this many of its cores
+    #[arg(long, value_name = "N")]
+    pub cores: Option<NonZeroUsize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,7 +115,11 @@ impl Setting {
         workload.seed = plan.options.seed.unwrap_or(workload.seed);
         let latecomer = plan.behind.as_ref().map(|behind| behind.arrange(&network, &mut workload)).transpose()?;
         let mut node_arguments = node_arguments(&plan, &network)?;
-        latecomer.inspect(|latecomer| node_arguments[latecomer.node].push(format!("--cores={CORES}")));
+        for (node, arguments) in node_arguments.iter_mut().enumerate() {
+            let is_late = latecomer.is_some_and(|latecomer| latecomer.node == node);
+            let cores = if is_late { Some(CORES) } else { plan.options.cores.map(usize::from) };
+            arguments.extend(cores.map(|cores| format!("--cores={cores}")));
+        }
         let setting = Setting {
             schedule: Arc::new(Schedule::new(&network, &workload)?.with_latecomer(latecomer)?),
             wallets: Arc::new(Wallets::new(&workload)),
