@@ -9,7 +9,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::Paths;
 
 use crate::agreement::{Bench, OpenSlot, Relays, SealBook};
-use crate::clients::{Pending, Recent};
+use crate::clients::{Allowance, Pending, Recent};
 use crate::coming_back::{CatchUp, Handshake, Memory, Repair, Sources};
 use crate::dice::Dice;
 use crate::lanes::{Lane, Pool, Spreading};
@@ -51,6 +51,7 @@ pub struct Replica {
     pub(crate) lane: Lane,
     pub(crate) spreading: Spreading,
     pub(crate) pending: Pending,
+    pub(crate) allowance: Allowance,
     pub(crate) recent: Recent,
 
     pub(crate) outbox: Outbox,
@@ -93,6 +94,7 @@ impl Replica {
             lane: Lane::default(),
             spreading: Spreading::default(),
             pending: Pending::default(),
+            allowance: Allowance::new(&genesis.charter),
             recent: Recent::load(&*history, &state, dice.roll())?,
             outbox: Outbox::default(),
             endorser: Endorser::default(),
@@ -210,6 +212,7 @@ impl Replica {
                 break;
             }
         }
+        self.step_allowance(now);
         self.step_lane(now)?;
         self.step_trust(now)?;
         self.step_relays(now);

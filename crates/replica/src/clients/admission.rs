@@ -1,6 +1,6 @@
 //! Answering clients from the tip.
 
-use trellis_ledger::{Hash, Output, Payment, Rejection};
+use trellis_ledger::{Hash, Output, Payment, PaymentView, Rejection};
 
 use crate::{Answer, Halt, Now, Replica, TryLater};
 
@@ -22,6 +22,15 @@ impl Replica {
     /// The caller has checked that every signer signed `id`. After [`Answer::Pending`], an
     /// [`Effect::Answers`](crate::Effect::Answers) follows.
     pub fn submit(&mut self, now: Now, payment: Payment, id: Hash) -> Result<Answer, Halt> {
+        self.take_on(now, payment, id, self.allowance.bytes)
+    }
+
+    /// A watcher has kept to an allowance of its own, and its client would never hear of our refusal.
+    pub(crate) fn take_over(&mut self, now: Now, payment: Payment, id: Hash) -> Result<(), Halt> {
+        self.take_on(now, payment, id, 2 * self.allowance.bytes).map(drop)
+    }
+
+    fn take_on(&mut self, now: Now, payment: Payment, id: Hash, most_bytes: u64) -> Result<Answer, Halt> {
         if !self.is_serving() {
             return Ok(Answer::TryLater(TryLater::NotInSync));
         }
@@ -33,7 +42,7 @@ impl Replica {
             return Ok(answer);
         }
         let contested = || self.pending.contested_input(&payment).map(|input| TryLater::InputPending { input });
-        if let Some(why) = self.refusal(now).or_else(contested) {
+        if let Some(why) = self.refusal_from(now, most_bytes).or_else(contested) {
             return Ok(Answer::TryLater(why));
         }
         self.lane.push(now, id, &payment);
@@ -43,7 +52,15 @@ impl Replica {
 
     /// Why a new payment would be turned away now.
     pub fn refusal(&self, now: Now) -> Option<TryLater> {
-        let validators = (self.seat.colleagues & self.seat.roster.validators()).len().max(1) as u64;
+        self.refusal_from(now, self.allowance.bytes)
+    }
+
+    /// Whether [`Replica::submit`] might have more to say of it than a refusal. This is much cheaper to find out.
+    pub fn may_know(&self, payment: PaymentView, id: &Hash) -> bool {
+        payment.inputs().any(|input| self.state.spent().is_spent(input)) || self.pending.answer(id).is_some()
+    }
+
+    fn refusal_from(&self, now: Now, most_bytes: u64) -> Option<TryLater> {
         let tip_is_old = now.wall_ms.abs_diff(self.state.tip().close_time_ms) > TOO_OLD_MS;
         if !self.is_serving() || tip_is_old && self.is_behind_by(TOO_FAR_BEHIND) {
             Some(TryLater::NotInSync)
@@ -51,7 +68,7 @@ impl Replica {
             Some(TryLater::Stalled)
         } else if self.is_left_out() {
             Some(TryLater::LeftOut)
-        } else if self.pending.is_over(self.genesis.charter.max_firm_bytes * 3 / 2 / validators) {
+        } else if self.seat.me.is_some() && self.pending.bytes() >= most_bytes {
             Some(TryLater::Overloaded)
         } else if self.seat.validator().is_none() && self.packer().is_none() {
             Some(TryLater::NoValidator)

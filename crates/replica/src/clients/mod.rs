@@ -1,9 +1,11 @@
 //! What clients are told. `confirmed`, `rejected` and `expired` are final, so each is said only when it is certain.
 
 mod admission;
+mod allowance;
 mod pending;
 mod recent;
 
 pub use admission::OutputState;
+pub(crate) use allowance::Allowance;
 pub(crate) use pending::{Pending, Place};
 pub(crate) use recent::Recent;

@@ -34,8 +34,6 @@ pub(crate) struct Pending {
     /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
     inputs: BTreeSet<u64>,
     bytes: u64,
-    /// While ledgers are full, how many bytes may be pending: more would only wait longer.
-    share: Option<u64>,
     refusals: BTreeMap<Hash, Answer>,
     refusal_order: VecDeque<Hash>,
 }
@@ -49,8 +47,8 @@ impl Pending {
         if self.entries.contains_key(id) { Some(Answer::Pending) } else { self.refusals.get(id).copied() }
     }
 
-    pub(super) fn is_over(&self, most_bytes: u64) -> bool {
-        self.bytes >= self.share.map_or(most_bytes, |share| share.min(most_bytes))
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     pub(super) fn contested_input(&self, payment: &Payment) -> Option<u64> {
@@ -92,7 +90,8 @@ impl Pending {
 impl Replica {
     /// Answers what the new tip has settled, and queues again what it has passed over.
     pub(crate) fn settle_pending(&mut self, now: Now, ledger: &Ledger) -> Result<(), Halt> {
-        let crowded = self.update_share(ledger);
+        self.allowance.note(now, ledger, &self.genesis.charter);
+        let crowded = self.is_crowded(ledger);
         let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
         let mut failed_packers = BTreeSet::new();
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
@@ -136,23 +135,18 @@ impl Replica {
         Ok(())
     }
 
-    /// Returns whether `ledger` had no room for more of ours.
-    fn update_share(&mut self, ledger: &Ledger) -> bool {
+    /// Whether `ledger` had no room for more of ours.
+    fn is_crowded(&self, ledger: &Ledger) -> bool {
         let (roster, charter) = (&self.seat.roster, &self.genesis.charter);
-        let (mut all, mut firm, mut own) = (0, 0, 0);
+        let (mut all, mut firm) = (0, 0);
         for batch in &ledger.batches {
             let size = batch.size() as u64;
             all += size;
             firm +=
                 if roster.id(&batch.lane()).is_some_and(|node| self.seat.colleagues.contains(node)) { size } else { 0 };
-            own += if batch.lane() == self.key { size } else { 0 };
         }
         let nearly = |bytes: u64, ceiling: u64| bytes + MAX_BATCH_BYTES as u64 > ceiling;
-        let crowded = nearly(all, charter.max_ledger_bytes) || nearly(firm, charter.max_firm_bytes);
-        // Two ledgers' worth keeps the next one full, and lets a lane that had less than its share grow into it.
-        let ours = own.max(firm / self.seat.colleagues.len().max(1) as u64);
-        self.pending.share = crowded.then_some(2 * ours + MAX_BATCH_BYTES as u64);
-        crowded
+        nearly(all, charter.max_ledger_bytes) || nearly(firm, charter.max_firm_bytes)
     }
 
     pub(crate) fn take_back_handoffs(&mut self, now: Now, validator: &PublicKey) {

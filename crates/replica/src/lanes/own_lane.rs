@@ -194,7 +194,7 @@ impl Replica {
         }
         let checked = check_payments(&self.network, &payments.iter().map(Payment::view).collect::<Vec<_>>());
         for (payment, checked) in payments.into_iter().zip(checked).filter(|(_, checked)| checked.signed) {
-            self.submit(now, payment, checked.id)?;
+            self.take_over(now, payment, checked.id)?;
         }
         Ok(())
     }

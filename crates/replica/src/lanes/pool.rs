@@ -95,11 +95,11 @@ impl Pool {
         self.held.get(hash).map(|held| &held.batch)
     }
 
-    pub(super) fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    pub(super) fn bytes_of(&self, lane: &PublicKey) -> u64 {
+    pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
         self.lane_bytes.get(lane).copied().unwrap_or(0)
     }
 

@@ -53,7 +53,7 @@ async fn shed(handle: &Handle, items: Vec<Item>) -> Vec<Item> {
     let sort_out = |replica: &mut Replica, now| {
         let mut items = items;
         if let Some(why) = replica.refusal(now) {
-            let is_new = |item: &mut Item| matches!(replica.payment(&item.id), Answer::Unknown | Answer::TryLater(_));
+            let is_new = |item: &mut Item| !replica.may_know(item.payment.view(), &item.id);
             items.extract_if(.., is_new).for_each(|item| item.asker.tell(Word::Answer(Answer::TryLater(why))));
         }
         Ok(items)
