@@ -2,7 +2,7 @@
 //!
 //! A payment that waits for a second ledger is worse than one that is refused. Its client takes the node for dead and
 //! sends it elsewhere too, so that ledgers fill with copies. Hence nodes together take on one ledger's worth, and no
-//! more. Each works out its own part from what it has seen of the others' lanes.
+//! more. Each works out its own part from what all of them can see: how much each lane has carried.
 
 use std::collections::BTreeMap;
 
@@ -18,9 +18,14 @@ const FULL_PERCENT: u64 = 95;
 const LONGEST_FINISH_MS: u64 = 1_000;
 /// The pace never falls below this part of the ceiling, since a stalling disk is no faster for less work.
 const SLOWEST_PACE_PART: u64 = 6;
+/// A firm or a lane may grow by this part of what it used, and by this part of an equal share, from ledger to ledger.
+/// Whatever it leaves of that is wasted.
+const GROWTH_PART: u64 = 4;
+const FOOTING_PART: u64 = 12;
 
 pub(crate) struct Allowance {
-    pub(super) bytes: u64,
+    /// `None` while there is room to spare.
+    ration: Option<u64>,
     /// For each lane, about what ledgers took from it within the last span.
     taken: BTreeMap<PublicKey, u64>,
     /// The bytes of all lanes that this machine gets through in a span, as far as it has been tried.
@@ -40,8 +45,8 @@ struct Finishing {
 
 impl Allowance {
     pub fn new(charter: &Charter) -> Allowance {
-        let (bytes, pace) = (room(charter, charter.max_firm_bytes), room(charter, charter.max_ledger_bytes));
-        Allowance { bytes, taken: BTreeMap::new(), pace, decided_ms: None, closed_ms: 0, finishing: None }
+        let pace = room(charter, charter.max_ledger_bytes);
+        Allowance { ration: None, taken: BTreeMap::new(), pace, decided_ms: None, closed_ms: 0, finishing: None }
     }
 
     pub(super) fn note(&mut self, now: Now, ledger: &Ledger, charter: &Charter) {
@@ -84,45 +89,59 @@ impl Replica {
         {
             self.allowance.adjust_pace(now.steady_ms - decided_ms, gap_ms, &self.genesis.charter);
         }
-        // Between ledgers it changes only when the lanes fill up.
-        if has_closed || self.pool.bytes() > self.allowance.pace / 2 {
-            self.allowance.bytes = self.own_part();
+        let firm_room = room(&self.genesis.charter, self.genesis.charter.max_firm_bytes);
+        if has_closed {
+            self.allowance.ration = self.ration(|lane| self.allowance.taken.get(lane).copied().unwrap_or(0));
+        }
+        // A rush shows in the pool before it shows in a ledger.
+        if self.allowance.ration.is_none() && self.pool.bytes() > firm_room.min(self.allowance.pace) / 2 {
+            self.allowance.ration = self.ration(|lane| self.pool.bytes_of(lane));
         }
     }
 
-    fn own_part(&self) -> u64 {
-        let (roster, charter) = (&self.seat.roster, &self.genesis.charter);
-        let Some(me) = self.seat.me else { return 0 };
-        let demand = |node| {
-            let lane = self.key_of(node);
-            self.pool.bytes_of(&lane).max(self.allowance.taken.get(&lane).copied().unwrap_or(0))
-        };
+    pub(super) fn most_pending_bytes(&self) -> u64 {
+        self.allowance.ration.unwrap_or_else(|| room(&self.genesis.charter, self.genesis.charter.max_firm_bytes))
+    }
+
+    /// Our part, if lanes go on as they are `used`. `None` if more than half of the room is to spare.
+    fn ration(&self, used: impl Fn(&PublicKey) -> u64) -> Option<u64> {
+        let (roster, charter, me) = (&self.seat.roster, &self.genesis.charter, self.seat.me?);
+        let used = |node| used(&self.key_of(node));
         let mut firms = vec![0; roster.map().firms.len()];
-        roster.validators().iter().for_each(|node| firms[roster.firm_index(node)] += demand(node));
-        let own_firm = firms.swap_remove(roster.firm_index(me));
-        let firm_part = part(self.allowance.pace, own_firm, firms).min(room(charter, charter.max_firm_bytes));
-        if self.seat.validator().is_none() {
-            // A watcher's payments show in a colleague's lane, and count against that one's part too.
-            return firm_part / self.seat.colleagues.len() as u64;
+        roster.validators().iter().for_each(|node| firms[roster.firm_index(node)] += used(node));
+        let (own_firm, firm_room) = (firms[roster.firm_index(me)], room(charter, charter.max_firm_bytes));
+        if firms.iter().sum::<u64>() <= self.allowance.pace / 2 && own_firm <= firm_room / 2 {
+            return None;
         }
-        let colleagues = self.seat.colleagues & roster.validators();
-        part(firm_part, demand(me), colleagues.iter().filter(|node| *node != me).map(demand).collect())
+        let firm_part = part(self.allowance.pace, own_firm, firms).min(firm_room);
+        Some(if self.seat.validator().is_some() {
+            part(firm_part, used(me), (self.seat.colleagues & roster.validators()).iter().map(used).collect())
+        } else {
+            // A watcher's payments go into a colleague's lane, and mostly count against that one's part too.
+            firm_part / 2 / self.seat.colleagues.len() as u64
+        })
     }
 }
 
-/// The part of `whole` for one who uses `own`, beside those who use `others`. It is always an equal share at least.
-/// Beyond that, it is what it uses and what nobody does, short of what leaders would give to those who have less.
-pub(super) fn part(whole: u64, own: u64, mut others: Vec<u64>) -> u64 {
-    let equal = whole / (others.len() as u64 + 1);
-    let unclaimed = whole.saturating_sub(others.iter().sum());
-    let (mut left, mut sharers) = (whole, others.len() as u64 + 1);
-    others.sort_unstable();
-    for other in others {
-        if other < left / sharers {
-            (left, sharers) = (left - other, sharers - 1);
+/// The part of `whole` for the one among `all` who used `own`. Each claims a little more than it used, and the largest
+/// claims give way. All who see the same uses get parts that add up to the whole, and the parts of those who use them
+/// up become equal within a few ledgers.
+pub(super) fn part(whole: u64, own: u64, mut all: Vec<u64>) -> u64 {
+    let mut sharers = all.len() as u64;
+    let footing = (whole / sharers / FOOTING_PART).max(1);
+    let claim = |used: u64| used + used / GROWTH_PART + footing;
+    let claimed: u64 = all.iter().copied().map(claim).sum();
+    if claimed <= whole {
+        return scaled(whole, claim(own), claimed);
+    }
+    let mut left = whole;
+    all.sort_unstable();
+    for claim in all.into_iter().map(claim) {
+        if claim < left / sharers {
+            (left, sharers) = (left - claim, sharers - 1);
         }
     }
-    own.max(unclaimed).clamp(equal, left / sharers)
+    claim(own).min(left / sharers)
 }
 
 fn span_ms(charter: &Charter) -> u64 {
