@@ -1,5 +1,6 @@
 //! The HTTP API of real node processes, through the Rust client and through bare sockets.
 
+mod a_connection_outlives_abandoned_requests;
 mod a_running_node_passes_its_audit;
 mod answers_are_right;
 mod network;

@@ -108,6 +108,8 @@ impl Client {
             .http2_only(true)
             .http2_keep_alive_interval(PING)
             .http2_keep_alive_timeout(PING)
+            // A late reply to a request that we gave up counts as the node's error, and 1,024 would end the connection.
+            .http2_max_local_error_reset_streams(None)
             .build(connector(&scheme, options.roots_pem.as_deref(), options.timeout)?);
         let url = format!("{scheme}://{authority}");
         Ok(Client(Arc::new(Shared { url, scheme, authority, authorization, timeout: options.timeout, http })))

@@ -22,12 +22,12 @@ impl Replica {
     /// The caller has checked that every signer signed `id`. After [`Answer::Pending`], an
     /// [`Effect::Answers`](crate::Effect::Answers) follows.
     pub fn submit(&mut self, now: Now, payment: Payment, id: Hash) -> Result<Answer, Halt> {
-        self.take_on(now, payment, id, self.most_pending_bytes())
+        self.take_on(now, payment, id, self.most_pending_bytes(now))
     }
 
     /// A watcher has kept to an allowance of its own, and its client would never hear of our refusal.
     pub(crate) fn take_over(&mut self, now: Now, payment: Payment, id: Hash) -> Result<(), Halt> {
-        self.take_on(now, payment, id, 2 * self.most_pending_bytes()).map(drop)
+        self.take_on(now, payment, id, self.genesis.charter.max_firm_bytes).map(drop)
     }
 
     fn take_on(&mut self, now: Now, payment: Payment, id: Hash, most_bytes: u64) -> Result<Answer, Halt> {
@@ -52,7 +52,7 @@ impl Replica {
 
     /// Why a new payment would be turned away now.
     pub fn refusal(&self, now: Now) -> Option<TryLater> {
-        self.refusal_from(now, self.most_pending_bytes())
+        self.refusal_from(now, self.most_pending_bytes(now))
     }
 
     /// Whether [`Replica::submit`] might have more to say of it than a refusal. This is much cheaper to find out.

@@ -22,6 +22,10 @@ const SLOWEST_PACE_PART: u64 = 6;
 /// Whatever it leaves of that is wasted.
 const GROWTH_PART: u64 = 4;
 const FOOTING_PART: u64 = 12;
+/// Held back from a ration that is drawn up in a rush.
+const RUSH_PART: u64 = 8;
+/// This long before a proposal, room that lanes have left unused is shared out again.
+const LEFTOVERS_MS: u64 = 900;
 
 pub(crate) struct Allowance {
     /// `None` while there is room to spare.
@@ -30,6 +34,10 @@ pub(crate) struct Allowance {
     taken: BTreeMap<PublicKey, u64>,
     /// The bytes of all lanes that this machine gets through in a span, as far as it has been tried.
     pace: u64,
+    /// Whether the last ledger took more than half of the time that it may to finish.
+    is_slow: bool,
+    /// When leftovers were last shared out, or the last ledger closed.
+    leftovers_ms: u64,
     /// Since when the open slot has needed nothing from the network.
     decided_ms: Option<u64>,
     closed_ms: u64,
@@ -43,10 +51,28 @@ struct Finishing {
     gap_ms: u64,
 }
 
+/// In bytes.
+struct Uses {
+    firms: Vec<u64>,
+    own_firm: u64,
+    /// The lanes of our firm, ours among them.
+    colleagues: Vec<u64>,
+    own_lane: u64,
+}
+
 impl Allowance {
     pub fn new(charter: &Charter) -> Allowance {
         let pace = room(charter, charter.max_ledger_bytes);
-        Allowance { ration: None, taken: BTreeMap::new(), pace, decided_ms: None, closed_ms: 0, finishing: None }
+        Allowance {
+            ration: None,
+            taken: BTreeMap::new(),
+            pace,
+            is_slow: false,
+            leftovers_ms: 0,
+            decided_ms: None,
+            closed_ms: 0,
+            finishing: None,
+        }
     }
 
     pub(super) fn note(&mut self, now: Now, ledger: &Ledger, charter: &Charter) {
@@ -59,13 +85,15 @@ impl Allowance {
         for batch in &ledger.batches {
             *self.taken.entry(batch.lane()).or_default() += batch.size() as u64;
         }
+        self.leftovers_ms = now.steady_ms;
         self.finishing = Some(Finishing { decided_ms: self.decided_ms.take().unwrap_or(now.steady_ms), gap_ms });
     }
 
     /// Towards the pace at which finishing would have taken just as long as it may.
     fn adjust_pace(&mut self, finish_ms: u64, gap_ms: u64, charter: &Charter) {
         let (span_ms, most) = (span_ms(charter), room(charter, charter.max_ledger_bytes));
-        let fitted = |bytes| scaled(bytes, span_ms.saturating_add(LONGEST_FINISH_MS), span_ms.saturating_add(finish_ms));
+        let fitted =
+            |bytes| scaled(bytes, span_ms.saturating_add(LONGEST_FINISH_MS), span_ms.saturating_add(finish_ms));
         let pace = if finish_ms > LONGEST_FINISH_MS {
             fitted(self.pace.min(self.taken.values().sum()))
         } else {
@@ -73,6 +101,12 @@ impl Allowance {
             self.pace + scaled(fitted(self.pace) - self.pace, gap_ms, span_ms)
         };
         self.pace = pace.clamp(most / SLOWEST_PACE_PART, most);
+        self.is_slow = finish_ms > LONGEST_FINISH_MS / 2;
+    }
+
+    /// However soon the next proposal comes, there is some time to take payments on.
+    fn open_until_ms(&self) -> u64 {
+        self.closed_ms + LEFTOVERS_MS
     }
 }
 
@@ -89,37 +123,70 @@ impl Replica {
         {
             self.allowance.adjust_pace(now.steady_ms - decided_ms, gap_ms, &self.genesis.charter);
         }
-        let firm_room = room(&self.genesis.charter, self.genesis.charter.max_firm_bytes);
         if has_closed {
-            self.allowance.ration = self.ration(|lane| self.allowance.taken.get(lane).copied().unwrap_or(0));
+            let taken = |lane: &PublicKey| self.allowance.taken.get(lane).copied().unwrap_or(0);
+            self.allowance.ration = self.uses(taken).filter(|uses| self.is_tight(uses)).map(|uses| self.ration(uses));
         }
-        // A rush shows in the pool before it shows in a ledger.
-        if self.allowance.ration.is_none() && self.pool.bytes() > firm_room.min(self.allowance.pace) / 2 {
-            self.allowance.ration = self.ration(|lane| self.pool.bytes_of(lane));
+        self.follow_pool(now);
+    }
+
+    /// What lanes do now shows in the pool before it shows in a ledger.
+    fn follow_pool(&mut self, now: Now) {
+        let (charter, pace, pooled) = (&self.genesis.charter, self.allowance.pace, self.pool.bytes());
+        let Some(ration) = self.allowance.ration else {
+            if pooled > room(charter, charter.max_firm_bytes).min(pace) / 2 {
+                let uses = self.uses(|lane| self.pool.bytes_of(lane));
+                // In a rush, each node overrates its own lane, whose batches it sees before the others'.
+                let ration = uses.filter(|uses| self.is_tight(uses)).map(|uses| self.ration(uses));
+                self.allowance.ration = ration.map(|ration| ration - ration / RUSH_PART);
+            }
+            return;
+        };
+        let at_ms = self.open.due_ms.saturating_sub(LEFTOVERS_MS);
+        if self.allowance.leftovers_ms < at_ms && self.is_due(now, at_ms) {
+            self.allowance.leftovers_ms = at_ms;
+            let uses = self.uses(|lane| self.pool.bytes_of(lane)).filter(|_| pooled < pace - pace / GROWTH_PART);
+            self.allowance.ration = uses.map(|uses| self.ration(uses)).max(Some(ration));
         }
     }
 
-    pub(super) fn most_pending_bytes(&self) -> u64 {
-        self.allowance.ration.unwrap_or_else(|| room(&self.genesis.charter, self.genesis.charter.max_firm_bytes))
+    pub(super) fn most_pending_bytes(&self, now: Now) -> u64 {
+        match self.allowance.ration {
+            None => room(&self.genesis.charter, self.genesis.charter.max_firm_bytes),
+            // It would wait for two slow ledgers to finish.
+            Some(_)
+                if self.allowance.is_slow && now.steady_ms > self.open.due_ms.max(self.allowance.open_until_ms()) =>
+            {
+                0
+            }
+            Some(ration) => ration,
+        }
     }
 
-    /// Our part, if lanes go on as they are `used`. `None` if more than half of the room is to spare.
-    fn ration(&self, used: impl Fn(&PublicKey) -> u64) -> Option<u64> {
-        let (roster, charter, me) = (&self.seat.roster, &self.genesis.charter, self.seat.me?);
-        let used = |node| used(&self.key_of(node));
+    /// `None` for a node that is not in the trust map.
+    fn uses(&self, of_lane: impl Fn(&PublicKey) -> u64) -> Option<Uses> {
+        let (roster, me) = (&self.seat.roster, self.seat.me?);
+        let of_node = |node| of_lane(&self.key_of(node));
         let mut firms = vec![0; roster.map().firms.len()];
-        roster.validators().iter().for_each(|node| firms[roster.firm_index(node)] += used(node));
-        let (own_firm, firm_room) = (firms[roster.firm_index(me)], room(charter, charter.max_firm_bytes));
-        if firms.iter().sum::<u64>() <= self.allowance.pace / 2 && own_firm <= firm_room / 2 {
-            return None;
-        }
+        roster.validators().iter().for_each(|node| firms[roster.firm_index(node)] += of_node(node));
+        let colleagues = (self.seat.colleagues & roster.validators()).iter().map(of_node).collect();
+        Some(Uses { own_firm: firms[roster.firm_index(me)], firms, own_lane: of_node(me), colleagues })
+    }
+
+    fn is_tight(&self, uses: &Uses) -> bool {
+        let firm_room = room(&self.genesis.charter, self.genesis.charter.max_firm_bytes);
+        uses.firms.iter().sum::<u64>() > self.allowance.pace / 2 || uses.own_firm > firm_room / 2
+    }
+
+    fn ration(&self, Uses { firms, own_firm, colleagues, own_lane }: Uses) -> u64 {
+        let firm_room = room(&self.genesis.charter, self.genesis.charter.max_firm_bytes);
         let firm_part = part(self.allowance.pace, own_firm, firms).min(firm_room);
-        Some(if self.seat.validator().is_some() {
-            part(firm_part, used(me), (self.seat.colleagues & roster.validators()).iter().map(used).collect())
+        if self.seat.validator().is_some() {
+            part(firm_part, own_lane, colleagues)
         } else {
             // A watcher's payments go into a colleague's lane, and mostly count against that one's part too.
             firm_part / 2 / self.seat.colleagues.len() as u64
-        })
+        }
     }
 }
 

@@ -4,6 +4,8 @@ mod admission;
 mod allowance;
 mod pending;
 mod recent;
+#[cfg(test)]
+mod tests;
 
 pub use admission::OutputState;
 pub(crate) use allowance::Allowance;

@@ -1,9 +1,10 @@
 //! Checking signatures, and handing payments to the replica.
 //!
-//! Nothing waits for company. Payments that arrive while others are being checked make up the next group, so groups grow
-//! with the load, and the cost of a signature falls just when that matters.
+//! Payments that arrive while others are being checked make up the next group, so groups grow with the load, and the cost
+//! of a signature falls just when that matters. A payment waits for company only where company is sure to come.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::Instant;
@@ -18,6 +19,11 @@ use crate::Handle;
 pub(super) const FULL_GROUP: usize = 512;
 /// Up to about a millisecond of checking costs less on the API's own thread than a trip to another.
 const FEW_SIGNATURES: usize = 48;
+/// Payments that come at least this thickly make a group worth waiting [`GATHERING`] for.
+const THICK_GAP: Duration = Duration::from_micros(500);
+const GATHERING: Duration = Duration::from_millis(4);
+/// A payment costs a third as much in a group of this many as alone, and little less in one twice the size.
+const FAIR_GROUP: usize = 24;
 
 /// At most [`FULL_GROUP`] payments, with their places in the queue.
 pub(super) struct Submission {
@@ -29,13 +35,19 @@ pub(super) fn start(handle: Handle, door: Arc<Door>) -> mpsc::UnboundedSender<Su
     let (queue, mut queued) = mpsc::unbounded_channel::<Submission>();
     let network = handle.genesis().hash();
     tokio::spawn(async move {
+        let mut thick_until = Instant::now();
         while let Some(Submission { mut items, mut places }) = queued.recv().await {
+            if items.len() < FAIR_GROUP && Instant::now() < thick_until {
+                tokio::time::sleep(GATHERING).await;
+            }
             while items.len() < FULL_GROUP
                 && let Ok(next) = queued.try_recv()
             {
                 items.extend(next.items);
                 places.merge(next.places);
             }
+            // Two that come close together by chance prove nothing.
+            thick_until = Instant::now() + THICK_GAP * items.len().min(FAIR_GROUP).saturating_sub(2) as u32;
             let signed = keep_signed(network, shed(&handle, items).await).await;
             if !signed.is_empty() {
                 submit(&handle, signed, places, door.clone()).await;

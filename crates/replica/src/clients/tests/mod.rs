@@ -1,0 +1,1 @@
+mod rations_are_fair_and_fit;
