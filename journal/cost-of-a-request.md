@@ -15,6 +15,7 @@ up with cold caches. Hence `/v1/submissions`, and clients that send what has gat
 
 **Signatures** are checked together with whatever else has arrived, and nothing waits for company. Checking all 6,000 a second singly
 would cost the whole network 0.27 of a core, which is not worth a delay. Up to 48 are checked on the API's own thread.
+(Later, nodes that get over 2,000 a second came to wait 4 ms: see [overload](overload.md).)
 
 **One waking instead of two.** A request used to wake the API's thread when it arrived, and again when the replica said "pending",
 which a waiting client never hears. Now that word lies until the thread wakes anyway (`72260da`; its parent has the plain queue).

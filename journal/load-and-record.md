@@ -43,4 +43,5 @@ second, comes to 391 KB, which a test holds it to. The price is that one node's 
 
 `overload.toml` with `--wallets 0.2` broke no promise, and failed every expectation: about 10,000 confirmations a second,
 with the load itself up to 57 s late. The whole run got about 7 cores, so it shows little. But 2.9 million of its 21 million
-submissions ended in a broken connection, with no fault applied, and the cause is not known. Reports now give the reasons.
+submissions ended in a broken connection, with no fault applied, and the cause was not known. Reports now give the reasons,
+and [overload](overload.md) tells what came of it.
