@@ -144,7 +144,6 @@ impl Replica {
     fn fetch(&mut self, now: Now, value: Hash, missing: Vec<Hash>) {
         // Those who are this far ahead have the body in their history alone, and are not about to send it.
         let sequence = self.open.sequence;
-        let far_ahead: Vec<PublicKey> = self.peers.keys_at_least(sequence + LAST_LEDGERS as u64).collect();
         let grace_ms = if self.is_behind_by(LAST_LEDGERS as u64) { 0 } else { GRACE_MS };
         let first = Fetch { next_ms: now.steady_ms + grace_ms, attempts: 0, lacking: missing.len() };
         let fetch = self.open.fetches.entry(value).or_insert(first);
@@ -163,7 +162,10 @@ impl Replica {
         if !due {
             return;
         }
-        if let Some(peer) = self.dice.pick(&far_ahead) {
+        // So has a nearer peer, if it has restarted since.
+        let ahead_by = if attempts < 3 { LAST_LEDGERS as u64 } else { 0 };
+        let ahead: Vec<PublicKey> = self.peers.keys_at_least(sequence + ahead_by).collect();
+        if let Some(peer) = self.dice.pick(&ahead) {
             self.send(peer, Message::HistoryRequest(HistoryRequest::Ledgers { from: sequence, count: 1 }));
         }
         let holders = self.holders(now, &value, attempts);
