@@ -97,7 +97,9 @@ impl History for Library {
         if index >= self.genesis.chunks.len() as u64 || self.damage.lock().chunks.contains(&index) {
             return Ok(None);
         }
-        let chunk = outputs::read_chunk(&self.files, &self.genesis, index)?;
+        // A file that is still being fetched is no damage.
+        let Some(file) = self.files.open(Name::GenesisOutputs(outputs::chunk_place(index).0))? else { return Ok(None) };
+        let chunk = outputs::read_chunk(&file, &self.genesis, index)?;
         if chunk.is_none() {
             self.damage.lock().note_chunk(index);
         }

@@ -23,12 +23,11 @@ pub(crate) fn chunk_place(index: u64) -> (u64, u64) {
     (index / CHUNKS_PER_FILE, index % CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS * RECORD_BYTES as u64)
 }
 
-/// The bytes that the genesis lists the hash of, unless they are missing or damaged.
-pub(crate) fn read_chunk(files: &Files, genesis: &Genesis, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
-    let (file, offset) = chunk_place(index);
+/// The bytes that the genesis lists the hash of, unless they are damaged in the chunk's `file`.
+pub(crate) fn read_chunk(file: &Handle, genesis: &Genesis, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
+    let (_, offset) = chunk_place(index);
     let first = index * GENESIS_CHUNK_OUTPUTS;
     let count = GENESIS_CHUNK_OUTPUTS.min(genesis.output_count - first) as usize;
-    let Some(file) = files.open(Name::GenesisOutputs(file))? else { return Ok(None) };
     let Some(records) = file.read_vec(offset, count * RECORD_BYTES)? else { return Ok(None) };
     let mut outputs = Vec::with_capacity(count * OUTPUT_BYTES);
     for (number, bytes) in (first..).zip(records.chunks(RECORD_BYTES)) {

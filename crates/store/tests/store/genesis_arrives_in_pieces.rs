@@ -21,6 +21,11 @@ fn a_node_that_is_interrupted_keeps_the_files_that_it_finished() {
     for index in [65, 3, 64] {
         node.store.mend_chunk(index, chain.first_outputs.chunks(CHUNK_BYTES).nth(index as usize).unwrap()).unwrap();
     }
+    assert_eq!(node.store.history().genesis_chunk(3), Ok(None));
+    assert!(
+        !node.store.missing(100).unwrap().contains(&Missing::Chunk(3)),
+        "it is not served yet, but it is no damage"
+    );
     let mut node = Node::open(&chain, &tape.crashed(tape.moment(), Crash::PowerCut));
     assert_eq!(node.mend(), (0..CHUNKS_PER_FILE).map(Missing::Chunk).collect::<Vec<_>>());
     node.assert_whole();
