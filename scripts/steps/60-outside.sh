@@ -5,7 +5,7 @@ if ! command -v go >/dev/null || ! go list -C outside-check -m >/dev/null; then
 fi
 build
 cd outside-check
-test -z "$(gofmt -l . | tee /dev/stderr)"
+if gofmt -l . | grep .; then exit 1; fi
 go vet ./...
 go test ./...
 go run . -bin "$TRELLIS_BIN" -network ../networks/quick.toml -at-once 1 -hold 1s -outputs 3000 -rate 50 -reads 100
