@@ -1,0 +1,79 @@
+# The outside check
+
+Every other check here was written beside the code, and may share its mistakes. [`outside-check/`](../outside-check) is a client
+and a checker in Go, written from the documents, `--help` and `/openapi.json`. The only source read for it was the part of
+`trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
+[PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
+
+## The runs
+
+Each run has 18 faults: the five ways of lying, an empty disk, two old disks, a kill, a pause, a cut, a one-way cut, a lossy link,
+half the firms cut off, half killed, and three losses of power everywhere. Every kill loses unsynced writes. Two trust edits come
+first, one harmless and one unsafe. The machine was busy throughout, with a load of 60 to 120 on 32 cores.
+
+| network | commit | payments sent | applied | exchanges | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `small` | 4e38a2d | 35,063 | 27,836 | 161,339 | 33 | 73 | all held |
+| `small` | d3c8ef1 | 36,661 | 27,346 | 176,982 | 32 | 78 | all held |
+| `small`, 500 ms ledgers | d3c8ef1 | 19,490 | 15,834 | 93,311 | 55 | 83 | all held |
+| `quick`, six runs as in CI | d3c8ef1 | 12,086 | | 71,093 | | | all held |
+
+`meridian` has not been run yet.
+
+Payments that were not applied were invalid, rivals, or expired in a stall. Each got a final answer.
+
+Each promise, with how often the second `small` run put it to the test:
+
+| promise | checks | verdict |
+| --- | --- | --- |
+| `agreement` | 9,222 | held |
+| `durability` | 164,477 | held |
+| `on-disk` | 25,457 | held |
+| `single-spend` | 32 | held |
+| `order` | 248,944 | held |
+| `stall` | 22,472 | held |
+| `ledgers` | 33 | held |
+| `rules` | 32 | held |
+| `headers` | 32 | held |
+| `final-answers` | 10,715 | held |
+| `reasons` | 10,715 | held |
+| `bad-bytes` | 5,393 | held |
+| `indexes` | 47,689 | held |
+| `reads` | 13,353 | held |
+| `streams` | 407 | held |
+| `receipts` | 800 | held |
+| `trust-edits` | 41 | held |
+| `evidence` | 15 | held |
+| `replies` | 315,686 | held |
+| `progress` | 36,661 | held |
+
+The checker's tests doctor a real record in 51 ways, at least one for each promise, and it notices each.
+
+## What was found
+
+**No broken promise.** Headers, state hashes (of one page of spent bits and of two, with pending and enacted edits), seals and receipts
+came out byte for byte from `docs/protocol.md`, at the first try.
+
+**One run ended with the whole network silent, and the schedule was at fault.** On `quick`, `east-1` had lied by flooding, which signs
+for slot 2⁶⁴ − 1. Its peers keep that statement, so it has amnesia at every later start. Then power was lost just as ledger 85 closed,
+and `north` came back with an old disk. That made two amnesiacs among four validators that need three; only `south-1` of the validators
+still had ledger 85. All stayed in `starting` for the two minutes, and gave no answer, wrong or right. `docs/safety.md` says that such a
+network waits. We had taken a liar to be honest again once it stops. The flood now comes after the losses of power, and
+nothing else changed. For an operator the lesson is that a key which has signed nonsense must be replaced, as the node's log says; until then
+it uses up the margin at each restart.
+
+**In the documents:**
+
+- `trellis-lab node` could not be used from them: its input was not described, nor that it accepts only the lab's keys.
+- A damaged signature gets `try_later` not only under overload, but also from a node that is stalled or not in sync (765 times in one run).
+- The `try_later` of a node that is not in sync has a null `as_of`.
+- `max_lifetime_ms` could be set at the founding, but that and its default were written nowhere.
+- The `edits` vectors apply one after another, not each to the genesis.
+
+## What is weak
+
+- Runs take about two minutes, so checkpoints, packed outputs and long catch-ups are hardly reached. No file is damaged.
+- Nodes are `trellis-lab node`, and the cuts and lies are the lab's. That they happen shows in the record: ledgers stop, the liars' bad
+  payments are passed over, and evidence names a liar. A cut drops messages and leaves the connections up.
+- `on-disk` takes the word of `trellis audit` for what a dead node's folder holds.
+- Whether the limit of 262,144 bytes on a batch includes the two counts is not clear from the text; no batch came near it.
