@@ -12,10 +12,14 @@ import { startDevnet } from "./devnet.js";
 /** Fixed, so that a commit passes or fails by its own merits. Set another to search further. */
 const SEED = process.env.OPENAPI_SEED ?? "1";
 
-/** No schema can say that a checksum or a signature must be right, so 400 is a fair reply to what it allows. */
+/**
+ * No schema can say that a checksum or a signature must be right, so 400 is a fair reply to what it allows. What it
+ * forbids must get one of this API's own refusals, of which 413, for too many payments, is not on the tool's list.
+ */
 const CHECKS = `
 [checks]
 positive_data_acceptance.expected-statuses = ["200", "400", "404"]
+negative_data_rejection.expected-statuses = ["400", "404", "405", "413", "415"]
 `;
 
 test("no request gets a server error, and every reply is as documented", async (t) => {
