@@ -7,7 +7,8 @@ use crate::{History, StorageError};
 
 /// The most headers in one reply, and so the most that a node holds unproven.
 pub(crate) const MAX_HEADERS: usize = 2048;
-pub(crate) const MAX_LEDGERS: u32 = 64;
+/// A node with one distant peer gets this many in a round trip, which must be more than can close in that time.
+pub(crate) const MAX_LEDGERS: u32 = 256;
 /// A reply takes no further ledger once it is this long.
 const FULL_REPLY_BYTES: usize = 2 << 20;
 

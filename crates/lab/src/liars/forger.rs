@@ -58,6 +58,10 @@ impl Liar for Forger {
                 };
                 voice.send(&[from], Message::HistoryReply(Box::new(reply)));
             }
+            (Message::WantSeals(_), Some(Ledger { header, .. })) => {
+                let seals = vec![Seal::sign(&voice.network, &voice.key, header)];
+                voice.send(&[from], Message::Seals { header: header.clone(), seals });
+            }
             _ => {}
         }
     }

@@ -2,7 +2,7 @@
 //! campaign would prove nothing.
 
 use trellis_lab::liars::Lie;
-use trellis_lab::sim::{Aftermath, Conduct, Fault, Graph, Plan, Promise, World, intact, intertwined};
+use trellis_lab::sim::{Aftermath, Conduct, Fault, Graph, Plan, Promise, Topic, World, intact, intertwined};
 use trellis_ledger::trust::{Roster, TrustSet};
 use trellis_quorum::NodeId;
 
@@ -78,15 +78,25 @@ fn the_promises_are_owed_to_the_right_nodes() {
     assert_eq!(intertwined(&tiers, nodes([1])), nodes([0, 2, 3, 4]));
 }
 
+/// Whether node 0 of five, which hears only the forgers, takes their history.
+fn believes_forgers(need: usize, forgers: &[u16]) -> bool {
+    let liars = Vec::from_iter(forgers.iter().map(|node| (*node, Lie::ForgeHistory)));
+    let honest = Vec::from_iter((1..5).filter(|node| !forgers.contains(&(*node as u16))));
+    let mut world = World::new(Plan { expect_too_much: true, ..with_liars(0, Graph::flat(need, 5), &liars) });
+    world.begin(Fault::partition(&honest, 5, true));
+    // No true ledger closes, so none can overtake the forged one.
+    world.begin(Fault::Deaf { machines: (0..5).collect(), to: Topic::Proposals });
+    world.run_until(20_000, |world| world.status(0).is_some_and(|it| it.counters.ledgers_fetched > 0)).unwrap()
+}
+
 #[test]
 fn forged_history_is_believed_when_the_forgers_satisfy_a_quorum_set_and_not_when_they_only_block_it() {
-    let forgers = |need| with_liars(0, Graph::flat(need, 5), &[(3, Lie::ForgeHistory), (4, Lie::ForgeHistory)]);
-    let believed = |need| {
-        let mut world = World::new(Plan { expect_too_much: true, ..forgers(need) });
-        world.begin(Fault::partition(&[1, 2], 5, true));
-        world.run_for(20_000).unwrap();
-        world.status(0).unwrap().counters.ledgers_fetched > 0
-    };
-    assert!(believed(3));
-    assert!(!believed(4));
+    assert!(believes_forgers(3, &[2, 3, 4]));
+    assert!(!believes_forgers(4, &[3, 4]));
+}
+
+#[test]
+fn a_node_does_not_complete_a_quorum_of_forgers_with_its_own_seal() {
+    assert!(!believes_forgers(3, &[3, 4]));
+    assert!(!believes_forgers(4, &[2, 3, 4]));
 }

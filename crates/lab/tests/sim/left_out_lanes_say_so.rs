@@ -24,14 +24,21 @@ fn plan() -> Plan {
     Plan { payment_gap_ms: None, ..Plan::calm(0, graph.with_watcher(0)) }
 }
 
-/// The lane's one lie: a batch with a bad signature in it. From then on its author is as honest as any.
+/// Two lies, which keep a lane out for 17 ledgers. From then on its author is as honest as any.
 fn spoil_lane(world: &mut World) -> Result<(), Broken> {
+    send_bad_signature(world, 1);
+    world.close_ledgers(6)?;
+    assert!(!is_passed_over(world));
+    send_bad_signature(world, 2);
+    world.close_ledgers(3)
+}
+
+fn send_bad_signature(world: &mut World, number: u64) {
     let mut bytes = world.sound_payment().bytes().to_vec();
     *bytes.iter_mut().nth_back(20).unwrap() ^= 1;
     let network = world.replica(MENDED).unwrap().state().network();
-    let batch = Batch::sign(&network, &test_key("f0-1"), 1, Vec::new(), bytes).unwrap();
+    let batch = Batch::sign(&network, &test_key("f0-1"), number, Vec::new(), bytes).unwrap();
     world.forge(MENDED, &Vec::from_iter(1..world.machine_count()), Message::Batch(batch));
-    world.close_ledgers(3)
 }
 
 /// Submits a fresh payment, and gives the node time for one turn and no ledger.
@@ -63,12 +70,13 @@ fn is_passed_over(world: &World) -> bool {
 fn a_lane_that_is_left_out_turns_clients_away_at_once_until_it_is_taken_back() {
     play(plan(), |world| {
         spoil_lane(world)?;
+        let spoiled_at = world.height();
         while is_passed_over(world) {
             assert_eq!(first_answer(world, MENDED)?, LEFT_OUT);
-            assert!(world.height() < 100, "the lane is never taken back");
+            assert!(world.height() < spoiled_at + 20, "the lane is never taken back");
             world.close_ledgers(1)?;
         }
-        assert!(world.height() > 50, "the lane was hardly left out");
+        assert!(world.height() > spoiled_at + 12, "the lane was hardly left out");
         world.close_ledgers(3)?;
         assert_confirms_promptly(world, MENDED)
     });
@@ -81,6 +89,16 @@ fn a_watcher_hands_nothing_to_a_lane_that_is_left_out() {
         (0..5).try_for_each(|_| assert_confirms_promptly(world, WATCHER))?;
         assert!(is_passed_over(world));
         Ok(())
+    });
+}
+
+#[test]
+fn a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_back() {
+    play(plan(), |world| {
+        spoil_lane(world)?;
+        world.wait_for("the lane's return", |world| !is_passed_over(world))?;
+        assert_eq!(first_answer(world, MENDED)?, LEFT_OUT);
+        assert_confirms_promptly(world, WATCHER)
     });
 }
 

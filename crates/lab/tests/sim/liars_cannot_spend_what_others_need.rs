@@ -162,17 +162,42 @@ fn empty_batches_cannot_crowd_a_manifest() {
     });
 }
 
+fn send_bad_signature(world: &mut World, number: u64) {
+    let unsigned = PaymentBuilder { signers: vec![key(0).public()], ..PaymentBuilder::default() };
+    let forged = unsigned.with_signatures(&[Signature([1; 64])]).unwrap();
+    let batch = Batch::sign(&network(world), &key(LIARS[0]), (1 << 60) + number, Vec::new(), forged.bytes().to_vec());
+    world.forge(LIARS[0], &HONEST, Message::Batch(batch.unwrap()));
+}
+
+/// For how many ledgers node 0 leaves the liar's lane out, from when it does.
+fn ledgers_out(world: &mut World) -> Result<u64, Broken> {
+    world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
+    let from = world.tip_of(0).unwrap();
+    world.wait_for("the lane's return", |world| !passes_over(world, 0, LIARS[0]))?;
+    Ok(world.tip_of(0).unwrap() - from)
+}
+
 #[test]
-fn one_bad_signature_keeps_a_lane_out_for_long_but_not_for_good() {
-    play(plan(500), |world| {
-        let unsigned = PaymentBuilder { signers: vec![key(0).public()], ..PaymentBuilder::default() };
-        let forged = unsigned.with_signatures(&[Signature([1; 64])]).unwrap();
-        let batch = Batch::sign(&network(world), &key(LIARS[0]), 1 << 60, Vec::new(), forged.bytes().to_vec());
-        world.forge(LIARS[0], &HONEST, Message::Batch(batch.unwrap()));
-        world.close_ledgers(50)?;
-        assert!(passes_over(world, 0, LIARS[0]));
-        world.close_ledgers(25)?;
-        assert!(!passes_over(world, 0, LIARS[0]));
+fn a_lane_that_lies_by_turns_is_out_for_longer_each_time_but_not_for_good() {
+    play(Plan { payment_gap_ms: None, ..plan(500) }, |world| {
+        for (number, ledgers) in (0..).zip([2, 17, 77]) {
+            send_bad_signature(world, number);
+            assert_eq!(ledgers_out(world)?, ledgers);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lane_stays_out_while_it_goes_on_lying_and_is_soon_back_once_it_stops() {
+    play(Plan { payment_gap_ms: None, ..plan(500) }, |world| {
+        send_bad_signature(world, 0);
+        world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
+        for number in 1..60 {
+            send_bad_signature(world, number);
+            assert!(!world.run_until(250, |world| !passes_over(world, 0, LIARS[0]))?, "it was let in");
+        }
+        assert!(ledgers_out(world)? <= 4);
         Ok(())
     });
 }

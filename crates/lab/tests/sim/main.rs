@@ -5,6 +5,7 @@ mod controls_must_fork;
 mod crashes_lose_nothing;
 mod drawn_runs_hold;
 mod go_betweens_fail_only_their_firm;
+mod laggards_come_back;
 mod left_out_lanes_say_so;
 mod liars_achieve_nothing;
 mod liars_cannot_spend_what_others_need;

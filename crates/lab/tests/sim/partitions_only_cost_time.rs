@@ -3,11 +3,7 @@ use trellis_ledger::trust::TrustSet;
 use trellis_replica::Answer;
 use trellis_replica::Message;
 
-use crate::stage::{BOTH_PROTOCOLS, Scene, crash, nodes, play};
-
-fn apart(machine: usize, from: impl IntoIterator<Item = usize>, noticed: bool) -> Fault {
-    Fault::Cut { pairs: from.into_iter().flat_map(|other| [(machine, other), (other, machine)]).collect(), noticed }
-}
+use crate::stage::{BOTH_PROTOCOLS, Scene, apart, crash, nodes, play};
 
 #[test]
 fn with_no_quorum_for_an_hour_nothing_closes_and_then_all_goes_on() {

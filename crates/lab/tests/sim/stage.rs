@@ -21,6 +21,10 @@ pub fn crash(machines: impl IntoIterator<Item = usize>, disk: Aftermath) -> Faul
     Fault::Crash { machines: machines.into_iter().collect(), fuse: None, disk }
 }
 
+pub fn apart(machine: usize, from: impl IntoIterator<Item = usize>, noticed: bool) -> Fault {
+    Fault::Cut { pairs: from.into_iter().flat_map(|other| [(machine, other), (other, machine)]).collect(), noticed }
+}
+
 /// Plays `scenario` on a network that has closed a few ledgers, and tells the story if a promise is broken.
 pub fn play(plan: Plan, scenario: impl FnOnce(&mut World) -> Result<(), Broken>) {
     let mut world = World::new(plan);

@@ -144,7 +144,7 @@ impl Replica {
     fn fetch(&mut self, now: Now, value: Hash, missing: Vec<Hash>) {
         // Those who are this far ahead have the body in their history alone, and are not about to send it.
         let sequence = self.open.sequence;
-        let grace_ms = if self.is_behind_by(LAST_LEDGERS as u64) { 0 } else { GRACE_MS };
+        let grace_ms = if self.has_missed_slot() || self.is_behind_by(LAST_LEDGERS as u64) { 0 } else { GRACE_MS };
         let first = Fetch { next_ms: now.steady_ms + grace_ms, attempts: 0, lacking: missing.len() };
         let fetch = self.open.fetches.entry(value).or_insert(first);
         if missing.len() < std::mem::replace(&mut fetch.lacking, missing.len()) && fetch.attempts > 0 {

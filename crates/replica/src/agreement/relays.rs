@@ -16,6 +16,7 @@ use crate::{Effect, Halt, Message, Now, Replica};
 const OVERDUE_MS: u64 = 2_000;
 /// A linked peer that has said nothing for this long, though reminded, is taken to be cut off from us.
 pub(super) const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
+const LEFT_BEHIND: u64 = LAST_LEDGERS as u64 + 1;
 const LEASE_MS: u64 = 20_000;
 /// How many peers are asked to relay at a time. They are drawn afresh at each reminder.
 const RELAYS_ASKED: usize = 2;
@@ -24,6 +25,8 @@ const RELAYS_ASKED: usize = 2;
 pub(crate) struct Relays {
     /// For each node, who wants its words passed on, and until when.
     leases: BTreeMap<PublicKey, BTreeMap<PublicKey, u64>>,
+    /// What was said in the slots up to this one went by while we were too far behind to keep it.
+    missed_up_to: u64,
 }
 
 impl Replica {
@@ -37,17 +40,25 @@ impl Replica {
         }
         // Nodes that need each other, and fell behind together, find no seals that prove history to any of them. They
         // have to agree on each slot in turn, faster than the others go on.
-        let left_behind = self.open.reminders == 0 && self.is_left_behind();
+        if self.is_left_behind() {
+            self.relays.missed_up_to = self.tip() + LEFT_BEHIND;
+        }
+        let left_behind = self.open.reminders == 0 && self.has_missed_slot();
         if left_behind || self.is_due(now, self.open.due_ms.max(self.open.reminded_ms) + OVERDUE_MS) {
             self.open.reminders += 1;
             self.remind(now);
         }
     }
 
+    /// Whether nothing more of the open slot will come unless we ask for it.
+    pub(super) fn has_missed_slot(&self) -> bool {
+        self.open.sequence <= self.relays.missed_up_to
+    }
+
     /// Like [`Replica::is_behind_by`], but it counts those whom we hear only through a relay, and any quorum will do:
     /// those who went on may be unable to block us without a node that is as far behind as we are.
-    fn is_left_behind(&self) -> bool {
-        let far = self.tip() + LAST_LEDGERS as u64 + 1;
+    pub(crate) fn is_left_behind(&self) -> bool {
+        let far = self.tip() + LEFT_BEHIND;
         let linked = self.peers.at_least(far);
         if linked.is_empty() {
             return false;
@@ -107,9 +118,22 @@ impl Replica {
         }
         if !unheard.is_empty() {
             self.serve_seals(from, slot)?;
+            self.pass_on_early_seals(from, slot, unheard);
             self.fetch_late_seals(slot, unheard, heard)?;
         }
         Ok(())
+    }
+
+    /// One who has closed a slot that we are still in says no more in it, so its seal is all that there is to relay.
+    fn pass_on_early_seals(&mut self, to: PublicKey, slot: u64, unheard: &[PublicKey]) {
+        if slot <= self.tip() {
+            return;
+        }
+        for signer in unheard.iter().take(MAX_NODES) {
+            if let Some((header, seal)) = self.seals.held(slot, signer) {
+                self.send(to, Message::Seals { header: header.clone(), seals: vec![seal] });
+            }
+        }
     }
 
     /// A node that closed a ledger long after us sent its seal when we had stopped listening. The asker may need just

@@ -18,19 +18,26 @@ pub enum OutputState {
     NotYet,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sender {
+    Client,
+    /// It has kept to an allowance of its own, and passes over a lane that is left out. Its client would never hear of
+    /// our refusal.
+    Watcher,
+}
+
 impl Replica {
     /// The caller has checked that every signer signed `id`. After [`Answer::Pending`], an
     /// [`Effect::Answers`](crate::Effect::Answers) follows.
     pub fn submit(&mut self, now: Now, payment: Payment, id: Hash) -> Result<Answer, Halt> {
-        self.take_on(now, payment, id, self.most_pending_bytes(now))
+        self.take_on(now, payment, id, Sender::Client)
     }
 
-    /// A watcher has kept to an allowance of its own, and its client would never hear of our refusal.
     pub(crate) fn take_over(&mut self, now: Now, payment: Payment, id: Hash) -> Result<(), Halt> {
-        self.take_on(now, payment, id, self.genesis.charter.max_firm_bytes).map(drop)
+        self.take_on(now, payment, id, Sender::Watcher).map(drop)
     }
 
-    fn take_on(&mut self, now: Now, payment: Payment, id: Hash, most_bytes: u64) -> Result<Answer, Halt> {
+    fn take_on(&mut self, now: Now, payment: Payment, id: Hash, sender: Sender) -> Result<Answer, Halt> {
         if !self.is_serving() {
             return Ok(Answer::TryLater(TryLater::NotInSync));
         }
@@ -42,7 +49,7 @@ impl Replica {
             return Ok(answer);
         }
         let contested = || self.pending.contested_input(&payment).map(|input| TryLater::InputPending { input });
-        if let Some(why) = self.refusal_from(now, most_bytes).or_else(contested) {
+        if let Some(why) = self.refusal_to(now, sender).or_else(contested) {
             return Ok(Answer::TryLater(why));
         }
         self.lane.push(now, id, &payment);
@@ -52,7 +59,7 @@ impl Replica {
 
     /// Why a new payment would be turned away now.
     pub fn refusal(&self, now: Now) -> Option<TryLater> {
-        self.refusal_from(now, self.most_pending_bytes(now))
+        self.refusal_to(now, Sender::Client)
     }
 
     /// Whether [`Replica::submit`] might have more to say of it than a refusal. This is much cheaper to find out.
@@ -60,13 +67,17 @@ impl Replica {
         payment.inputs().any(|input| self.state.spent().is_spent(input)) || self.pending.answer(id).is_some()
     }
 
-    fn refusal_from(&self, now: Now, most_bytes: u64) -> Option<TryLater> {
+    fn refusal_to(&self, now: Now, sender: Sender) -> Option<TryLater> {
+        let most_bytes = match sender {
+            Sender::Client => self.most_pending_bytes(now),
+            Sender::Watcher => self.genesis.charter.max_firm_bytes,
+        };
         let tip_is_old = now.wall_ms.abs_diff(self.state.tip().close_time_ms) > TOO_OLD_MS;
         if !self.is_serving() || tip_is_old && self.is_behind_by(TOO_FAR_BEHIND) {
             Some(TryLater::NotInSync)
         } else if self.is_overdue(now, STALLED_AFTER) || self.is_overdue(now, 1) && !self.hears_a_quorum() {
             Some(TryLater::Stalled)
-        } else if self.is_left_out() {
+        } else if sender == Sender::Client && self.is_left_out() {
             Some(TryLater::LeftOut)
         } else if self.seat.me.is_some() && self.pending.bytes() >= most_bytes {
             Some(TryLater::Overloaded)

@@ -114,7 +114,7 @@ impl Replica {
         let since_ms = *self.catch_up.behind_since_ms.get_or_insert(now.steady_ms);
         // One peer's claim is worth acting on only when our own slot is getting nowhere, since it may be a lie.
         let stuck = !self.holds_decided_body() && self.is_due(now, since_ms.max(self.open.due_ms) + PATIENCE_MS);
-        if !(stuck || self.is_behind_by(FAR) || !self.can_follow_slots()) {
+        if !(stuck || self.is_behind_by(FAR) || self.is_left_behind() || !self.can_follow_slots()) {
             return;
         }
         if let Some(peer) = self.dice.pick(&self.sources.candidates(now, &self.peers, next)) {

@@ -156,7 +156,8 @@ impl Pool {
             let was_in = !self.passes_over(&lane);
             let relapse = |relapses: &mut u32| *relapses = (*relapses + u32::from(was_in)).min(MOST_RELAPSES);
             let relapses = *self.relapses.entry(lane).and_modify(relapse).or_default();
-            self.strikes.insert(lane, STRIKES_FOR_A_BAD_SIGNATURE << (2 * relapses));
+            let strikes = self.strikes.entry(lane).or_default();
+            *strikes = (*strikes).max(STRIKES_FOR_A_BAD_SIGNATURE << (2 * relapses));
         }
         self.spot_checked.clear();
         self.strikes.retain(|_, strikes| {

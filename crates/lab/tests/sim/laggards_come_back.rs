@@ -1,0 +1,73 @@
+//! A node that has fallen behind gets level again, whatever it lacks a link to and however fast the others go on.
+
+use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Topic};
+
+use crate::stage::{BOTH_PROTOCOLS, Scene, apart, crash, nodes, play};
+
+#[test]
+fn a_decided_body_is_found_though_all_who_hold_it_have_restarted() {
+    for seed in BOTH_PROTOCOLS {
+        play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+            world.run_for(100)?;
+            let away = world.begin(crash([3], Aftermath::Synced));
+            // They keep only their own seals, which are too few to prove history.
+            let deaf = world.begin(Fault::Deaf { machines: vec![0, 1], to: Topic::Seals });
+            world.close_ledgers(2)?;
+            world.run_for(100)?;
+            world.begin(crash([2], Aftermath::Synced));
+            world.end(deaf);
+            world.restart(0..2, Aftermath::Synced);
+            world.end(away);
+            world.demand_progress(nodes([0, 1, 3])).map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_node_with_one_link_left_gets_level_with_ledgers_that_close_faster_than_it_can_ask_for_each() {
+    for (ledger_ms, one_way_ms, missed) in [(0, 2, 200), (500, 60, 5)] {
+        let mut plan = Plan::calm(0, Graph::flat(2, 3));
+        (plan.charter.ledger_ms, plan.graph.one_way_ms) = (ledger_ms, vec![vec![one_way_ms; 3]; 3]);
+        play(plan, |world| {
+            let away = world.begin(crash([0], Aftermath::Synced));
+            world.close_ledgers(missed)?;
+            world.begin(apart(0, [2], true));
+            world.end(away);
+            let is_level = world.run_until(20_000, |world| world.tip_of(0) >= Some(world.height() - 1))?;
+            assert!(is_level, "it is at {:?} of {}", world.tip_of(0), world.height());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in() {
+    for seed in BOTH_PROTOCOLS {
+        play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+            world.run_for(100)?;
+            let away = world.begin(crash([3], Aftermath::Synced));
+            let deaf = [Topic::AcceptedCommits, Topic::Seals];
+            let deaf = deaf.map(|to| world.begin(Fault::Deaf { machines: vec![1, 2], to }));
+            world.close_ledgers(1)?;
+            world.restart([2], Aftermath::Empty);
+            deaf.into_iter().for_each(|fault| world.end(fault));
+            world.run_for(10_000)?;
+            assert!(world.tip_of(1) < world.tip_of(0));
+            world.begin(apart(3, [0], true));
+            world.end(away);
+            world.demand_progress(nodes([0, 1, 3])).map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_distant_watcher_with_one_peer_fetches_history_faster_than_it_grows() {
+    let mut plan = Plan::calm(0, Graph::flat(1, 1).with_watcher(0));
+    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (0, vec![vec![400]]);
+    play(plan, |world| {
+        world.run_for(40_000)?;
+        let behind = world.height() - world.tip_of(1).unwrap();
+        assert!(behind < 600, "it is {behind} ledgers behind");
+        Ok(())
+    });
+}
