@@ -12,6 +12,13 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
 | Relaying was free for the source and cost the relay its credit with each receiver. Once relays went both ways, a liar could have had every honest node pass its flood to every other, until they dropped each other's batches. The source now pays. | Reading the fix for the starved lane | `a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for` |
 | A relay could pass on only the seals that it held, and it takes none for ledgers far behind its tip. Two lagging nodes that needed each other, and had no link, waited for ever. The relay now asks for the seal. | Seed 3735 | `nodes_that_need_each_other_catch_up_together_also_through_relays` |
 | Two lagging nodes needed each other, but those ahead could not block one of them, so it asked for each slot's seals only once the slot was overdue. The pair closed a ledger every 2 s while the rest closed one a second. Any quorum that is ahead now makes it ask at once. | Seed 4965 | `a_node_that_those_ahead_cannot_block_does_not_hold_back_one_that_needs_it` |
+| Replay takes results on trust, and a node counted its own seal toward the proof. With a slice of itself and liars, it would have applied results that no honest node had checked. The other sealers must now be a quorum without it. | Reading | `a_node_does_not_complete_a_quorum_of_forgers_with_its_own_seal` |
+| A node that was a ledger or two behind asked for the decided body only from its peers' memory. If they had restarted, it was in their history alone, and with too few seals left to prove history the node waited for ever. It now asks history too. | 56 of the 63 stalls in 54,800 seeds ended with a node in this state; 100817 is one | `a_decided_body_is_found_though_all_who_hold_it_have_restarted` |
+| A node that heard some of those ahead only through a relay never asked for history, since its links showed no blocking set ahead and each slot did finish. It went slot by slot, more slowly than the others. It now counts relayed statements, and asks at once for every slot that it has missed. | Seeds 114224, 119227, 120523, 124414 and 145426 | `a_node_with_one_link_left_gets_level_with_ledgers_that_close_faster_than_it_can_ask_for_each` |
+| A relay passed on held seals only for ledgers that it had closed. When it was itself waiting for the asker to accept a commit, the asker never saw the seal that would have made it do so. | Seed 121504 | `a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in` |
+| One peer gave 64 ledgers a round trip, which is fewer than can close in a long one. It now gives 256. | Seed 152672 | `a_distant_watcher_with_one_peer_fetches_history_faster_than_it_grows` |
+| A watcher gave up on a validator whose handoff took more than two ledgers, even on its only one, and then turned everyone away for six. On slow links it confirmed nothing. The last validator now gets six. | Seeds 8315 and 10001 | `a_watcher_does_not_give_up_on_its_only_validator_for_being_far_away` |
+| A lane learns two ledgers late that it is back in. Its watcher knew at once, and what it handed over was dropped without a word. Handoffs are now taken regardless. | An older test, once bans became short | `a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_back` |
 
 ## Alarms that were the simulator's own fault
 
@@ -20,3 +27,5 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
 - It demanded that every intact validator show the stage `voting`. One that nobody needs, and that is many ledgers of distance
   from a validator that is its own quorum, is always catching up (seed 20696). Where two ledgers or more close within a round
   trip, it now only has to be free to vote. It must still serve new ledgers and confirm payments.
+- It charged a new process for the syncs of all the failed starts before it. After 638 of those on a full disk, the first turn
+  took two minutes (seed 10244).

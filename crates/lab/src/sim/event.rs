@@ -1,6 +1,6 @@
 //! What is yet to happen, in order of time and then of scheduling.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use trellis_ledger::{Payment, PublicKey};
@@ -45,20 +45,21 @@ pub enum Event {
     EndFault(FaultId),
 }
 
+/// A queue for each millisecond, since in a large network thousands of events share one.
 #[derive(Default)]
-pub struct Agenda {
-    events: BTreeMap<(u64, u64), Event>,
-    scheduled: u64,
-}
+pub struct Agenda(BTreeMap<u64, VecDeque<Event>>);
 
 impl Agenda {
     pub fn add(&mut self, at_ms: u64, event: Event) {
-        self.scheduled += 1;
-        self.events.insert((at_ms, self.scheduled), event);
+        self.0.entry(at_ms).or_default().push_back(event);
     }
 
     pub fn next_by(&mut self, limit_ms: u64) -> Option<(u64, Event)> {
-        let ((at_ms, _), event) = self.events.first_entry().filter(|first| first.key().0 <= limit_ms)?.remove_entry();
-        Some((at_ms, event))
+        let mut first = self.0.first_entry().filter(|first| *first.key() <= limit_ms)?;
+        let next = (*first.key(), first.get_mut().pop_front()?);
+        if first.get().is_empty() {
+            first.remove();
+        }
+        Some(next)
     }
 }

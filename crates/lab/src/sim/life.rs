@@ -104,6 +104,8 @@ impl World {
         let was_running = machine.is_up();
         (machine.process, machine.joining) = (None, None);
         machine.disk.reattach();
+        // The next process does not wait for this one's syncs.
+        machine.disk.take_syncs();
         (machine.trouble.fused, machine.record.nonce) = (None, None);
         match aftermath {
             Aftermath::Kept => {}

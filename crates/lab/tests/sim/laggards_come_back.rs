@@ -1,6 +1,7 @@
 //! A node that has fallen behind gets level again, whatever it lacks a link to and however fast the others go on.
 
-use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Topic};
+use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Topic, World};
+use trellis_replica::Answer;
 
 use crate::stage::{BOTH_PROTOCOLS, Scene, apart, crash, nodes, play};
 
@@ -68,6 +69,25 @@ fn a_distant_watcher_with_one_peer_fetches_history_faster_than_it_grows() {
         world.run_for(40_000)?;
         let behind = world.height() - world.tip_of(1).unwrap();
         assert!(behind < 600, "it is {behind} ledgers behind");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_watcher_does_not_give_up_on_its_only_validator_for_being_far_away() {
+    let mut plan = Plan { payment_gap_ms: None, ..Plan::calm(0, Graph::flat(3, 4).with_watcher(0)) };
+    (plan.charter.ledger_ms, plan.graph.one_way_ms[0]) = (1_000, vec![700; 4]);
+    play(plan, |world| {
+        let watcher = 1;
+        world.close_ledgers(5)?;
+        for _ in 0..10 {
+            let payment = world.sound_payment();
+            world.submit(watcher, payment.clone());
+            let answer = |world: &World| world.last_answer(watcher, &payment).filter(|it| *it != Answer::Pending);
+            world.wait_for("an answer", |world| answer(world).is_some())?;
+            assert!(matches!(answer(world), Some(Answer::Confirmed { .. })), "{:?}", answer(world));
+            world.run_for(370)?;
+        }
         Ok(())
     });
 }

@@ -93,11 +93,13 @@ impl Replica {
         self.allowance.note(now, ledger, &self.genesis.charter);
         let crowded = self.is_crowded(ledger);
         let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
+        // A handoff is one more hop, so it may only be slow. To give up on the last packer is to turn all clients away.
+        let on_last_packer = self.seat.validator().is_none() && self.fit_packers().len() == 1;
+        let patience = if crowded || on_last_packer { 3 * LOST_LEDGERS } else { LOST_LEDGERS };
         let mut failed_packers = BTreeSet::new();
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         for (id, entry) in &self.pending.entries {
             let waited = tip - entry.placed_at.min(tip);
-            let patience = if crowded { 3 * LOST_LEDGERS } else { LOST_LEDGERS };
             let lost = waited >= patience && now.steady_ms >= entry.placed_ms + LOST_MS;
             let again = match entry.place {
                 Place::Queue => false,

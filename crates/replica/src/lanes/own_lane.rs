@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::trust::Notice;
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment, PublicKey, check_payments};
+use trellis_quorum::NodeSet;
 
 use super::pool::Held;
 use crate::clients::Place;
@@ -161,10 +162,15 @@ impl Replica {
         }
     }
 
-    /// The validator of our firm that a watcher's payments go to for now.
-    pub(crate) fn packer(&self) -> Option<PublicKey> {
+    /// The validators of our firm that a watcher could hand payments to.
+    pub(crate) fn fit_packers(&self) -> NodeSet {
         let unfit = self.lane.resting.keys().chain(self.pool.passed_over()).filter_map(|key| self.seat.roster.id(key));
-        let present = (self.present() & self.seat.colleagues) - unfit.collect();
+        (self.present() & self.seat.colleagues) - unfit.collect()
+    }
+
+    /// The one that they go to for now.
+    pub(crate) fn packer(&self) -> Option<PublicKey> {
+        let present = self.fit_packers();
         let in_step = present & self.peers.willing_to_lead();
         let able = if in_step.is_empty() { present } else { in_step };
         let turn = (self.lane.handed_bytes / STINT_BYTES).checked_rem(able.len())?;
