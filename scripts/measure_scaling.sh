@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs one workload on networks of several sizes, for plot_scaling.py: measure_scaling.sh DIR RATE SIZE... [-- LAB OPTIONS]
-# RATE scales the peak of 6,000 payments a second. Each run leaves only DIR/SIZE-RATE.json and its .log.
+# RATE scales the peak of 6,000 payments a second, and $TIME its ten minutes.
+# Each run leaves only DIR/SIZE-RATE.json and its .log.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 out=$1 rate=$2 sizes=()
@@ -20,7 +21,7 @@ for size in "${sizes[@]}"; do
   {
     uptime
     "${LAB:-target/release/trellis-lab}" run --network "$network" --workload workloads/peak.toml \
-      --rate "$rate" --wallets 0.05 --time 0.05 --out "$run" "$@" || true
+      --rate "$rate" --wallets 0.05 --time "${TIME:-0.05}" --out "$run" "$@" || true
     uptime
   } >"$run.log" 2>&1
   mv "$run/report.json" "$run.json"
