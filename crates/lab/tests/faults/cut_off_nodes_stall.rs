@@ -11,7 +11,12 @@ fn a_partition_that_leaves_no_quorum_confirms_nothing_new() {
 #[test]
 fn a_minority_stalls_while_the_rest_go_on() {
     let run = Run::passes(&[&format!("{DURING}, action = 'partition', target = ['m01', 'm10']")]);
-    assert_eq!((run.progress("m01-1", 6.0..15.5), run.progress("m10-1", 6.0..15.5)), (0, 0));
+    // A ledger that was agreed just before the cut may reach one of the two from the other, seconds later.
+    for node in ["m01-1", "m10-1"] {
+        let proposed_s = run.newest_proposed_s(node, 6.0..15.5);
+        assert!(proposed_s < 5.5, "{node} served a ledger that was proposed at {proposed_s} s");
+    }
+    assert!(run.newest_proposed_s("m04-1", 6.0..15.5) >= 5.5);
     assert!(run.progress("m04-1", 6.0..15.5) > 0);
 }
 

@@ -58,12 +58,27 @@ impl Run {
 
     /// How many ledgers further the node was seen to get in a span of seconds.
     pub fn progress(&self, node: &str, span_s: Range<f64>) -> u64 {
+        let served = self.served(node, span_s);
+        served[served.len() - 1] - served[0]
+    }
+
+    /// The second at which the newest ledger that the node served in a span of seconds was proposed.
+    pub fn newest_proposed_s(&self, node: &str, span_s: Range<f64>) -> f64 {
+        let newest = self.served(node, span_s).into_iter().max().unwrap();
+        let report: Value = serde_json::from_str(&self.read("report.json")).unwrap();
+        // The report leaves out ledgers from before the load. For one of those, the first that it has stands in.
+        let ledger = report["by_ledger"].as_array().unwrap().iter().find(|it| it["sequence"].as_u64() >= Some(newest));
+        ledger.unwrap()["close_s"].as_f64().unwrap()
+    }
+
+    fn served(&self, node: &str, span_s: Range<f64>) -> Vec<u64> {
         let node = Network::parse(&fs::read_to_string(NETWORK).unwrap()).unwrap().node_named(node).unwrap();
         let is_within = |poll: &&Value| ["sent", "heard"].iter().all(|time| span_s.contains(&seconds(&poll[time])));
         let polls = self.lines("polls.jsonl");
         let polls = polls.iter().filter(|poll| poll["node"] == node).filter(is_within);
         let served: Vec<u64> = polls.filter_map(|poll| poll["served"]["sequence"].as_u64()).collect();
-        served.last().expect("it served nothing in that span") - served[0]
+        assert!(!served.is_empty(), "it served nothing in that span");
+        served
     }
 
     fn lines(&self, name: &str) -> Vec<Value> {
