@@ -64,8 +64,9 @@ pub enum Message {
         unreached: Vec<PublicKey>,
     },
     Testimony(Box<Testimony>),
-    /// Measures the way to a leader, so that a batch can be cut just in time to reach it.
+    /// Measures the way to a leader, so that a batch can be cut just in time to reach it: the sender's wall clock.
     Ping(u64),
+    /// How much later the ping arrived by the leader's clock. That is the delay and the clocks' difference together.
     Pong(u64),
     Batch(Batch),
     /// Payments that a watcher admitted, for a validator of its firm to pack.

@@ -8,10 +8,9 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use crate::{Message, Now};
 
-/// The round trip assumed until one is measured.
-const UNMEASURED_MS: u64 = 300;
-/// How much one slow answer can raise the estimate. A busy peer answers late; only a longer path does so every time.
-const ROUND_TRIP_RISE_MS: u64 = 10;
+/// The way to a peer until it is measured, and the most that it is believed to be.
+const UNMEASURED_MS: u64 = 150;
+const LONGEST_WAY_MS: u64 = 600;
 const CREDIT_A_SECOND: u64 = 500;
 const MOST_CREDIT: u64 = 2_000;
 
@@ -58,7 +57,8 @@ struct Peer {
     /// It says that it leaves our lane out, and that holds while our tip is below this.
     leaves_us_out_until: u64,
     heard_ms: u64,
-    round_trip_ms: Option<u64>,
+    /// By its clock when a message arrives, less ours when it was sent.
+    way_ms: u64,
     /// In thousandths of a [`Cost`].
     credit: u64,
     credited_ms: u64,
@@ -79,7 +79,7 @@ impl Peers {
             can_lead: false,
             leaves_us_out_until: 0,
             heard_ms: now.steady_ms,
-            round_trip_ms: None,
+            way_ms: UNMEASURED_MS,
             credit: MOST_CREDIT * 1_000,
             credited_ms: now.steady_ms,
         });
@@ -127,10 +127,9 @@ impl Peers {
         self.those(|peer| peer.leaves_us_out_until > tip)
     }
 
-    pub fn measured(&mut self, key: &PublicKey, round_trip_ms: u64) {
+    pub fn measured(&mut self, key: &PublicKey, way_ms: u64) {
         if let Some(peer) = self.by_key.get_mut(key) {
-            let most = peer.round_trip_ms.unwrap_or(2 * UNMEASURED_MS) + ROUND_TRIP_RISE_MS;
-            peer.round_trip_ms = Some(round_trip_ms.min(most));
+            peer.way_ms = way_ms.min(LONGEST_WAY_MS);
         }
     }
 
@@ -191,7 +190,7 @@ impl Peers {
     }
 
     pub fn one_way_ms(&self, key: &PublicKey) -> u64 {
-        self.by_key.get(key).and_then(|peer| peer.round_trip_ms).unwrap_or(UNMEASURED_MS) / 2
+        self.by_key.get(key).map_or(UNMEASURED_MS, |peer| peer.way_ms)
     }
 
     fn those(&self, test: impl Fn(&Peer) -> bool) -> NodeSet {

@@ -163,8 +163,8 @@ impl Replica {
             Message::WantSeals(sequence) => self.serve_seals(from, sequence)?,
             Message::Ask { asker, nonce, unreached } => self.on_ask(now, from, asker, nonce, &unreached),
             Message::Testimony(testimony) => self.on_testimony(now, &from, *testimony),
-            Message::Ping(sent_ms) => self.send(from, Message::Pong(sent_ms)),
-            Message::Pong(sent_ms) => self.peers.measured(&from, now.steady_ms.saturating_sub(sent_ms)),
+            Message::Ping(sent_ms) => self.send(from, Message::Pong(now.wall_ms.saturating_sub(sent_ms))),
+            Message::Pong(way_ms) => self.peers.measured(&from, way_ms),
             Message::Batch(batch) => self.on_batch(now, &from, batch)?,
             Message::Spread(batch) => self.on_spread(now, &from, batch)?,
             Message::LeavingOut => self.on_leaving_out(&from),
@@ -196,7 +196,7 @@ impl Replica {
         self.peers.link_up(now, peer, &self.seat.roster);
         self.open.reconsider_leaders();
         self.send(peer, self.closed_message(self.state.tip().clone()));
-        self.send(peer, Message::Ping(now.steady_ms));
+        self.send(peer, Message::Ping(now.wall_ms));
         self.ask_one(peer);
         self.repeat_ourselves(peer);
         self.resend_lane(peer);

@@ -14,6 +14,8 @@ pub(super) const LAST_LEDGERS: usize = 3;
 const SHORTEST_LEDGER_MS: u64 = 10;
 /// A proposal that reached us is taken to have been made no longer ago than this, whatever its close time says.
 const LONGEST_WAY_MS: u64 = 1_000;
+/// Clocks that differ by less than this are all believed, so that lanes can tell when a leader will propose.
+const USUAL_SKEW_MS: u64 = 200;
 /// A batch that we have held this long before a proposal came should have reached its leader too.
 const SURELY_ARRIVED_MS: u64 = 1_000;
 
@@ -60,7 +62,6 @@ impl Replica {
         self.announce_tip(now)?;
         self.tell_lanes_left_out();
         self.update_leaders(now);
-        self.ping_leader(now);
         Ok(())
     }
 
@@ -167,8 +168,9 @@ impl Replica {
         let ledger_ms = self.genesis.charter.ledger_ms.max(SHORTEST_LEDGER_MS);
         let by_clock =
             (now.steady_ms + ledger_ms).saturating_add(self.state.tip().close_time_ms).saturating_sub(now.wall_ms);
-        let latest = proposed_ms.unwrap_or(now.steady_ms) + ledger_ms;
-        let earliest = proposed_ms.map_or(0, |_| latest.saturating_sub(LONGEST_WAY_MS));
+        let by_arrival = proposed_ms.unwrap_or(now.steady_ms) + ledger_ms;
+        let latest = by_arrival + USUAL_SKEW_MS.min(ledger_ms / 10);
+        let earliest = proposed_ms.map_or(0, |_| by_arrival.saturating_sub(LONGEST_WAY_MS));
         let due_ms = by_clock.clamp(earliest, latest).max(now.steady_ms);
 
         self.open = OpenSlot::new(&self.state, &self.seat, &self.config.tuning, due_ms, now);

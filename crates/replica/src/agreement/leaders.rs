@@ -16,6 +16,7 @@ const SCHEDULE: Domain = Domain::new("trellis/leaders");
 /// For how many slots a leader is passed over after its first failure. Each further one makes it four times as many.
 const FIRST_BENCH_SLOTS: u64 = 64;
 const LONGEST_BENCH_SLOTS: u64 = 4_096;
+const PING_AHEAD_MS: u64 = 1_000;
 
 /// Firms are drawn by how many firms trust them, so running more validators wins a firm no more turns. Nothing that a
 /// proposer can choose goes into the draw.
@@ -118,10 +119,11 @@ impl Replica {
         this.chain(next.into_iter().filter(|node| fit.contains(*node)).take(2)).take(3).collect()
     }
 
-    /// Keeps the way to the next leader measured, for [`Replica::step_lane`].
-    pub(super) fn ping_leader(&mut self, now: Now) {
-        if self.seat.validator().is_some() {
-            self.send_to(NodeSet::EMPTY.with(self.open.leaders[0]), Message::Ping(now.steady_ms));
+    /// Measures the way to the leader, for [`Replica::step_lane`], at a quiet moment shortly before it proposes.
+    pub(crate) fn ping_leader(&mut self, now: Now) {
+        if !self.open.pinged && self.is_due(now, self.open.due_ms.saturating_sub(PING_AHEAD_MS)) {
+            self.open.pinged = true;
+            self.send_to(NodeSet::EMPTY.with(self.open.leaders[0]), Message::Ping(now.wall_ms));
         }
     }
 }

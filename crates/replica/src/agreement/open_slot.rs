@@ -33,6 +33,7 @@ pub(crate) struct OpenSlot {
     pub(super) proposed: Option<Hash>,
     pub(super) announced: bool,
     pub(super) hurried: bool,
+    pub(super) pinged: bool,
     /// The last proposal that our lane cut a batch for.
     pub last_call: Option<LastCall>,
     /// How often we have said that we are waiting, and when last.
@@ -60,6 +61,7 @@ impl OpenSlot {
             proposed: None,
             announced: false,
             hurried: false,
+            pinged: false,
             last_call: None,
             reminders: 0,
             reminded_ms: 0,

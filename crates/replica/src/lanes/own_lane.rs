@@ -88,6 +88,7 @@ impl Replica {
     /// True once for each proposal that we expect, at the last moment at which a batch can still reach its leader.
     fn is_last_call(&mut self, now: Now) -> bool {
         let Some(margin_ms) = self.config.tuning.cut_margin_ms else { return false };
+        self.ping_leader(now);
         let open = &self.open;
         let before = |proposal_ms: u64, place: usize| {
             let leader = self.key_of(open.leaders[place.min(open.leaders.len() - 1)]);
