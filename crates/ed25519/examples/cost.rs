@@ -1,12 +1,9 @@
-//! Prints what a signature costs in groups of several sizes, here and with ed25519-zebra alone.
+//! Prints what a signature costs in groups of several sizes, by each method that this processor has.
 
 use std::time::Instant;
 
 use ed25519_zebra::SigningKey;
-use ed25519_zebra::batch::Verifier;
-use rand_chacha::ChaCha8Rng;
-use rand_chacha::rand_core::SeedableRng;
-use trellis_ed25519::{Claim, all_hold};
+use trellis_ed25519::{Claim, Method};
 
 fn main() {
     let claims: Vec<Claim> = (0..2_048u32)
@@ -16,23 +13,17 @@ fn main() {
             Claim { key: key.verification_key().into(), digest, signature: key.sign(&digest).to_bytes() }
         })
         .collect();
-    println!("group     here  ed25519-zebra   (µs a signature, best of 20)");
-    for size in [8, 32, 128, 512, 1_024, 2_048] {
-        let group = &claims[..size];
-        println!("{size:5} {:8.2} {:14.2}", best_us(group, all_hold), best_us(group, by_zebra));
+    let sizes = [8, 32, 128, 512, 1_024, 2_048];
+    println!("µs a signature, best of 20, in groups of {sizes:?}");
+    for method in Method::FASTEST_FIRST.into_iter().filter(|method| method.all_hold(&[]).is_some()) {
+        println!("{method:?}: {:.1?}", sizes.map(|size| best_us(&claims[..size], method)));
     }
 }
 
-fn by_zebra(claims: &[Claim]) -> bool {
-    let mut verifier = Verifier::new();
-    claims.iter().for_each(|claim| verifier.queue((claim.key.into(), claim.signature.into(), &claim.digest)));
-    verifier.verify(ChaCha8Rng::seed_from_u64(1)).is_ok()
-}
-
-fn best_us(claims: &[Claim], check: fn(&[Claim]) -> bool) -> f64 {
+fn best_us(claims: &[Claim], method: Method) -> f64 {
     let once = |_| {
         let began = Instant::now();
-        assert!(check(claims));
+        assert_eq!(method.all_hold(claims), Some(true));
         began.elapsed().as_secs_f64() * 1e6 / claims.len() as f64
     };
     (0..20).map(once).fold(f64::MAX, f64::min)

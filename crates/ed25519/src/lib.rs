@@ -1,8 +1,10 @@
 //! Checking many Ed25519 signatures at once, under the ZIP-215 rules.
 //!
 //! Every validator checks every payment's signature, and with ed25519-zebra alone that is three quarters of its work.
-//! So where the processor has AVX-512 IFMA, a group is first put to the same equation with eight field elements in each
-//! instruction. That code only ever passes a whole group. That a signature is *bad* is always ed25519-zebra's
+//! So where the processor has AVX-512 IFMA or AVX2, a group is first put to the same equation with eight or four field
+//! elements in each instruction.
+//!
+//! That code only ever passes a whole group. That a signature is *bad* is always ed25519-zebra's
 //! word, as is everything on other processors.
 //!
 //! Nothing here touches a secret, so nothing here needs to run in constant time.
@@ -17,11 +19,8 @@ use rand_chacha::rand_core::SeedableRng;
 
 /// Below this many signatures a combined check saves nothing.
 const SMALLEST_GROUP: usize = 3;
-/// The wide check has a fixed cost, which pays off from about here.
-#[cfg(target_arch = "x86_64")]
-const SMALLEST_WIDE_GROUP: usize = 20;
 /// Larger groups gain little, and their tables would not stay in a core's cache.
-const LARGEST_GROUP: usize = 2_048;
+const LARGEST_GROUP: usize = 3_072;
 /// A group that fails is searched in this many parts, and a part that fails one by one. So however a liar scatters bad
 /// signatures, none is checked more than three times.
 const PARTS: usize = 16;
@@ -61,27 +60,61 @@ fn search(claims: &[Claim], may_split: bool, verdicts: &mut Vec<bool>) {
     }
 }
 
-/// The combined check alone. A false claim gets through it with a chance of 2^-128.
-pub fn all_hold(claims: &[Claim]) -> bool {
-    // Each claim gets a weight that whoever chose the signatures must not know beforehand. Drawing the weights from
-    // a hash of all the claims achieves that without a source of randomness.
+/// How a group is put to the combined check. All give the same verdicts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    Avx512,
+    Avx2,
+    Library,
+}
+
+impl Method {
+    pub const FASTEST_FIRST: [Method; 3] = [Method::Avx512, Method::Avx2, Method::Library];
+
+    /// The combined check alone, or `None` if this processor lacks the instructions. A false claim gets through it
+    /// with a chance of 2^-128.
+    pub fn all_hold(self, claims: &[Claim]) -> Option<bool> {
+        self.weigh(claims, &mut weights(claims))
+    }
+
+    /// Our own methods have a fixed cost, which pays off from about here.
+    fn smallest_group(self) -> usize {
+        match self {
+            Method::Avx512 => 20,
+            Method::Avx2 => 128,
+            Method::Library => 0,
+        }
+    }
+
+    fn weigh(self, claims: &[Claim], weights: &mut ChaCha8Rng) -> Option<bool> {
+        if self != Method::Library {
+            #[cfg(target_arch = "x86_64")]
+            return wide::all_hold(self, claims, weights);
+            #[cfg(not(target_arch = "x86_64"))]
+            return None;
+        }
+        let mut verifier = Verifier::new();
+        for claim in claims {
+            verifier.queue((claim.key.into(), claim.signature.into(), &claim.digest));
+        }
+        Some(verifier.verify(weights).is_ok())
+    }
+}
+
+fn all_hold(claims: &[Claim]) -> bool {
+    let mut methods = Method::FASTEST_FIRST.into_iter().filter(|method| claims.len() >= method.smallest_group());
+    let mut weights = weights(claims);
+    methods.find_map(|method| method.weigh(claims, &mut weights)) == Some(true)
+}
+
+/// Each claim gets a weight that whoever chose the signatures must not know beforehand. Drawing the weights from a hash
+/// of all the claims achieves that without a source of randomness.
+fn weights(claims: &[Claim]) -> ChaCha8Rng {
     let mut transcript = Vec::with_capacity(size_of_val(claims));
     for claim in claims {
         transcript.extend_from_slice(&claim.key);
         transcript.extend_from_slice(&claim.digest);
         transcript.extend_from_slice(&claim.signature);
     }
-    let mut weights = ChaCha8Rng::from_seed(blake3::hash(&transcript).into());
-
-    #[cfg(target_arch = "x86_64")]
-    if claims.len() >= SMALLEST_WIDE_GROUP
-        && let Some(verdict) = wide::all_hold(claims, &mut weights)
-    {
-        return verdict;
-    }
-    let mut verifier = Verifier::new();
-    for claim in claims {
-        verifier.queue((claim.key.into(), claim.signature.into(), &claim.digest));
-    }
-    verifier.verify(&mut weights).is_ok()
+    ChaCha8Rng::from_seed(blake3::hash(&transcript).into())
 }

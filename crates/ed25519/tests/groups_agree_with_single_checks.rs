@@ -6,10 +6,17 @@ use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::SigningKey;
 use sha2::{Digest, Sha512};
-use trellis_ed25519::{Claim, all_hold, check};
+use trellis_ed25519::{Claim, Method, check};
 
-/// Enough other claims for a group to take the wide path, where there is one.
+/// Enough other claims to fill every lane.
 const COMPANY: usize = 24;
+
+/// The verdict of every method that this processor has, which must be one and the same.
+fn all_hold(claims: &[Claim]) -> bool {
+    let verdicts: Vec<bool> = Method::FASTEST_FIRST.iter().filter_map(|method| method.all_hold(claims)).collect();
+    assert!(verdicts.iter().all(|verdict| *verdict == verdicts[0]), "{verdicts:?} for {} claims", claims.len());
+    verdicts[0]
+}
 
 fn bytes(n: usize) -> [u8; 32] {
     blake3::hash(&n.to_le_bytes()).into()

@@ -15,7 +15,7 @@ use trellis_replica::{History, Input, mark_funded};
 use crate::inbox::{Haste, Inbox, Item};
 use crate::threads::{Priority, Thread};
 
-const GROUP_PAYMENTS: usize = 1_024;
+const GROUP_PAYMENTS: usize = 1_536;
 const MAX_WAIT: Duration = Duration::from_millis(500);
 const MAX_WORKERS: usize = 8;
 

@@ -1,4 +1,4 @@
-//! The combined check on AVX-512 IFMA.
+//! The combined check with one field element in each lane of a vector.
 //!
 //! With a random weight `z` for each signature `(R, s)` by key `A`, and `k = SHA-512(R, A, message)`, all hold if
 //!
@@ -8,9 +8,11 @@
 //!
 //! As ZIP-215 has it, `s` must be below the group's order, while `A` and `R` may be any encodings of points.
 
-mod field;
-mod point;
-mod sum;
+#![expect(clippy::duplicate_mod, reason = "the curve's code is built once for each instruction set")]
+
+mod avx2;
+mod avx512;
+mod term;
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
@@ -18,18 +20,21 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::Rng;
 use sha2::{Digest, Sha512};
 
-use crate::Claim;
-use sum::Term;
+use crate::{Claim, Method};
+use term::Term;
 
-/// `None` if this processor cannot tell.
+/// `None` if this processor cannot do it by that method.
 #[allow(unsafe_code)]
-pub(crate) fn all_hold(claims: &[Claim], weights: &mut ChaCha8Rng) -> Option<bool> {
-    if !(is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")) {
-        return None;
-    }
-    let Some(terms) = terms(claims, weights) else { return Some(false) };
+pub(crate) fn all_hold(method: Method, claims: &[Claim], weights: &mut ChaCha8Rng) -> Option<bool> {
+    let has_small_order: unsafe fn(&[Term]) -> bool = match method {
+        Method::Avx512 if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma") => {
+            avx512::has_small_order
+        }
+        Method::Avx2 if is_x86_feature_detected!("avx2") => avx2::has_small_order,
+        _ => return None,
+    };
     // SAFETY: the function is safe but for the instructions that it needs, and those were just found to be there.
-    Some(unsafe { sum::has_small_order(&terms) })
+    Some(terms(claims, weights).is_some_and(|terms| unsafe { has_small_order(&terms) }))
 }
 
 /// The terms of the equation, with those that have long multipliers first. `None` if some `s` is too large.

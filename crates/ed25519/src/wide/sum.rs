@@ -5,73 +5,12 @@
 //! noting the running total each time that it is done with a size. A point with digit d is then in d of the notes,
 //! so the notes add up to the sum. The totals stay in registers, and nothing is scattered back to memory.
 
-use curve25519_dalek::Scalar;
+use super::LANES;
+use super::point::{Points, decode};
+use super::rows::Row;
+use crate::wide::term::{BIAS, SHORT_DIGITS, Term};
 
-use super::point::{Points, Row, decode};
-
-const LANES: usize = 8;
 const LARGEST_DIGIT: usize = 128;
-/// Digits are kept with this added, so that they are plain bytes.
-const BIAS: u8 = 128;
-const SHORT_DIGITS: usize = 16;
-
-pub struct Term {
-    encoding: [u8; 32],
-    digits: [u8; 32],
-    is_long: bool,
-}
-
-impl Term {
-    /// Adding the bias to every byte of the multiplier, with carries, leaves its biased digits. It is below 2^253, so
-    /// nothing carries out of the top.
-    pub fn long(encoding: [u8; 32], multiplier: &Scalar) -> Term {
-        let (mut digits, mut carried) = (multiplier.to_bytes(), false);
-        for half in digits.as_chunks_mut::<16>().0 {
-            let sum;
-            (sum, carried) = u128::from_le_bytes(*half).carrying_add(u128::from_le_bytes([BIAS; 16]), carried);
-            *half = sum.to_le_bytes();
-        }
-        Term { encoding, digits, is_long: true }
-    }
-
-    pub fn short(encoding: [u8; 32], biased: [u8; SHORT_DIGITS]) -> Term {
-        let mut digits = [BIAS; 32];
-        digits[..SHORT_DIGITS].copy_from_slice(&biased);
-        Term { encoding, digits, is_long: false }
-    }
-}
-
-/// Whether every encoding is of a point, and eight times the sum is zero. The long terms must come first.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn has_small_order(terms: &[Term]) -> bool {
-    let mut rows = Vec::with_capacity(terms.len().next_multiple_of(2 * LANES));
-    for sixteen in terms.chunks(2 * LANES) {
-        let mut encodings = [[sixteen[0].encoding; LANES]; 2];
-        for (encoding, term) in encodings.as_flattened_mut().iter_mut().zip(sixteen) {
-            *encoding = term.encoding;
-        }
-        if !decode(&encodings, &mut rows) {
-            return false;
-        }
-    }
-    let long_terms = &terms[..terms.partition_point(|term| term.is_long)];
-    let mut total = Points::identity();
-    for first in (0..32).step_by(LANES).rev() {
-        let sums = sum_positions(if first < SHORT_DIGITS { terms } else { long_terms }, &rows, first);
-        for lane in (0..LANES).rev() {
-            total = doubled(total, 8).plus(&sums.lane(lane));
-        }
-    }
-    doubled(total, 3).are_identity()
-}
-
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn doubled(mut points: Points, times: usize) -> Points {
-    for _ in 0..times {
-        points = points.plus(&points);
-    }
-    points
-}
 
 /// What the lanes do in one addition.
 #[derive(Clone, Default)]
@@ -88,24 +27,55 @@ struct Note {
     size: u8,
 }
 
-/// In each lane, the sum of digit × point for one of the eight positions from `first` on.
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn sum_positions(terms: &[Term], rows: &[Row], first: usize) -> Points {
-    let (steps, notes) = plan(terms, first);
-    let mut noted = vec![Points::identity(); LARGEST_DIGIT];
-    let (mut running, mut done) = (Points::identity(), 0);
-    for note in notes {
-        for step in &steps[done..note.steps as usize] {
-            running = running.plus_rows(step.terms.map(|term| &rows[term as usize]), step.negated);
+vectorized! {
+    /// Whether every encoding is of a point, and eight times the sum is zero. The long terms must come first.
+    pub fn has_small_order(terms: &[Term]) -> bool {
+        let mut rows = Vec::with_capacity(terms.len().next_multiple_of(2 * LANES));
+        for some in terms.chunks(2 * LANES) {
+            let mut encodings = [[some[0].encoding; LANES]; 2];
+            for (encoding, term) in encodings.as_flattened_mut().iter_mut().zip(some) {
+                *encoding = term.encoding;
+            }
+            if !decode(&encodings, &mut rows) {
+                return false;
+            }
         }
-        done = note.steps as usize;
-        noted[usize::from(note.size) - 1].copy_lanes(1 << note.lane, &running);
+        let long_terms = &terms[..terms.partition_point(|term| term.is_long)];
+        let mut total = Points::identity();
+        for first in (0..32).step_by(LANES).rev() {
+            let sums = sum_positions(if first < SHORT_DIGITS { terms } else { long_terms }, &rows, first);
+            for lane in (0..LANES).rev() {
+                total = doubled(total, 8).plus(&sums.lane(lane));
+            }
+        }
+        doubled(total, 3).are_identity()
     }
-    let mut sums = Points::identity();
-    for running in &noted {
-        sums = sums.plus(running);
+
+    fn doubled(mut points: Points, times: usize) -> Points {
+        for _ in 0..times {
+            points = points.plus(&points);
+        }
+        points
     }
-    sums
+
+    /// In each lane, the sum of digit × point for one of the eight positions from `first` on.
+    fn sum_positions(terms: &[Term], rows: &[Row], first: usize) -> Points {
+        let (steps, notes) = plan(terms, first);
+        let mut noted = vec![Points::identity(); LARGEST_DIGIT];
+        let (mut running, mut done) = (Points::identity(), 0);
+        for note in notes {
+            for step in &steps[done..note.steps as usize] {
+                running = running.plus_rows(step.terms.map(|term| &rows[term as usize]), step.negated);
+            }
+            done = note.steps as usize;
+            noted[usize::from(note.size) - 1].copy_lanes(1 << note.lane, &running);
+        }
+        let mut sums = Points::identity();
+        for running in &noted {
+            sums = sums.plus(running);
+        }
+        sums
+    }
 }
 
 /// A counting sort for each lane. Digits of size zero come last, after the lane's final note.

@@ -5,11 +5,11 @@
 use std::arch::x86_64::{
     __m512i, __mmask8, _mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_cmpeq_epi64_mask,
     _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_mask_blend_epi64, _mm512_or_si512,
-    _mm512_set1_epi64, _mm512_setzero_si512 as zero, _mm512_slli_epi64 as up, _mm512_srli_epi64 as down,
-    _mm512_sub_epi64 as sub, _mm512_test_epi64_mask,
+    _mm512_permutexvar_epi64, _mm512_set1_epi64, _mm512_setr_epi64, _mm512_setzero_si512 as zero,
+    _mm512_slli_epi64 as up, _mm512_srli_epi64 as down, _mm512_sub_epi64 as sub, _mm512_test_epi64_mask,
 };
 
-pub const LIMB_MASK: u64 = (1 << 51) - 1;
+const LIMB_MASK: u64 = (1 << 51) - 1;
 
 /// Every limb is below 2^52, so it can be multiplied.
 #[derive(Clone, Copy)]
@@ -21,7 +21,7 @@ pub struct Loose([__m512i; 5]);
 
 #[inline]
 #[target_feature(enable = "avx512f")]
-pub fn splat(value: u64) -> __m512i {
+fn splat(value: u64) -> __m512i {
     _mm512_set1_epi64(value as i64)
 }
 
@@ -85,10 +85,24 @@ impl Field {
         Field([splat(a), splat(b), splat(c), splat(d), splat(e)])
     }
 
-    #[inline]
+    /// A different number in each lane.
     #[target_feature(enable = "avx512f")]
-    pub fn small(value: u64) -> Field {
-        Field::constant([value, 0, 0, 0, 0])
+    pub fn from_lanes(lanes: [[u64; 5]; 8]) -> Field {
+        let mut limbs = [zero(); 5];
+        for (index, limb) in limbs.iter_mut().enumerate() {
+            let [a, b, c, d, e, f, g, h] = lanes.map(|limbs| limbs[index] as i64);
+            *limb = _mm512_setr_epi64(a, b, c, d, e, f, g, h);
+        }
+        Field(limbs)
+    }
+
+    /// One lane's number, in every lane.
+    #[target_feature(enable = "avx512f")]
+    pub fn lane(mut self, lane: usize) -> Field {
+        for limb in &mut self.0 {
+            *limb = _mm512_permutexvar_epi64(splat(lane as u64), *limb);
+        }
+        self
     }
 
     #[inline]
@@ -120,7 +134,7 @@ impl Field {
     /// The high half of a product of limbs is worth 2^52, which is twice a unit of the next column.
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn product(self, other: Field) -> Loose {
+    pub fn product(&self, other: &Field) -> Loose {
         let (a, b, mut columns) = (self.0, other.0, [zero(); 10]);
         for i in 0..5 {
             for j in 0..5 {
@@ -140,7 +154,7 @@ impl Field {
 
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn times(self, other: Field) -> Field {
+    pub fn times(&self, other: &Field) -> Field {
         self.product(other).carry()
     }
 
@@ -148,7 +162,7 @@ impl Field {
     /// counts twice; then the rest.
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn square(self) -> Field {
+    pub fn square(&self) -> Field {
         const PAIRS: [(usize, usize); 10] =
             [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
         let (a, mut columns) = (self.0, [zero(); 10]);
@@ -212,29 +226,4 @@ impl Field {
     pub fn odd_lanes(self) -> __mmask8 {
         _mm512_test_epi64_mask(self.least()[0], splat(1))
     }
-}
-
-/// Raises to the power (p - 5) / 8 = 2^252 - 3. Each squaring waits for the last, so two go side by side.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn root_power(x: [Field; 2]) -> [Field; 2] {
-    // `ones_n` is x to the power whose binary form is n ones.
-    let ones_2 = shift_in(x, 1, x);
-    let ones_4 = shift_in(ones_2, 2, ones_2);
-    let ones_5 = shift_in(ones_4, 1, x);
-    let ones_10 = shift_in(ones_5, 5, ones_5);
-    let ones_20 = shift_in(ones_10, 10, ones_10);
-    let ones_25 = shift_in(ones_20, 5, ones_5);
-    let ones_50 = shift_in(ones_25, 25, ones_25);
-    let ones_100 = shift_in(ones_50, 50, ones_50);
-    let ones_200 = shift_in(ones_100, 100, ones_100);
-    shift_in(shift_in(ones_200, 50, ones_50), 2, x)
-}
-
-/// Squares `times` times, and multiplies by `low`.
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn shift_in([mut a, mut b]: [Field; 2], times: usize, low: [Field; 2]) -> [Field; 2] {
-    for _ in 0..times {
-        (a, b) = (a.square(), b.square());
-    }
-    [a.times(low[0]), b.times(low[1])]
 }

@@ -1,0 +1,17 @@
+//! The combined check on AVX2: four lanes.
+
+/// Compiles functions for this instruction set. The curve's code is written once, and built for each.
+macro_rules! vectorized {
+    ($($function:item)*) => { $(#[target_feature(enable = "avx2")] $function)* };
+}
+
+mod field;
+#[path = "../point.rs"]
+mod point;
+mod rows;
+#[path = "../sum.rs"]
+mod sum;
+
+pub(super) use sum::has_small_order;
+
+const LANES: usize = 4;
