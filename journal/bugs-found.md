@@ -29,3 +29,6 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
   trip, it now only has to be free to vote. It must still serve new ledgers and confirm payments.
 - It charged a new process for the syncs of all the failed starts before it. After 638 of those on a full disk, the first turn
   took two minutes (seed 10244).
+- It took an old disk for exposed when a peer showed a statement from under that disk's own fence (seed 326619, a `Consistency`
+  alarm). The node had been put back twice, and had got over the first time. No peer held what it had said since, so nothing
+  could tell it of the second. That is the old disk that `docs/safety.md` counts as a liar.

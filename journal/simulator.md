@@ -65,3 +65,5 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `a89c484` | 0..10 on `meridian.toml` | none of nine; seed 3 was stopped after 170 s | 5 s |
 | `7fff312` | 0..1500 | none | 34 s |
 | `d3c8ef1` | part of 4000..8000, stopped after 175 s | 4965, a stall; since fixed | |
+| `7cca926` | 54,800 from 100000 | 63 stalls; since fixed | |
+| `c4e9ddf` | 300000..312000 | none | 52 s |

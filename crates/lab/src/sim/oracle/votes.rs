@@ -17,6 +17,8 @@ pub struct Votes {
     exposed: bool,
     /// Where its journal ended when this life began.
     kept: Option<(u64, u32)>,
+    /// The fence that it began with, for a loss that it had already got over. What it forgot then is no news to it.
+    fence: u64,
 }
 
 struct Said {
@@ -88,7 +90,7 @@ impl Votes {
     pub fn show(&mut self, shown: &Envelope) {
         let newest_held = self.newest_held().max(self.kept);
         let forgotten = self.all().any(|said| said.memory == Memory::RolledBack && said.envelope == *shown);
-        self.exposed |= forgotten && Some(shown.position()) > newest_held;
+        self.exposed |= forgotten && Some(shown.position()) > newest_held && shown.slot > self.fence;
     }
 
     /// Unless its disk is `damaged`, its journal must hold the newest statement that it let out.
@@ -96,6 +98,7 @@ impl Votes {
         let kept = journal.and_then(|journal| journal.vote.as_ref()).map(|vote| vote.envelope.position());
         let sent = self.newest_held();
         (self.exposed, self.kept) = (false, kept);
+        self.fence = journal.filter(|journal| !journal.amnesia).map_or(0, |journal| journal.fence);
         ensure!(
             damaged || kept >= sent,
             Durability,
