@@ -67,3 +67,4 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `d3c8ef1` | part of 4000..8000, stopped after 175 s | 4965, a stall; since fixed | |
 | `7cca926` | 54,800 from 100000 | 63 stalls; since fixed | |
 | `c4e9ddf` | 300000..312000 | none | 52 s |
+| `c4e9ddf` | 312000..336000 | 326619, a false alarm; since fixed | 56 s |
