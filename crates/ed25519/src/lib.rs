@@ -2,10 +2,8 @@
 //!
 //! Every validator checks every payment's signature, and with ed25519-zebra alone that is three quarters of its work.
 //! So where the processor has AVX-512 IFMA or AVX2, a group is first put to the same equation with eight or four field
-//! elements in each instruction.
-//!
-//! That code only ever passes a whole group. That a signature is *bad* is always ed25519-zebra's
-//! word, as is everything on other processors.
+//! elements in each instruction. That code only ever passes a whole group. That a signature is *bad* is always
+//! ed25519-zebra's word, as is everything on other processors.
 //!
 //! Nothing here touches a secret, so nothing here needs to run in constant time.
 

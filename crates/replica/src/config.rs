@@ -17,18 +17,14 @@ pub struct Config {
 #[derive(Clone, Copy)]
 pub struct Tuning {
     pub timing: Timing,
-    /// Start the first ballot on the leader's value: five message delays instead of seven.
-    pub early_ballot: bool,
-    /// Check a statement's signature even when it comes straight from its signer.
-    pub verify_direct_statements: bool,
     /// A lane cuts a batch once it holds this much.
     pub cut_bytes: usize,
     /// A lane cuts a batch once its oldest payment has waited this long, unless ledgers are less than a second apart.
     pub cut_age_ms: u64,
-    /// A lane also cuts just in time for the leader's proposal, with this much to spare. `None` never does.
-    pub cut_margin_ms: Option<u64>,
-    /// A lane that carries this much sends one copy to each firm, to be passed on there. `None` never does.
-    pub spread_from_bytes_per_s: Option<u64>,
+    /// A lane also cuts just in time for the leader's proposal, with this much to spare.
+    pub cut_margin_ms: u64,
+    /// A lane that carries this much sends one copy to each firm, to be passed on there.
+    pub spread_from_bytes_per_s: u64,
 }
 
 impl Default for Tuning {
@@ -41,12 +37,10 @@ impl Default for Tuning {
                 ballot_increment_ms: 400,
                 max_ms: 10_000,
             },
-            early_ballot: true,
-            verify_direct_statements: false,
             cut_bytes: 64 << 10,
             cut_age_ms: 1_000,
-            cut_margin_ms: Some(30),
-            spread_from_bytes_per_s: Some(16_000),
+            cut_margin_ms: 30,
+            spread_from_bytes_per_s: 16_000,
         }
     }
 }

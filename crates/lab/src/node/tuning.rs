@@ -3,7 +3,7 @@
 use anyhow::{Context, bail};
 use trellis_replica::Tuning;
 
-/// The shipped tuning with each `key=value` applied. An optional figure is switched off by `none`.
+/// The shipped tuning with each `key=value` applied.
 pub fn tuned(changes: &[String]) -> anyhow::Result<Tuning> {
     let mut tuning = Tuning::default();
     for change in changes.iter().filter(|change| !change.is_empty()) {
@@ -20,14 +20,10 @@ fn set(tuning: &mut Tuning, key: &str, value: &str) -> anyhow::Result<()> {
         "first_ballot_ms" => tuning.timing.first_ballot_ms = value.parse()?,
         "ballot_increment_ms" => tuning.timing.ballot_increment_ms = value.parse()?,
         "max_ms" => tuning.timing.max_ms = value.parse()?,
-        "early_ballot" => tuning.early_ballot = value.parse()?,
-        "verify_direct_statements" => tuning.verify_direct_statements = value.parse()?,
         "cut_bytes" => tuning.cut_bytes = value.parse()?,
         "cut_age_ms" => tuning.cut_age_ms = value.parse()?,
-        "cut_margin_ms" => tuning.cut_margin_ms = (value != "none").then(|| value.parse()).transpose()?,
-        "spread_from_bytes_per_s" => {
-            tuning.spread_from_bytes_per_s = (value != "none").then(|| value.parse()).transpose()?;
-        }
+        "cut_margin_ms" => tuning.cut_margin_ms = value.parse()?,
+        "spread_from_bytes_per_s" => tuning.spread_from_bytes_per_s = value.parse()?,
         _ => bail!("there is no such setting"),
     }
     Ok(())

@@ -38,7 +38,7 @@ pub struct Options {
     /// Replaces the workload's seed
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
-    /// Changes every replica's tuning, such as early_ballot=true,cut_age_ms=100
+    /// Changes every replica's tuning, such as first_round_ms=700,cut_age_ms=100
     #[arg(long, env = "TRELLIS_LAB_TUNE", value_name = "KEY=VALUE", value_delimiter = ',')]
     pub tune: Vec<String>,
     /// Caps what each of these nodes sends to its peers, such as m01=100

@@ -54,7 +54,7 @@ impl Plan {
             seed,
             graph,
             charter: Charter { ledger_ms: 500, ..Charter::default() },
-            tuning: Tuning { early_ballot: seed.is_multiple_of(2), ..Tuning::default() },
+            tuning: Tuning::default(),
             liars: Vec::new(),
             expect_too_much: false,
             faults: Vec::new(),
@@ -125,12 +125,10 @@ fn draw_graph(dice: &mut Dice) -> Graph {
 
 fn draw_tuning(dice: &mut Dice) -> Tuning {
     let mut tuning = Tuning {
-        early_ballot: dice.percent(70),
-        verify_direct_statements: dice.percent(30),
         cut_bytes: dice.one_of([1, 600, 64 << 10]),
         cut_age_ms: dice.one_of([20, 250, 1_000]),
-        cut_margin_ms: dice.one_of([None, Some(0), Some(30), Some(30)]),
-        spread_from_bytes_per_s: dice.one_of([None, Some(0), Some(0), Some(100)]),
+        cut_margin_ms: dice.one_of([0, 30, 30, 300]),
+        spread_from_bytes_per_s: dice.one_of([u64::MAX, 0, 0, 100]),
         ..Tuning::default()
     };
     if dice.percent(50) {
@@ -171,10 +169,10 @@ impl fmt::Display for Plan {
             let of = set.nodes.len() + set.inner.len();
             writeln!(f, "  {} is {name}, which needs {need} of {of} among {:?}", node.0, set.members())?;
         }
-        let Tuning { timing, early_ballot, cut_margin_ms, .. } = self.tuning;
-        writeln!(f, "a ledger every {} ms, early ballot {early_ballot}, {timing:?}", self.charter.ledger_ms)?;
-        writeln!(f, "payments live {} ms, cut margin {cut_margin_ms:?}", self.charter.max_lifetime_ms)?;
-        writeln!(f, "batches are spread from {:?} bytes a second", self.tuning.spread_from_bytes_per_s)?;
+        let Tuning { timing, cut_margin_ms, .. } = self.tuning;
+        writeln!(f, "a ledger every {} ms, {timing:?}", self.charter.ledger_ms)?;
+        writeln!(f, "payments live {} ms, cut margin {cut_margin_ms} ms", self.charter.max_lifetime_ms)?;
+        writeln!(f, "batches are spread from {} bytes a second", self.tuning.spread_from_bytes_per_s)?;
         let (safety, liveness) = (self.charter.safety_margin, self.charter.liveness_margin);
         writeln!(f, "a trust edit every {:?} ms, within margins of {safety} and {liveness}", self.edit_gap_ms)?;
         write!(f, "liars: {:?}", self.liars.iter().map(|(node, conduct)| (node.0, conduct)).collect::<Vec<_>>())

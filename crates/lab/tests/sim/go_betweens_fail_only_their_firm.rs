@@ -12,7 +12,7 @@ use crate::stage::{Scene, play, with_liars};
 fn spreading(liars: &[(u16, Lie)]) -> Plan {
     let trusts = TrustSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
     let mut plan = with_liars(0, Graph::new("firms", vec![(3, trusts); 6]), liars);
-    (plan.tuning.spread_from_bytes_per_s, plan.payment_gap_ms) = (Some(0), Some(20));
+    (plan.tuning.spread_from_bytes_per_s, plan.payment_gap_ms) = (0, Some(20));
     plan
 }
 

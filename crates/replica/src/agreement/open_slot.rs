@@ -85,7 +85,7 @@ fn scp_config(seat: &Seat, tuning: &Tuning, voting: bool) -> trellis_scp::Config
         node: seat.me.unwrap_or(NodeId(0)),
         voting,
         timing: tuning.timing,
-        early_ballot: tuning.early_ballot,
+        early_ballot: true,
     }
 }
 

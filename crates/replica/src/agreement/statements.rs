@@ -28,10 +28,9 @@ impl Replica {
         let evidence = rival.map(|rival| Evidence::Statements(Box::new([rival.clone(), envelope.clone()])));
         // The link has already proved who sent a statement of its own. Its signature matters only to third parties,
         // and is checked by whoever gets it relayed, or keeps it as evidence.
-        let proven = direct && !self.config.tuning.verify_direct_statements;
         let charge = if direct { Peers::charge } else { Peers::charge_if_spare };
         if envelope.statement.check().is_err()
-            || !(proven || charge(&mut self.peers, now, from, Cost::SIGNATURE) && envelope.is_signed(&self.network))
+            || !(direct || charge(&mut self.peers, now, from, Cost::SIGNATURE) && envelope.is_signed(&self.network))
         {
             return;
         }

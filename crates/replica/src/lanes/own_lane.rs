@@ -23,10 +23,13 @@ const PACKER_REST_LEDGERS: u64 = 6;
 /// proposed. A lane then cuts often instead.
 const HURRIED_LEDGER_MS: u64 = 1_000;
 const HURRIED_CUT_MS: u64 = 50;
+const SPARE_CUT_MS: u64 = 200;
 
 /// The proposals that a lane may cut a batch for during one slot, in order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LastCall {
+    /// A little earlier than need be. If the last cut is held up and misses, only what came after this one waits.
+    Spare,
     FirstLeader,
     /// The first leader has not been heard from.
     SecondLeader,
@@ -85,23 +88,25 @@ impl Replica {
         Ok(())
     }
 
-    /// True once for each proposal that we expect, at the last moment at which a batch can still reach its leader.
+    /// True for each proposal that we expect, at the last moment at which a batch can still reach its leader.
     fn is_last_call(&mut self, now: Now) -> bool {
-        let Some(margin_ms) = self.config.tuning.cut_margin_ms else { return false };
         self.ping_leader(now);
         let open = &self.open;
         let before = |proposal_ms: u64, place: usize| {
             let leader = self.key_of(open.leaders[place.min(open.leaders.len() - 1)]);
-            proposal_ms.saturating_sub(self.peers.one_way_ms(&leader) + margin_ms)
+            proposal_ms.saturating_sub(self.peers.one_way_ms(&leader) + self.config.tuning.cut_margin_ms)
         };
         let (call, at_ms) = match open.last_call {
             _ if open.has_valid_body() => return false,
-            None => (LastCall::FirstLeader, before(open.due_ms, 0)),
+            None => (LastCall::Spare, before(open.due_ms.saturating_sub(SPARE_CUT_MS), 0)),
+            Some(LastCall::Spare) => (LastCall::FirstLeader, before(open.due_ms, 0)),
             Some(_) => (LastCall::SecondLeader, before(open.due_ms + self.config.tuning.timing.first_round_ms, 1)),
         };
         let is_now = self.open.last_call < Some(call) && self.is_due(now, at_ms);
         if is_now {
             self.open.last_call = Some(call);
+            // The next call has no timer yet.
+            self.wake_at(now.steady_ms + 1);
         }
         is_now
     }

@@ -58,7 +58,7 @@ impl Replica {
     /// Sends out a batch of our own lane.
     pub(super) fn publish(&mut self, now: Now, batch: &Batch) {
         let rate = self.spreading.count_cut(now, batch.size());
-        let is_busy = self.config.tuning.spread_from_bytes_per_s.is_some_and(|least| rate >= least);
+        let is_busy = rate >= self.config.tuning.spread_from_bytes_per_s;
         let (go_betweens, served) = if is_busy { self.go_betweens() } else { Default::default() };
         self.send_to(self.peers.linked() - served, Message::Batch(batch.clone()));
         self.send_to(go_betweens, Message::Spread(batch.clone()));
