@@ -17,8 +17,11 @@ first, one harmless and one unsafe. The machine was busy throughout, with a load
 | `small` | d3c8ef1 | 36,661 | 27,346 | 176,982 | 32 | 78 | all held |
 | `small`, 500 ms ledgers | d3c8ef1 | 19,490 | 15,834 | 93,311 | 55 | 83 | all held |
 | `quick`, six runs as in CI | d3c8ef1 | 12,086 | | 71,093 | | | all held |
+| `meridian` | fc3bfd9 | 26,441 | 14,653 | 267,548 | 28 | 578 | **`trust-edits` broken**; the other 19 held |
+| `small` | fc3bfd9 | 34,418 | 27,060 | 167,711 | 32 | 75 | all held |
 
-`meridian` has not been run yet.
+The last two were run once each, by someone who wrote none of the code, at a load of 40 to 245. `meridian` had
+`-at-once 4 -hold 6s -outputs 30000 -rate 200 -reads 500` and seed 1638418025; `small` had seed 1617557091.
 
 Payments that were not applied were invalid, rivals, or expired in a stall. Each got a final answer.
 
@@ -51,7 +54,13 @@ The checker's tests doctor a real record in 51 ways, at least one for each promi
 
 ## What was found
 
-**No broken promise.** Headers, state hashes (of one page of spent bits and of two, with pending and enacted edits), seals and receipts
+**On `meridian`, one firm could not prove a change of the map.** Ledger 3 changed it. The four nodes of `m05` were backed up just
+then, and came back with those disks, which held the ledger but hardly any of its seals. At ledger 28, `/v1/trust/changes` on each
+still answered 200 with 4 seals, which prove nothing; the other 133 nodes had 130. A node fetches missing seals for a receipt, but
+not for this route, nor by itself. Seals go to the log once a second, so by the code a plain crash at that moment would do the same.
+No reader is misled, but none can follow the map through such a node.
+
+**No other broken promise.** Headers, state hashes (of one page of spent bits and of two, with pending and enacted edits), seals and receipts
 came out byte for byte from `docs/protocol.md`, at the first try.
 
 **One run ended with the whole network silent, and the schedule was at fault.** On `quick`, `east-1` had lied by flooding, which signs

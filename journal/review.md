@@ -36,7 +36,7 @@ the *defences* against honest nodes. Each test failed before its fix. They are i
 | Send a batch to all but the leader, who is then benched for leaving it out. Repeat until only liars lead | An honest leader benched | The firms with most left out do not count, and at most half are ever benched (`3846974`) |
 | Lead, leave everyone out, and pad the ledger so as not to be benched | Not benched | The leader's own firm does not count (`3846974`) |
 | Fill manifests and pools with empty batches | A manifest of 1,007 | A batch counts as 4 KiB at least (`8e525a4`) |
-| Send bad signatures, which cost most to check, ahead of what a ledger needs | Lane not kept out | 64 strikes at once, and no checks for a lane that is passed over (`caa489e`) |
+| Send bad signatures, which cost most to check, ahead of what a ledger needs | Lane not kept out | The lane is passed over, and only spot-checked (`caa489e`): for 2 ledgers, then 17, then 77 (`b611e3f`) |
 | Change keys over and over. The vote journal kept a statement of each, and past its file's size is written whole for every vote | Old keys kept | Retired keys are dropped (`9096eae`) |
 | Send 512 KiB messages on the votes' channel, 2,000 a second | 6 MiB in 19 ms | Links are paced by bytes too (`c425c3e`) |
 | Link again and again, for fresh credit and a copy of the peer's lane each time | 100 links of 100 | One a second (`c425c3e`) |
@@ -69,3 +69,44 @@ hidden that. A lane whose batches keep missing ledgers now asks for relays (`0e3
 - **The API's four workers and its queue of payments** are first come, first served.
 - **After a failed sync**, a restart without a reboot may read pages that never reached the disk. The journal is written afresh at
   each start. A ledger in such pages would later be found damaged and fetched again, but it was counted as durable meanwhile.
+
+## A second reading: replaced tests, a rule, and AVX2
+
+By someone who wrote none of these, at `fc3bfd9`, and by reading only. Each replaced test was asked whether it is as strict as the
+old one, or whether the old one was wrong.
+
+- **`a_minority_stalls_while_the_rest_go_on` (`a9dc53f`): the old one was wrong, and the new is as strict.** Cut-off nodes may hand
+  each other a ledger that was agreed before the cut. The slack after the cut is now 1.5 s, by time of proposal, where it was 2 s, by
+  time of serving. A control shows that the majority fails the same bound.
+- **`drawn_runs_hold` (`5038c46`): stricter on progress than the test just before it.** It keeps every seed and the floor of four
+  fifths, and adds three demands. The first floor, nine tenths, was lowered in `2ccf6ea` and has not come back; the true share is
+  89%, so it could not hold. One thing is looser: a rare path now has 480 seeds in which to show, not 240.
+- **The oracle for old disks (`72a0112`): the old one was wrong.** A current disk with that fence would be shown the same statement,
+  so no node could tell the two apart. The excuse still covers only rolled-back statements, and no disk that is in amnesia.
+- **The lane tests (`5043410`): as strict, about a milder rule.** `b611e3f` cut the first ban from 64 ledgers to 2 on purpose. The
+  tests now demand exact lengths, where they allowed a window. They run without other payments, and the liar's batches hold one
+  payment. A batch of more than 64 escapes the spot check, so that liar is let back in, and only the growing bans hold it. No test
+  does that.
+- **The control for forged history (`5043410`): stricter.** The old one required a belief that `00f03fe` removed as unsafe. The
+  refusal that it tested is kept, two are added, and a true ledger can no longer pass for the forged one.
+- **The outside check's late flood: less strict.** The old order was wrong on `quick`, where a liar and an old disk are more than four
+  validators can bear. On `small` and `meridian` it was fair, and now no flooder is ever restarted there. Only
+  `who_flooded_and_were_mended_vote_again` does that, and without a loss of power. The cause remains: peers keep the far statement.
+
+**A statement more than 8 slots past the tip is taken for a forgery (`b78289f`). That can let an honest node contradict itself, in one
+narrow case.** After amnesia it is sound, since the height comes from a quorum without the node. But a node that does not yet know
+that its disk is old may count its own stale height, after 1.5 s or 6 s. If the rest of that quorum is behind or lies, it serves from
+the old tip. A slower witness then shows it a true statement from 9 or more slots on, and it ignores that, where it used to fall silent.
+It takes two quorums whose only honest shared member is this node, and the node might have voted before that witness spoke anyway. Still,
+`docs/safety.md` promises that such a witness exposes the disk. The cure is to ignore a far statement only when the height did not rest
+on the node's own word. No test reaches this.
+
+**AVX2: no way was found to pass a group that ed25519-zebra refuses.** These bounds, and the three curve constants, were also computed:
+
+- With limbs 1% over their widths, a column is below 2^59, and 19 times a limb below 2^31. A subtraction adds exactly 2^36 p, whose
+  limbs are near 2^61 or more. From any limbs below 2^63, a carry overflows nothing and leaves them at most 0.24% over.
+- So a number is below 2p, and `least` gives its one form. Every test of zero or sign goes through it, also for y of p or more.
+- Masks have four bits, and the high bits of the two that are inverted are dropped. Rows pack limbs below 2^32. Lanes that only pad
+  repeat a real term, and are never added. Four divides the 16 short digits, so no nonce's digit is skipped.
+
+No test drives limbs to those bounds, and on a processor without AVX2 the tests pass without running that code.
