@@ -39,10 +39,16 @@ which stays in registers.
   gives a random point, which is not zero, so it would cost time and not money.
 - What is left is passing something that ed25519-zebra would refuse, or the reverse, through a difference in *rules*. The tests put
   every odd encoding, every point of small order, mixed-order keys, an oversized `s` and each single flipped bit through both.
-- It is about 450 lines, with one `unsafe` call, made after the processor is asked what it has. The lab's checker does not use it.
+- The AVX-512 version is about 450 lines, with one `unsafe` call, made after the processor is asked what it has. The lab's checker does not use it.
 
-It has had one independent reading, and no outside audit. On a processor without AVX-512 IFMA (older x86, all arm64) a node runs at
-the library's speed, and 137 nodes do not fit on one 32-core machine at peak.
+It has had independent readings, and no outside audit.
+
+**A second wrong guess: that any 32-core machine has AVX-512.** The next measurement on an idle machine showed no gain at all (28 µs in the
+checker, p99 5.0 to 12.3 s). That EPYC has only AVX2. So the curve's code is now built twice, over a second field with four lanes of 32-bit
+products. Alone it takes about 12 µs on the Xeon. On such an EPYC, three runs each, turn about, the checker took 39, 30 and 33 µs before and 31,
+24 and 25 after, with its reading of inputs, on a host that was taking 4 to 19% of the processors' time away. That is a quarter less, and not
+enough: p99 was 20 to 36 s before and 6 to 21 s after. **Without AVX-512 IFMA, 137 nodes do not reliably fit on one 32-core machine at peak.**
+A validator with two cores of its own is far from any limit either way. On arm64 it runs at the library's speed.
 
 **Batch authors' signatures** were then the next largest part of the replica's thread: about 400 a ledger at 45 µs. They now wait,
 on the word of the author's link, until a manifest needs them, and are checked as one group.

@@ -50,3 +50,16 @@ network of 40.
 
 The simulator draws the setting, and has a graph with enough large firms to need go-betweens. Of 5,000 seeds one failed, for
 a reason that had nothing to do with batches (4965 in [`bugs-found.md`](bugs-found.md)). After that fix all 5,000 passed.
+
+## At full size
+
+`meridian.toml` at peak for 30 s on one machine, with each of the busiest firm's nodes capped at 100 Mbit/s (`--upload m01=100`), one run each.
+Never spreading is in `f702138`, as `--tune spread_from_bytes_per_s=none`.
+
+| | p50 s | p99 s | most upload, bytes for each payment of the network | first ballots |
+| --- | --- | --- | --- | --- |
+| straight to everyone | 2.83 | 6.72 | 1,527 | 91% |
+| **by firm while busy** | 2.60 | 4.63 | 654 | 100% |
+
+On separate machines, with no cap, the busiest validator sent 3,255 bytes for each payment of the network (156 Mbit/s) before this and before
+watchers took turns, and 881 to 916 bytes (44 Mbit/s) after.
