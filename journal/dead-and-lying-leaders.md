@@ -12,8 +12,8 @@ At 3-second ledgers p99 is 3.8 s, so a slot has 1.2 s to spare, and one slow slo
 | **Move it back if its link is down or it has not sealed lately** | nothing | Every validator already sends every node a seal for each ledger |
 
 Only a leader that fell silent within the last two ledgers costs a round. In ten minutes of `peak-faults.toml` on separate machines, with
-up to 19 nodes down at once, no gap between close times was over 3.01 s, and p99 stayed within 3.77 to 3.90 s. After a real loss of power
-and a real partition, which break no connection, two slots in 81 paid the round.
+up to 19 nodes down at once, no gap between close times was over 3.01 s, and p99 stayed within 3.77 to 3.90 s. With real losses of power
+and a real partition, which close no connection, two slots in 81 were about half a second late.
 
 ## Liars look present
 
