@@ -11,7 +11,7 @@ use crate::{Effect, Halt, Now, Replica};
 /// How many closed ledgers stay in memory for peers that are a step behind. Others fetch history.
 pub(super) const LAST_LEDGERS: usize = 3;
 /// Even back to back. A validator that is its own quorum would otherwise close ledgers without ever ending its turn.
-const SHORTEST_LEDGER_MS: u64 = 10;
+pub(crate) const SHORTEST_LEDGER_MS: u64 = 10;
 /// A proposal that reached us is taken to have been made no longer ago than this, whatever its close time says.
 const LONGEST_WAY_MS: u64 = 1_000;
 /// Clocks that differ by less than this are all believed, so that lanes can tell when a leader will propose.

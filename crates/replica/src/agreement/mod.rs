@@ -14,6 +14,7 @@ mod seal_book;
 mod sealing;
 mod statements;
 
+pub(crate) use closing::SHORTEST_LEDGER_MS;
 pub(crate) use leaders::Bench;
 pub(crate) use open_slot::OpenSlot;
 pub(crate) use relays::Relays;

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Hash, PublicKey, Signature};
 use trellis_quorum::{MAX_NODES, NodeSet};
 
+use crate::agreement::SHORTEST_LEDGER_MS;
 use crate::peers::Cost;
 use crate::{Halt, JournalEntry, Message, Now, Replica, Testimony};
 
@@ -81,8 +82,12 @@ impl Replica {
 
     /// Once we serve, all that we ever signed is at most one slot past our tip. A statement far beyond that is a forgery
     /// with our key. Keeping silent until its slot would protect nobody, and might mean for ever.
-    pub(super) fn is_out_of_reach(&self, slot: u64) -> bool {
-        self.handshake.serving && slot > self.tip() + REACH_SLOTS
+    ///
+    /// An old disk that went unnoticed may be serving too, so the reach grows by every slot that could have closed
+    /// since our tip did.
+    pub(super) fn is_out_of_reach(&self, now: Now, slot: u64) -> bool {
+        let since_tip = now.wall_ms.saturating_sub(self.state.tip().close_time_ms) / SHORTEST_LEDGER_MS;
+        self.handshake.serving && slot > self.tip() + REACH_SLOTS + since_tip
     }
 
     fn is_asking(&self) -> bool {
@@ -107,7 +112,7 @@ impl Replica {
                 // A quorum of this map knows nothing of slots that ran under an earlier one.
                 let same_map = self.header(height)?.is_some_and(|header| header.trust_map == self.seat.roster.hash());
                 let height = if same_map { height } else { self.tip() };
-                if self.is_out_of_reach(self.handshake.forgotten_slot) {
+                if self.is_out_of_reach(now, self.handshake.forgotten_slot) {
                     let slot = std::mem::take(&mut self.handshake.forgotten_slot);
                     tracing::error!(slot, "this node's key signed for a slot that no ledger is near; replace the key");
                 }

@@ -109,7 +109,10 @@ impl Replica {
                 || shown.position() == ours.position() && shown.statement == ours.statement
         });
         let forgiven = journal.fence.max(self.config.override_amnesia_from.map_or(0, |slot| slot.saturating_add(1)));
-        if remembered || shown.slot <= forgiven.max(self.handshake.forgotten_slot) || self.is_out_of_reach(shown.slot) {
+        if remembered
+            || shown.slot <= forgiven.max(self.handshake.forgotten_slot)
+            || self.is_out_of_reach(now, shown.slot)
+        {
             return;
         }
         if shown.is_signed(&self.network) {

@@ -60,7 +60,7 @@ pub(super) async fn receipt(
 ) -> Result<Json<ReceiptReply>, Failure> {
     let sequence = if let Some(sequence) = query.ledger { sequence } else { ledger_of(&api, id).await? };
     let view = api.served().await?;
-    let own_firm = view.roster.id(&api.key).map(|own| view.roster.firm(own).name.clone());
+    let current = view.roster.clone();
     let unsealed = api.work(move |api| {
         let receipt = Receipt::make(&api.network, &api.ledger(&view, sequence)?, &id, Vec::new());
         Ok((receipt.ok_or_else(|| not_in(sequence))?, api.roster_after(&view, sequence - 1)?))
@@ -68,11 +68,7 @@ pub(super) async fn receipt(
     let (mut receipt, roster) = unsealed.await?;
     let quorum_set = match query.firm {
         Some(firm) => roster.quorum_set_of(&firm),
-        // A firm that joined later has no quorum set of that time, so then any will do.
-        None => own_firm
-            .iter()
-            .chain(roster.map().firms.iter().map(|firm| &firm.name))
-            .find_map(|firm| roster.quorum_set_of(firm)),
+        None => own_quorum_set(&api, &current, &roster),
     };
     let no_firm = || Failure::new(ErrorCode::NotFound, format!("that firm was no member at ledger {sequence}"));
     let as_of;
@@ -96,8 +92,15 @@ fn not_in(sequence: u64) -> Failure {
     Failure::new(ErrorCode::NotFound, format!("ledger {sequence} did not apply that payment"))
 }
 
+/// Our firm's quorum set under `roster`. A firm that joined later has none of that time, so then any will do.
+pub(super) fn own_quorum_set<'a>(api: &Api, current: &Roster, roster: &'a Roster) -> Option<&'a QuorumSet> {
+    let firms = &roster.map().firms;
+    let own = current.id(&api.key).map(|own| current.firm(own));
+    own.into_iter().chain(firms).find_map(|firm| roster.quorum_set_of(&firm.name))
+}
+
 /// The valid seals on `header`, once they satisfy `quorum_set`.
-async fn enough_seals(
+pub(super) async fn enough_seals(
     api: &Arc<Api>,
     header: &Header,
     roster: &Arc<Roster>,

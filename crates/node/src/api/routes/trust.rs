@@ -9,6 +9,7 @@ use trellis_replica::EditNotTaken;
 use utoipa::IntoParams;
 
 use super::Shared;
+use super::receipts::{enough_seals, own_quorum_set};
 use crate::api::body::Upload;
 use crate::api::failure::{Failure, InQuery};
 
@@ -38,13 +39,17 @@ pub(super) struct ChangesQuery {
 #[utoipa::path(get, path = "/v1/trust/changes", tag = "trust", params(ChangesQuery),
     responses((status = 200, description = "The next few", body = MapChangePage)))]
 pub(super) async fn map_changes(api: Shared, InQuery(query): InQuery<ChangesQuery>) -> Result<Response, Failure> {
-    let as_of = api.served().await?.tip.sequence;
+    let view = api.served().await?;
+    let as_of = view.tip.sequence;
     let read = api.work(move |api| Ok(api.maps.lock().changes(query.after.unwrap_or(0), as_of, CHANGES_IN_A_PAGE)?));
     let mut changes = read.await?;
-    // The newest seals may not be on disk yet.
-    if let Some(last) = changes.last_mut() {
-        let sequence = last.header.sequence;
-        last.seals = api.ask(move |replica, _| replica.seals(sequence)).await?.1;
+    // Seals reach the disk after their ledger, so a crash can leave too few. A change without them proves nothing.
+    for change in &mut changes {
+        let (served, before) = (view.clone(), change.header.sequence - 1);
+        let roster = api.work(move |api| api.roster_after(&served, before)).await?;
+        if let Some(quorum_set) = own_quorum_set(&api, &view.roster, &roster) {
+            change.seals = enough_seals(&api, &change.header, &roster, quorum_set).await?.1;
+        }
     }
     api.download_json(as_of, &MapChangePage { as_of, changes })
 }
