@@ -24,3 +24,6 @@ The test that failed is unchanged. `who_flooded_and_were_mended_vote_again` was 
 
 Peers go on holding the forgery as that validator's newest statement. Until its key is replaced they cannot expose an old
 disk of its, nor relay its real statements.
+
+**Later.** Review found that a node serving from an unnoticed old disk could take a true statement of its own for such a forgery. The eight
+slots now grow by as many as could have closed since the node's tip did. This was found by reading, and has no test of its own.

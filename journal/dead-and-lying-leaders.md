@@ -24,7 +24,7 @@ and every other top-tier firm is needed for a quorum. On separate machines, with
 | --- | --- | --- | --- | --- | --- |
 | first run | 5.43 | 4.77 | 5.20 | 11.70 | |
 | `2dba82b` | 5.003 | 4.82 | 5.007 | 7.62 | Lanes are told that they are left out. Rounds after a split move up. A firm is passed over whole |
-LIARS_ROW
+| `fc3bfd9` | 5.54 | 5.20 | 3.89 | 4.42 | Mended lanes come back soon. Shorter rounds and ballots |
 
 No run broke a promise. **The flood was not the flood's fault**, which is what we first assumed. The four firms of the phase *before* had sent
 bad signatures, and their lanes stayed out for 64 ledgers after they were mended. They did not know it, so they took payments that no leader
@@ -36,5 +36,8 @@ An equivocating leader followed by a second liar took 2.4 s, since the third rou
 at 0.3. Rounds went from 700 + 300 ms to 550 + 100, and the first ballot from 1,000 ms to 800. We did not go lower, because a round that ends
 while an honest proposal is still on its way makes two proposals, and costs a ballot.
 
-**Left.** One firm can still slow slots by sending a large batch to the next leader alone, until its lane is passed over; see
+**Left.** The bound is still missed under the first two lies, each by one slot: 2.7 s for an equivocator, and 2.3 s when two rounds in a row failed under withholding. Each run draws
+other liars and turns, so the three rows do not rank the timeouts; shorter ones did not visibly help.
+
+One firm can still slow slots by sending a large batch to the next leader alone, until its lane is passed over; see
 [`review.md`](review.md). The cure is for leaders to list only batches that others have acknowledged, at a message delay for every payment.

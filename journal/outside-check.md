@@ -19,8 +19,11 @@ first, one harmless and one unsafe. The machine was busy throughout, with a load
 | `quick`, six runs as in CI | d3c8ef1 | 12,086 | | 71,093 | | | all held |
 | `meridian` | fc3bfd9 | 26,441 | 14,653 | 267,548 | 28 | 578 | **`trust-edits` broken**; the other 19 held |
 | `small` | fc3bfd9 | 34,418 | 27,060 | 167,711 | 32 | 75 | all held |
+| `meridian` | e067a1e | 18,920 | 13,114 | 170,057 | 25 | 578 | all held |
+| `small` | e067a1e | 34,866 | 26,006 | 173,474 | 33 | 83 | all held |
 
-The last two were run once each, by someone who wrote none of the code, at a load of 40 to 245. `meridian` had
+The two at `e067a1e`, the last change to the code, were run once each after the fix below, `meridian` with the same seed.
+The two at `fc3bfd9` were run once each, by someone who wrote none of the code, at a load of 40 to 245. `meridian` had
 `-at-once 4 -hold 6s -outputs 30000 -rate 200 -reads 500` and seed 1638418025; `small` had seed 1617557091.
 
 Payments that were not applied were invalid, rivals, or expired in a stall. Each got a final answer.
@@ -58,7 +61,8 @@ The checker's tests doctor a real record in 51 ways, at least one for each promi
 then, and came back with those disks, which held the ledger but hardly any of its seals. At ledger 28, `/v1/trust/changes` on each
 still answered 200 with 4 seals, which prove nothing; the other 133 nodes had 130. A node fetches missing seals for a receipt, but
 not for this route, nor by itself. Seals go to the log once a second, so by the code a plain crash at that moment would do the same.
-No reader is misled, but none can follow the map through such a node.
+No reader is misled, but none can follow the map through such a node. Since `e067a1e` the route gathers seals as a receipt does, and
+otherwise says `try_later`. A node cannot gather the seals of keys that have been retired since, so then a reader must ask another.
 
 **No other broken promise.** Headers, state hashes (of one page of spent bits and of two, with pending and enacted edits), seals and receipts
 came out byte for byte from `docs/protocol.md`, at the first try.

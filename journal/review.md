@@ -99,7 +99,8 @@ that its disk is old may count its own stale height, after 1.5 s or 6 s. If the 
 the old tip. A slower witness then shows it a true statement from 9 or more slots on, and it ignores that, where it used to fall silent.
 It takes two quorums whose only honest shared member is this node, and the node might have voted before that witness spoke anyway. Still,
 `docs/safety.md` promises that such a witness exposes the disk. The cure is to ignore a far statement only when the height did not rest
-on the node's own word. No test reaches this.
+on the node's own word. No test reaches this. (`e067a1e` closes it another way: the reach now grows by every slot that could have closed
+since the node's tip did.)
 
 **AVX2: no way was found to pass a group that ed25519-zebra refuses.** These bounds, and the three curve constants, were also computed:
 

@@ -68,3 +68,8 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `7cca926` | 54,800 from 100000 | 63 stalls; since fixed | |
 | `c4e9ddf` | 300000..312000 | none | 52 s |
 | `c4e9ddf` | 312000..336000 | 326619, a false alarm; since fixed | 56 s |
+| `e06df61` | 1000..1288 on `meridian.toml` | none of 272; seven pairs had no verdict in 210 s, and one was not run | |
+| `fc3bfd9` | 201,080 from 1000000 | no safety violation; **four stalls, not yet fixed** | |
+
+The four are 1074563, 1081875 and 1084248, where a node does not serve long after the healing, and 1064293, which passes the limit on
+messages. Three of them have ledgers back to back, and in 1064293 a node is still catching up at ledger 3,101. They repeat at that commit.
