@@ -12,9 +12,10 @@ latecomer's two cores were not its alone. One run a row; every run passed the ch
 | disk | votes after | complete after | healthy p99 before / meanwhile |
 | --- | --- | --- | --- |
 | kept (before the change to slow peers below) | 47.3 s, from its log | 44.8 s | 3.90 / 3.83 s |
+| kept, again at `e067a1e`, on a quieter machine | 26.1 s | 24.3 s | 3.65 / 3.66 s |
 | empty: 2.5 GB of first outputs as well | 29.8 s | 28.9 s | 3.79 / 3.67 s |
 
-The second run was cut to 135 s, and had three restarts after the latecomer was done. Its latecomer used 1.9 µs of CPU a payment and
+The run with the empty disk was cut to 135 s, and had three restarts after the latecomer was done. Its latecomer used 1.9 µs of CPU a payment and
 at most 279 MB. In a profile of a smaller replay, a third of the time went to BLAKE3 on short inputs: ids and the tree of confirmations.
 
 The first run's report said that it voted after 0.5 s. It had: in slot 1, before it knew how far behind it was. That harms nobody, but
