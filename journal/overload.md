@@ -38,6 +38,7 @@ ledger, though the busiest asked ten times as often as the least.
 | four cores for all 15 nodes | 21,000 | 41,800 | 18,200 | 3.68 s | 274 MB | 55 to 85 | 87%, where 90% is asked; 5.04 s before the rush |
 | ledgers of 32 MiB, before the eighth was held back | 51,000 | 100,000 | 43,999 | 4.39 s | 494 MB | 100 to 120 | 86%; the load was 5 s late |
 | ledgers of 32 MiB | 51,000 | 102,000 | 30,472 | 25.9 s | 522 MB | 90 to 120 | fails; the load was 29 s late |
+| ledgers of 32 MiB, at `e067a1e`, alone on the machine | 51,000 | 102,000 | 49,601 | 3.64 s | 517 MB | its own | passes; the load was 2 s late |
 
 The best rate under a ceiling is 95% of it. On four cores it is the last step of 3,000 at which nothing was refused. At full size the load
 itself needs over 12 cores, and when it falls behind, its clients take every node for silent.
