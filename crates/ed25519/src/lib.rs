@@ -79,7 +79,7 @@ impl Method {
     fn smallest_group(self) -> usize {
         match self {
             Method::Avx512 => 20,
-            Method::Avx2 => 128,
+            Method::Avx2 => 28,
             Method::Library => 0,
         }
     }

@@ -27,10 +27,8 @@ use term::Term;
 #[allow(unsafe_code)]
 pub(crate) fn all_hold(method: Method, claims: &[Claim], weights: &mut ChaCha8Rng) -> Option<bool> {
     let has_small_order: unsafe fn(&[Term]) -> bool = match method {
-        Method::Avx512 if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma") => {
-            avx512::has_small_order
-        }
-        Method::Avx2 if is_x86_feature_detected!("avx2") => avx2::has_small_order,
+        Method::Avx512 if avx512::is_available() => avx512::has_small_order,
+        Method::Avx2 if avx2::is_available() => avx2::has_small_order,
         _ => return None,
     };
     // SAFETY: the function is safe but for the instructions that it needs, and those were just found to be there.

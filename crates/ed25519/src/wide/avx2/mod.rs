@@ -1,11 +1,14 @@
-//! The combined check on AVX2: four lanes.
+//! The combined check on AVX2 with FMA: four lanes.
 
 /// Compiles functions for this instruction set. The curve's code is written once, and built for each.
 macro_rules! vectorized {
-    ($($function:item)*) => { $(#[target_feature(enable = "avx2")] $function)* };
+    ($($function:item)*) => { $(#[target_feature(enable = "avx2,fma")] $function)* };
 }
 
 mod field;
+#[cfg(test)]
+#[path = "../field_tests.rs"]
+mod field_tests;
 #[path = "../point.rs"]
 mod point;
 mod rows;
@@ -15,3 +18,7 @@ mod sum;
 pub(super) use sum::has_small_order;
 
 const LANES: usize = 4;
+
+pub(super) fn is_available() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+}

@@ -1,50 +1,41 @@
-//! Between three numbers in each lane, and a row for each lane with their thirty limbs side by side, two to a word.
+//! Between three numbers in each lane, and a row for each lane with their fifteen limbs side by side.
 
 use std::arch::x86_64::{
-    __m256i, _mm256_blend_epi32, _mm256_or_si256, _mm256_permute2x128_si256, _mm256_setzero_si256 as zero,
-    _mm256_slli_epi64, _mm256_srli_epi64, _mm256_unpackhi_epi64, _mm256_unpacklo_epi64,
+    __m256d, _mm256_permute2f128_pd, _mm256_setzero_pd as zero, _mm256_unpackhi_pd, _mm256_unpacklo_pd,
 };
 
 use super::field::Field;
 
-pub type Row = [__m256i; 4];
+/// Two whole cache lines.
+#[repr(align(64))]
+pub struct Row([__m256d; 4]);
 
-#[target_feature(enable = "avx2")]
-pub fn push_rows(numbers: [Field; 3], rows: &mut Vec<Row>) {
-    let mut words = [[zero(); 4]; 4];
-    for (index, word) in words.as_flattened_mut()[..15].iter_mut().enumerate() {
-        let limbs = &numbers[index / 5].0[2 * (index % 5)..];
-        *word = _mm256_or_si256(limbs[0], _mm256_slli_epi64::<32>(limbs[1]));
+vectorized! {
+    pub fn push_rows(numbers: [Field; 3], rows: &mut Vec<Row>) {
+        let [Field([a0, a1, a2, a3, a4]), Field([b0, b1, b2, b3, b4]), Field([c0, c1, c2, c3, c4])] = numbers;
+        let (a, b) = (transpose([a0, a1, a2, a3]), transpose([b0, b1, b2, b3]));
+        let (c, tops) = (transpose([c0, c1, c2, c3]), transpose([a4, b4, c4, zero()]));
+        rows.extend((0..4).map(|lane| Row([a[lane], b[lane], c[lane], tops[lane]])));
     }
-    for quarter in &mut words {
-        *quarter = transpose(*quarter);
-    }
-    rows.extend((0..4).map(|lane| words.map(|quarter| quarter[lane])));
-}
 
-#[inline]
-#[target_feature(enable = "avx2")]
-pub fn gather([a, b, c, d]: [&Row; 4]) -> [Field; 3] {
-    let (mut words, mut numbers) = ([[zero(); 4]; 4], [Field([zero(); 10]); 3]);
-    for (index, quarter) in words.iter_mut().enumerate() {
-        *quarter = transpose([a[index], b[index], c[index], d[index]]);
+    #[inline]
+    pub fn gather([Row(p), Row(q), Row(r), Row(s)]: [&Row; 4]) -> [Field; 3] {
+        let [a0, a1, a2, a3] = transpose([p[0], q[0], r[0], s[0]]);
+        let [b0, b1, b2, b3] = transpose([p[1], q[1], r[1], s[1]]);
+        let [c0, c1, c2, c3] = transpose([p[2], q[2], r[2], s[2]]);
+        let [a4, b4, c4, _] = transpose([p[3], q[3], r[3], s[3]]);
+        [Field([a0, a1, a2, a3, a4]), Field([b0, b1, b2, b3, b4]), Field([c0, c1, c2, c3, c4])]
     }
-    for (index, word) in words.as_flattened()[..15].iter().enumerate() {
-        let limbs = &mut numbers[index / 5].0[2 * (index % 5)..];
-        (limbs[0], limbs[1]) = (_mm256_blend_epi32::<0xaa>(*word, zero()), _mm256_srli_epi64::<32>(*word));
-    }
-    numbers
-}
 
-#[inline]
-#[target_feature(enable = "avx2")]
-fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
-    let (even_ab, odd_ab) = (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
-    let (even_cd, odd_cd) = (_mm256_unpacklo_epi64(c, d), _mm256_unpackhi_epi64(c, d));
-    [
-        _mm256_permute2x128_si256::<0x20>(even_ab, even_cd),
-        _mm256_permute2x128_si256::<0x20>(odd_ab, odd_cd),
-        _mm256_permute2x128_si256::<0x31>(even_ab, even_cd),
-        _mm256_permute2x128_si256::<0x31>(odd_ab, odd_cd),
-    ]
+    #[inline]
+    fn transpose([a, b, c, d]: [__m256d; 4]) -> [__m256d; 4] {
+        let (low_ac, low_bd) = (_mm256_permute2f128_pd::<0x20>(a, c), _mm256_permute2f128_pd::<0x20>(b, d));
+        let (high_ac, high_bd) = (_mm256_permute2f128_pd::<0x31>(a, c), _mm256_permute2f128_pd::<0x31>(b, d));
+        [
+            _mm256_unpacklo_pd(low_ac, low_bd),
+            _mm256_unpackhi_pd(low_ac, low_bd),
+            _mm256_unpacklo_pd(high_ac, high_bd),
+            _mm256_unpackhi_pd(high_ac, high_bd),
+        ]
+    }
 }

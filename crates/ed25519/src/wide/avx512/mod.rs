@@ -6,6 +6,9 @@ macro_rules! vectorized {
 }
 
 mod field;
+#[cfg(test)]
+#[path = "../field_tests.rs"]
+mod field_tests;
 #[path = "../point.rs"]
 mod point;
 mod rows;
@@ -15,3 +18,7 @@ mod sum;
 pub(super) use sum::has_small_order;
 
 const LANES: usize = 8;
+
+pub(super) fn is_available() -> bool {
+    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")
+}
