@@ -36,8 +36,8 @@ pub enum Message {
     /// The sender's own statement, or one that it relays.
     Statement(Envelope),
     Proposal(Proposal),
-    /// The sender has applied this ledger. A watcher has no seal. `can_lead` is false until a validator votes and
-    /// has followed the lanes for a whole slot.
+    /// The sender has applied this ledger. A watcher seals it only when asked. `can_lead` is false until a validator
+    /// votes and has followed the lanes for a whole slot.
     Closed {
         header: Header,
         seal: Option<Seal>,

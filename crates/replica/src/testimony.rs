@@ -1,4 +1,4 @@
-//! What a validator tells a node that has just started.
+//! What a peer tells a node that has just started.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Domain, Hash, PublicKey, SecretKey, Signature};

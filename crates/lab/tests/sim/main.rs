@@ -10,6 +10,7 @@ mod left_out_lanes_say_so;
 mod liars_achieve_nothing;
 mod liars_cannot_spend_what_others_need;
 mod lost_memory_is_fenced;
+mod old_maps_strand_nobody;
 mod partitions_only_cost_time;
 mod speed_returns;
 mod stage;

@@ -95,18 +95,21 @@ impl Replica {
     ) -> Result<(), Halt> {
         self.peers.reached(&from, slot.saturating_sub(1));
         // Our tip goes to everyone who asks, so that a silent node shows that its link works.
-        self.send(from, self.closed_message(self.state.tip().clone()));
+        if slot != self.tip() {
+            self.send(from, self.closed_message(self.state.tip().clone()));
+        }
         if slot == self.open.sequence {
             self.repeat_ourselves(from);
-        } else if let Some(header) = self.header(slot)?.filter(|_| slot < self.tip()) {
-            self.send(from, self.closed_message(header));
+        } else if let Some(header) = self.header(slot)?.filter(|_| slot <= self.tip()) {
+            self.send(from, self.sealed_message(header));
         }
         if self.seat.roster.id(&from).is_none() || !self.peers.charge(now, &from, Cost::of_passing_on(unheard.len())) {
             return Ok(());
         }
         let heard = self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS));
         for node in unheard.iter().take(MAX_NODES) {
-            let Some(id) = self.seat.roster.validator(node) else { continue };
+            // A watcher of our map may be a validator of the asker's.
+            let Some(id) = self.seat.roster.id(node) else { continue };
             self.relays.leases.entry(*node).or_default().insert(from, now.steady_ms + LEASE_MS);
             // The other end may have a quorum without the asker, and so never ask for itself.
             if heard.contains(id) && *node != from {
@@ -139,12 +142,12 @@ impl Replica {
     /// A node that closed a ledger long after us sent its seal when we had stopped listening. The asker may need just
     /// that one, so we have it said again, and it is relayed when it comes.
     fn fetch_late_seals(&mut self, slot: u64, unheard: &[PublicKey], heard: NodeSet) -> Result<(), Halt> {
-        if slot >= self.tip() {
+        if slot > self.tip() {
             return Ok(());
         }
         let (sealed, roster) = (self.seals(slot)?, &self.seat.roster);
-        let sealed: NodeSet = sealed.iter().filter_map(|seal| roster.validator(&seal.signer)).collect();
-        let unheard: NodeSet = unheard.iter().filter_map(|key| roster.validator(key)).collect();
+        let sealed: NodeSet = sealed.iter().filter_map(|seal| roster.id(&seal.signer)).collect();
+        let unheard: NodeSet = unheard.iter().filter_map(|key| roster.id(key)).collect();
         let late = (unheard & heard) - sealed;
         if !late.is_empty() {
             self.seals.want(slot);

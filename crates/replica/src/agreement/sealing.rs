@@ -36,6 +36,10 @@ impl Replica {
         let hash = header.hash();
         for seal in seals.iter().take(MAX_NODES) {
             if !self.may_seal(&seal.signer) {
+                // It may have been a validator under the map that the one whom we relay for is still at.
+                if seal.signer == *from {
+                    self.relay(now, from, from, || Message::Seals { header: header.clone(), seals: vec![*seal] });
+                }
                 continue;
             }
             if let Some((sealed, held)) = self.seals.held(header.sequence, &seal.signer) {
@@ -79,10 +83,19 @@ impl Replica {
         Message::Closed { seal: self.own_seal(&header), header, can_lead: self.can_lead }
     }
 
+    /// The same for a peer that still needs that ledger. A watcher seals it too: it may have been a validator then,
+    /// and one that the peer cannot do without. If it was not, its seal counts for nothing.
+    pub(super) fn sealed_message(&self, header: Header) -> Message {
+        Message::Closed { seal: Some(self.seal(&header)), header, can_lead: self.can_lead }
+    }
+
     fn own_seal(&self, header: &Header) -> Option<Seal> {
+        self.may_seal(&self.key).then(|| self.seal(header))
+    }
+
+    fn seal(&self, header: &Header) -> Seal {
         let held = self.seals.held(header.sequence, &self.key).filter(|(sealed, _)| *sealed == header);
-        let sign = || self.may_seal(&self.key).then(|| Seal::sign(&self.network, &self.config.key, header));
-        held.map(|(_, seal)| seal).or_else(sign)
+        held.map_or_else(|| Seal::sign(&self.network, &self.config.key, header), |(_, seal)| seal)
     }
 
     pub(crate) fn announce_tip(&mut self, now: Now) -> Result<(), Halt> {
@@ -135,7 +148,10 @@ impl Replica {
 
     pub(crate) fn serve_seals(&mut self, to: PublicKey, sequence: u64) -> Result<(), Halt> {
         if let Some(header) = self.header(sequence)? {
-            let seals = self.seals(sequence)?;
+            let mut seals = self.seals(sequence)?;
+            if seals.iter().all(|seal| seal.signer != self.key) {
+                seals.push(self.seal(&header));
+            }
             self.send(to, Message::Seals { header, seals });
         }
         Ok(())

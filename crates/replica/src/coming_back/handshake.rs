@@ -178,21 +178,20 @@ impl Replica {
     pub(crate) fn on_ask(&mut self, now: Now, from: PublicKey, asker: PublicKey, nonce: Hash, unreached: &[PublicKey]) {
         if asker == from && !unreached.is_empty() && self.peers.charge(now, &from, Cost::of_passing_on(unreached.len()))
         {
-            let to = unreached.iter().take(MAX_NODES).filter_map(|key| self.seat.roster.validator(key)).collect();
+            let to = unreached.iter().take(MAX_NODES).filter_map(|key| self.seat.roster.id(key)).collect();
             self.send_to(to, Message::Ask { asker, nonce, unreached: Vec::new() });
         }
-        if self.seat.validator().is_some() {
-            let testimony = Testimony {
-                witness: self.key,
-                asker,
-                nonce,
-                height: self.memory.height(self.tip()),
-                starting: self.is_starting(),
-                heard: self.memory.journal().heard.get(&asker).cloned(),
-                signature: Signature([0; 64]),
-            };
-            self.send(from, Message::Testimony(Box::new(testimony.signed(&self.network, &self.config.key))));
-        }
+        // A watcher testifies too, since the asker may be at a map under which it is a validator.
+        let testimony = Testimony {
+            witness: self.key,
+            asker,
+            nonce,
+            height: self.memory.height(self.tip()),
+            starting: self.is_starting(),
+            heard: self.memory.journal().heard.get(&asker).cloned(),
+            signature: Signature([0; 64]),
+        };
+        self.send(from, Message::Testimony(Box::new(testimony.signed(&self.network, &self.config.key))));
     }
 
     pub(crate) fn on_testimony(&mut self, now: Now, from: &PublicKey, testimony: Testimony) {
