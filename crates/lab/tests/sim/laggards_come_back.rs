@@ -1,6 +1,7 @@
 //! A node that has fallen behind gets level again, whatever it lacks a link to and however fast the others go on.
 
 use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Topic, World};
+use trellis_ledger::trust::TrustSet;
 use trellis_replica::Answer;
 
 use crate::stage::{BOTH_PROTOCOLS, Scene, apart, crash, nodes, play};
@@ -88,6 +89,22 @@ fn a_watcher_does_not_give_up_on_its_only_validator_for_being_far_away() {
             assert!(matches!(answer(world), Some(Answer::Confirmed { .. })), "{:?}", answer(world));
             world.run_for(370)?;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
+    let (top, all) = (TrustSet::of_firms(2, ["f0", "f1"]), TrustSet::of_firms(4, ["f0", "f1", "f2", "f3"]));
+    let graph = Graph::new("dependent", [vec![(1, top); 2], vec![(1, all); 2]].concat());
+    let mut plan = Plan { work_ms: 0, ..Plan::calm(0, graph) };
+    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (0, vec![vec![1; 4]; 4]);
+    play(plan, |world| {
+        let away = world.begin(crash(2..4, Aftermath::Synced));
+        world.close_ledgers(600)?;
+        world.end(away);
+        let is_level = world.run_until(10_000, |world| world.tip_of(2) >= Some(world.height() - 1))?;
+        assert!(is_level, "they are at {:?} of {}", world.tip_of(2), world.height());
         Ok(())
     });
 }

@@ -72,12 +72,15 @@ impl Replica {
 
     /// A ledger from a peer's history, of which we take only the body that we are fetching.
     pub(crate) fn on_ledger_of_open_slot(&mut self, now: Now, from: &PublicKey, ledger: &Ledger) -> Result<(), Halt> {
-        let value = ledger.header.value;
-        if !self.open.fetches.contains_key(&value) || ledger.check_body().is_err() {
+        if !self.open.fetches.contains_key(&ledger.header.value) || ledger.check_body().is_err() {
             return Ok(());
         }
+        self.take_body(now, from, ledger)
+    }
+
+    pub(crate) fn take_body(&mut self, now: Now, from: &PublicKey, ledger: &Ledger) -> Result<(), Halt> {
         self.admit_proposal(now, ledger.proposal.clone());
-        if self.open.bodies.contains_key(&value) {
+        if self.open.bodies.contains_key(&ledger.header.value) {
             self.open.missing.extend(&ledger.proposal.manifest);
             ledger.batches.iter().try_for_each(|batch| self.on_batch(now, from, batch.clone()))?;
         }
@@ -144,7 +147,8 @@ impl Replica {
     fn fetch(&mut self, now: Now, value: Hash, missing: Vec<Hash>) {
         // Those who are this far ahead have the body in their history alone, and are not about to send it.
         let sequence = self.open.sequence;
-        let grace_ms = if self.has_missed_slot() || self.is_behind_by(LAST_LEDGERS as u64) { 0 } else { GRACE_MS };
+        let is_past = self.has_missed_slot() || self.is_behind_by(LAST_LEDGERS as u64);
+        let grace_ms = if is_past && !self.is_in_lockstep() { 0 } else { GRACE_MS };
         let first = Fetch { next_ms: now.steady_ms + grace_ms, attempts: 0, lacking: missing.len() };
         let fetch = self.open.fetches.entry(value).or_insert(first);
         if missing.len() < std::mem::replace(&mut fetch.lacking, missing.len()) && fetch.attempts > 0 {

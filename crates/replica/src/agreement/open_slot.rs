@@ -16,6 +16,7 @@ pub(crate) struct OpenSlot {
     pub sequence: u64,
     pub scp: Slot,
     pub voting: bool,
+    pub(super) opened_ms: u64,
     /// When its first leader should propose.
     pub due_ms: u64,
     /// The order that every node draws for this slot.
@@ -50,6 +51,7 @@ impl OpenSlot {
             sequence,
             scp: Slot::new(scp_config(seat, tuning, false), now.steady_ms),
             voting: false,
+            opened_ms: now.steady_ms,
             due_ms,
             leaders: schedule.clone(),
             schedule,
@@ -102,8 +104,10 @@ impl Replica {
             self.restart_scp(now);
         }
         self.update_leaders(now);
+        self.count_later_seals();
         loop {
             self.open.scp.advance(now.steady_ms);
+            self.supply_body(now)?;
             if !(self.gather_bodies(now)? || self.propose(now)?) {
                 break;
             }

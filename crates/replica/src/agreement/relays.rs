@@ -17,6 +17,8 @@ const OVERDUE_MS: u64 = 2_000;
 /// A linked peer that has said nothing for this long, though reminded, is taken to be cut off from us.
 pub(super) const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
 const LEFT_BEHIND: u64 = LAST_LEDGERS as u64 + 1;
+/// How long a missed slot gets to finish in lockstep before we ask. Asking more often would spend all our credit.
+const LOCKSTEP_MS: u64 = 25;
 const LEASE_MS: u64 = 20_000;
 /// How many peers are asked to relay at a time. They are drawn afresh at each reminder.
 const RELAYS_ASKED: usize = 2;
@@ -43,7 +45,8 @@ impl Replica {
         if self.is_left_behind() {
             self.relays.missed_up_to = self.tip() + LEFT_BEHIND;
         }
-        let left_behind = self.open.reminders == 0 && self.has_missed_slot();
+        let ask_ms = self.open.opened_ms + if self.is_in_lockstep() { LOCKSTEP_MS } else { 0 };
+        let left_behind = self.open.reminders == 0 && self.has_missed_slot() && self.is_due(now, ask_ms);
         if left_behind || self.is_due(now, self.open.due_ms.max(self.open.reminded_ms) + OVERDUE_MS) {
             self.open.reminders += 1;
             self.remind(now);

@@ -10,6 +10,7 @@ use trellis_ledger::{Batch, Header, Ledger, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
 use super::downloads::Downloads;
+use super::lockstep::Lockstep;
 use crate::history::MAX_HEADERS;
 use crate::{CatchUpStatus, Halt, HistoryReply, HistoryRequest, Message, Now, Replica};
 
@@ -22,18 +23,19 @@ const HEADERS_TIMEOUT_MS: u64 = 2_000;
 const REPLAY_BYTES_A_TURN: usize = 16 << 20;
 
 /// A peer that we have asked for headers.
-struct Source {
+pub(super) struct Source {
     peer: PublicKey,
     until_ms: u64,
     /// What it sent, linked to our tip, but not yet proved.
-    headers: Vec<Header>,
+    pub headers: VecDeque<Header>,
+    pub lockstep: Option<Lockstep>,
 }
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
     /// Since when some peer has claimed to be past our tip.
     behind_since_ms: Option<u64>,
-    source: Option<Source>,
+    pub(super) source: Option<Source>,
     /// The headers after our tip that seals have proved.
     proved: VecDeque<Header>,
     downloads: Downloads,
@@ -49,20 +51,37 @@ impl CatchUp {
     pub fn tip_moved(&mut self, tip: &Header) {
         self.behind_since_ms = None;
         self.proved.pop_front_if(|header| header == tip);
+        self.downloads.pass(tip.sequence);
         if self.proved.is_empty() {
             self.downloads.clear();
         }
         // Headers that were not yet proved can still be, if they go on from the new tip under the same map.
         if let Some(source) = self.source.as_mut().filter(|source| !source.headers.is_empty())
-            && (source.headers.remove(0) != *tip || source.headers.is_empty())
+            && (source.headers.pop_front().as_ref() != Some(tip) || source.headers.is_empty())
         {
             self.source = None;
+        }
+        if let Some(lockstep) = self.lockstep() {
+            lockstep.downloads.pass(tip.sequence);
+            lockstep.has_moved = true;
+        }
+    }
+
+    fn lockstep(&mut self) -> Option<&mut Lockstep> {
+        self.source.as_mut()?.lockstep.as_mut()
+    }
+
+    /// The headers whose bodies are being fetched, and the fetching.
+    fn run(&mut self) -> (&VecDeque<Header>, &mut Downloads) {
+        match &mut self.source {
+            Some(Source { headers, lockstep: Some(lockstep), .. }) => (headers, &mut lockstep.downloads),
+            _ => (&self.proved, &mut self.downloads),
         }
     }
 
     pub fn forget_requests_to(&mut self, peer: &PublicKey) {
         self.source.take_if(|source| source.peer == *peer);
-        self.downloads.forget_requests_to(peer);
+        self.run().1.forget_requests_to(peer);
     }
 }
 
@@ -92,37 +111,54 @@ impl Replica {
             self.wake_at(self.catch_up.downloads.next_timeout_ms(now));
         }
         if !self.catch_up.is_replaying() {
-            self.ask_for_headers(now);
+            self.ask_for_headers(now)?;
+            self.step_lockstep(now);
         }
         Ok(())
     }
 
-    fn ask_for_headers(&mut self, now: Now) {
-        if let Some(source) = &self.catch_up.source {
-            let (peer, until_ms) = (source.peer, source.until_ms);
-            if !self.is_due(now, until_ms) {
-                return;
+    /// A source has a time in which to get its headers proved, and more for as long as they serve for lockstep.
+    fn keeps_source(&mut self, now: Now) -> Result<bool, Halt> {
+        let Some(until_ms) = self.catch_up.source.as_ref().map(|source| source.until_ms) else { return Ok(false) };
+        if !self.is_due(now, until_ms) {
+            return Ok(true);
+        }
+        let Some(mut source) = self.catch_up.source.take() else { return Ok(false) };
+        match (&mut source.lockstep, source.headers.back().map(|last| last.sequence)) {
+            (Some(Lockstep { has_moved: has_moved @ true, .. }), Some(last)) => {
+                (*has_moved, source.until_ms) = (false, now.steady_ms + HEADERS_TIMEOUT_MS);
+                self.catch_up.source = Some(source);
+                // Those whom we need may have got there by now.
+                self.ask_for_seals(now, last)?;
             }
-            self.sources.pass_over(now, peer, "it sent no headers that seals would prove");
-            self.catch_up.source = None;
+            (Some(_), _) => self.sources.rest(now, source.peer),
+            (None, _) => self.sources.pass_over(now, source.peer, "it sent no headers that seals would prove"),
+        }
+        Ok(self.catch_up.source.is_some())
+    }
+
+    fn ask_for_headers(&mut self, now: Now) -> Result<(), Halt> {
+        if self.keeps_source(now)? {
+            return Ok(());
         }
         let next = self.tip() + 1;
         if self.peers.highest() < next {
             self.catch_up.behind_since_ms = None;
-            return;
+            return Ok(());
         }
         let since_ms = *self.catch_up.behind_since_ms.get_or_insert(now.steady_ms);
         // One peer's claim is worth acting on only when our own slot is getting nowhere, since it may be a lie.
         let stuck = !self.holds_decided_body() && self.is_due(now, since_ms.max(self.open.due_ms) + PATIENCE_MS);
         if !(stuck || self.is_behind_by(FAR) || self.is_left_behind() || !self.can_follow_slots()) {
-            return;
+            return Ok(());
         }
         if let Some(peer) = self.dice.pick(&self.sources.candidates(now, &self.peers, next)) {
             let until_ms = now.steady_ms + HEADERS_TIMEOUT_MS;
-            self.catch_up.source = Some(Source { peer, until_ms, headers: Vec::new() });
+            self.catch_up.source = Some(Source { peer, until_ms, headers: VecDeque::new(), lockstep: None });
             self.send(peer, Message::HistoryRequest(HistoryRequest::Headers { from: next }));
             self.wake_at(until_ms);
         }
+        Ok(())
     }
 
     pub(crate) fn on_history(&mut self, now: Now, from: PublicKey, reply: HistoryReply) -> Result<(), Halt> {
@@ -133,7 +169,8 @@ impl Replica {
                     self.on_old_ledger(now, from, ledger)?;
                     self.on_ledger_of_open_slot(now, &from, ledger)?;
                 }
-                self.catch_up.downloads.receive(now, from, ledgers, &self.catch_up.proved, &mut self.sources);
+                let (headers, downloads) = self.catch_up.run();
+                downloads.receive(now, from, ledgers, headers, &mut self.sources);
             }
             HistoryReply::Unavailable(request) => {
                 if !self.repair.refused(&from, request) {
@@ -162,7 +199,8 @@ impl Replica {
             self.sources.pass_over(now, from, "its headers do not follow from ours");
             return Ok(());
         }
-        self.catch_up.source = Some(Source { peer: from, until_ms: now.steady_ms + HEADERS_TIMEOUT_MS, headers });
+        let (until_ms, headers) = (now.steady_ms + HEADERS_TIMEOUT_MS, headers.into());
+        self.catch_up.source = Some(Source { peer: from, until_ms, headers, lockstep: None });
         self.seals.proving = Some(last.sequence);
         self.on_seals(now, &from, &last, seals)?;
         self.prove_headers(now);
@@ -174,7 +212,7 @@ impl Replica {
 
     fn prove_headers(&mut self, now: Now) {
         let Some(Source { headers, .. }) = &self.catch_up.source else { return };
-        let (Some(first), Some(last)) = (headers.first(), headers.last()) else { return };
+        let (Some(first), Some(last)) = (headers.front(), headers.back()) else { return };
         let mut sealers = self.seals.sealers(last, &self.seat.roster);
         // Our slices may need ourselves. Counting ourselves is accepting these commits, so it takes what a vote takes.
         let free = self.memory.accepted_commit(first.sequence).is_none_or(|value| value.0 == first.value.0);
@@ -188,7 +226,9 @@ impl Replica {
         if self.seat.is_convinced_by(&sealers) {
             tracing::info!(from = first.sequence, to = last.sequence, "fetching ledgers that we missed");
             self.catch_up.began.get_or_insert((self.state.tip().sequence, now.steady_ms));
-            self.catch_up.proved = self.catch_up.source.take().map(|source| source.headers).unwrap_or_default().into();
+            let Some(Source { headers, lockstep, .. }) = self.catch_up.source.take() else { return };
+            self.catch_up.proved = headers;
+            self.catch_up.downloads = lockstep.map(|lockstep| lockstep.downloads).unwrap_or_default();
             self.can_lead = false;
         }
     }
@@ -224,7 +264,6 @@ impl Replica {
             && ledger.header.parent == self.state.tip().hash()
         {
             bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
-            self.catch_up.downloads.take(ledger.header.sequence);
             self.replay_one(now, ledger)?;
         }
         if self.tip() > began {

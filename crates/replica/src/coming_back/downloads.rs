@@ -122,6 +122,18 @@ impl Downloads {
         }
     }
 
+    pub fn ready(&self, sequence: u64) -> Option<&Ledger> {
+        self.ready.get(&sequence)
+    }
+
+    /// The tip has reached this ledger, perhaps by another way.
+    pub fn pass(&mut self, sequence: u64) {
+        self.ready.remove(&sequence);
+        if let Some(request) = self.asked.remove(&sequence).filter(|request| request.count > 1) {
+            self.asked.insert(sequence + 1, Request { count: request.count - 1, ..request });
+        }
+    }
+
     pub fn take(&mut self, sequence: u64) -> Option<Ledger> {
         self.ready.remove(&sequence)
     }

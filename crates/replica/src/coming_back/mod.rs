@@ -4,6 +4,7 @@
 mod catch_up;
 mod downloads;
 mod handshake;
+mod lockstep;
 mod memory;
 mod repair;
 mod sources;
