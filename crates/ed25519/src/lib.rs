@@ -7,6 +7,7 @@
 //!
 //! Nothing here touches a secret, so nothing here needs to run in constant time.
 
+mod memo;
 #[cfg(target_arch = "x86_64")]
 mod wide;
 
@@ -14,6 +15,8 @@ use ed25519_zebra::VerificationKey;
 use ed25519_zebra::batch::Verifier;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
+
+pub use memo::remember_claims;
 
 /// Below this many signatures a combined check saves nothing.
 const SMALLEST_GROUP: usize = 3;
@@ -24,7 +27,7 @@ const LARGEST_GROUP: usize = 3_072;
 const PARTS: usize = 16;
 
 /// That `key` signed the 32 bytes of `digest`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Claim {
     pub key: [u8; 32],
     pub digest: [u8; 32],
@@ -33,7 +36,9 @@ pub struct Claim {
 
 impl Claim {
     pub fn holds(&self) -> bool {
-        VerificationKey::try_from(self.key).and_then(|key| key.verify(&self.signature.into(), &self.digest)).is_ok()
+        memo::holds(self, || {
+            VerificationKey::try_from(self.key).and_then(|key| key.verify(&self.signature.into(), &self.digest)).is_ok()
+        })
     }
 }
 

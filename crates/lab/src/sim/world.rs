@@ -63,6 +63,7 @@ pub struct World {
 
 impl World {
     pub fn new(plan: Plan) -> World {
+        trellis_ed25519::remember_claims();
         let mut dice = Dice::new(plan.seed);
         let roster = Arc::new(Roster::new(plan.graph.map.clone()));
         let ((genesis, outputs, bytes), blank_disk) = (genesis_of(&plan), SimDisk::default());
