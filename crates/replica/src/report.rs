@@ -3,7 +3,7 @@
 use trellis_ledger::PublicKey;
 use trellis_scp::Paths;
 
-use crate::{Now, Replica, SlotStatus, Stage, Status};
+use crate::{Counters, Now, Replica, SlotStatus, Stage, Status};
 
 impl Replica {
     pub fn status(&self, now: Now) -> Status {
@@ -34,6 +34,10 @@ impl Replica {
             pending_payments: self.pending.len() as u64,
             counters: self.counters,
         }
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
     }
 
     /// The rare turns that SCP has taken since the start.

@@ -15,6 +15,8 @@ const FRESH_LEDGERS: u64 = 3;
 /// How many nodes must confirm a payment that is handed to them. Where no faults were drawn, all must.
 const PROBES: usize = 3;
 const SEAL_REQUESTS: usize = 10;
+/// One each for headers, seals and bodies, and twice that, since it falls back again while it fetches the next run.
+const MOST_TRAILING_ROUND_TRIPS: u64 = 6;
 const POLL_MS: u64 = 100;
 
 impl World {
@@ -110,17 +112,20 @@ impl World {
             Some("has not confirmed a fresh payment".into())
         } else {
             let votes =
-                self.status(at)?.stage == Stage::Voting || (process.replica.may_vote() && self.outruns_its_links());
+                self.status(at)?.stage == Stage::Voting || (process.replica.may_vote() && self.only_trails(tip));
             (self.roster.validators().contains(node) && !votes).then(|| "does not vote".into())
         }
     }
 
-    /// Whether two ledgers or more close within one round trip, as when a validator is its own quorum. A distant node
-    /// that nobody needs is then always catching up, and all that can be asked is that it is free to vote.
-    fn outruns_its_links(&self) -> bool {
+    /// Where two ledgers or more close within one round trip, as when a validator is its own quorum, a distant node that
+    /// nobody needs is always catching up. All that can be asked is that it is free to vote, and that it trails by no
+    /// more than one round of fetching takes.
+    fn only_trails(&self, tip: u64) -> bool {
         let round_trip_ms = 2 * self.plan.farthest_ms();
-        let mut newest_first = self.books.headers.iter().rev();
-        newest_first.nth(20).is_some_and(|old| self.books.tip().close_time_ms - old.close_time_ms < 10 * round_trip_ms)
+        let age_ms = |closed_ms: &u64| self.now_ms - closed_ms;
+        let is_outrun = self.closed_ms.iter().rev().nth(20).is_some_and(|old| age_ms(old) < 10 * round_trip_ms);
+        let missed = self.closed_ms.get(tip as usize + 1);
+        is_outrun && missed.is_none_or(|first| age_ms(first) <= MOST_TRAILING_ROUND_TRIPS * round_trip_ms)
     }
 
     /// The node can gather a receipt's worth of seals on any ledger, also on one that it or its peers had to fetch.

@@ -76,6 +76,8 @@ impl World {
         let (arrivals, offset_ms) = (std::mem::take(&mut process.inbox), process.steady_offset_ms);
         let (now, idle) = (self.machines[at].clock(now_ms, offset_ms), arrivals.is_empty());
         self.tally.turns += 1;
+        let replica = &self.running(at).replica;
+        let before = (replica.may_vote(), replica.counters());
         for arrival in arrivals {
             if let Err(halt) = self.take_in(at, now, arrival)? {
                 return self.halted(at, halt, Rarity::CrashInTurn);
@@ -89,6 +91,7 @@ impl World {
         self.fingerprint = (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
             .wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self.watch_effects(at, &effects)?;
+        self.watch_acceptance(at, before)?;
         if let Err(halt) = self.watch_reads(at)? {
             return self.halted(at, halt, Rarity::CrashInTurn);
         }

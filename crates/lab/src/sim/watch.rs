@@ -2,7 +2,7 @@
 
 use trellis_ledger::{Hash, Ledger};
 use trellis_quorum::NodeSet;
-use trellis_replica::{Answer, Effect, Halt, History, Input, Message, Recovered, Stage};
+use trellis_replica::{Answer, Counters, Effect, Halt, History, Input, Message, Recovered, Stage};
 use trellis_scp::Value;
 
 use super::oracle::{Answers, Broken, Verdict, ensure};
@@ -93,6 +93,31 @@ impl World {
         Ok(())
     }
 
+    /// Peers take a voter's seal for its acceptance of the commit. Should its log lose that ledger, only its journal
+    /// keeps it from accepting another. `before` tells whether it could vote when the turn began, and what it had done.
+    pub(super) fn watch_acceptance(&mut self, at: usize, before: (bool, Counters)) -> Verdict {
+        let checked = self.is_held_to_promises(at);
+        let replica = &self.running(at).replica;
+        if !(checked && before.0 && replica.may_vote()) {
+            return Ok(());
+        }
+        let (counters, tip) = (replica.counters(), replica.state().tip());
+        // After any other ledger in the same turn, the tip's slot may have run under another map or fence.
+        let agreed_one = counters.ledgers_agreed == before.1.ledgers_agreed + 1
+            && counters.ledgers_fetched == before.1.ledgers_fetched;
+        let journaled = replica.last_vote().is_some_and(|vote| {
+            let commit = vote.statement.accepted_commit();
+            vote.slot > tip.sequence || vote.slot == tip.sequence && commit == Some(Value(tip.value.0))
+        });
+        ensure!(
+            journaled || !agreed_one,
+            Durability,
+            "it sealed {}, but its journal holds no acceptance",
+            tip.sequence
+        );
+        Ok(())
+    }
+
     fn watch_ledger(&mut self, at: usize, ledger: &Ledger) -> Verdict {
         let (sequence, value) = (ledger.header.sequence, Value(ledger.header.value.0));
         if sequence <= self.height() {
@@ -108,6 +133,7 @@ impl World {
         self.books.extend(ledger)?;
         self.watch_map(at, ledger)?;
         self.standstill = (self.now_ms, 0);
+        self.closed_ms.push(self.now_ms);
         if ledger.payments().any(|(_, applied)| !applied) {
             self.tally.reach(Rarity::PaymentPassedOver);
         }

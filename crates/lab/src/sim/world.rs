@@ -45,6 +45,8 @@ pub struct World {
     pub(super) healing: bool,
     /// When the chain last grew, and how many faults were drawn since.
     pub(super) standstill: (u64, u32),
+    /// By sequence, when each ledger was first closed. Close times would do only if all clocks were true.
+    pub(super) closed_ms: Vec<u64>,
     pub(super) clients: Clients,
     /// The outcome of checking a batch is the same on every machine, so it is worked out once.
     pub(super) checked: BTreeMap<Hash, Vec<Checked>>,
@@ -86,6 +88,7 @@ impl World {
             faults: BTreeMap::new(),
             healing: false,
             standstill: (0, 0),
+            closed_ms: vec![0],
             checked: BTreeMap::new(),
             answers: Answers::default(),
             story: Story::default(),

@@ -99,6 +99,11 @@ impl Replica {
         self.seat.validator().is_some() && self.handshake.heard_quorum && remembers && self.can_follow_slots()
     }
 
+    /// The newest statement in our journal.
+    pub fn last_vote(&self) -> Option<&Envelope> {
+        self.memory.journal().vote.as_ref().map(|vote| &vote.envelope)
+    }
+
     /// A peer shows us a statement under our own key. If it is not one that we remember, our disk is old, or the key is
     /// in use on another machine.
     pub(crate) fn on_own_statement(&mut self, now: Now, shown: &Envelope) {
