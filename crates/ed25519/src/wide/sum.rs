@@ -5,6 +5,8 @@
 //! noting the running total each time that it is done with a size. A point with digit d is then in d of the notes,
 //! so the notes add up to the sum. The totals stay in registers, and nothing is scattered back to memory.
 
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+
 use super::LANES;
 use super::point::{Points, decode};
 use super::rows::Row;
@@ -64,7 +66,10 @@ vectorized! {
         let mut noted = vec![Points::identity(); LARGEST_DIGIT];
         let (mut running, mut done) = (Points::identity(), 0);
         for note in notes {
-            for step in &steps[done..note.steps as usize] {
+            for (index, step) in (done..).zip(&steps[done..note.steps as usize]) {
+                if let Some(next) = steps.get(index + 1) {
+                    prefetch(next, rows);
+                }
                 running = running.plus_rows(step.terms.map(|term| &rows[term as usize]), step.negated);
             }
             done = note.steps as usize;
@@ -75,6 +80,17 @@ vectorized! {
             sums = sums.plus(running);
         }
         sums
+    }
+
+    /// The rows are visited in no order, and a group's are too many for a small or shared cache. An addition is too long
+    /// for the processor to look past it by itself.
+    #[inline]
+    fn prefetch(step: &Step, rows: &[Row]) {
+        for term in step.terms {
+            for line in (0..size_of::<Row>()).step_by(64) {
+                _mm_prefetch::<_MM_HINT_T0>(rows.as_ptr().wrapping_add(term as usize).wrapping_byte_add(line).cast());
+            }
+        }
     }
 }
 
