@@ -114,6 +114,15 @@ fn a_response_that_is_right_only_modulo_the_order_is_refused() {
 }
 
 #[test]
+fn the_last_response_that_is_taken_is_one_below_the_order() {
+    let others: Vec<Claim> = (0..COMPANY).map(good).collect();
+    let (identity, mut response) = (EIGHT_TORSION[0].compress().0, (-Scalar::ONE).to_bytes());
+    assert!(agrees_among(&others, 1, claim(identity, (-ED25519_BASEPOINT_POINT).compress().0, response)));
+    response[0] += 1;
+    assert!(!agrees_among(&others, 1, claim(identity, identity, response)));
+}
+
+#[test]
 fn two_errors_that_would_cancel_do_not() {
     let mut group: Vec<Claim> = (0..COMPANY).map(good).collect();
     for (claim, error) in group.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {

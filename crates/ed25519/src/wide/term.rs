@@ -1,9 +1,10 @@
 //! A point and its multiplier, in base 256 with digits from -128 to 127.
 
-use curve25519_dalek::Scalar;
+use super::scalar::{Words, minus, plus, remainder};
 
 /// Digits are kept with this added, so that they are plain bytes.
 pub const BIAS: u8 = 128;
+pub const BIASES: u128 = u128::from_le_bytes([BIAS; 16]);
 pub const SHORT_DIGITS: usize = 16;
 
 pub struct Term {
@@ -13,15 +14,13 @@ pub struct Term {
 }
 
 impl Term {
-    /// Adding the bias to every byte of the multiplier, with carries, leaves its biased digits. It is below 2^253, so
-    /// nothing carries out of the top.
-    pub fn long(encoding: [u8; 32], multiplier: &Scalar) -> Term {
-        let (mut digits, mut carried) = (multiplier.to_bytes(), false);
-        for half in digits.as_chunks_mut::<16>().0 {
-            let sum;
-            (sum, carried) = u128::from_le_bytes(*half).carrying_add(u128::from_le_bytes([BIAS; 16]), carried);
-            *half = sum.to_le_bytes();
-        }
+    /// Adding the bias to every byte of the multiplier, with carries, leaves its biased digits. It is within 2^253 of
+    /// zero, so nothing carries out of the top.
+    pub fn long(encoding: [u8; 32], size: Words<5>, is_negative: bool) -> Term {
+        let size = remainder(size);
+        let biased = if is_negative { minus([BIASES; 2], size) } else { plus([BIASES; 2], size) };
+        let mut digits = [0; 32];
+        digits.copy_from_slice(biased.map(u128::to_le_bytes).as_flattened());
         Term { encoding, digits, is_long: true }
     }
 
