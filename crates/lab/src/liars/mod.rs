@@ -16,6 +16,7 @@ mod garbler;
 mod lane_forker;
 mod meddler;
 mod polluter;
+mod recanter;
 mod scrambler;
 mod stuffer;
 mod swap;
@@ -56,10 +57,11 @@ pub enum Lie {
     Scramble,
     ForgeHistory,
     Stuff,
+    Recant,
 }
 
 impl Lie {
-    pub const ALL: [Lie; 15] = [
+    pub const ALL: [Lie; 16] = [
         Lie::Equivocate,
         Lie::Withhold,
         Lie::Invalid,
@@ -75,6 +77,7 @@ impl Lie {
         Lie::Scramble,
         Lie::ForgeHistory,
         Lie::Stuff,
+        Lie::Recant,
     ];
 
     fn liar(self) -> Box<dyn Liar> {
@@ -91,6 +94,7 @@ impl Lie {
             Lie::Meddle => Box::new(meddler::Meddler::default()),
             Lie::Scramble => Box::new(scrambler::Scrambler::default()),
             Lie::Stuff => Box::new(stuffer::Stuffer::default()),
+            Lie::Recant => Box::new(recanter::Recanter),
             Lie::ForgeHistory => Box::new(forger::Forger::default()),
             Lie::FalseSeal => Box::new(false_sealer::FalseSealer),
             Lie::FalseWitness => Box::new(false_witness::FalseWitness::default()),

@@ -58,11 +58,15 @@ impl Graph {
     /// It need not have quorum intersection.
     pub fn draw(dice: &mut Dice) -> Graph {
         let shapes = [flat, flat, tiers, tiers, mesh, ring, nested, lopsided, crowded];
-        let mut graph = dice.one_of(shapes)(dice);
-        let firms = graph.map.firms.len();
+        dice.one_of(shapes)(dice).scattered(dice)
+    }
+
+    /// With drawn distances, and perhaps a watcher.
+    pub(super) fn scattered(mut self, dice: &mut Dice) -> Graph {
+        let firms = self.map.firms.len();
         let farthest = dice.one_of([2, 30, 80, 160, 160, 400]);
-        graph.one_way_ms = (0..firms).map(|_| (0..firms).map(|_| dice.within(1..=farthest)).collect()).collect();
-        if dice.percent(40) { graph.with_watcher(dice.count(0..=firms - 1)) } else { graph }
+        self.one_way_ms = (0..firms).map(|_| (0..firms).map(|_| dice.within(1..=farthest)).collect()).collect();
+        if dice.percent(40) { self.with_watcher(dice.count(0..=firms - 1)) } else { self }
     }
 }
 
@@ -122,7 +126,7 @@ fn nested(dice: &mut Dice) -> Graph {
 }
 
 /// One firm that everybody needs, one that needs everybody, and one that believes a single other.
-fn lopsided(dice: &mut Dice) -> Graph {
+pub(super) fn lopsided(dice: &mut Dice) -> Graph {
     let members = vec![Member::Firm(firm_name(0)), Member::Group(of_firms(2, 1..4))];
     let mut firms = vec![(1, TrustSet { need: 2, members }); 4];
     firms[0].0 = dice.one_of([1, 3]);

@@ -11,10 +11,12 @@ use trellis_scp::Timing;
 use super::dice::Dice;
 use super::edits::MOST_UNRUN;
 use super::fault::FaultKind;
-use super::graph::Graph;
+use super::graph::{Graph, lopsided};
 use super::oracle::MOST_EDITED_NODES;
 use super::tolerance::{intact, intertwined};
 use crate::liars::Lie;
+
+const RECANTING_PERCENT: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
@@ -70,21 +72,29 @@ impl Plan {
     pub fn draw(seed: u64, graph: Option<&Graph>) -> Plan {
         // The run throws other dice than these.
         let dice = &mut Dice::new(!seed);
-        let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw_graph(dice)));
+        // Honest nodes make one withdraw a commit vote in one run of a hundred. So some runs have a liar for that, in a
+        // firm that can block the one that needs everybody, and no other.
+        let recants = graph.is_none() && dice.percent(RECANTING_PERCENT);
+        let draw = |dice: &mut Dice| if recants { lopsided(dice).scattered(dice) } else { draw_graph(dice) };
+        let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw(dice)));
         plan.charter.ledger_ms = dice.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
         // Short ones make nodes forget ids, but a payment must outlive a slow slot or none could be confirmed.
         let slow_slot_ms = 2 * plan.charter.ledger_ms + 25 * plan.farthest_ms();
         plan.charter.max_lifetime_ms = dice.one_of([5_000, 15_000, 150_000]) + slow_slot_ms;
         (plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) = (1 << 20, dice.one_of([1, 2, 32]) << 20);
         plan.tuning = draw_tuning(dice);
-        plan.liars = draw_liars(dice, &Roster::new(plan.graph.map.clone()));
+        let roster = Roster::new(plan.graph.map.clone());
+        plan.liars = match recants {
+            true => roster.nodes_of(1).iter().take(1).map(|node| (node, Conduct::Lies(Lie::Recant))).collect(),
+            false => draw_liars(dice, &roster),
+        };
         let share = dice.one_of([15, 30, 60, 100]);
         plan.faults = FaultKind::ALL.into_iter().filter(|_| dice.percent(share)).collect();
         plan.fault_gap_ms = plan.pace_ms() * dice.spread(3..=30) / 10;
         plan.payment_gap_ms = Some(plan.pace_ms() / dice.within(1..=5));
         plan.work_ms = dice.one_of([0, 2, 10, 40]);
         plan.ledgers = if graph.is_none() && dice.percent(3) { 60 } else { dice.within(7..=14) };
-        if dice.percent(25) && Roster::new(plan.graph.map.clone()).node_count() + MOST_UNRUN <= MOST_EDITED_NODES {
+        if dice.percent(25) && roster.node_count() + MOST_UNRUN <= MOST_EDITED_NODES {
             plan.draw_edits(dice);
         }
         plan

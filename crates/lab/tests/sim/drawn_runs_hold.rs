@@ -32,8 +32,8 @@ fn nineteen_plans_in_twenty_start_with_a_quorum_intact() {
 
 #[test]
 fn drawn_runs_keep_every_promise_and_reach_every_rare_path() {
-    // The rarest path shows in about one run in fifty.
-    let seeds = 0..480;
+    // The rarest path shows in about one run in twenty.
+    let seeds = 0..240;
     let campaign = Campaign::run(seeds.clone(), None, THREADS, false);
     if let Some((seed, failure)) = campaign.failures.first_key_value() {
         panic!("{}seed {seed}: {}", failure.account, failure.broken);
