@@ -67,13 +67,13 @@ otherwise says `try_later`. A node cannot gather the seals of keys that have bee
 **No other broken promise.** Headers, state hashes (of one page of spent bits and of two, with pending and enacted edits), seals and receipts
 came out byte for byte from `docs/protocol.md`, at the first try.
 
-**One run ended with the whole network silent, and the schedule was at fault.** On `quick`, `east-1` had lied by flooding, which signs
-for slot 2⁶⁴ − 1. Its peers keep that statement, so it has amnesia at every later start. Then power was lost just as ledger 85 closed,
+**One run ended with the whole network silent.** On `quick`, `east-1` had lied by flooding, which signs
+for slot 2⁶⁴ − 1. Its peers kept that statement, so it had amnesia at every later start. Then power was lost just as ledger 85 closed,
 and `north` came back with an old disk. That made two amnesiacs among four validators that need three; only `south-1` of the validators
 still had ledger 85. All stayed in `starting` for the two minutes, and gave no answer, wrong or right. `docs/safety.md` says that such a
-network waits. We had taken a liar to be honest again once it stops. The flood now comes after the losses of power, and
-nothing else changed. For an operator the lesson is that a key which has signed nonsense must be replaced, as the node's log says; until then
-it uses up the margin at each restart.
+network waits. We had taken a liar to be honest again once it stops. For a time the flood was moved after the
+losses of power, which made the check less strict. It is back before them, and the system was mended instead: peers
+[drop the forgery](a-forged-vote-muted-its-node.md#peers-kept-the-forgery).
 
 **In the documents:**
 

@@ -91,7 +91,8 @@ old one, or whether the old one was wrong.
   refusal that it tested is kept, two are added, and a true ledger can no longer pass for the forged one.
 - **The outside check's late flood: less strict.** The old order was wrong on `quick`, where a liar and an old disk are more than four
   validators can bear. On `small` and `meridian` it was fair, and now no flooder is ever restarted there. Only
-  `who_flooded_and_were_mended_vote_again` does that, and without a loss of power. The cause remains: peers keep the far statement.
+  `who_flooded_and_were_mended_vote_again` does that, and without a loss of power. The cause was that peers kept the far statement. (They now drop it, and the old
+  order is back.)
 
 **A statement more than 8 slots past the tip is taken for a forgery (`b78289f`). That can let an honest node contradict itself, in one
 narrow case.** After amnesia it is sound, since the height comes from a quorum without the node. But a node that does not yet know

@@ -33,16 +33,13 @@ type fault struct {
 }
 
 // With an even number at once, the liar about history is at work while the empty disk is filled.
-var firstKinds = []string{record.Lie + "bad_history", record.EmptyDisk, record.Lie + "equivocate", record.OldDisk,
-	record.Lie + "invalid", record.Cut, record.Lie + "withhold", record.OneWayCut, record.Pause, record.Lossy}
-
-// A flood signs for slots far ahead, so its node has amnesia at every later start. Any earlier, it would be one more
-// faulty firm in each loss of power.
-var lastKinds = []string{record.Lie + "flood", record.Kill}
+// They all come before the losses of power, so each liar is restarted among peers that heard its lies.
+var kinds = []string{record.Lie + "bad_history", record.EmptyDisk, record.Lie + "equivocate", record.OldDisk,
+	record.Lie + "invalid", record.Cut, record.Lie + "withhold", record.OneWayCut, record.Pause, record.Lossy,
+	record.Lie + "flood", record.Kill}
 
 func (s *storm) run() error {
-	for _, act := range []func() error{s.editTrust, func() error { return s.rounds(firstKinds) }, s.loseQuorum, s.losePower,
-		func() error { return s.rounds(lastKinds) }} {
+	for _, act := range []func() error{s.editTrust, s.rounds, s.loseQuorum, s.losePower} {
 		if err := act(); err != nil {
 			return err
 		}
@@ -50,7 +47,7 @@ func (s *storm) run() error {
 	return nil
 }
 
-func (s *storm) rounds(kinds []string) error {
+func (s *storm) rounds() error {
 	for round := range slices.Chunk(kinds, s.atOnce) {
 		var faults []fault
 		for i, firm := range s.trustedFirms(len(round)) {

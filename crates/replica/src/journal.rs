@@ -27,6 +27,8 @@ pub enum JournalEntry {
     Evidence(Box<Evidence>),
     /// This key has left the trust map, so nothing that it said need be kept.
     Retired(PublicKey),
+    /// The statement held under this key was for a slot that no ledger is near.
+    Forged(PublicKey),
 }
 
 /// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
@@ -49,6 +51,7 @@ impl Journal {
             JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, slot),
             JournalEntry::Evidence(evidence) => drop(self.evidence.insert(evidence.liar(), *evidence)),
             JournalEntry::Retired(key) => drop((self.heard.remove(&key), self.evidence.remove(&key))),
+            JournalEntry::Forged(key) => drop(self.heard.remove(&key)),
         }
     }
 }

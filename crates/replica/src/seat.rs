@@ -61,11 +61,7 @@ impl Seat {
     pub fn is_convinced_by(&self, sealers: &NodeSet) -> bool {
         match self.me {
             Some(me) => self.roster.fbas().satisfies(me, sealers),
-            None => self.contains_any_quorum(sealers),
+            None => self.roster.holds_a_quorum(sealers),
         }
-    }
-
-    pub fn contains_any_quorum(&self, nodes: &NodeSet) -> bool {
-        !self.roster.fbas().greatest_quorum(nodes, &NodeSet::EMPTY).is_empty()
     }
 }

@@ -35,8 +35,8 @@ fn who_flood_with_stale_and_far_future_statements() {
     two_firms_lie("flood");
 }
 
-/// Its peers remember what it signed for far-future slots, and show it that when it restarts. Then two other firms go
-/// down, and the network needs its vote.
+/// It restarts within a ledger of its last flood, so its peers may still show it what it signed for far-future slots.
+/// Then two other firms go down, and the network needs its vote.
 #[test]
 fn who_flooded_and_were_mended_vote_again() {
     let run = Run::passes(&[
@@ -44,6 +44,6 @@ fn who_flooded_and_were_mended_vote_again() {
         "at_s = 7, for_s = 0, catch_up_s = 30, action = 'kill', target = 'm03'",
         "at_s = 16, action = 'kill', target = ['m04', 'm05']",
     ]);
-    assert!(run.last_life("m03-1").contains("replace the key"));
+    assert!(run.last_life("m01-1").contains("signed for a slot that no ledger is near"));
     assert!(run.confirmed_within(16.5..22.0) > 0);
 }

@@ -4,6 +4,7 @@ mod answers_stay_true;
 mod controls_must_fork;
 mod crashes_lose_nothing;
 mod drawn_runs_hold;
+mod far_statements_are_judged;
 mod go_betweens_fail_only_their_firm;
 mod laggards_come_back;
 mod left_out_lanes_say_so;

@@ -60,6 +60,7 @@ impl Replica {
         self.can_lead = self.open.voting;
         self.append(now, ledger, applied, Some(arrived_ms))?;
         self.announce_tip(now)?;
+        self.forget_forgeries(now);
         self.tell_lanes_left_out();
         self.update_leaders(now);
         Ok(())

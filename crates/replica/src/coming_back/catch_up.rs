@@ -219,7 +219,7 @@ impl Replica {
         // And we will not check the results, so the others must be a quorum without us: the rest of a slice may all lie.
         if let Some(me) = self.seat.validator().filter(|_| self.may_vote() && free)
             && !self.seat.is_convinced_by(&NodeSet::EMPTY.with(me))
-            && self.seat.contains_any_quorum(&sealers)
+            && self.seat.roster.holds_a_quorum(&sealers)
         {
             sealers.insert(me);
         }

@@ -86,8 +86,12 @@ impl Replica {
     /// An old disk that went unnoticed may be serving too, so the reach grows by every slot that could have closed
     /// since our tip did.
     pub(super) fn is_out_of_reach(&self, now: Now, slot: u64) -> bool {
-        let since_tip = now.wall_ms.saturating_sub(self.state.tip().close_time_ms) / SHORTEST_LEDGER_MS;
-        self.handshake.serving && slot > self.tip() + REACH_SLOTS + since_tip
+        self.handshake.serving && slot > self.reach(now)
+    }
+
+    /// The last slot that anyone can have come to by now.
+    pub(super) fn reach(&self, now: Now) -> u64 {
+        self.tip() + REACH_SLOTS + now.wall_ms.saturating_sub(self.state.tip().close_time_ms) / SHORTEST_LEDGER_MS
     }
 
     fn is_asking(&self) -> bool {

@@ -29,7 +29,7 @@ impl Replica {
         let begins = !self.is_in_lockstep() && self.can_follow_slots() && {
             let sealers = self.seals.sealers(last, &self.seat.roster);
             let able = sealers | self.peers.at_least(last.sequence) | self.seat.me.into_iter().collect();
-            (self.seat.is_blocking(&sealers) || self.seat.contains_any_quorum(&sealers))
+            (self.seat.is_blocking(&sealers) || self.seat.roster.holds_a_quorum(&sealers))
                 && !self.seat.is_convinced_by(&able)
         };
         let Some(source) = &mut self.catch_up.source else { return };

@@ -46,6 +46,13 @@ impl Memory {
         self.journal.apply(JournalEntry::Heard(envelope));
     }
 
+    fn forget_beyond(&mut self, reach: u64) {
+        for (key, Envelope { slot, .. }) in self.journal.heard.extract_if(.., |_, heard| heard.slot > reach) {
+            tracing::warn!(%key, slot, "a peer's key signed for a slot that no ledger is near; its firm should replace it");
+            self.heard_anew.insert(key);
+        }
+    }
+
     /// A firm can change keys every few ledgers, and a journal that outgrows its file is written whole for every vote.
     pub fn forget_retired(&mut self, tip: u64, is_member: impl Fn(&PublicKey) -> bool) {
         // Behind our own journal, we have yet to reach the maps that it knows of.
@@ -65,8 +72,9 @@ impl Memory {
             return Ok(());
         }
         let mut entries = std::mem::take(&mut self.unwritten);
-        let heard = std::mem::take(&mut self.heard_anew).into_iter().filter_map(|node| self.journal.heard.get(&node));
-        entries.extend(heard.cloned().map(JournalEntry::Heard));
+        let newest =
+            |node| self.journal.heard.get(&node).cloned().map_or(JournalEntry::Forged(node), JournalEntry::Heard);
+        entries.extend(std::mem::take(&mut self.heard_anew).into_iter().map(newest));
         storage.write_journal(&entries)
     }
 
@@ -127,6 +135,15 @@ impl Replica {
             );
             self.memory.record(JournalEntry::Amnesia);
             self.handshake.found_amnesia(shown.slot, self.dice.hash(), now);
+        }
+    }
+
+    /// After a ledger that we saw agreed. A forgery that stayed a peer's newest statement would hide all its true
+    /// ones, and give it amnesia at every start. A true one can expose an old disk, so it takes both our clock and
+    /// our peers' silence about later ledgers to drop one.
+    pub(crate) fn forget_forgeries(&mut self, now: Now) {
+        if self.is_serving() && !self.is_left_behind() {
+            self.memory.forget_beyond(self.reach(now));
         }
     }
 
