@@ -87,10 +87,16 @@ fn end_quietly_on_a_closed_pipe() {
     }));
 }
 
+/// The error and its causes. Many errors quote their cause, so that they make sense in a log, and it is not said again.
+fn explain(error: &anyhow::Error) -> String {
+    let add = |said: String, cause: String| if said.contains(&cause) { said } else { format!("{said}: {cause}") };
+    error.chain().map(ToString::to_string).reduce(add).unwrap_or_default()
+}
+
 fn main() -> ExitCode {
     end_quietly_on_a_closed_pipe();
     run(Arguments::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", explain(&error));
         // A node that is down or behind is no fault of the input.
         let may_pass = |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref() {
             Some(WalletError::Node(error)) => error.may_retry(),
