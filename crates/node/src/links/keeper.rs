@@ -20,6 +20,9 @@ use super::switchboard::{Link, Origin, Switchboard};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const SLOWEST_RETRY: Duration = Duration::from_secs(3);
+/// A key that has left the map gets no new link, but keeps one that it has for this long. Its seal on the ledger that
+/// retired it comes after that ledger, and the proof of the change may need it.
+const FAREWELL: Duration = Duration::from_secs(5);
 
 /// `None` while a joining node has no genesis.
 pub(super) type Rosters = watch::Receiver<Option<Arc<Roster>>>;
@@ -64,7 +67,12 @@ impl Keeper {
                 diallers.entry(address.clone()).or_insert_with(|| dial().abort_handle());
             }
             let links = self.switchboard.links().into_iter();
-            links.filter(|link| link.origin != Origin::Seed && !self.is_member(&link.peer)).for_each(|link| link.end());
+            for link in links.filter(|link| link.origin != Origin::Seed && !self.is_member(&link.peer)) {
+                tokio::spawn(async move {
+                    sleep(FAREWELL).await;
+                    link.end();
+                });
+            }
             if rosters.changed().await.is_err() {
                 return;
             }

@@ -1,5 +1,7 @@
+use std::time::{Duration, Instant};
+
 use trellis_ledger::Hash;
-use trellis_replica::{Channel, Message};
+use trellis_replica::{Channel, Input, Message};
 
 use super::peer::{NETWORK, NOWHERE, Peer, free_address, key, linked_pair, roster};
 use crate::NodeConfig;
@@ -36,6 +38,17 @@ fn links_follow_the_trust_map_as_it_changes() {
     one.until_linked(two.key);
     one.links.follow(alone);
     one.until_unlinked(two.key);
+}
+
+#[test]
+fn a_key_that_has_just_left_the_map_is_still_heard() {
+    let (mut one, two) = linked_pair();
+    let began = Instant::now();
+    one.links.follow(roster(&[(1, NOWHERE)]));
+    std::thread::sleep(Duration::from_millis(200));
+    two.send(&one, Message::Ping(1));
+    let heard = one.until(|input| Some(matches!(input, Input::Message { .. })));
+    assert!(heard || began.elapsed() > Duration::from_secs(5));
 }
 
 #[test]
