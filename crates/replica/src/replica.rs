@@ -15,7 +15,7 @@ use crate::dice::Dice;
 use crate::lanes::{Lane, Pool, Spreading};
 use crate::peers::{Cost, Peers};
 use crate::seat::Seat;
-use crate::trust::{Endorser, Outbox};
+use crate::trust::{ChangeSeals, Endorser, Outbox};
 use crate::{Config, Counters, Effect, Halt, History, Input, Message, Now, Recovered, Storage};
 
 /// The longest that a replica with nothing to wait for sleeps.
@@ -56,6 +56,7 @@ pub struct Replica {
 
     pub(crate) outbox: Outbox,
     pub(crate) endorser: Endorser,
+    pub(crate) change_seals: ChangeSeals,
 
     pub(crate) memory: Memory,
     pub(crate) handshake: Handshake,
@@ -98,6 +99,7 @@ impl Replica {
             recent: Recent::load(&*history, &state, dice.roll())?,
             outbox: Outbox::default(),
             endorser: Endorser::default(),
+            change_seals: ChangeSeals::load(&*history, state.tip()),
             memory: Memory::new(journal),
             handshake: Handshake::new(dice.hash(), now),
             catch_up: CatchUp::default(),
@@ -215,6 +217,7 @@ impl Replica {
         self.step_allowance(now);
         self.step_lane(now)?;
         self.step_trust(now)?;
+        self.gather_change_seals(now)?;
         self.step_relays(now);
         self.save_seals(now)?;
         // The log goes first, so that the journal never holds a vote whose body or parent could still be lost.

@@ -25,7 +25,7 @@ pub fn free_address() -> String {
 
 pub struct Consortium {
     folder: tempfile::TempDir,
-    network: String,
+    pub network: String,
     /// By the node's folder.
     running: BTreeMap<String, Child>,
 }

@@ -1,6 +1,7 @@
 //! Membership changes on a running network of real processes, none of which is restarted for another's sake.
 
 mod consortium;
+mod proofs_cross_changes;
 
 use consortium::{Consortium, free_address};
 use trellis_node::NodeConfig;
@@ -10,20 +11,25 @@ fn address_of(it: &Consortium, via: &str, firm: usize) -> String {
     map["map"]["firms"][firm]["nodes"][0]["address"].as_str().unwrap().into()
 }
 
+/// Moves the firm's validator to a new key and an empty disk, in the folder `next`.
+fn rotate(it: &mut Consortium, firm: &str, via: &str, seed_firm: usize) {
+    let next = format!("{firm}/next");
+    it.join(&next, &address_of(it, via, seed_firm));
+    it.ok(&format!("trust node-entry {firm}-1 --firm {firm} --address {} --key {next}/node.key", free_address()));
+    it.ok(&format!(
+        "trust propose --node {} --firm {firm} --put-node node-entry.json --key {firm}/admin.key",
+        it.api(via)
+    ));
+    it.kill(&format!("{firm}/{firm}-1"));
+    it.start(&next);
+    it.until_in_step(&next);
+}
+
 #[test]
 fn nodes_and_readers_follow_the_map_after_every_validator_key_of_the_genesis_is_gone() {
     let mut it = Consortium::found();
     for (firm, via, seed) in [("a", "d/d-1", 3), ("b", "a/next", 0), ("c", "a/next", 0), ("d", "a/next", 0)] {
-        let next = format!("{firm}/next");
-        it.join(&next, &address_of(&it, via, seed));
-        it.ok(&format!("trust node-entry {firm}-1 --firm {firm} --address {} --key {next}/node.key", free_address()));
-        it.ok(&format!(
-            "trust propose --node {} --firm {firm} --put-node node-entry.json --key {firm}/admin.key",
-            it.api(via)
-        ));
-        it.kill(&format!("{firm}/{firm}-1"));
-        it.start(&next);
-        it.until_in_step(&next);
+        rotate(&mut it, firm, via, seed);
     }
 
     // The watcher has only ledger 0, and no key or address that it knows is in use.
@@ -97,6 +103,13 @@ fn a_firm_changes_its_admin_key_and_its_nodes() {
     // From here on no ledger can close without the new validator.
     it.kill("d/d-1");
     it.until_in_step("c/c-1");
+}
+
+#[test]
+fn a_genesis_that_lists_a_firm_twice_says_so_once() {
+    let (code, said) = Consortium::found().run("genesis terms.toml a/a.firm.json a/a.firm.json --out other.json");
+    let (_, reason) = said.trim().split_once("is unusable: ").unwrap();
+    assert!(code == 2 && said.matches(&reason[..20]).count() == 1, "{said}");
 }
 
 #[test]

@@ -108,10 +108,8 @@ impl World {
             return Ok(());
         }
         self.tally.reach(if self.faults.is_empty() { Rarity::MapChanged } else { Rarity::MapChangedInFault });
-        let mut map = self.maps.state.roster().map().clone();
-        map.firms.iter_mut().for_each(|firm| firm.nodes.retain(|node| self.machines_of.contains_key(&node.key)));
         let forgetful = self.forgetful();
-        self.roster = Arc::new(Roster::new(map));
+        self.roster = Arc::new(Roster::new(self.map_of_machines()));
         self.past_maps.push(self.roster.fbas().clone());
         if !self.plan.expect_too_much {
             let lost = self.lost_under_any_map(self.roster.fbas().nodes() - self.intertwined);

@@ -143,7 +143,9 @@ impl World {
             let Some(offset_ms) = self.process(life).map(|process| process.steady_offset_ms) else { break };
             let now = self.machines[at].clock(self.now_ms, offset_ms);
             let replica = &mut self.running(at).replica;
-            let seals = replica.seals(sequence).and_then(|seals| replica.want_seals(now, sequence).map(|()| seals));
+            let seals = replica
+                .seals(sequence)
+                .and_then(|seals| replica.want_seals(now, sequence, roster.clone()).map(|()| seals));
             if seals.is_ok_and(|seals| roster.fbas().satisfies(node, &roster.sealers(&network, &header, &seals))) {
                 return Ok(());
             }

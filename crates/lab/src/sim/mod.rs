@@ -20,6 +20,7 @@ mod join;
 mod life;
 mod links;
 mod machine;
+mod members;
 mod oracle;
 mod plan;
 mod story;

@@ -163,9 +163,14 @@ fn empty_batches_cannot_crowd_a_manifest() {
 }
 
 fn send_bad_signature(world: &mut World, number: u64) {
+    send_bad_signatures(world, number, 1);
+}
+
+fn send_bad_signatures(world: &mut World, number: u64, count: usize) {
     let unsigned = PaymentBuilder { signers: vec![key(0).public()], ..PaymentBuilder::default() };
     let forged = unsigned.with_signatures(&[Signature([1; 64])]).unwrap();
-    let batch = Batch::sign(&network(world), &key(LIARS[0]), (1 << 60) + number, Vec::new(), forged.bytes().to_vec());
+    let batch =
+        Batch::sign(&network(world), &key(LIARS[0]), (1 << 60) + number, Vec::new(), forged.bytes().repeat(count));
     world.forge(LIARS[0], &HONEST, Message::Batch(batch.unwrap()));
 }
 
@@ -198,6 +203,23 @@ fn a_lane_stays_out_while_it_goes_on_lying_and_is_soon_back_once_it_stops() {
             assert!(!world.run_until(250, |world| !passes_over(world, 0, LIARS[0]))?, "it was let in");
         }
         assert!(ledgers_out(world)? <= 4);
+        Ok(())
+    });
+}
+
+/// Such batches are never checked while their lane is out, so to the others it looks mended, and is let back in.
+#[test]
+fn a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_time() {
+    play(Plan { payment_gap_ms: None, ..plan(500) }, |world| {
+        let mut left_out = Vec::new();
+        for number in 0..120 {
+            send_bad_signatures(world, number, 65);
+            world.close_ledgers(1)?;
+            world.run_for(100)?;
+            left_out.push(passes_over(world, 0, LIARS[0]));
+        }
+        let spells: Vec<_> = left_out.chunk_by(|a, b| a == b).map(|spell| (spell[0], spell.len())).collect();
+        assert_eq!(spells, [(true, 2), (false, 1), (true, 17), (false, 1), (true, 77), (false, 1), (true, 21)]);
         Ok(())
     });
 }

@@ -1,6 +1,7 @@
 //! Named scenarios in the simulator. Every promise is checked throughout each, whatever else it asserts.
 
 mod answers_stay_true;
+mod consortium;
 mod controls_must_fork;
 mod crashes_lose_nothing;
 mod drawn_runs_hold;
@@ -11,7 +12,9 @@ mod left_out_lanes_say_so;
 mod liars_achieve_nothing;
 mod liars_cannot_spend_what_others_need;
 mod lost_memory_is_fenced;
+mod members_change_under_faults;
 mod old_maps_strand_nobody;
 mod partitions_only_cost_time;
 mod speed_returns;
+mod spent_credit_hides_no_old_disk;
 mod stage;

@@ -23,6 +23,7 @@ use super::failure::Failure;
 use super::indexes::Indexes;
 use super::payments::Desk;
 use super::routes::LastMargins;
+use super::seals::VerifiedSeals;
 use crate::{Handle, View};
 
 /// Threads that read the disk or think for clients at once.
@@ -43,6 +44,7 @@ pub(crate) struct Api {
     pub indexes: Indexes,
     pub maps: Mutex<MapHistory>,
     pub margins: LastMargins,
+    pub verified_seals: VerifiedSeals,
     pub uploads: Budget,
     downloads: Budget,
     workers: Arc<Semaphore>,
@@ -63,6 +65,7 @@ impl Api {
             indexes: Indexes::default(),
             maps: Mutex::new(MapHistory::new(handle.history().clone())),
             margins: LastMargins::default(),
+            verified_seals: VerifiedSeals::default(),
             uploads: Budget::new(UPLOAD_BYTES),
             downloads: Budget::new(DOWNLOAD_BYTES),
             workers: Arc::new(Semaphore::new(MAX_WORKERS)),

@@ -17,6 +17,7 @@ mod gate;
 mod indexes;
 mod payments;
 mod routes;
+mod seals;
 mod server;
 
 use std::path::Path;

@@ -146,6 +146,7 @@ impl Replica {
         if self.state.roster().hash() != self.seat.roster.hash() {
             self.seat = Seat::new(self.state.roster().clone(), &self.key);
             self.peers.renumber(&self.seat.roster);
+            self.change_seals.note(now, ledger.header.sequence, self.tip_roster.clone());
             let is_member = |key: &PublicKey| self.seat.roster.id(key).or(self.tip_roster.id(key)).is_some();
             self.memory.forget_retired(ledger.header.sequence, is_member);
             self.effects.push(Effect::Roster(self.seat.roster.clone()));

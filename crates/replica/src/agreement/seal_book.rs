@@ -1,6 +1,7 @@
 //! The seals on the ledgers around the tip, and on the few others that we have asked about.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
@@ -26,7 +27,8 @@ struct Page {
 #[derive(Default)]
 pub(crate) struct SealBook {
     pages: BTreeMap<u64, Page>,
-    wanted: VecDeque<u64>,
+    /// With the map that the ledger was agreed under, where that is known.
+    wanted: VecDeque<(u64, Option<Arc<Roster>>)>,
     /// The ledger that catching up waits for. It is kept apart, since peers and clients can push others out of `wanted`.
     pub proving: Option<u64>,
     pub(super) saved_ms: u64,
@@ -35,13 +37,23 @@ pub(crate) struct SealBook {
 
 impl SealBook {
     pub fn want(&mut self, sequence: u64) {
-        self.wanted.retain(|wanted| *wanted != sequence);
-        self.wanted.push_front(sequence);
+        self.want_under(sequence, self.roster_of(sequence).cloned());
+    }
+
+    pub fn want_under(&mut self, sequence: u64, roster: Option<Arc<Roster>>) {
+        self.wanted.retain(|(wanted, _)| *wanted != sequence);
+        self.wanted.push_front((sequence, roster));
         self.wanted.truncate(MOST_WANTED);
     }
 
+    pub(super) fn roster_of(&self, sequence: u64) -> Option<&Arc<Roster>> {
+        self.wanted.iter().find(|(wanted, _)| *wanted == sequence)?.1.as_ref()
+    }
+
     pub(super) fn takes(&self, tip: u64, sequence: u64) -> bool {
-        sequence.abs_diff(tip) <= WINDOW || self.proving == Some(sequence) || self.wanted.contains(&sequence)
+        sequence.abs_diff(tip) <= WINDOW
+            || self.proving == Some(sequence)
+            || self.wanted.iter().any(|(wanted, _)| *wanted == sequence)
     }
 
     pub(super) fn held(&self, sequence: u64, signer: &PublicKey) -> Option<(&Header, Seal)> {

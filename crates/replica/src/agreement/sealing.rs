@@ -4,7 +4,9 @@
 //! to a node still in the slot, a seal is as good as its signer's EXTERNALIZE.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{Header, PublicKey, Seal};
 use trellis_quorum::{MAX_NODES, NodeSet};
 use trellis_scp::Statement;
@@ -35,7 +37,7 @@ impl Replica {
         }
         let hash = header.hash();
         for seal in seals.iter().take(MAX_NODES) {
-            if !self.may_seal(&seal.signer) {
+            if !self.may_seal(header.sequence, &seal.signer) {
                 // It may have been a validator under the map that the one whom we relay for is still at.
                 if seal.signer == *from {
                     self.relay(now, from, from, || Message::Seals { header: header.clone(), seals: vec![*seal] });
@@ -63,9 +65,11 @@ impl Replica {
         self.check_tip_against_seals()
     }
 
-    /// A ledger that changes the map is sealed by the validators of the old one.
-    fn may_seal(&self, key: &PublicKey) -> bool {
-        self.seat.roster.validator(key).or_else(|| self.tip_roster.validator(key)).is_some()
+    /// A ledger that changes the map is sealed by the validators of the old one, and an old ledger by keys that may
+    /// have been retired since.
+    fn may_seal(&self, sequence: u64, key: &PublicKey) -> bool {
+        let mut rosters = [&self.seat.roster, &self.tip_roster].into_iter().chain(self.seals.roster_of(sequence));
+        rosters.any(|roster| roster.validator(key).is_some())
     }
 
     fn check_tip_against_seals(&self) -> Result<(), Halt> {
@@ -90,7 +94,7 @@ impl Replica {
     }
 
     fn own_seal(&self, header: &Header) -> Option<Seal> {
-        self.may_seal(&self.key).then(|| self.seal(header))
+        self.may_seal(header.sequence, &self.key).then(|| self.seal(header))
     }
 
     fn seal(&self, header: &Header) -> Seal {
@@ -123,12 +127,14 @@ impl Replica {
         Ok(all.map(|seal| (seal.signer, seal)).collect::<BTreeMap<_, _>>().into_values().collect())
     }
 
-    /// For a client whose receipt lacks seals. It may do nothing, so call it again for as long as they are lacking.
-    pub fn want_seals(&mut self, now: Now, sequence: u64) -> Result<(), Halt> {
+    /// For a client whose receipt lacks seals. `roster` is the map that the ledger was agreed under. It may do
+    /// nothing, so call it again for as long as they are lacking.
+    pub fn want_seals(&mut self, now: Now, sequence: u64, roster: Arc<Roster>) -> Result<(), Halt> {
         if now.steady_ms < self.seals.next_asking_ms {
             return Ok(());
         }
         self.seals.next_asking_ms = now.steady_ms + ASKING_GAP_MS;
+        self.seals.want_under(sequence, Some(roster));
         self.ask_for_seals(now, sequence)
     }
 

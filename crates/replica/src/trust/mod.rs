@@ -1,5 +1,6 @@
 //! A node's part in trust edits: carrying them to the ledger, checking them, and endorsing those that pass.
 
+mod change_seals;
 mod endorser;
 mod inquiry;
 mod map_history;
@@ -8,6 +9,7 @@ mod outbox;
 use trellis_ledger::PublicKey;
 use trellis_ledger::trust::{Motion, Notice, SignedEdit, Verdict};
 
+pub(crate) use change_seals::ChangeSeals;
 pub(crate) use endorser::Endorser;
 pub use inquiry::{Desk, Finding, Inquiry};
 pub use map_history::MapHistory;

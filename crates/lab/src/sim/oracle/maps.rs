@@ -68,7 +68,8 @@ impl Maps {
         }
         for (index, firm) in new.map.firms.iter().enumerate() {
             let chose = firm.name == edit.firm && matches!(edit.change, Change::Trust(_));
-            let owed = chose || old.is_live(index, self.charter.liveness_margin);
+            let before = old.map.firms.iter().position(|old| old.name == firm.name);
+            let owed = chose || before.is_none_or(|index| old.is_live(index, self.charter.liveness_margin));
             ensure!(!owed || new.is_live(index, self.charter.liveness_margin), Trust, "{edit:?} strands {}", firm.name);
         }
         Ok(())

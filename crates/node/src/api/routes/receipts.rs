@@ -5,21 +5,15 @@ use std::time::Duration;
 
 use axum::Json;
 use serde::Deserialize;
-use tokio::time::{Instant, sleep};
 use trellis_client::api::{ErrorCode, PaymentInfo, PaymentReply, PaymentStatus, ReceiptReply};
-use trellis_ledger::trust::Roster;
-use trellis_ledger::{Hash, Header, Receipt, Seal};
-use trellis_quorum::QuorumSet;
+use trellis_ledger::{Hash, Receipt};
 use utoipa::IntoParams;
 
 use super::Shared;
 use crate::api::context::Api;
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::payments::Inquiry;
-
-/// How long a receipt waits for seals that the node has to ask its peers for.
-const SEALS_WAIT: Duration = Duration::from_secs(5);
-const SEALS_GAP: Duration = Duration::from_millis(200);
+use crate::api::seals::{enough_seals, own_quorum_set};
 
 /// A confirmed payment, decoded
 #[utoipa::path(get, path = "/v1/payments/{id}/details", tag = "payments", params(("id" = Hash, Path)),
@@ -90,42 +84,4 @@ async fn ledger_of(api: &Arc<Api>, id: Hash) -> Result<u64, Failure> {
 
 fn not_in(sequence: u64) -> Failure {
     Failure::new(ErrorCode::NotFound, format!("ledger {sequence} did not apply that payment"))
-}
-
-/// Our firm's quorum set under `roster`. A firm that joined later has none of that time, so then any will do.
-pub(super) fn own_quorum_set<'a>(api: &Api, current: &Roster, roster: &'a Roster) -> Option<&'a QuorumSet> {
-    let firms = &roster.map().firms;
-    let own = current.id(&api.key).map(|own| current.firm(own));
-    own.into_iter().chain(firms).find_map(|firm| roster.quorum_set_of(&firm.name))
-}
-
-/// The valid seals on `header`, once they satisfy `quorum_set`.
-pub(super) async fn enough_seals(
-    api: &Arc<Api>,
-    header: &Header,
-    roster: &Arc<Roster>,
-    quorum_set: &QuorumSet,
-) -> Result<(u64, Vec<Seal>), Failure> {
-    let (sequence, deadline) = (header.sequence, Instant::now() + SEALS_WAIT);
-    let mut valid: Vec<Seal> = Vec::new();
-    loop {
-        let (as_of, mut seals) = api.seals(sequence).await?;
-        seals.retain(|seal| {
-            roster.validator(&seal.signer).is_some() && !valid.iter().any(|held| held.signer == seal.signer)
-        });
-        let header = header.clone();
-        let check =
-            move |api: &Api| Ok(Vec::from_iter(seals.into_iter().filter(|seal| seal.is_for(&api.network, &header))));
-        valid.extend(api.work(check).await?);
-        if quorum_set.is_satisfied_by(&valid.iter().filter_map(|seal| roster.validator(&seal.signer)).collect()) {
-            return Ok((as_of, valid));
-        }
-        if Instant::now() >= deadline {
-            let message =
-                format!("this node holds too few seals on ledger {sequence}, and has asked its peers for more");
-            return Err(Failure::new(ErrorCode::TryLater, message));
-        }
-        api.ask(move |replica, now| replica.want_seals(now, sequence)).await?;
-        sleep(SEALS_GAP).await;
-    }
 }

@@ -9,9 +9,9 @@ use trellis_replica::EditNotTaken;
 use utoipa::IntoParams;
 
 use super::Shared;
-use super::receipts::{enough_seals, own_quorum_set};
 use crate::api::body::Upload;
 use crate::api::failure::{Failure, InQuery};
+use crate::api::seals::{enough_seals, own_quorum_set};
 
 /// Each comes with a seal of every validator.
 const CHANGES_IN_A_PAGE: usize = 32;

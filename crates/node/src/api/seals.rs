@@ -1,0 +1,79 @@
+//! Seals that prove a ledger to a reader: verified here, and gathered from peers where the node holds too few.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use trellis_client::api::ErrorCode;
+use trellis_ledger::trust::Roster;
+use trellis_ledger::{Header, Seal};
+use trellis_quorum::QuorumSet;
+
+use super::context::Api;
+use super::failure::Failure;
+
+/// How long a request waits for seals that the node has to ask its peers for.
+const SEALS_WAIT: Duration = Duration::from_secs(5);
+const SEALS_GAP: Duration = Duration::from_millis(200);
+/// With 130 validators, that is 3 MB.
+const MOST_VERIFIED_LEDGERS: usize = 256;
+
+/// The seals that have been found valid, on the ledgers that were asked about last. Every reader who follows the trust
+/// map asks about the same ones.
+#[derive(Default)]
+pub(crate) struct VerifiedSeals(Mutex<VecDeque<(u64, Vec<Seal>)>>);
+
+impl VerifiedSeals {
+    fn on(&self, sequence: u64) -> Vec<Seal> {
+        self.0.lock().iter().find(|(held, _)| *held == sequence).map(|(_, seals)| seals.clone()).unwrap_or_default()
+    }
+
+    fn keep(&self, sequence: u64, seals: Vec<Seal>) {
+        let mut ledgers = self.0.lock();
+        ledgers.retain(|(held, _)| *held != sequence);
+        ledgers.push_front((sequence, seals));
+        ledgers.truncate(MOST_VERIFIED_LEDGERS);
+    }
+}
+
+/// Our firm's quorum set under `roster`. A firm that joined later has none of that time, so then any will do.
+pub(super) fn own_quorum_set<'a>(api: &Api, current: &Roster, roster: &'a Roster) -> Option<&'a QuorumSet> {
+    let firms = &roster.map().firms;
+    let own = current.id(&api.key).map(|own| current.firm(own));
+    own.into_iter().chain(firms).find_map(|firm| roster.quorum_set_of(&firm.name))
+}
+
+/// The valid seals on `header`, once they satisfy `quorum_set`.
+pub(super) async fn enough_seals(
+    api: &Arc<Api>,
+    header: &Header,
+    roster: &Arc<Roster>,
+    quorum_set: &QuorumSet,
+) -> Result<(u64, Vec<Seal>), Failure> {
+    let (sequence, deadline) = (header.sequence, Instant::now() + SEALS_WAIT);
+    let mut valid = api.verified_seals.on(sequence);
+    loop {
+        let (as_of, mut seals) = api.seals(sequence).await?;
+        seals.retain(|seal| {
+            roster.validator(&seal.signer).is_some() && !valid.iter().any(|held| held.signer == seal.signer)
+        });
+        let header = header.clone();
+        let check =
+            move |api: &Api| Ok(Vec::from_iter(seals.into_iter().filter(|seal| seal.is_for(&api.network, &header))));
+        valid.extend(api.work(check).await?);
+        api.verified_seals.keep(sequence, valid.clone());
+        if quorum_set.is_satisfied_by(&valid.iter().filter_map(|seal| roster.validator(&seal.signer)).collect()) {
+            return Ok((as_of, valid));
+        }
+        if Instant::now() >= deadline {
+            let message =
+                format!("this node holds too few seals on ledger {sequence}, and has asked its peers for more");
+            return Err(Failure::new(ErrorCode::TryLater, message));
+        }
+        let roster = roster.clone();
+        api.ask(move |replica, now| replica.want_seals(now, sequence, roster)).await?;
+        sleep(SEALS_GAP).await;
+    }
+}
