@@ -33,6 +33,9 @@ struct Args {
     runs: u64,
     #[arg(long, default_value_t = 10)]
     ledgers: u64,
+    /// As for a run.
+    #[arg(long, value_delimiter = ',')]
+    tune: Vec<String>,
 }
 
 fn plan(args: &Args, network: &Network, lies: &[Lie], seed: u64) -> anyhow::Result<Plan> {
@@ -43,6 +46,7 @@ fn plan(args: &Args, network: &Network, lies: &[Lie], seed: u64) -> anyhow::Resu
         let validators = roster.nodes_of(firm) & roster.validators();
         plan.liars.extend(validators.iter().map(|node| (node, Conduct::Lies(*lie))));
     }
+    plan.tuning = trellis_lab::node::tuned(&args.tune)?;
     // The schedule of leaders is drawn from the genesis.
     plan.charter.max_lifetime_ms += seed;
     Ok(plan)
@@ -73,7 +77,15 @@ fn main() -> anyhow::Result<()> {
     slots.sort_unstable();
     let at = |percent: usize| slots[(slots.len() - 1) * percent / 100].0;
     let over = |ms| slots.iter().filter(|slot| slot.0 > ms).count();
-    println!("{} slots, ms: p50 {}, p90 {}, p95 {}, p99 {}, max {}", slots.len(), at(50), at(90), at(95), at(99), at(100));
+    println!(
+        "{} slots, ms: p50 {}, p90 {}, p95 {}, p99 {}, max {}",
+        slots.len(),
+        at(50),
+        at(90),
+        at(95),
+        at(99),
+        at(100)
+    );
     println!("over 1,500: {}; over 2,000: {}", over(1_500), over(2_000));
     println!("worst (ms, seed, ledger): {:?}", slots.iter().rev().take(8).collect::<Vec<_>>());
     Ok(())

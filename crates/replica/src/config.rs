@@ -31,10 +31,11 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             timing: Timing {
-                first_round_ms: 550,
-                round_increment_ms: 100,
+                led_rounds: 6,
+                first_round_ms: 400,
+                round_increment_ms: 50,
                 first_ballot_ms: 800,
-                ballot_increment_ms: 400,
+                ballot_increment_ms: 200,
                 max_ms: 10_000,
             },
             cut_bytes: 64 << 10,

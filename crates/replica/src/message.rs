@@ -4,12 +4,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::trust::SignedEdit;
-use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal};
+use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Value};
 
+use crate::lanes::ShortHash;
 use crate::{Envelope, HistoryReply, HistoryRequest, Testimony};
 
 /// Changes whenever the encoding or the meaning of a message does.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 
 /// Messages of one channel never wait behind those of a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,6 +84,13 @@ pub enum Message {
     },
     /// The sender would leave the receiver's lane out of a proposal.
     LeavingOut,
+    /// The batches that the sender could vote for without fetching, for a leader who may have to take over the slot.
+    Holding {
+        slot: u64,
+        batches: Vec<ShortHash>,
+    },
+    /// Two proposals of one leader for one slot.
+    Equivocated(Box<[Value; 2]>),
 }
 
 #[derive(Debug, thiserror::Error)]

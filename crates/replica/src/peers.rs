@@ -30,7 +30,8 @@ impl Cost {
             Message::Batch(_) | Message::Handoff(_) | Message::Ping(_) | Message::HistoryRequest(_) => 1,
             Message::Spread(_) | Message::WantDirect { .. } | Message::LeavingOut => 1,
             Message::Edit(signed) => 1 + signed.approvals.len() as u64,
-            Message::Proposal(_) | Message::Testimony(_) | Message::Ask { .. } => 2,
+            Message::Proposal(_) | Message::Testimony(_) | Message::Ask { .. } | Message::Equivocated(_) => 2,
+            Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
             Message::WantProposal(_) | Message::WantBatches(_) | Message::WantSeals(_) | Message::Waiting { .. } => 5,
         })
     }

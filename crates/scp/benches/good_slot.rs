@@ -12,19 +12,26 @@ use trellis_quorum::{Fbas, NodeId, QuorumSet};
 use trellis_scp::{Config, Slot, Statement, Timing, Value};
 
 const VALUE: Value = Value([1; 32]);
-const TIMING: Timing =
-    Timing { first_round_ms: 600, round_increment_ms: 0, first_ballot_ms: 1000, ballot_increment_ms: 0, max_ms: 1000 };
+const TIMING: Timing = Timing {
+    led_rounds: 0,
+    first_round_ms: 600,
+    round_increment_ms: 0,
+    first_ballot_ms: 1000,
+    ballot_increment_ms: 0,
+    max_ms: 1000,
+};
 
-fn start(fbas: &Arc<Fbas>, node: NodeId, early_ballot: bool) -> Slot {
-    let mut slot = Slot::new(Config { fbas: fbas.clone(), node, voting: true, timing: TIMING, early_ballot }, 0);
+fn start(fbas: &Arc<Fbas>, node: NodeId, led_rounds: u32) -> Slot {
+    let mut slot =
+        Slot::new(Config { fbas: fbas.clone(), node, voting: true, timing: Timing { led_rounds, ..TIMING } }, 0);
     slot.set_leaders(fbas.nodes().iter().collect(), 0);
     slot.propose(VALUE);
     slot
 }
 
 /// All that the network says in a good slot, step by step, each step in a random order.
-fn transcript(fbas: &Arc<Fbas>, early_ballot: bool, rng: &mut ChaCha8Rng) -> Vec<(NodeId, Statement)> {
-    let mut slots: Vec<_> = fbas.nodes().iter().map(|node| (node, start(fbas, node, early_ballot))).collect();
+fn transcript(fbas: &Arc<Fbas>, led_rounds: u32, rng: &mut ChaCha8Rng) -> Vec<(NodeId, Statement)> {
+    let mut slots: Vec<_> = fbas.nodes().iter().map(|node| (node, start(fbas, node, led_rounds))).collect();
     let mut transcript = Vec::new();
     while slots.iter().any(|(_, slot)| slot.externalized().is_none()) {
         slots.shuffle(rng);
@@ -48,11 +55,11 @@ fn main() {
         vec![QuorumSet::nested((trusted.len() * 7).div_ceil(10), trusted); 3]
     });
     let fbas = Arc::new(Fbas::new(firms.collect()));
-    for early_ballot in [true, false] {
-        let transcript = transcript(&fbas, early_ballot, &mut rng);
+    for led_rounds in [6, 0] {
+        let transcript = transcript(&fbas, led_rounds, &mut rng);
         let started = Instant::now();
         for node in fbas.nodes().iter() {
-            let mut slot = start(&fbas, node, early_ballot);
+            let mut slot = start(&fbas, node, led_rounds);
             for (from, statement) in &transcript {
                 slot.receive(*from, statement).unwrap();
                 slot.advance(0);
@@ -61,6 +68,6 @@ fn main() {
             assert!(slot.decided_on_first_ballot());
         }
         let each = started.elapsed() / fbas.node_count() as u32;
-        println!("early ballot {early_ballot}: {} statements, {each:.2?} a slot", transcript.len());
+        println!("{led_rounds} led rounds: {} statements, {each:.2?} a slot", transcript.len());
     }
 }

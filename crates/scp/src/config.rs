@@ -11,13 +11,14 @@ pub struct Config {
     /// A node that does not vote follows in silence, and never counts itself toward a quorum.
     pub voting: bool,
     pub timing: Timing,
-    /// Opens ballot 1 on our first nomination vote instead of the first candidate: five message delays, not seven.
-    pub early_ballot: bool,
 }
 
 /// Timeouts grow by a fixed step with each round or counter, up to `max_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
+    /// For this many rounds, nodes take their ballot from the round's leader without waiting for a candidate: five
+    /// message delays, not seven. With 0 this is SCP as published.
+    pub led_rounds: u32,
     pub first_round_ms: u64,
     pub round_increment_ms: u64,
     pub first_ballot_ms: u64,

@@ -27,8 +27,6 @@ pub(crate) struct Nominating {
     rounds: Rounds,
     latest: BTreeMap<NodeId, Nomination>,
     support: BTreeMap<Value, Support>,
-    /// The counted nodes that have nominated anything.
-    heard: NodeSet,
     /// Values that we would accept if we had their bodies.
     awaited: BTreeSet<Value>,
     /// Values whose support or validity has changed since the rules last ran.
@@ -46,7 +44,6 @@ impl Nominating {
             rounds: Rounds::new(timing),
             latest: BTreeMap::new(),
             support: BTreeMap::new(),
-            heard: NodeSet::EMPTY,
             awaited: BTreeSet::new(),
             touched: BTreeSet::new(),
             stale: true,
@@ -60,16 +57,12 @@ impl Nominating {
         &self.own
     }
 
-    pub fn round(&self) -> u32 {
-        self.rounds.round()
+    pub fn rounds(&self) -> &Rounds {
+        &self.rounds
     }
 
     pub fn composite(&self) -> Option<Value> {
         self.candidates.last().copied()
-    }
-
-    pub fn deadline(&self) -> Option<u64> {
-        self.rounds.deadline().filter(|_| self.candidates.is_empty())
     }
 
     pub fn wants_proposal(&self, trust: &Trust) -> bool {
@@ -117,10 +110,17 @@ impl Nominating {
         }
     }
 
-    pub fn expire(&mut self, now_ms: u64) {
-        while self.deadline().is_some_and(|deadline| deadline <= now_ms) {
-            self.start_next_round();
-        }
+    pub fn start_next_round(&mut self) {
+        self.rounds.start_next();
+        self.paths.insert(Path::RoundAboveOne);
+        self.stale = true;
+    }
+
+    pub fn cut_round_short(&mut self) {
+        self.rounds.cut_short();
+        self.paths.insert(Path::RoundAboveOne);
+        self.paths.insert(Path::RoundCutShort);
+        self.stale = true;
     }
 
     pub fn run(&mut self, trust: &Trust, validated: &BTreeSet<Value>) {
@@ -132,7 +132,6 @@ impl Nominating {
             }
             if self.candidates.is_empty() {
                 self.echo_leaders(trust, validated);
-                self.cut_round_short(trust);
             }
         }
     }
@@ -143,21 +142,6 @@ impl Nominating {
         let next = favourites.find(|value| is_new(value) && validated.contains(value));
         if let Some(value) = next.filter(|_| self.own.voted.len() < MAX_NOMINATED) {
             self.vote(trust, value);
-        }
-    }
-
-    /// When those who back other values leave no quorum for ours, only another leader can help, so we call one now.
-    /// Liars alone cannot bring this about for an intact node.
-    fn cut_round_short(&mut self, trust: &Trust) {
-        let Some(value) = self.own.favourite() else { return };
-        if self.rounds.round() > 1 || self.rounds.next_leader().is_none() {
-            return;
-        }
-        let dissenters = self.heard - self.support_for(value).voted;
-        if !dissenters.is_empty() && !trust.is_quorum(&(trust.counted - dissenters), &NodeSet::EMPTY) {
-            self.paths.insert(Path::RoundCutShort);
-            self.rounds.cut_first_short();
-            self.start_next_round();
         }
     }
 
@@ -199,18 +183,11 @@ impl Nominating {
         self.stale = true;
     }
 
-    fn start_next_round(&mut self) {
-        self.rounds.start_next();
-        self.paths.insert(Path::RoundAboveOne);
-        self.stale = true;
-    }
-
     fn count(&mut self, trust: &Trust, node: NodeId, voted: &[Value], accepted: &[Value]) {
         if !trust.counted.contains(node) {
             return;
         }
         for value in voted.iter().chain(accepted) {
-            self.heard.insert(node);
             self.support.entry(*value).or_default().voted.insert(node);
             self.touched.insert(*value);
         }

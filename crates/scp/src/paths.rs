@@ -3,15 +3,18 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Path {
     RoundAboveOne,
-    /// Round 1 ended before its time, because the votes were split beyond repair.
+    /// A round ended before its time, because its ballot was lost.
     RoundCutShort,
     NominationAcceptedByBlockingSet,
     SeveralCandidates,
     CounterAboveOne,
     BallotTimedOut,
     CounterCaughtUp,
-    /// An early ballot was given up for the first candidate.
-    EarlyBallotDropped,
+    /// We named the ballot of a round above 1.
+    BallotLed,
+    LeaderFollowed,
+    /// A lost ballot was left for the value that is confirmed as prepared.
+    ReturnedToPrepared,
     PrepareAcceptedByBlockingSet,
     PreparedPrimeSet,
     CommitVoteAwaitedBody,
@@ -20,7 +23,7 @@ pub enum Path {
 }
 
 impl Path {
-    pub const ALL: [Path; 13] = [
+    pub const ALL: [Path; 15] = [
         Path::RoundAboveOne,
         Path::RoundCutShort,
         Path::NominationAcceptedByBlockingSet,
@@ -28,7 +31,9 @@ impl Path {
         Path::CounterAboveOne,
         Path::BallotTimedOut,
         Path::CounterCaughtUp,
-        Path::EarlyBallotDropped,
+        Path::BallotLed,
+        Path::LeaderFollowed,
+        Path::ReturnedToPrepared,
         Path::PrepareAcceptedByBlockingSet,
         Path::PreparedPrimeSet,
         Path::CommitVoteAwaitedBody,
@@ -45,7 +50,9 @@ impl Path {
             Path::CounterAboveOne => "ballot counter above 1",
             Path::BallotTimedOut => "ballot timed out",
             Path::CounterCaughtUp => "counter caught up with a blocking set",
-            Path::EarlyBallotDropped => "early ballot dropped",
+            Path::BallotLed => "later ballot named by its leader",
+            Path::ReturnedToPrepared => "lost ballot left for the prepared value",
+            Path::LeaderFollowed => "later leader's ballot followed",
             Path::PrepareAcceptedByBlockingSet => "prepare accepted by a blocking set",
             Path::PreparedPrimeSet => "two values accepted as prepared",
             Path::CommitVoteAwaitedBody => "commit vote awaited the body",

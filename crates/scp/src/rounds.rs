@@ -10,7 +10,7 @@ pub(crate) struct Rounds {
     schedule: Vec<NodeId>,
     round: u32,
     ends_ms: u64,
-    /// How much sooner every later round ends, because the first was cut short.
+    /// How much sooner every later round ends, because earlier ones were cut short.
     saved_ms: u64,
     /// Everyone who has led so far (L), earliest first.
     leaders: Vec<NodeId>,
@@ -36,6 +36,10 @@ impl Rounds {
         &self.leaders
     }
 
+    pub fn schedule(&self) -> &[NodeId] {
+        &self.schedule
+    }
+
     pub fn next_leader(&self) -> Option<NodeId> {
         self.schedule.get(self.round as usize).copied()
     }
@@ -52,11 +56,13 @@ impl Rounds {
         self.admit_leaders();
     }
 
-    /// Ends the first round early. A split shows about halfway through it, so the rounds after it move up by that
-    /// much: by a fixed time, which keeps nodes in step.
-    pub fn cut_first_short(&mut self) {
-        self.saved_ms = self.timing.round_ms(1) / 2;
-        self.ends_ms -= self.saved_ms;
+    /// Ends a round early. A split shows about halfway through it, so the rounds after it move up by that much: by a
+    /// fixed time, which keeps nodes in step.
+    pub fn cut_short(&mut self) {
+        let saved_ms = self.timing.round_ms(self.round) / 2;
+        self.saved_ms += saved_ms;
+        self.ends_ms = self.ends_ms.saturating_sub(saved_ms);
+        self.start_next();
     }
 
     fn admit_leaders(&mut self) {

@@ -26,7 +26,7 @@ pub struct Saved {
 #[derive(Clone, Debug)]
 pub struct Slot {
     trust: Trust,
-    early_ballot: bool,
+    led_rounds: u32,
     validated: BTreeSet<Value>,
     nominating: Nominating,
     balloting: Balloting,
@@ -43,7 +43,7 @@ impl Slot {
     pub fn restore(config: Config, saved: Saved, now_ms: u64) -> Slot {
         let trust = Trust::new(&config);
         Slot {
-            early_ballot: config.early_ballot,
+            led_rounds: config.timing.led_rounds,
             validated: BTreeSet::new(),
             nominating: Nominating::new(&trust, config.timing, saved.statement.nomination.clone().unwrap_or_default()),
             balloting: Balloting::new(&trust, config.timing, &saved, now_ms),
@@ -72,6 +72,7 @@ impl Slot {
         }
         if let Some(ballot) = statement.ballot {
             self.balloting.record(&self.trust, from, ballot);
+            self.balloting.note_shown(from, ballot);
         }
         Ok(())
     }
@@ -86,17 +87,18 @@ impl Slot {
 
     /// Whether we lead, and have no value to back yet.
     pub fn wants_proposal(&self) -> bool {
+        let to_nominate = self.nominating.wants_proposal(&self.trust) && !self.balloting.first_ballot_is_winning();
         self.trust.voting
-            && self.nominating.wants_proposal(&self.trust)
-            && !self.balloting.first_ballot_is_winning()
             && !self.is_over()
+            && (to_nominate || self.balloting.wants_proposal(&self.trust, &self.validated))
     }
 
-    /// Votes for our own, validated value, unless we have come to back another in the meantime.
+    /// Backs our own, validated value, unless we have come to back another in the meantime.
     pub fn propose(&mut self, value: Value) {
         self.validated(value);
         if !self.is_over() {
             self.nominating.propose(&self.trust, value);
+            self.balloting.set_proposal(value);
         }
     }
 
@@ -104,28 +106,51 @@ impl Slot {
     pub fn advance(&mut self, now_ms: u64) {
         self.run_rules(now_ms);
         if self.next_deadline().is_some_and(|deadline| deadline <= now_ms) {
-            self.nominating.expire(now_ms);
+            while self.round_deadline().is_some_and(|deadline| deadline <= now_ms) {
+                self.nominating.start_next_round();
+            }
             self.balloting.expire(&self.trust, now_ms);
             self.run_rules(now_ms);
         }
     }
 
     fn run_rules(&mut self, now_ms: u64) {
-        if self.is_over() {
-            return;
-        }
-        self.nominating.run(&self.trust, &self.validated);
-        let mut overtaken = false;
-        if let Some(composite) = self.nominating.composite() {
-            overtaken = self.balloting.set_composite(&self.trust, composite);
-        } else if let Some(value) = self.nominating.own().favourite().filter(|_| self.early_ballot) {
-            self.balloting.open(&self.trust, value);
-        }
-        self.balloting.run(&self.trust, &self.validated, now_ms);
-        if overtaken && self.early_ballot {
-            self.balloting.drop_early_ballot(&self.trust, now_ms);
+        while !self.is_over() {
+            self.nominating.run(&self.trust, &self.validated);
+            let (composite, rounds) = (self.nominating.composite(), self.nominating.rounds());
+            composite.into_iter().for_each(|value| self.balloting.set_composite(value));
+            self.balloting.set_round(rounds.round(), rounds.schedule());
+            // A later leader's ballot goes before opening the first.
+            if rounds.round() > 1 && self.led_rounds > 1 {
+                self.balloting.run(&self.trust, &self.validated, now_ms);
+            }
+            if let Some(value) = composite.or(self.nominating.own().favourite().filter(|_| self.led_rounds > 0)) {
+                self.balloting.open(&self.trust, value);
+            }
             self.balloting.run(&self.trust, &self.validated, now_ms);
+            // Only another leader can help a lost ballot. Liars alone cannot make an intact node lose one.
+            let is_its_round = self.round() <= self.balloting.counter();
+            if !(is_its_round && self.has_led_round_left() && self.balloting.is_lost(&self.trust)) {
+                return;
+            }
+            self.nominating.cut_round_short();
         }
+    }
+
+    fn has_led_round_left(&self) -> bool {
+        self.round() < self.led_rounds && self.nominating.rounds().next_leader().is_some()
+    }
+
+    /// Rounds go on while nomination could use another leader, or our ballot may yet need one.
+    fn round_deadline(&self) -> Option<u64> {
+        let for_ballots = || self.has_led_round_left() && !self.balloting.is_on_its_way(&self.trust);
+        let goes_on = !self.is_over() && (self.nominating.composite().is_none() || for_ballots());
+        self.nominating.rounds().deadline().filter(|_| goes_on)
+    }
+
+    /// Whether we have no ballot, or have given up on ours.
+    pub fn needs_a_leader(&self) -> bool {
+        self.balloting.needs_a_leader(&self.trust)
     }
 
     /// Our statement, if it has changed since it was last taken. While ballot 1 is winning, news of nomination is not
@@ -146,17 +171,17 @@ impl Slot {
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
-        let round = self.nominating.deadline().filter(|_| !self.is_over());
-        round.into_iter().chain(self.balloting.deadline()).min()
+        self.round_deadline().into_iter().chain(self.balloting.deadline()).min()
     }
 
-    /// The values whose bodies we lack and could use, most pressing first. A liar that leads adds one at most.
+    /// The values whose bodies we lack and could use, most pressing first. A liar that leads adds two at most.
     pub fn wanted(&self) -> Vec<Value> {
         let ballots = self.balloting.ballot().into_iter();
         let prepared = self.balloting.confirmed_prepared().filter(|_| self.phase() == Phase::Prepare);
+        let offered = self.balloting.offered(&self.trust);
         let nominated = self.nominating.wanted().filter(|_| !self.is_over());
         let mut wanted = Vec::new();
-        for value in ballots.chain(prepared).map(|ballot| ballot.value).chain(nominated) {
+        for value in ballots.chain(prepared).map(|ballot| ballot.value).chain(offered).chain(nominated) {
             if !self.validated.contains(&value) && !wanted.contains(&value) {
                 wanted.push(value);
             }
@@ -173,7 +198,7 @@ impl Slot {
     }
 
     pub fn round(&self) -> u32 {
-        self.nominating.round()
+        self.nominating.rounds().round()
     }
 
     /// The current ballot's counter: 0 before the first, and the lowest that was committed once the slot is over.

@@ -15,6 +15,7 @@ pub fn tuned(changes: &[String]) -> anyhow::Result<Tuning> {
 
 fn set(tuning: &mut Tuning, key: &str, value: &str) -> anyhow::Result<()> {
     match key {
+        "led_rounds" => tuning.timing.led_rounds = value.parse()?,
         "first_round_ms" => tuning.timing.first_round_ms = value.parse()?,
         "round_increment_ms" => tuning.timing.round_increment_ms = value.parse()?,
         "first_ballot_ms" => tuning.timing.first_ballot_ms = value.parse()?,

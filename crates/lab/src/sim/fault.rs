@@ -66,6 +66,8 @@ pub enum Aftermath {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Topic {
     Batches,
+    /// Requests for batches. To lose them all is as if the batches were too large to fetch in time.
+    Fetches,
     Proposals,
     AcceptedPrepares,
     CommitVotes,
@@ -80,6 +82,7 @@ impl Topic {
     pub fn covers(self, message: &Message) -> bool {
         match (self, message) {
             (Topic::Batches, Message::Batch(_) | Message::Spread(_) | Message::Handoff(_))
+            | (Topic::Fetches, Message::WantBatches(_))
             | (Topic::Proposals, Message::Proposal(_))
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
             | (Topic::Testimonies, Message::Testimony(_))

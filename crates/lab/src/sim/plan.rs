@@ -147,6 +147,8 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         let (round_increment_ms, ballot_increment_ms) = (dice.spread(50..=300), dice.spread(100..=500));
         tuning.timing =
             Timing { first_round_ms, first_ballot_ms, round_increment_ms, ballot_increment_ms, ..tuning.timing };
+        // With fewer led rounds, more slots fall back on nomination and the timers.
+        tuning.timing.led_rounds = dice.one_of([1, 2, tuning.timing.led_rounds, tuning.timing.led_rounds]);
     }
     tuning
 }

@@ -11,6 +11,7 @@ mod laggards_come_back;
 mod left_out_lanes_say_so;
 mod liars_achieve_nothing;
 mod liars_cannot_spend_what_others_need;
+mod liars_cost_a_round_or_two;
 mod lost_memory_is_fenced;
 mod members_change_under_faults;
 mod old_maps_strand_nobody;

@@ -3,6 +3,8 @@
 //! We vote for a value only when its proposal and every batch are in our log, and synced. So whatever a quorum votes
 //! for, some honest node can still supply after any power cut.
 
+use std::collections::BTreeMap;
+
 use trellis_ledger::{Batch, Hash, Ledger, Proposal, PublicKey, Value};
 
 use super::OpenSlot;
@@ -44,6 +46,18 @@ pub(super) struct Fetch {
 impl OpenSlot {
     pub(super) fn proposals_by(&self, proposer: &PublicKey) -> usize {
         self.bodies.values().filter(|body| body.proposal.value.proposer == *proposer).count()
+    }
+
+    /// Two values of each proposer that has shown us more than one.
+    pub(super) fn rival_proposals(&self) -> Vec<[Value; 2]> {
+        let mut first_of = BTreeMap::new();
+        let values = self.bodies.values().map(|body| &body.proposal.value);
+        values.filter_map(|value| Some([first_of.insert(value.proposer, value)?.clone(), value.clone()])).collect()
+    }
+
+    /// The batches of every proposal, whether it won or not.
+    pub fn listed_batches(&self) -> impl Iterator<Item = &Hash> {
+        self.bodies.values().flat_map(|body| &body.proposal.manifest)
     }
 
     pub fn is_fetching(&self, value: &Value) -> bool {
@@ -195,6 +209,14 @@ impl Replica {
             .filter(|envelope| envelope.statement.values().any(|named| named.0 == value.0));
         let mut holders: Vec<PublicKey> =
             voters.map(|envelope| envelope.node).chain(self.peers.keys_at_least(self.open.sequence)).collect();
+        // While few have voted, they may all be liars but the proposer.
+        let proposer = self.open.bodies.get(value).map(|body| body.proposal.value.proposer);
+        let known = holders.iter().filter_map(|holder| self.seat.roster.id(holder)).collect();
+        if let Some(proposer) = proposer.filter(|it| attempt == 1 && holders.contains(it))
+            && !self.seat.is_blocking(&known)
+        {
+            holders = vec![proposer];
+        }
         // A voter that we hear only through a relay cannot hear us either, though its link may look up.
         let heard = self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS));
         holders.retain(|holder| self.seat.roster.id(holder).is_none_or(|node| heard.contains(node)));

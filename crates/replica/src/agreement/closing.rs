@@ -16,8 +16,6 @@ pub(crate) const SHORTEST_LEDGER_MS: u64 = 10;
 const LONGEST_WAY_MS: u64 = 1_000;
 /// Clocks that differ by less than this are all believed, so that lanes can tell when a leader will propose.
 const USUAL_SKEW_MS: u64 = 200;
-/// A batch that we have held this long before a proposal came should have reached its leader too.
-const SURELY_ARRIVED_MS: u64 = 1_000;
 
 /// All that applying the decided value needs.
 pub(super) struct Decided {
@@ -55,7 +53,7 @@ impl Replica {
         self.counters.first_ballot_ledgers += u64::from(self.open.scp.decided_on_first_ballot());
         self.log_if_slow(now, &ledger, arrived_ms);
         self.judge_leaders(&ledger, arrived_ms);
-        let withholders = self.find_withholders(&ledger);
+        let withholders = self.find_withholders(ledger.header.sequence);
         self.pool.judge_lanes(withholders);
         self.can_lead = self.open.voting;
         self.append(now, ledger, applied, Some(arrived_ms))?;
@@ -82,52 +80,6 @@ impl Replica {
                 "a slow slot"
             );
         }
-    }
-
-    fn judge_leaders(&mut self, ledger: &Ledger, arrived_ms: u64) {
-        let (sequence, winner) = (ledger.header.sequence, ledger.proposal.value.proposer);
-        let (first, first_key) = (self.open.leaders[0], self.key_of(self.open.leaders[0]));
-        // If the winner was on time, it was first for the others, and the fault is in our own view.
-        let late = arrived_ms >= self.open.due_ms + self.config.tuning.timing.first_round_ms / 2;
-        if first_key != winner && late && self.fit_leaders().contains(first) {
-            self.bench.add(first_key, sequence, "it missed its turn to lead");
-        }
-        if self.left_out_too_much(ledger, arrived_ms) {
-            self.bench.add(winner, sequence, "its ledger left out most of what was waiting");
-        } else if self.open.proposals_by(&winner) == 1 {
-            self.bench.pardon(&winner);
-        }
-        for proposer in self.open.bodies.values().map(|body| body.proposal.value.proposer) {
-            // No accident does this, so the rest of its firm would most likely do the same in their turns.
-            if let Some(liar) = self.seat.roster.id(&proposer).filter(|_| self.open.proposals_by(&proposer) > 1) {
-                for colleague in self.seat.roster.firm(liar).validators() {
-                    self.bench.add(colleague.key, sequence, "its firm made two proposals for one slot");
-                }
-            }
-        }
-        self.bench.keep_at_most(self.seat.roster.validators().len() / 2, sequence);
-    }
-
-    /// The leader's own firm counts for nothing, or it could pad its ledger. Nor do the firms that had most left out,
-    /// as many as may be lying, since a liar can send its batches to everyone but the leader.
-    fn left_out_too_much(&self, ledger: &Ledger, arrived_ms: u64) -> bool {
-        let (roster, charter) = (&self.seat.roster, &self.genesis.charter);
-        let firm_of = |key: &PublicKey| roster.id(key).map(|node| roster.firm_index(node));
-        let leading = firm_of(&ledger.proposal.value.proposer);
-        let by_firm = |batches: &mut dyn Iterator<Item = &Batch>| {
-            let mut bytes = vec![0; roster.map().firms.len()];
-            for batch in batches {
-                if let Some(firm) = firm_of(&batch.lane()).filter(|firm| Some(*firm) != leading) {
-                    bytes[firm] += batch.size() as u64;
-                }
-            }
-            bytes
-        };
-        let taken: u64 = by_firm(&mut ledger.batches.iter()).iter().sum();
-        let mut overlooked = by_firm(&mut self.pool.overlooked(ledger, arrived_ms.saturating_sub(SURELY_ARRIVED_MS)));
-        overlooked.sort_unstable();
-        let surely: u64 = overlooked.iter().rev().skip(charter.safety_margin.max(1) as usize).sum();
-        surely > taken && taken < charter.max_firm_bytes / 2
     }
 
     /// Takes in a ledger that `state` has just applied, agreed or fetched, and opens the next slot.

@@ -3,9 +3,7 @@
 //! Every node draws the same schedule from the trust map, and then moves to the back those who would waste a round.
 //! It judges that from what it sees for itself, so no leader can mark another as absent.
 
-use std::collections::BTreeMap;
-
-use trellis_ledger::{Domain, Hash, PublicKey};
+use trellis_ledger::{Domain, Hash};
 use trellis_quorum::{NodeId, NodeSet};
 
 use crate::dice::first_word;
@@ -13,9 +11,6 @@ use crate::seat::Seat;
 use crate::{Message, Now, Replica};
 
 const SCHEDULE: Domain = Domain::new("trellis/leaders");
-/// For how many slots a leader is passed over after its first failure. Each further one makes it four times as many.
-const FIRST_BENCH_SLOTS: u64 = 64;
-const LONGEST_BENCH_SLOTS: u64 = 4_096;
 const PING_AHEAD_MS: u64 = 1_000;
 
 /// Firms are drawn by how many firms trust them, so running more validators wins a firm no more turns. Nothing that a
@@ -36,44 +31,6 @@ pub(super) fn schedule(network: &Hash, sequence: u64, seat: &Seat) -> Vec<NodeId
     // Each firm has a turn before any has a second, since a firm's validators tend to fail together.
     turns.sort_unstable();
     turns.into_iter().map(|(_, _, node)| node).collect()
-}
-
-/// Leaders that looked present, and then failed their turn.
-#[derive(Default)]
-pub(crate) struct Bench(BTreeMap<PublicKey, Sentence>);
-
-struct Sentence {
-    until: u64,
-    slots: u64,
-    why: &'static str,
-}
-
-impl Bench {
-    pub(super) fn add(&mut self, leader: PublicKey, sequence: u64, why: &'static str) {
-        let slots = match self.0.get(&leader) {
-            Some(served) if served.until <= sequence => (4 * served.slots).min(LONGEST_BENCH_SLOTS),
-            Some(_) => return,
-            None => FIRST_BENCH_SLOTS,
-        };
-        tracing::info!(%leader, slots, "passing over a leader: {why}");
-        self.0.insert(leader, Sentence { until: sequence + slots, slots, why });
-    }
-
-    /// A leader whose value won was followed by a quorum. Pardoning it brings our view back in line with theirs.
-    pub(super) fn pardon(&mut self, leader: &PublicKey) {
-        self.0.remove(leader);
-    }
-
-    /// Lets off those whose time is nearest its end. A liar who got every honest leader benched would lead every slot.
-    pub(super) fn keep_at_most(&mut self, most: usize, sequence: u64) {
-        let mut serving: Vec<&mut Sentence> = self.0.values_mut().filter(|it| it.until > sequence).collect();
-        serving.sort_by_key(|sentence| sentence.until);
-        serving.into_iter().rev().skip(most).for_each(|sentence| sentence.until = sequence);
-    }
-
-    pub fn benched(&self, sequence: u64) -> impl Iterator<Item = (&PublicKey, &'static str)> {
-        self.0.iter().filter(move |(_, sentence)| sentence.until > sequence).map(|(key, sentence)| (key, sentence.why))
-    }
 }
 
 impl Replica {

@@ -18,7 +18,7 @@ impl Replica {
         }
         self.cut(now)?;
         self.pool.authenticate(&self.network);
-        let manifest = self.pool.choose(&self.state, &self.genesis.charter, self.dice.roll());
+        let manifest = self.pool.choose(&self.state, &self.genesis.charter, &self.scarce_from(), self.dice.roll());
         let close_time_ms = now.wall_ms.max(self.state.tip().close_time_ms.saturating_add(1));
         let proposal = Proposal::sign(&self.config.key, self.state.tip(), close_time_ms, manifest);
         let value = proposal.value.hash();

@@ -4,6 +4,7 @@
 //! already holds the batches, syncs them, and votes. SCP externalizes the proposal's hash; the node applies the ledger,
 //! syncs it, answers its clients and sends everyone its seal.
 
+mod bench;
 mod bodies;
 mod closing;
 mod leaders;
@@ -14,8 +15,8 @@ mod seal_book;
 mod sealing;
 mod statements;
 
+pub(crate) use bench::Bench;
 pub(crate) use closing::SHORTEST_LEDGER_MS;
-pub(crate) use leaders::Bench;
 pub(crate) use open_slot::OpenSlot;
 pub(crate) use relays::Relays;
 pub(crate) use seal_book::SealBook;

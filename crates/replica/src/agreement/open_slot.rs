@@ -8,7 +8,7 @@ use trellis_scp::Slot;
 
 use super::bodies::{Body, Fetch};
 use super::leaders;
-use crate::lanes::LastCall;
+use crate::lanes::{Holdings, LastCall};
 use crate::seat::Seat;
 use crate::{Halt, Message, Now, Replica, Tuning};
 
@@ -37,6 +37,7 @@ pub(crate) struct OpenSlot {
     pub(super) pinged: bool,
     /// The last proposal that our lane cut a batch for.
     pub last_call: Option<LastCall>,
+    pub holdings: Holdings,
     /// How often we have said that we are waiting, and when last.
     pub(super) reminders: u32,
     pub(super) reminded_ms: u64,
@@ -65,6 +66,7 @@ impl OpenSlot {
             hurried: false,
             pinged: false,
             last_call: None,
+            holdings: Holdings::default(),
             reminders: 0,
             reminded_ms: 0,
         }
@@ -76,7 +78,7 @@ impl OpenSlot {
 
     /// Whether the first leader or the first ballot has failed.
     pub(super) fn is_troubled(&self) -> bool {
-        self.reminders > 0 || self.scp.counter() > 1 || (self.scp.round() > 1 && !self.scp.decided_on_first_ballot())
+        self.reminders > 0 || self.scp.counter() > 1 || (self.scp.round() > 1 && self.scp.needs_a_leader())
     }
 }
 
@@ -87,7 +89,6 @@ fn scp_config(seat: &Seat, tuning: &Tuning, voting: bool) -> trellis_scp::Config
         node: seat.me.unwrap_or(NodeId(0)),
         voting,
         timing: tuning.timing,
-        early_ballot: true,
     }
 }
 
@@ -115,6 +116,7 @@ impl Replica {
         if let Some(deadline) = self.open.scp.next_deadline() {
             self.wake_at(deadline);
         }
+        self.tell_holdings();
         let decided = self.decided_body();
         // A seal says all that EXTERNALIZE would, so a node that can close at once saves a signature, a sync and a
         // round of messages. Its journal must already hold its acceptance of the commit.

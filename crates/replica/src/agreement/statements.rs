@@ -66,7 +66,9 @@ impl Replica {
         let envelope = Envelope::sign(&self.network, &self.config.key, slot, serial, saved.statement.clone());
         // Anyone may be following us as a leader: on our first word after proposing, or in a later round.
         let announcing = self.open.proposed.is_some() && !std::mem::replace(&mut self.open.announced, true);
-        let to = if announcing || self.open.is_troubled() { self.peers.linked() } else { self.seat.audience };
+        let leads =
+            self.open.leaders.iter().take(self.open.scp.round() as usize).skip(1).any(|it| Some(*it) == self.seat.me);
+        let to = if announcing || leads || self.open.is_troubled() { self.peers.linked() } else { self.seat.audience };
         self.send_to(to, Message::Statement(envelope.clone()));
         self.memory.record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));
         self.counters.statements_signed += 1;

@@ -2,17 +2,20 @@
 //! firm that can use one.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
-use trellis_ledger::{Batch, Charter, Hash, MAX_MANIFEST_BATCHES, State};
+use trellis_ledger::{Batch, Charter, Hash, MAX_MANIFEST_BATCHES, PublicKey, State};
 
 use super::Pool;
 use super::pool::weight;
 
 impl Pool {
-    /// `luck` breaks ties, so that no firm always goes last.
-    pub fn choose(&self, state: &State, charter: &Charter, luck: u64) -> Vec<Hash> {
+    /// A lane in `stops` is taken only below that number. `luck` breaks ties, so that no firm always goes last.
+    pub fn choose(&self, state: &State, charter: &Charter, stops: &BTreeMap<PublicKey, u64>, luck: u64) -> Vec<Hash> {
         let mut queues = self.queues_by_firm(state);
+        for queue in &mut queues {
+            queue.retain(|batch| stops.get(&batch.lane()).is_none_or(|stop| batch.number() < *stop));
+        }
         let firms = queues.len();
         let turn = |firm: usize| (firm + luck as usize % firms) % firms;
         let mut least_served: BinaryHeap<_> = (0..firms).map(|firm| Reverse((0, turn(firm), firm))).collect();

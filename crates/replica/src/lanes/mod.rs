@@ -2,6 +2,7 @@
 
 mod fair_share;
 mod funding;
+mod holdings;
 mod own_lane;
 mod pool;
 mod receiving;
@@ -9,6 +10,8 @@ mod spreading;
 mod standing;
 
 pub use funding::mark_funded;
+pub(crate) use holdings::Holdings;
+pub use holdings::ShortHash;
 pub(crate) use own_lane::{Lane, LastCall};
 pub(crate) use pool::Pool;
 pub(crate) use spreading::Spreading;

@@ -140,10 +140,10 @@ impl Pool {
         }
     }
 
-    /// The lanes that have a batch in `ledger` that came only because we asked for it.
-    pub(super) fn undelivered_lanes(&self, ledger: &Ledger) -> BTreeSet<PublicKey> {
-        let undelivered = |batch: &&Batch| self.held.get(&batch.hash()).is_some_and(|held| held.delivered_ms.is_none());
-        ledger.batches.iter().filter(undelivered).map(Batch::lane).collect()
+    /// The lanes of those `listed` batches that came only because we asked for them.
+    pub(super) fn undelivered_lanes<'a>(&self, listed: impl Iterator<Item = &'a Hash>) -> BTreeSet<PublicKey> {
+        let undelivered = listed.filter_map(|hash| self.held.get(hash)).filter(|held| held.delivered_ms.is_none());
+        undelivered.map(|held| held.batch.lane()).collect()
     }
 
     /// After each ledger, strikes `withholders` and each lane that carried a bad signature.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::{Batch, Ledger, PublicKey};
+use trellis_ledger::{Batch, PublicKey};
 use trellis_quorum::NodeSet;
 
 use crate::peers::Cost;
@@ -104,14 +104,13 @@ impl Replica {
         }
     }
 
-    /// The lanes that kept a batch of `ledger` from us, where no go-between can be to blame. Where one could be, this
+    /// The lanes that kept a batch that was proposed in this slot from us, where no go-between can be to blame. Where one could be, this
     /// asks the author to go around it.
-    pub(crate) fn find_withholders(&mut self, ledger: &Ledger) -> BTreeSet<PublicKey> {
-        let sequence = ledger.header.sequence;
+    pub(crate) fn find_withholders(&mut self, sequence: u64) -> BTreeSet<PublicKey> {
         self.spreading.owed.retain(|_, until| *until > sequence);
         self.spreading.asked.retain(|_, since| *since + DIRECT_LEDGERS > sequence);
         self.spreading.missed.retain(|_, last| *last + MISSES_APART_LEDGERS >= sequence);
-        let mut lanes = self.pool.undelivered_lanes(ledger);
+        let mut lanes = self.pool.undelivered_lanes(self.open.listed_batches());
         lanes.retain(|lane| self.peers.is_linked(lane));
         if self.seat.colleagues.len() > 1 {
             lanes.retain(|lane| self.insist(*lane, sequence));

@@ -1,9 +1,9 @@
 //! Leaving a ballot for a higher counter, in step with the others.
 
-use super::{Balloting, Phase};
+use super::{Balloting, Phase, opening};
 use crate::BallotStatement::{Confirm, Externalize, Prepare};
 use crate::trust::Trust;
-use crate::{Ballot, BallotStatement, INFINITY, Path};
+use crate::{Ballot, BallotStatement, INFINITY, Path, Value};
 
 const FIRST_CEILING: u32 = 1000;
 
@@ -26,12 +26,19 @@ impl Ceiling {
 }
 
 impl Balloting {
-    /// Moves to the lowest counter at which those ahead of us no longer block us.
-    pub(super) fn catch_up(&mut self, trust: &Trust, now_ms: u64) -> Option<BallotStatement> {
+    /// The lowest counter at which those ahead of us no longer block us, if they do now.
+    pub(super) fn counter_of_blockers(&self, trust: &Trust) -> Option<u32> {
         let reached_by_blockers =
             |counter: &u32| trust.is_blocking(&self.tally.who(|s| s.ballot().counter >= *counter));
-        let ahead = self.tally.counters_above(self.counter()).into_iter().rev();
-        let next = self.bumped(ahead.take_while(reached_by_blockers).last()?, now_ms)?;
+        self.tally.counters_above(self.counter()).into_iter().rev().take_while(reached_by_blockers).last()
+    }
+
+    pub(super) fn catch_up(&mut self, trust: &Trust, now_ms: u64) -> Option<BallotStatement> {
+        // To come to a led ballot with a value of our own choice would spoil it. We wait for its leader's word, or
+        // for our timer.
+        let has_choice = self.phase() == Phase::Prepare && self.confirmed_prepared.is_none();
+        let counter = self.counter_of_blockers(trust).filter(|counter| !(has_choice && self.is_led(*counter)))?;
+        let next = self.bumped(counter, None, now_ms)?;
         self.paths.insert(Path::CounterCaughtUp);
         Some(next)
     }
@@ -54,17 +61,8 @@ impl Balloting {
         }
     }
 
-    /// Call this when the first candidate appears. Had our quorum all opened ballot 1 on that value, the statements
-    /// that confirmed it would have confirmed the ballot too. If they did not, we do not wait for the timer.
-    pub fn drop_early_ballot(&mut self, trust: &Trust, now_ms: u64) {
-        if self.phase() == Phase::Prepare && self.confirmed_prepared.is_none() {
-            self.paths.insert(Path::EarlyBallotDropped);
-            self.bump(trust, now_ms);
-        }
-    }
-
     pub(super) fn bump(&mut self, trust: &Trust, now_ms: u64) {
-        match self.bumped(self.counter().saturating_add(1), now_ms) {
+        match self.bumped(self.counter_after_timeout(), None, now_ms) {
             Some(next) => self.say(trust, next),
             // At the ceiling: the next run of the rules sets the timer again.
             None => self.stale = true,
@@ -72,13 +70,13 @@ impl Balloting {
     }
 
     /// Our statement at `counter`, or as near to it as the ceiling allows, if that is a step up.
-    fn bumped(&self, counter: u32, now_ms: u64) -> Option<BallotStatement> {
+    pub(super) fn bumped(&self, counter: u32, offered: Option<Value>, now_ms: u64) -> Option<BallotStatement> {
         let counter = Some(counter.min(self.ceiling.at(now_ms))).filter(|counter| *counter > self.counter())?;
-        let mut next = self.own?;
+        let mut next = self.own.or(offered.map(opening))?;
         match &mut next {
             Prepare { ballot, high_counter, .. } => {
                 let high = self.confirmed_prepared;
-                let value = high.map(|high| high.value).or(self.composite).unwrap_or(ballot.value);
+                let value = high.map(|high| high.value).or(offered).or(self.composite).unwrap_or(ballot.value);
                 *ballot = Ballot { counter, value };
                 *high_counter = high.map_or(0, |high| high.counter);
             }

@@ -5,6 +5,7 @@ mod counter;
 #[cfg(test)]
 mod model_check;
 mod prepare;
+mod succession;
 mod tally;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use crate::BallotStatement::{Confirm, Externalize, Prepare};
 use crate::trust::Trust;
 use crate::{Ballot, BallotStatement, INFINITY, Path, Paths, Saved, Timing, Value};
 use counter::Ceiling;
+use succession::Succession;
 use tally::Tally;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,6 +48,7 @@ pub(crate) struct Balloting {
     /// Nomination's choice, which later ballots take until one is confirmed as prepared.
     composite: Option<Value>,
     tally: Tally,
+    succession: Succession,
     timing: Timing,
     /// When the current counter times out. It is set once a quorum has reached that counter.
     deadline: Option<u64>,
@@ -64,6 +67,7 @@ impl Balloting {
             confirmed_prepared: saved.confirmed_prepared,
             composite: None,
             tally: Tally::default(),
+            succession: Succession::default(),
             timing,
             deadline: None,
             ceiling: Ceiling::new(counter, now_ms),
@@ -145,11 +149,8 @@ impl Balloting {
         }
     }
 
-    /// Returns whether this is the first composite, and finds a ballot that was opened without it.
-    pub fn set_composite(&mut self, trust: &Trust, value: Value) -> bool {
-        let overtakes = self.composite.replace(value).is_none() && self.own.is_some();
-        self.open(trust, value);
-        overtakes
+    pub fn set_composite(&mut self, value: Value) {
+        self.composite = Some(value);
     }
 
     /// Applies the first rule that has something to say, until none has.
@@ -162,6 +163,7 @@ impl Balloting {
             .or_else(|| self.confirm_prepared(trust, validated))
             .or_else(|| self.accept_commit(trust))
             .or_else(|| self.confirm_commit(trust))
+            .or_else(|| self.follow_or_lead(trust, validated, now_ms))
             .or_else(|| self.catch_up(trust, now_ms))
         {
             self.say(trust, next);

@@ -7,7 +7,7 @@ use trellis_scp::{Path, Paths, Statement};
 
 use crate::graphs::{self, Graph};
 use crate::liars::lie;
-use crate::network::{Event, INVALID, Network};
+use crate::network::{Event, INVALID, Network, TIMING};
 
 const TIME_TO_RECOVER_MS: u64 = 60_000;
 
@@ -20,7 +20,7 @@ fn run(graph: &Graph, seed: u64) -> Network {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut leaders: Vec<_> = graph.fbas.nodes().iter().collect();
     leaders.shuffle(&mut rng);
-    let mut network = Network::new(graph, rng.random(), leaders, rng.random());
+    let mut network = Network::new(graph, rng.random_range(0..=TIMING.led_rounds), leaders, rng.random());
     let (honest, restart_chance) = (network.ids(), *[0.0, 0.02, 0.1].choose(&mut rng).unwrap());
     let flattery = *[0.3, 0.8, 1.0].choose(&mut rng).unwrap();
     for _ in 0..rng.random_range(0..300) {

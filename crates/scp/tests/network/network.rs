@@ -11,6 +11,7 @@ use trellis_scp::{Config, Nomination, Paths, Saved, Slot, Statement, Timing, Val
 use crate::graphs::Graph;
 
 pub const TIMING: Timing = Timing {
+    led_rounds: 4,
     first_round_ms: 600,
     round_increment_ms: 200,
     first_ballot_ms: 1000,
@@ -56,10 +57,10 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(graph: &Graph, early_ballot: bool, leaders: Vec<NodeId>, seed: u64) -> Network {
+    pub fn new(graph: &Graph, led_rounds: u32, leaders: Vec<NodeId>, seed: u64) -> Network {
         let fbas = Arc::new(graph.fbas.clone());
         let node = |id| {
-            let config = Config { fbas: fbas.clone(), node: id, voting: true, timing: TIMING, early_ballot };
+            let config = Config { fbas: fbas.clone(), node: id, voting: true, timing: Timing { led_rounds, ..TIMING } };
             let mut slot = Slot::new(config.clone(), 0);
             slot.set_leaders(leaders.clone(), 0);
             (id, Node { slot, history: Vec::new(), decided_ms: None, config, fetching: Vec::new(), alarm_ms: None })

@@ -1,5 +1,3 @@
-use trellis_scp::Path;
-
 use crate::node::{Node, early};
 
 #[test]
@@ -7,23 +5,6 @@ fn the_first_vote_opens_the_ballot_and_later_votes_leave_it() {
     let mut node = Node::new(early()).led_by(&[1, 2]);
     node.hears(&[1], "NOMINATE x").says("NOMINATE x + PREPARE 1x");
     node.hears(&[2], "NOMINATE y").is_quiet().times_out().says("NOMINATE xy + PREPARE 1x");
-}
-
-#[test]
-fn an_equivocating_leader_costs_no_timeout() {
-    let mut node = Node::new(early()).led_by(&[4, 1]);
-    node.hears(&[4], "NOMINATE y + PREPARE 1y").says("NOMINATE y + PREPARE 1y");
-    node.hears(&[1, 2], "NOMINATE x + PREPARE 1x").says("NOMINATE yx + PREPARE 1y");
-    node.hears(&[3], "NOMINATE yx + PREPARE 1y").says("NOMINATE yx/x + PREPARE 1y");
-    node.hears(&[1, 2], "NOMINATE x/x").hears(&[3], "NOMINATE yx/x").says("NOMINATE yx/x + PREPARE 2x");
-    node.took(&[Path::RoundAboveOne, Path::RoundCutShort, Path::CounterAboveOne, Path::EarlyBallotDropped]);
-}
-
-#[test]
-fn those_who_guessed_right_move_on_with_those_who_did_not_and_only_once() {
-    let mut node = Node::new(early()).having_said("NOMINATE x/x + PREPARE 1x");
-    node.hears(&[1, 2], "NOMINATE x/x + PREPARE 1x").hears(&[3], "NOMINATE yx/x + PREPARE 1y");
-    node.says("NOMINATE x/x + PREPARE 2x").hears(&[4], "NOMINATE x/x").is_quiet();
 }
 
 #[test]

@@ -13,3 +13,4 @@ mod operators;
 mod prepared;
 mod restart_and_roles;
 mod statements;
+mod succession;

@@ -9,6 +9,7 @@ use trellis_scp::{Ballot, BallotStatement, Config, Path, Saved, Slot, Timing};
 use crate::notation::{statement, value, values};
 
 pub const TIMING: Timing = Timing {
+    led_rounds: 0,
     first_round_ms: 600,
     round_increment_ms: 200,
     first_ballot_ms: 1000,
@@ -21,13 +22,7 @@ pub fn trusts(threshold: usize, nodes: &[u16]) -> QuorumSet {
 }
 
 pub fn network(quorum_sets: Vec<QuorumSet>) -> Config {
-    Config {
-        fbas: Arc::new(Fbas::new(quorum_sets)),
-        node: NodeId(0),
-        voting: true,
-        timing: TIMING,
-        early_ballot: false,
-    }
+    Config { fbas: Arc::new(Fbas::new(quorum_sets)), node: NodeId(0), voting: true, timing: TIMING }
 }
 
 pub fn mesh(threshold: usize, size: u16) -> Config {
@@ -39,7 +34,11 @@ pub fn plain() -> Config {
 }
 
 pub fn early() -> Config {
-    Config { early_ballot: true, ..plain() }
+    led(1)
+}
+
+pub fn led(led_rounds: u32) -> Config {
+    Config { timing: Timing { led_rounds, ..TIMING }, ..plain() }
 }
 
 pub struct Node {

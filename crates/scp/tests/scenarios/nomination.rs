@@ -118,24 +118,6 @@ fn a_candidate_leaves_alone_a_ballot_that_peers_made_us_open() {
     node.hears(&[1, 2, 3], "NOMINATE x/x").is_quiet();
 }
 
-#[test]
-fn a_split_that_leaves_no_quorum_calls_the_next_leader_at_once() {
-    let mut node = Node::at("NOMINATE x").led_by(&[1, 2, 3]);
-    node.hears(&[2, 4], "NOMINATE y").says("NOMINATE xy").took(&[Path::RoundAboveOne, Path::RoundCutShort]);
-    assert_eq!(node.has_deadline(Some(600 / 2 + 800)).slot.round(), 2);
-}
-
-#[test]
-fn after_a_split_rounds_still_end_at_fixed_times_whenever_it_was_seen_and_under_a_new_schedule() {
-    for seen_ms in [0, 300, 599] {
-        let mut node = Node::at("NOMINATE x").led_by(&[1, 2, 3, 4]);
-        node.at_time(seen_ms).hears(&[2, 4], "NOMINATE y").says("NOMINATE xy").has_deadline(Some(300 + 800));
-        node.slot.set_leaders([1, 2, 4, 3].map(NodeId).to_vec(), 100);
-        node.has_deadline(Some(100 + 300 + 800)).times_out().is_quiet();
-        assert_eq!(node.has_deadline(Some(100 + 300 + 800 + 1000)).slot.round(), 3);
-    }
-}
-
 fn numbered(range: std::ops::Range<usize>) -> Vec<Value> {
     range
         .map(|number| Value(std::array::from_fn(|index| if index == 0 { number >> 8 } else { number } as u8)))

@@ -10,8 +10,15 @@ use crate::balloting::Balloting;
 use crate::trust::Trust;
 use crate::{Ballot, BallotStatement, Config, Path, Saved, Statement, Timing, Value};
 
-const TIMING: Timing =
-    Timing { first_round_ms: 1, round_increment_ms: 0, first_ballot_ms: 1, ballot_increment_ms: 0, max_ms: 1 };
+/// Leading a ballot is one way to leave a counter, and the search lets a node do that at any moment, with any value.
+const TIMING: Timing = Timing {
+    led_rounds: 0,
+    first_round_ms: 1,
+    round_increment_ms: 0,
+    first_ballot_ms: 1,
+    ballot_increment_ms: 0,
+    max_ms: 1,
+};
 /// Far more exchanges than any recovery takes.
 const PATIENCE: u64 = 100;
 
@@ -22,7 +29,12 @@ pub struct Position {
 }
 
 pub fn trust(fbas: &Arc<Fbas>, node: NodeId) -> Trust {
-    Trust::new(&Config { fbas: fbas.clone(), node, voting: true, timing: TIMING, early_ballot: true })
+    Trust::new(&Config { fbas: fbas.clone(), node, voting: true, timing: TIMING })
+}
+
+fn nominate(balloting: &mut Balloting, trust: &Trust, composite: Value) {
+    balloting.set_composite(composite);
+    balloting.open(trust, composite);
 }
 
 impl Position {
@@ -42,7 +54,7 @@ impl Position {
         heard.iter().for_each(|(from, statement)| informed.record(trust, *from, *statement));
         let run = |composite: Option<Value>, validated: &[Value]| {
             let mut balloting = informed.clone();
-            composite.into_iter().for_each(|value| _ = balloting.set_composite(trust, value));
+            composite.into_iter().for_each(|value| nominate(&mut balloting, trust, value));
             balloting.run(trust, &validated.iter().copied().collect(), 0);
             balloting
         };
@@ -58,10 +70,10 @@ impl Position {
             .collect()
     }
 
-    /// A node may leave its counter at any moment, which covers both the timer and dropping an early ballot.
+    /// A node may leave its counter at any moment, which covers both the timer and following a leader.
     pub fn after_bump(self, trust: &Trust, composite: Value) -> Position {
         let mut balloting = self.restore(trust);
-        balloting.set_composite(trust, composite);
+        nominate(&mut balloting, trust, composite);
         balloting.bump(trust, 0);
         Position::of(&balloting)
     }
@@ -75,7 +87,7 @@ pub fn recover(trusts: &[Trust], positions: &[Position], composite: Value) -> bo
     (0..PATIENCE).map(|exchange| exchange * 1000).any(|now_ms| {
         let said = statements(&nodes);
         for (node, trust) in nodes.iter_mut().zip(trusts) {
-            node.set_composite(trust, composite);
+            nominate(node, trust, composite);
             for (sender, statement) in trusts.iter().zip(&said) {
                 statement.iter().for_each(|statement| node.record(trust, sender.node, *statement));
             }
