@@ -101,6 +101,21 @@ fn limbs_at_their_bounds_give_right_answers_within_the_bounds() {
     }
 }
 
+/// An odd multiple of 2^50 lies halfway between two multiples of the radix, so it loses the most in rounding. With five
+/// of those in the middle column, and very little to fold onto it, a product in doubles comes closest to 2^53.
+#[test]
+fn a_middle_column_of_ties_is_exact() {
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    let mut vary = |limb: i64| if limb % 2 == 0 { limb } else { limb - 2 * i64::from(random.next_u32() % 4) };
+    let mut tied = |limbs: [i64; 5]| field(limbs.map(|limb| from_fn(|_| vary(limb).max(*BOUNDS.start()))));
+    let (half, over) = (1 << 50, (1 << 50) + 255);
+    for _ in (0..ROUNDS / 10).filter(|_| is_available()) {
+        let (a, b) = (tied([half, over, over, over, (1 << 26) + 1]), tied([half, half, half, half, 1 - (1 << 25)]));
+        // SAFETY: the processor has the instructions.
+        unsafe { calculate(a, b) }
+    }
+}
+
 #[test]
 fn zero_and_odd_are_told_in_every_form_of_a_number() {
     let mut random = ChaCha8Rng::seed_from_u64(2);
