@@ -62,7 +62,7 @@ then, and came back with those disks, which held the ledger but hardly any of it
 still answered 200 with 4 seals, which prove nothing; the other 133 nodes had 130. A node fetches missing seals for a receipt, but
 not for this route, nor by itself. Seals go to the log once a second, so by the code a plain crash at that moment would do the same.
 No reader is misled, but none can follow the map through such a node. Since `e067a1e` the route gathers seals as a receipt does, and
-otherwise says `try_later`. A node cannot gather the seals of keys that have been retired since, so then a reader must ask another.
+otherwise says `try_later`. Nodes now also [gather them unasked](membership-under-faults.md), and take the seals of keys that have been retired since.
 
 **No other broken promise.** Headers, state hashes (of one page of spent bits and of two, with pending and enacted edits), seals and receipts
 came out byte for byte from `docs/protocol.md`, at the first try.

@@ -21,7 +21,7 @@ No way was found to a fork, a wrong final answer, the loss of synced data, or a 
 
 One gap touched safety. A testimony was paid for in two steps: the message, and then the check of the statement that it shows.
 With the witness's credit nearly spent, its height could count while the proof of an old disk went unread. A liar could arrange
-that, by the first finding below. The message's cost now covers both (`703ba95`). No test reaches that narrow window.
+that, by the first finding below. The message's cost now covers both (`703ba95`). `spent_credit_hides_no_old_disk` reaches that narrow window.
 
 ## What a lying firm could do, and no longer can
 
@@ -86,7 +86,8 @@ old one, or whether the old one was wrong.
 - **The lane tests (`5043410`): as strict, about a milder rule.** `b611e3f` cut the first ban from 64 ledgers to 2 on purpose. The
   tests now demand exact lengths, where they allowed a window. They run without other payments, and the liar's batches hold one
   payment. A batch of more than 64 escapes the spot check, so that liar is let back in, and only the growing bans hold it. No test
-  does that.
+  did that; `a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_time` now does. The rule stays: silence would
+  get that liar back in just as soon.
 - **The control for forged history (`5043410`): stricter.** The old one required a belief that `00f03fe` removed as unsafe. The
   refusal that it tested is kept, two are added, and a true ledger can no longer pass for the forged one.
 - **The outside check's late flood: less strict.** The old order was wrong on `quick`, where a liar and an old disk are more than four
@@ -100,8 +101,8 @@ that its disk is old may count its own stale height, after 1.5 s or 6 s. If the 
 the old tip. A slower witness then shows it a true statement from 9 or more slots on, and it ignores that, where it used to fall silent.
 It takes two quorums whose only honest shared member is this node, and the node might have voted before that witness spoke anyway. Still,
 `docs/safety.md` promises that such a witness exposes the disk. The cure is to ignore a far statement only when the height did not rest
-on the node's own word. No test reaches this. (`e067a1e` closes it another way: the reach now grows by every slot that could have closed
-since the node's tip did.)
+on the node's own word. (`e067a1e` closes it another way: the reach now grows by every slot that could have closed
+since the node's tip did. `far_statements_are_judged` tests that.)
 
 **AVX2: no way was found to pass a group that ed25519-zebra refuses.** These bounds, and the three curve constants, were also computed:
 

@@ -1,5 +1,4 @@
-need node nodejs npm
-need npm npm
+need_node
 need "${CHROMIUM:-chromium}" chromium
 build
 cd tests

@@ -69,9 +69,10 @@ fn a_node_that_lost_the_seals_on_a_change_of_the_map_gathers_them_before_it_serv
 #[test]
 fn a_receipt_from_between_two_changes_of_the_map_is_checked_against_the_genesis_alone() {
     let mut it = Consortium::found();
-    ["a", "b"].into_iter().for_each(|firm| rotate(&mut it, firm, STAYER, 3));
+    rotate(&mut it, "a", STAYER, 3);
     let id = pay(&it);
-    rotate(&mut it, "c", STAYER, 3);
+    // Only two of the four keys that sealed it stay.
+    ["b", "c"].into_iter().for_each(|firm| rotate(&mut it, firm, STAYER, 3));
     it.start(WATCHER);
     it.until_in_step(WATCHER);
     it.ok(&format!("wallet --home wallet connect {} --network {} --firm c", it.api(WATCHER), it.network));
@@ -81,8 +82,8 @@ fn a_receipt_from_between_two_changes_of_the_map_is_checked_against_the_genesis_
     assert_eq!(verify().0, 0);
     let mut receipt: serde_json::Value =
         serde_json::from_slice(&std::fs::read(it.path("receipt.json")).unwrap()).unwrap();
-    assert_eq!(receipt["map_changes"].take().as_array().unwrap().len(), 2);
-    receipt["map_changes"] = serde_json::json!([]);
+    assert_eq!(receipt["map_changes"].as_array().unwrap().len(), 1);
+    receipt["map_changes"][0]["seals"].as_array_mut().unwrap().truncate(2);
     std::fs::write(it.path("receipt.json"), receipt.to_string()).unwrap();
     let (code, said) = verify();
     assert!(code == 1 && said.contains("NOT valid"), "{said}");

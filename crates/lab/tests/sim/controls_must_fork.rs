@@ -6,7 +6,7 @@ use trellis_lab::sim::{Aftermath, Conduct, Fault, Graph, Plan, Promise, Topic, W
 use trellis_ledger::trust::{Roster, TrustSet};
 use trellis_quorum::NodeId;
 
-use crate::stage::{BOTH_PROTOCOLS, Scene, nodes, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, nodes, with_liars};
 
 /// Holds every honest node to the promises while those of each of `pairs` cannot reach each other.
 fn broken_when_cut(plan: Plan, pairs: &[(usize, usize)]) -> Option<Promise> {
@@ -17,7 +17,7 @@ fn broken_when_cut(plan: Plan, pairs: &[(usize, usize)]) -> Option<Promise> {
 
 #[test]
 fn a_graph_without_intersection_forks() {
-    for seed in BOTH_PROTOCOLS {
+    for seed in TWO_SEEDS {
         let halves = [(0, 2), (0, 3), (1, 2), (1, 3)];
         assert_eq!(broken_when_cut(Plan::calm(seed, Graph::flat(2, 4)), &halves), Some(Promise::Agreement));
         assert_eq!(broken_when_cut(Plan::calm(seed, Graph::flat(3, 4)), &halves), None);

@@ -1,6 +1,6 @@
 use trellis_lab::sim::{Aftermath, Damage, Fault, Graph, Plan, Rarity, Topic, World};
 
-use crate::stage::{BOTH_PROTOCOLS, Scene, crash, play};
+use crate::stage::{Scene, TWO_SEEDS, crash, play};
 
 fn statements(world: &World) -> u64 {
     (0..world.machine_count()).map(|machine| world.statements_of(machine)).sum()
@@ -8,7 +8,7 @@ fn statements(world: &World) -> u64 {
 
 #[test]
 fn power_lost_everywhere_between_any_two_statements_of_a_slot() {
-    for seed in BOTH_PROTOCOLS {
+    for seed in TWO_SEEDS {
         // Four nodes make at most seven statements each in a slot that goes well.
         for count in 0..=28 {
             play(Plan::calm(seed, Graph::flat(3, 4)), |world| {

@@ -4,11 +4,11 @@ use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 use trellis_ledger::trust::TrustSet;
 use trellis_replica::Answer;
 
-use crate::stage::{BOTH_PROTOCOLS, Scene, apart, crash, nodes, play};
+use crate::stage::{Scene, TWO_SEEDS, apart, crash, nodes, play};
 
 #[test]
 fn a_decided_body_is_found_though_all_who_hold_it_have_restarted() {
-    for seed in BOTH_PROTOCOLS {
+    for seed in TWO_SEEDS {
         play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
             world.run_for(100)?;
             let away = world.begin(crash([3], Aftermath::Synced));
@@ -44,7 +44,7 @@ fn a_node_with_one_link_left_gets_level_with_ledgers_that_close_faster_than_it_c
 
 #[test]
 fn a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in() {
-    for seed in BOTH_PROTOCOLS {
+    for seed in TWO_SEEDS {
         play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
             world.run_for(100)?;
             let away = world.begin(crash([3], Aftermath::Synced));

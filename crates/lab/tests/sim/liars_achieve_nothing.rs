@@ -4,7 +4,7 @@ use trellis_ledger::Signature;
 use trellis_replica::{Envelope, Message};
 use trellis_scp::{Statement, Value};
 
-use crate::stage::{BOTH_PROTOCOLS, Scene, crash, play, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, crash, play, with_liars};
 
 #[test]
 fn no_kind_of_liar_stops_ledgers_or_misleads_a_node_that_catches_up() {
@@ -20,7 +20,7 @@ fn no_kind_of_liar_stops_ledgers_or_misleads_a_node_that_catches_up() {
 
 #[test]
 fn an_equivocating_leader_is_outlived_and_caught() {
-    for seed in BOTH_PROTOCOLS {
+    for seed in TWO_SEEDS {
         play(with_liars(seed, Graph::flat(3, 4), &[(0, Lie::Equivocate)]), |world| {
             world.close_ledgers(20)?;
             // Only a relay brings one node both of its stories.

@@ -4,11 +4,11 @@ use trellis_lab::liars::Lie;
 use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Rarity, Topic, World};
 use trellis_replica::{Message, Stage};
 
-use crate::stage::{BOTH_PROTOCOLS, Scene, crash, play, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, crash, play, with_liars};
 
 #[test]
 fn a_disk_lost_after_any_statement_of_a_slot_leads_to_no_second_word_in_it() {
-    for (seed, count) in BOTH_PROTOCOLS.into_iter().flat_map(|seed| (1..=5).map(move |count| (seed, count))) {
+    for (seed, count) in TWO_SEEDS.into_iter().flat_map(|seed| (1..=5).map(move |count| (seed, count))) {
         play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
             let target = world.statements_of(0) + count;
             world.wait_for("the statements", |world| world.statements_of(0) >= target)?;

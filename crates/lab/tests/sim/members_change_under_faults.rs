@@ -114,11 +114,16 @@ fn a_firm_is_expelled_whatever_strikes_around_the_change() {
 
 /// Nobody has to catch up across the first change until too few of the keys that could seal it are left.
 #[test]
-fn a_change_whose_seals_were_lost_with_the_power_can_be_followed_after_its_sealers_have_left() {
+fn a_change_whose_seals_were_all_lost_can_be_followed_after_its_sealers_have_left() {
     play_among(0, (5, 7), &[0], |it| {
-        let changes = propose_and_reach(it, Edit::Expel(7), Moment::Unsealed)?;
+        it.enact(Edit::Expel(7))?;
+        let changes = propose_and_reach(it, Edit::Expel(6), Moment::Unsealed)?;
+        // A node that starts sends its seal on its tip again, so those have to be lost too.
+        let loss = it.world.begin(Fault::Deaf { machines: it.members(), to: Topic::Seals });
+        it.world.close_ledgers(2)?;
+        it.world.end(loss);
         it.settle(changes)?;
-        for firm in [6, 5, 4] {
+        for firm in [5, 4] {
             it.enact(Edit::Expel(firm))?;
         }
         it.enact(Edit::Admit(7)).map(drop)

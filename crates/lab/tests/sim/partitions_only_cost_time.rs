@@ -3,7 +3,7 @@ use trellis_ledger::trust::TrustSet;
 use trellis_replica::Answer;
 use trellis_replica::Message;
 
-use crate::stage::{BOTH_PROTOCOLS, Scene, apart, crash, nodes, play};
+use crate::stage::{Scene, TWO_SEEDS, apart, crash, nodes, play};
 
 #[test]
 fn with_no_quorum_for_an_hour_nothing_closes_and_then_all_goes_on() {
@@ -33,7 +33,7 @@ fn a_minority_that_is_cut_off_stalls_while_the_rest_go_on() {
 
 #[test]
 fn a_quorum_that_is_connected_only_through_one_node_goes_on() {
-    for (seed, noticed) in BOTH_PROTOCOLS.into_iter().zip([true, false]) {
+    for (seed, noticed) in TWO_SEEDS.into_iter().zip([true, false]) {
         play(Plan::calm(seed, Graph::flat(4, 4)), |world| {
             world.begin(apart(1, [2, 3], noticed));
             world.begin(apart(2, [3], noticed));
@@ -95,7 +95,7 @@ fn a_node_that_those_ahead_cannot_block_does_not_hold_back_one_that_needs_it() {
 
 #[test]
 fn nodes_that_need_each_other_catch_up_together() {
-    for seed in BOTH_PROTOCOLS {
+    for seed in TWO_SEEDS {
         play(Plan::calm(seed, dependent_firms()), |world| {
             world.begin(crash(3..6, Aftermath::Synced));
             world.close_ledgers(30)?;

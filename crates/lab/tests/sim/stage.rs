@@ -5,8 +5,8 @@ use trellis_lab::sim::{Aftermath, Broken, Conduct, Fault, Graph, Plan, World};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Stage;
 
-/// Even seeds open the first ballot early, and odd ones do not.
-pub const BOTH_PROTOCOLS: [u64; 2] = [0, 1];
+/// For scenarios whose course depends on who leads, and on the order of messages.
+pub const TWO_SEEDS: [u64; 2] = [0, 1];
 
 pub fn with_liars(seed: u64, graph: Graph, liars: &[(u16, Lie)]) -> Plan {
     let liars = liars.iter().map(|(node, lie)| (NodeId(*node), Conduct::Lies(*lie))).collect();

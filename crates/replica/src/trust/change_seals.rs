@@ -1,8 +1,8 @@
 //! Gathering every validator's seal on a ledger that changed the trust map, while their keys are still in use.
 //!
 //! Any other ledger is proved by the seals on a later one. This one only by its own, and whoever comes from an older
-//! map needs that proof for ever. Seals reach the disk after their ledger, so a loss of power can leave each node with
-//! its own alone, and the keys that could seal it again may be retired by the next few edits.
+//! map needs that proof for ever. Seals are sent once and reach the disk after their ledger, so a crash or a broken link
+//! can leave a node with few, and the keys that could seal it again may be retired by the next few edits.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
