@@ -118,8 +118,11 @@ impl Replica {
         let parent = if first.sequence == self.tip() { self.state.tip().parent } else { self.state.tip().hash() };
         let slot_of = |value: &Value| (value.sequence, value.parent, value.proposer);
         let are_rivals = first.parent == parent && slot_of(first) == slot_of(second) && first != second;
-        if is_news && are_rivals && first.is_signed() && second.is_signed() {
+        let is_of_a_leader = self.seat.roster.validator(&first.proposer).is_some();
+        if is_news && is_of_a_leader && are_rivals && first.is_signed() && second.is_signed() {
             self.convict(first);
+            // The liar itself may have sent this, to half of us.
+            self.broadcast(Message::Equivocated(Box::new([first.clone(), second.clone()])));
             self.open.reconsider_leaders();
         }
     }

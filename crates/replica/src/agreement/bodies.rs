@@ -48,6 +48,12 @@ impl OpenSlot {
         self.bodies.values().filter(|body| body.proposal.value.proposer == *proposer).count()
     }
 
+    /// What `proposer` has proposed on top of `parent`.
+    pub(super) fn proposal_by(&self, proposer: &PublicKey, parent: &Hash) -> Option<&Proposal> {
+        let mut proposals = self.bodies.values().map(|body| &body.proposal);
+        proposals.find(|proposal| proposal.value.proposer == *proposer && proposal.value.parent == *parent)
+    }
+
     /// Two values of each proposer that has shown us more than one.
     pub(super) fn rival_proposals(&self) -> Vec<[Value; 2]> {
         let mut first_of = BTreeMap::new();

@@ -2,6 +2,7 @@
 
 use trellis_ledger::Proposal;
 
+use super::bodies::Body;
 use crate::{Halt, Message, Now, Replica};
 
 impl Replica {
@@ -16,18 +17,29 @@ impl Replica {
         if rounds == 1 && !self.is_due(now, self.open.due_ms) {
             return Ok(false);
         }
-        self.cut(now)?;
-        self.pool.authenticate(&self.network);
-        let manifest = self.pool.choose(&self.state, &self.genesis.charter, &self.scarce_from(), self.dice.roll());
-        let close_time_ms = now.wall_ms.max(self.state.tip().close_time_ms.saturating_add(1));
-        let proposal = Proposal::sign(&self.config.key, self.state.tip(), close_time_ms, manifest);
+        // After a restart our turn can come again, and a second proposal would get our firm passed over.
+        let proposal = match self.open.proposal_by(&self.key, &self.state.tip().hash()) {
+            Some(earlier) => earlier.clone(),
+            None => self.sign_proposal(now)?,
+        };
         let value = proposal.value.hash();
         self.open.proposed = Some(value);
         self.admit_proposal(now, proposal.clone());
-        if self.validate(&value)? {
+        if proposal.manifest.iter().all(|batch| self.pool.get(batch).is_some()) {
+            self.validate(&value)?;
+        }
+        if self.open.bodies.get(&value).is_some_and(Body::is_valid) {
             self.broadcast(Message::Proposal(proposal));
             self.open.scp.propose(trellis_scp::Value(value.0));
         }
         Ok(true)
+    }
+
+    fn sign_proposal(&mut self, now: Now) -> Result<Proposal, Halt> {
+        self.cut(now)?;
+        self.pool.authenticate(&self.network);
+        let manifest = self.pool.choose(&self.state, &self.genesis.charter, &self.scarce_from(), self.dice.roll());
+        let close_time_ms = now.wall_ms.max(self.state.tip().close_time_ms.saturating_add(1));
+        Ok(Proposal::sign(&self.config.key, self.state.tip(), close_time_ms, manifest))
     }
 }

@@ -154,6 +154,7 @@ impl Replica {
             passed_on: false,
             kept_at: self.tip(),
             delivered_ms: Some(now.steady_ms),
+            is_outdated: false,
         });
         self.counters.batches_cut += 1;
         Ok(())

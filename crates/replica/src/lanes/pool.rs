@@ -38,6 +38,8 @@ pub(super) struct Held {
     pub kept_at: u64,
     /// When it reached us, unless we had to ask for it, or had it from our disk.
     pub delivered_ms: Option<u64>,
+    /// Some ledger had taken it or passed it by before it came. Only a liar lists one, so it counts against nobody.
+    pub is_outdated: bool,
 }
 
 #[derive(Default)]
@@ -142,7 +144,8 @@ impl Pool {
 
     /// The lanes of those `listed` batches that came only because we asked for them.
     pub(super) fn undelivered_lanes<'a>(&self, listed: impl Iterator<Item = &'a Hash>) -> BTreeSet<PublicKey> {
-        let undelivered = listed.filter_map(|hash| self.held.get(hash)).filter(|held| held.delivered_ms.is_none());
+        let held = listed.filter_map(|hash| self.held.get(hash));
+        let undelivered = held.filter(|held| held.delivered_ms.is_none() && !held.is_outdated);
         undelivered.map(|held| held.batch.lane()).collect()
     }
 
@@ -191,7 +194,8 @@ impl Pool {
         let waiting = self.held.iter().filter(move |(hash, held)| {
             // Only a batch's first ledger counts. Otherwise a lane that leaders rightly pass over would count against them.
             let is_new = held.kept_at + 1 == sequence && !self.strikes.contains_key(&held.batch.lane());
-            is_new && !taken.contains(hash) && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms)
+            let was_waiting = !held.is_outdated && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms);
+            is_new && was_waiting && !taken.contains(hash)
         });
         waiting.map(|(_, held)| &held.batch)
     }

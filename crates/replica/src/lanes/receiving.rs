@@ -41,6 +41,7 @@ impl Replica {
             let check_put_off = self.pool.puts_off_check(&batch);
             self.effects.extend((!check_put_off).then(|| Effect::Check(batch.clone())));
             self.pool.insert(Held {
+                is_outdated: batch.number() <= self.state.lane_tip(&batch.lane()),
                 batch,
                 check_put_off,
                 checked: None,
@@ -80,6 +81,7 @@ impl Replica {
                 passed_on: false,
                 kept_at,
                 delivered_ms: None,
+                is_outdated: false,
             });
         }
     }
