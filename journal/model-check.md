@@ -19,7 +19,7 @@ Checked in every state:
 1. No two nodes externalize different values.
 2. Intact nodes never accept commit for different values.
 3. Intact nodes can finish: with the liar silent and nomination agreed on either value, exchanging statements and letting
-   timers fire makes all of them externalize.
+   timers fire makes all of them externalize. That is tried twice: with no led rounds, and with six whose leaders are silent.
 4. Every statement is sane, sorts after its sender's last, and does not contradict it.
 
 Each value must also be decided by everyone in some state.

@@ -130,7 +130,7 @@ impl Balloting {
     /// Leaders can take a few nodes several counters ahead, too few to block us and too many to do without. Going after
     /// them one timeout at a time would take seconds.
     pub(super) fn counter_after_timeout(&self) -> u32 {
-        let value = self.confirmed_prepared.map(|high| high.value);
+        let value = self.confirmed_prepared.map(|high| high.value).or(self.composite);
         let ours = self.tally.ballots(|ballot| Some(ballot.value) == value && self.is_led(ballot.counter));
         ours.first().map_or(0, |ballot| ballot.counter).max(self.counter().saturating_add(1))
     }
@@ -149,9 +149,10 @@ impl Balloting {
     }
 
     /// Others may have confirmed what we have only accepted as prepared, and then they can try no other value.
+    /// A candidate is what those who do not take us for their leader will try when their timers fire.
     fn value_to_lead_with(&self, validated: &BTreeSet<Value>) -> Option<Value> {
         let accepted = self.own.and_then(|own| own.prepared().next()).filter(|it| validated.contains(&it.value));
-        self.confirmed_prepared.or(accepted).map(|ballot| ballot.value).or(self.succession.proposal)
+        self.confirmed_prepared.or(accepted).map(|ballot| ballot.value).or(self.composite).or(self.succession.proposal)
     }
 
     /// The ballots above ours that the leaders up to `round` have named, highest first.

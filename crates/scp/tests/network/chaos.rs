@@ -20,7 +20,23 @@ fn run(graph: &Graph, seed: u64) -> Network {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut leaders: Vec<_> = graph.fbas.nodes().iter().collect();
     leaders.shuffle(&mut rng);
-    let mut network = Network::new(graph, rng.random_range(0..=TIMING.led_rounds), leaders, rng.random());
+    let network = Network::new(graph, rng.random_range(0..=TIMING.led_rounds), leaders, rng.random());
+    afflict(graph, network, rng)
+}
+
+/// Each node has an order of leaders of its own.
+fn run_with_private_schedules(graph: &Graph, seed: u64) -> Network {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut leaders: Vec<_> = graph.fbas.nodes().iter().collect();
+    let mut network = Network::new(graph, 6, Vec::new(), rng.random());
+    for node in network.nodes.values_mut() {
+        leaders.shuffle(&mut rng);
+        node.set_leaders(leaders.clone());
+    }
+    afflict(graph, network, rng)
+}
+
+fn afflict(graph: &Graph, mut network: Network, mut rng: ChaCha8Rng) -> Network {
     let (honest, restart_chance) = (network.ids(), *[0.0, 0.02, 0.1].choose(&mut rng).unwrap());
     let flattery = *[0.3, 0.8, 1.0].choose(&mut rng).unwrap();
     for _ in 0..rng.random_range(0..300) {
@@ -50,6 +66,10 @@ fn run(graph: &Graph, seed: u64) -> Network {
 }
 
 fn all_decide_the_same(graph: &Graph) -> Paths {
+    all_decide_the_same_in(run, graph)
+}
+
+fn all_decide_the_same_in(run: fn(&Graph, u64) -> Network, graph: &Graph) -> Paths {
     seeds().fold(Paths::default(), |paths, seed| {
         let network = run(graph, seed);
         let last_words =
@@ -88,6 +108,13 @@ fn firms_survive_a_lying_firm() {
 #[test]
 fn tiers_survive_a_liar_at_the_top() {
     all_decide_the_same(&graphs::tiers());
+}
+
+#[test]
+fn nodes_that_disagree_on_every_leader_still_decide() {
+    for graph in [graphs::mesh(3, 4, 1), graphs::mesh(5, 7, 2), graphs::ring(5), graphs::tiers()] {
+        all_decide_the_same_in(run_with_private_schedules, &graph);
+    }
 }
 
 /// Two liars of five can steer and stall the others, whose quorums still share an honest node.

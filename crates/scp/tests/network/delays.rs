@@ -1,5 +1,8 @@
 //! How long a slot takes when every message takes the same time.
 
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 use trellis_quorum::NodeId;
 use trellis_scp::{Ballot, BallotStatement, Nomination, Statement};
 
@@ -74,4 +77,26 @@ fn no_split_in_two_costs_more_than_one_timeout() {
 #[test]
 fn each_dead_leader_in_a_row_costs_its_round_and_no_more() {
     assert_eq!(finish(&mut network(LED, 3)), 600 + 800 + 1000 + 5 * DELAY_MS);
+}
+
+/// The slowest of many slots in which every second node has passed over the first leader, so that each round has two.
+fn slowest_with_two_schedules(dead: u16) -> u64 {
+    let took_ms = |seed| {
+        let mut leaders: Vec<_> = (0..10).map(NodeId).collect();
+        leaders.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        let mut network = Network::new(&mesh(7, 10, dead), 6, leaders.clone(), seed);
+        network.jitter_ms = 20;
+        leaders.rotate_left(1);
+        for (_, node) in network.nodes.iter_mut().filter(|(id, _)| id.0 % 2 == 0) {
+            node.set_leaders(leaders.clone());
+        }
+        finish(&mut network)
+    };
+    (0..1000).map(took_ms).max().unwrap()
+}
+
+#[test]
+fn two_schedules_cost_one_timeout_and_a_few_when_no_node_can_be_spared() {
+    assert!(slowest_with_two_schedules(0) < TIMING.first_ballot_ms + 7 * DELAY_MS);
+    assert!(slowest_with_two_schedules(3) < 8_000);
 }

@@ -38,6 +38,7 @@ pub struct Node {
     pub history: Vec<Saved>,
     pub decided_ms: Option<u64>,
     config: Config,
+    leaders: Vec<NodeId>,
     fetching: Vec<Value>,
     alarm_ms: Option<u64>,
 }
@@ -52,7 +53,6 @@ pub struct Network {
     pub cut_off: NodeSet,
     pub healed_ms: u64,
     pub paths: Paths,
-    leaders: Vec<NodeId>,
     events: BTreeMap<u64, Vec<(NodeId, Event)>>,
 }
 
@@ -63,7 +63,19 @@ impl Network {
             let config = Config { fbas: fbas.clone(), node: id, voting: true, timing: Timing { led_rounds, ..TIMING } };
             let mut slot = Slot::new(config.clone(), 0);
             slot.set_leaders(leaders.clone(), 0);
-            (id, Node { slot, history: Vec::new(), decided_ms: None, config, fetching: Vec::new(), alarm_ms: None })
+            let leaders = leaders.clone();
+            (
+                id,
+                Node {
+                    slot,
+                    history: Vec::new(),
+                    decided_ms: None,
+                    config,
+                    leaders,
+                    fetching: Vec::new(),
+                    alarm_ms: None,
+                },
+            )
         };
         let nodes: BTreeMap<_, _> = (fbas.nodes() - graph.liars).iter().map(node).collect();
         let events = BTreeMap::from([(0, nodes.keys().map(|id| (*id, Event::Wake)).collect())]);
@@ -76,7 +88,6 @@ impl Network {
             cut_off: NodeSet::EMPTY,
             healed_ms: 0,
             paths: Paths::default(),
-            leaders,
             events,
         }
     }
@@ -130,7 +141,7 @@ impl Network {
                     Some(saved) => Slot::restore(node.config.clone(), saved.clone(), self.now_ms),
                     None => Slot::new(node.config.clone(), self.now_ms),
                 };
-                node.slot.set_leaders(self.leaders.clone(), self.now_ms);
+                node.slot.set_leaders(node.leaders.clone(), self.now_ms);
                 node.fetching.clear();
                 for peer in self.ids() {
                     self.repeat(peer, id);
@@ -181,6 +192,11 @@ impl Network {
 }
 
 impl Node {
+    pub fn set_leaders(&mut self, leaders: Vec<NodeId>) {
+        self.slot.set_leaders(leaders.clone(), 0);
+        self.leaders = leaders;
+    }
+
     fn record(&mut self, saved: Saved) {
         assert_eq!(saved.statement.check(), Ok(()), "{saved:?}");
         for earlier in &self.history {

@@ -130,3 +130,45 @@ fn one_timeout_is_enough_to_join_the_few_who_were_led_ahead() {
         node.at_time(1000).says(&format!("PREPARE {next} p=1x c=1 h=1"));
     }
 }
+
+#[test]
+fn a_leader_that_has_a_candidate_names_it_and_no_fresh_value() {
+    let mut node = second_leader("NOMINATE y/x + PREPARE 1y");
+    node.hears(&[1, 2, 3], "NOMINATE x/x").hears(&[1, 2], "PREPARE 1z").says("NOMINATE y/x + PREPARE 2x");
+}
+
+#[test]
+fn one_timeout_is_enough_to_join_those_who_were_led_ahead_with_our_candidate() {
+    let mut node = follower("NOMINATE x/x + PREPARE 1x");
+    node.hears(&[1, 2, 3], "NOMINATE x/x").hears(&[1, 2], "PREPARE 1y").hears(&[4], "PREPARE 4x").is_quiet();
+    node.at_time(1000).says("NOMINATE x/x + PREPARE 4x");
+}
+
+#[test]
+fn a_node_with_no_choice_of_value_catches_up_at_once() {
+    let mut node = follower("PREPARE 1x p=1x c=1 h=1");
+    node.hears(&[3], "PREPARE 4m").hears(&[4], "PREPARE 4n").says("PREPARE 4x p=1x c=1 h=1");
+}
+
+#[test]
+fn where_no_later_leader_names_a_ballot_the_first_opens_on_our_vote() {
+    for (led_rounds, now_ms) in [(4, 0), (1, 600)] {
+        let mut node = Node::new(led(led_rounds)).led_by(&[4, 1, 2]);
+        node.at_time(now_ms).is_quiet().hears_at_once(&[4], "NOMINATE y").hears_at_once(&[2, 3], "PREPARE 1x p=1x");
+        node.says("NOMINATE y + PREPARE 1y p=1x");
+    }
+}
+
+#[test]
+fn with_a_candidate_the_last_led_round_is_the_last() {
+    let mut node = Node::new(led(2)).having_said("NOMINATE x/x + PREPARE 1x").led_by(&[4, 1, 2, 3]);
+    node.hears(&[1, 2, 3], "NOMINATE x/x").times_out().is_quiet().has_deadline(None);
+}
+
+#[test]
+fn a_leader_is_needed_before_the_first_ballot_and_once_it_is_lost() {
+    assert!(Node::new(led(4)).slot.needs_a_leader());
+    let mut node = follower("PREPARE 1x");
+    assert!(!node.hears(&[2], "PREPARE 1y").is_quiet().slot.needs_a_leader());
+    assert!(node.hears(&[3], "PREPARE 1y").is_quiet().slot.needs_a_leader());
+}

@@ -19,6 +19,8 @@ const TIMING: Timing = Timing {
     ballot_increment_ms: 0,
     max_ms: 1,
 };
+/// The worst that led rounds can do to a recovery: counters are not caught up with, and no leader speaks.
+const LEADERLESS: Timing = Timing { led_rounds: 6, ..TIMING };
 /// Far more exchanges than any recovery takes.
 const PATIENCE: u64 = 100;
 
@@ -38,10 +40,10 @@ fn nominate(balloting: &mut Balloting, trust: &Trust, composite: Value) {
 }
 
 impl Position {
-    fn restore(self, trust: &Trust) -> Balloting {
+    fn restore(self, trust: &Trust, timing: Timing) -> Balloting {
         let statement = Statement { nomination: None, ballot: self.said };
         let saved = Saved { statement, confirmed_prepared: self.confirmed_prepared, passed_first_ballot: false };
-        Balloting::new(trust, TIMING, &saved, 0)
+        Balloting::new(trust, timing, &saved, 0)
     }
 
     fn of(balloting: &Balloting) -> Position {
@@ -50,7 +52,7 @@ impl Position {
 
     /// Where a node can get to when it holds `heard`, whatever nomination yields, with both bodies or neither.
     pub fn after_hearing(self, trust: &Trust, heard: &[(NodeId, BallotStatement)]) -> Vec<Position> {
-        let mut informed = self.restore(trust);
+        let mut informed = self.restore(trust, TIMING);
         heard.iter().for_each(|(from, statement)| informed.record(trust, *from, *statement));
         let run = |composite: Option<Value>, validated: &[Value]| {
             let mut balloting = informed.clone();
@@ -72,7 +74,7 @@ impl Position {
 
     /// A node may leave its counter at any moment, which covers both the timer and following a leader.
     pub fn after_bump(self, trust: &Trust, composite: Value) -> Position {
-        let mut balloting = self.restore(trust);
+        let mut balloting = self.restore(trust, TIMING);
         nominate(&mut balloting, trust, composite);
         balloting.bump(trust, 0);
         Position::of(&balloting)
@@ -81,7 +83,11 @@ impl Position {
 
 /// Whether all externalize once the liar is silent, nomination agrees on `composite`, and messages outrun timers.
 pub fn recover(trusts: &[Trust], positions: &[Position], composite: Value) -> bool {
-    let mut nodes: Vec<Balloting> = positions.iter().zip(trusts).map(|(at, trust)| at.restore(trust)).collect();
+    [TIMING, LEADERLESS].into_iter().all(|timing| recover_with(timing, trusts, positions, composite))
+}
+
+fn recover_with(timing: Timing, trusts: &[Trust], positions: &[Position], composite: Value) -> bool {
+    let mut nodes: Vec<Balloting> = positions.iter().zip(trusts).map(|(at, trust)| at.restore(trust, timing)).collect();
     let statements = |nodes: &[Balloting]| nodes.iter().map(Balloting::own).collect::<Vec<_>>();
     // Exchanges are a second apart, so that the ceiling on counters rises.
     (0..PATIENCE).map(|exchange| exchange * 1000).any(|now_ms| {
