@@ -18,6 +18,7 @@ mod meddler;
 mod polluter;
 mod recanter;
 mod scrambler;
+mod straddler;
 mod stuffer;
 mod swap;
 mod voice;
@@ -57,11 +58,12 @@ pub enum Lie {
     Scramble,
     ForgeHistory,
     Stuff,
+    Straddle,
     Recant,
 }
 
 impl Lie {
-    pub const ALL: [Lie; 16] = [
+    pub const ALL: [Lie; 17] = [
         Lie::Equivocate,
         Lie::Withhold,
         Lie::Invalid,
@@ -77,6 +79,7 @@ impl Lie {
         Lie::Scramble,
         Lie::ForgeHistory,
         Lie::Stuff,
+        Lie::Straddle,
         Lie::Recant,
     ];
 
@@ -93,6 +96,7 @@ impl Lie {
             Lie::BadProposal => Box::new(bad_proposer::BadProposer::default()),
             Lie::Meddle => Box::new(meddler::Meddler::default()),
             Lie::Scramble => Box::new(scrambler::Scrambler::default()),
+            Lie::Straddle => Box::new(straddler::Straddler::default()),
             Lie::Stuff => Box::new(stuffer::Stuffer::default()),
             Lie::Recant => Box::new(recanter::Recanter),
             Lie::ForgeHistory => Box::new(forger::Forger::default()),

@@ -26,7 +26,7 @@ fn slowest_slot(world: &mut World, slots: usize) -> Result<u64, Broken> {
 
 #[test]
 fn two_lying_leaders_in_a_row_leave_a_slot_within_two_seconds() {
-    for lie in [Lie::Equivocate, Lie::Withhold, Lie::BadProposal] {
+    for lie in [Lie::Equivocate, Lie::Withhold, Lie::BadProposal, Lie::Straddle] {
         for seed in 0..12 {
             let mut world = World::new(plan(seed, &[(0, lie), (1, lie)]));
             world.time_a_slot().unwrap();

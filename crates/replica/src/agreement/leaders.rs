@@ -1,6 +1,6 @@
 //! Who leads a slot. The order affects how soon a slot closes, never what it may decide.
 //!
-//! Every node draws the same schedule from the trust map, and then moves to the back those who would waste a round.
+//! Every node draws the same schedule from the trust map, and then passes over those who would waste a round.
 //! It judges that from what it sees for itself, so no leader can mark another as absent.
 
 use trellis_ledger::{Domain, Hash};
@@ -50,12 +50,23 @@ impl Replica {
         (willing & self.present()) - benched.collect()
     }
 
+    /// Each led round has its own share of the schedule, and goes to the first fit leader there. If the unfit simply
+    /// dropped out of one line, nodes that differ about a single validator would differ about every round after it.
+    fn order_of(&self, schedule: &[NodeId]) -> Vec<NodeId> {
+        let (fit, present) = (self.fit_leaders(), self.present());
+        let rounds = self.config.tuning.timing.led_rounds.max(1) as usize;
+        let first_fit = |round| schedule.iter().copied().skip(round).step_by(rounds).find(|node| fit.contains(*node));
+        let mut leaders: Vec<NodeId> = (0..rounds).filter_map(first_fit).collect();
+        let mut others: Vec<NodeId> = schedule.iter().copied().filter(|node| !leaders.contains(node)).collect();
+        others.sort_by_key(|node| (!fit.contains(*node), !present.contains(*node)));
+        leaders.append(&mut others);
+        leaders
+    }
+
     pub(super) fn update_leaders(&mut self, now: Now) {
         // Once we have a ballot the order has done its work, unless the slot is in trouble.
         if (self.open.scp.counter() == 0 || self.open.is_troubled()) && std::mem::take(&mut self.open.leaders_stale) {
-            let (fit, present) = (self.fit_leaders(), self.present());
-            let mut leaders = self.open.schedule.clone();
-            leaders.sort_by_key(|node| (!fit.contains(*node), !present.contains(*node)));
+            let leaders = self.order_of(&self.open.schedule);
             self.open.leaders_untold |= leaders != self.open.leaders;
             self.open.leaders = leaders;
         }
@@ -70,10 +81,9 @@ impl Replica {
 
     /// The few validators most likely to propose a batch that is cut now.
     pub(crate) fn coming_leaders(&self) -> NodeSet {
-        let fit = self.fit_leaders();
-        let next = schedule(&self.network, self.open.sequence + 1, &self.seat);
+        let next = self.order_of(&schedule(&self.network, self.open.sequence + 1, &self.seat));
         let this = self.open.leaders.iter().copied().take(if self.open.has_valid_body() { 0 } else { 2 });
-        this.chain(next.into_iter().filter(|node| fit.contains(*node)).take(2)).take(3).collect()
+        this.chain(next.into_iter().take(2)).take(3).collect()
     }
 
     /// Measures the way to the leader, for [`Replica::step_lane`], at a quiet moment shortly before it proposes.
