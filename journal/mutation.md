@@ -38,3 +38,6 @@ The first run on `ledger` caught only 96 of 121. Nothing in that crate tested li
 size of a page of spent bits, a checkpoint that lacks a page, or that any rejection is final. Those tests are in
 `state_is_kept_faithfully.rs`, and the survivors were run again with them. `apply_matches_a_plain_model.rs` compares
 closing, replaying and restoring with a model that holds only a map of unspent outputs; it found no difference.
+
+When later leaders came to name ballots, `succession.rs`, `counter.rs`, `slot.rs` and `rounds.rs` were run again. Of 207
+mutants, 185 failed a test, 11 hung and 11 survived. Each survivor now fails a test in `scenarios/succession.rs`.

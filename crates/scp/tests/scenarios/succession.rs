@@ -147,7 +147,7 @@ fn one_timeout_is_enough_to_join_those_who_were_led_ahead_with_our_candidate() {
 #[test]
 fn a_node_with_no_choice_of_value_catches_up_at_once() {
     let mut node = follower("PREPARE 1x p=1x c=1 h=1");
-    node.hears(&[3], "PREPARE 4m").hears(&[4], "PREPARE 4n").says("PREPARE 4x p=1x c=1 h=1");
+    node.hears(&[2], "PREPARE 4m").hears(&[4], "PREPARE 4n").says("PREPARE 4x p=1x c=1 h=1");
 }
 
 #[test]
@@ -171,4 +171,23 @@ fn a_leader_is_needed_before_the_first_ballot_and_once_it_is_lost() {
     let mut node = follower("PREPARE 1x");
     assert!(!node.hears(&[2], "PREPARE 1y").is_quiet().slot.needs_a_leader());
     assert!(node.hears(&[3], "PREPARE 1y").is_quiet().slot.needs_a_leader());
+}
+
+#[test]
+fn no_leaders_body_is_fetched_once_our_value_is_fixed() {
+    for said in ["PREPARE 1x p=1x c=1 h=1", "CONFIRM 1x p=1 c=1 h=1"] {
+        follower(said).hears(&[1], "PREPARE 2m").is_quiet().wants("");
+    }
+}
+
+#[test]
+fn blockers_beside_us_do_not_keep_us_from_the_next_leader() {
+    follower("PREPARE 2x").hears(&[3, 4], "PREPARE 2y").hears(&[2], "PREPARE 3z").says("PREPARE 3z");
+}
+
+#[test]
+fn a_leader_that_has_reached_its_counter_already_proposes_nothing() {
+    let mut node = Node::new(led(2)).having_said("NOMINATE x + PREPARE 2x").led_by(&[4, 0, 1]);
+    node.hears(&[1, 2], "PREPARE 2y").is_quiet();
+    assert_eq!((node.slot.round(), node.slot.wants_proposal()), (2, false));
 }
