@@ -108,3 +108,20 @@ fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
         Ok(())
     });
 }
+
+#[test]
+fn a_watcher_hands_a_lost_payment_to_its_only_validator_again() {
+    let mut plan = Plan { payment_gap_ms: None, ..Plan::calm(0, Graph::flat(3, 4).with_watcher(0)) };
+    plan.charter.ledger_ms = 1_000;
+    play(plan, |world| {
+        let (watcher, payment) = (1, world.sound_payment());
+        let loss = world.begin(Fault::Deaf { machines: vec![0], to: Topic::Batches });
+        world.submit(watcher, payment.clone());
+        world.run_for(100)?;
+        world.end(loss);
+        world.close_ledgers(6)?;
+        let answer = world.last_answer(watcher, &payment);
+        assert!(matches!(answer, Some(Answer::Confirmed { .. })), "{answer:?}");
+        Ok(())
+    });
+}

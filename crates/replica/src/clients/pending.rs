@@ -11,6 +11,8 @@ const MOST_REFUSALS: usize = 1 << 15;
 /// A batch that two ledgers with room have left out, over at least this long, is taken for lost.
 const LOST_LEDGERS: u64 = 2;
 const LOST_MS: u64 = 1_500;
+/// To give up on its last packer is to turn all clients away, so a watcher hands it a payment this many times first.
+const LAST_PACKER_TRIES: u8 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Place {
@@ -26,6 +28,7 @@ struct Entry {
     /// The tip and the time when it got there.
     placed_at: u64,
     placed_ms: u64,
+    lost_handoffs: u8,
 }
 
 #[derive(Default)]
@@ -58,7 +61,7 @@ impl Pending {
     pub(super) fn insert(&mut self, id: Hash, payment: Payment) {
         self.inputs.extend(payment.view().inputs());
         self.bytes += payment.bytes().len() as u64;
-        self.entries.insert(id, Entry { payment, place: Place::Queue, placed_at: 0, placed_ms: 0 });
+        self.entries.insert(id, Entry { payment, place: Place::Queue, placed_at: 0, placed_ms: 0, lost_handoffs: 0 });
     }
 
     pub fn queued(&self, id: &Hash) -> Option<&Payment> {
@@ -69,6 +72,14 @@ impl Pending {
         if let Some(entry) = self.entries.get_mut(id) {
             (entry.place, entry.placed_at, entry.placed_ms) = (place, tip, now.steady_ms);
         }
+    }
+
+    /// Returns how many of its handoffs have come to nothing, with this one.
+    fn count_lost_handoff(&mut self, id: &Hash) -> u8 {
+        self.entries.get_mut(id).map_or(0, |entry| {
+            entry.lost_handoffs = entry.lost_handoffs.saturating_add(1);
+            entry.lost_handoffs
+        })
     }
 
     pub(super) fn conclude(&mut self, id: &Hash, answer: Answer) {
@@ -93,9 +104,8 @@ impl Replica {
         self.allowance.note(now, ledger, &self.genesis.charter);
         let crowded = self.is_crowded(ledger);
         let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
-        // A handoff is one more hop, so it may only be slow. To give up on the last packer is to turn all clients away.
         let on_last_packer = self.seat.validator().is_none() && self.fit_packers().len() == 1;
-        let patience = if crowded || on_last_packer { 3 * LOST_LEDGERS } else { LOST_LEDGERS };
+        let patience = if crowded { 3 * LOST_LEDGERS } else { LOST_LEDGERS };
         let mut failed_packers = BTreeSet::new();
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         for (id, entry) in &self.pending.entries {
@@ -123,7 +133,9 @@ impl Replica {
             match self.verdict(now, &payment, &id)? {
                 Some(answer) => answers.push((id, answer)),
                 None => {
-                    if let Place::HandedTo(packer) = place {
+                    if let Place::HandedTo(packer) = place
+                        && (self.pending.count_lost_handoff(&id) >= LAST_PACKER_TRIES || !on_last_packer)
+                    {
                         failed_packers.insert(packer);
                     }
                     self.queue_again(now, id, &payment);
