@@ -19,6 +19,10 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
 | One peer gave 64 ledgers a round trip, which is fewer than can close in a long one. It now gives 256. | Seed 152672 | `a_distant_watcher_with_one_peer_fetches_history_faster_than_it_grows` |
 | A watcher gave up on a validator whose handoff took more than two ledgers, even on its only one, and then turned everyone away for six. On slow links it confirmed nothing. The last validator now gets six. | Seeds 8315 and 10001 | `a_watcher_does_not_give_up_on_its_only_validator_for_being_far_away` |
 | A lane learns two ledgers late that it is back in. Its watcher knew at once, and what it handed over was dropped without a word. Handoffs are now taken regardless. | An older test, once bans became short | `a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_back` |
+| A validator that became a watcher stopped testifying, and stopped sealing the ledgers of its time as a validator. A node that was still at the old map, and needed it there, could neither start nor get past that map, for good. Watchers now testify, and seal when asked; it counts only under a map in which they are validators. | Seeds 1074563, 1081875 and 1084248 | `a_validator_that_became_a_watcher_still_testifies_and_seals_for_those_who_needed_it` |
+| Relays carried nothing for such a watcher, since under their own map it is no validator. | Reading the fix above | `what_such_a_watcher_says_is_relayed` |
+| Nodes that need each other spent all their credit on asking for each missed slot, and caught up more slowly than ledgers closed back to back. They now go in [lockstep](lockstep.md). | Seed 1064293, which passed the limit on messages | `nodes_that_need_each_other_get_level_with_ledgers_back_to_back` |
+| A watcher never handed a payment to its only validator twice. One lost handoff cost six ledgers of waiting, and six of turning every client away. It now tries three times. | No failure: the slowest recoveries, up to 69 s of the 120 allowed (seed 2008901) | `a_watcher_hands_a_lost_payment_to_its_only_validator_again` |
 
 ## Alarms that were the simulator's own fault
 
@@ -26,7 +30,7 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
   one expired. With 3-second slots every try missed (seed 273). They now get the whole lifetime, and a drawn pause.
 - It demanded that every intact validator show the stage `voting`. One that nobody needs, and that is many ledgers of distance
   from a validator that is its own quorum, is always catching up (seed 20696). Where two ledgers or more close within a round
-  trip, it now only has to be free to vote. It must still serve new ledgers and confirm payments.
+  trip, it now only has to be free to vote, and at most six round trips behind. It must still serve new ledgers and confirm payments.
 - It charged a new process for the syncs of all the failed starts before it. After 638 of those on a full disk, the first turn
   took two minutes (seed 10244).
 - It took an old disk for exposed when a peer showed a statement from under that disk's own fence (seed 326619, a `Consistency`

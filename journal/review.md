@@ -80,7 +80,8 @@ old one, or whether the old one was wrong.
   time of serving. A control shows that the majority fails the same bound.
 - **`drawn_runs_hold` (`5038c46`): stricter on progress than the test just before it.** It keeps every seed and the floor of four
   fifths, and adds three demands. The first floor, nine tenths, was lowered in `2ccf6ea` and has not come back; the true share is
-  89%, so it could not hold. One thing is looser: a rare path now has 480 seeds in which to show, not 240.
+  89%, so it could not hold. One thing is looser: a rare path now has 480 seeds in which to show, not 240. (It is
+  240 again, with [draws that reach the rarest](simulator.md) four times as often.)
 - **The oracle for old disks (`72a0112`): the old one was wrong.** A current disk with that fence would be shown the same statement,
   so no node could tell the two apart. The excuse still covers only rolled-back statements, and no disk that is in amnesia.
 - **The lane tests (`5043410`): as strict, about a milder rule.** `b611e3f` cut the first ban from 64 ledgers to 2 on purpose. The

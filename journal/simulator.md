@@ -10,11 +10,20 @@ can lose every disk in turn. One with a damaged file counts as faulty for good, 
 ledgers or fewer: the start-up handshake never got its second and a half. Now five faults come at the drawn rate, and one every
 five seconds after that.
 
-**Signatures are real, and only wallets' are remembered.** Curve arithmetic is about 60% of a run's time. A memo for the rest
-would need a hook in `PublicKey::verifies`, and could not save the signing, so there is none.
+**Signatures are real, and each is checked once.** At first only wallets' were remembered, to keep a hook out of the shipped code.
+Then 14 seeds on `meridian.toml` gave no verdict in 210 s. They were neither storms nor stalls: in an overdue slot 137 nodes each
+check the same relayed statements, and in two of three profiles that was about 80% of the time. Now a thread can ask to remember
+the signatures that held (`remember_claims`). It changes no verdict, and no node turns it on. At `e06df61` five of the 14 passed
+when run again. With the memo added, the other nine passed in 31 to 86 core-seconds, with 3 to 14 million messages, and each
+recovered within 8.3 s.
 
-On a busy machine a drawn seed takes 0.19 to 0.27 core-seconds, for about 16 ledgers, 22 faults and 9,000 messages. A seed on
-`meridian.toml` takes from 30 s to over 170 s, and 0.5 GB, or 2.7 GB in the worst of nine.
+**One run in twenty is drawn to make a node withdraw a commit vote.** Left to chance that happened in 114 of 10,000 runs, so 240
+seeds would miss it after one change in sixteen. A fault that let one node alone hear the first ballot's acceptances did not help
+(15 of 1,200): the others must also change their candidate within that one step. A liar that claims the ballot aborted, in a firm
+that blocks just one node, gives 95 of 2,000.
+
+On a busy machine a drawn seed takes about 0.2 core-seconds, for about 16 ledgers, 22 faults and 13,000 messages. A seed on
+`meridian.toml` takes 0.5 GB, or 2.7 GB in the worst of nine.
 
 ## Planted bugs
 
@@ -43,11 +52,12 @@ the shipped code, one at a time. The table gives how many of seeds 0..200 failed
 | A fetched ledger's body is not checked | 0 | after adding one |
 | The memory of ids is always taken for complete | 0 | yes |
 | A close time may be any way ahead | 0 | yes |
-| A node seals without first journaling its acceptance | 0 | **no** |
+| A node seals without first journaling its acceptance | 0, then 54 | no |
 
 Five got past everything at first. Four of them led to a liar that forges history, one that spoils its batches' signatures, a
-check of every ledger's authors, and new scenarios. The last is still unseen. To do harm it needs the log to lose a ledger
-while that slot is still open elsewhere.
+check of every ledger's authors, and new scenarios. To do harm, the last needs the log to lose a ledger while that slot is still open
+elsewhere, and liars who can block the node. So an oracle now looks for the cause: when a voter closes a slot, its journal must
+hold its acceptance.
 
 ## Fuzzing
 
@@ -69,7 +79,4 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `c4e9ddf` | 300000..312000 | none | 52 s |
 | `c4e9ddf` | 312000..336000 | 326619, a false alarm; since fixed | 56 s |
 | `e06df61` | 1000..1288 on `meridian.toml` | none of 272; seven pairs had no verdict in 210 s, and one was not run | |
-| `fc3bfd9` | 201,080 from 1000000 | no safety violation; **four stalls, not yet fixed** | |
-
-The four are 1074563, 1081875 and 1084248, where a node does not serve long after the healing, and 1064293, which passes the limit on
-messages. Three of them have ledgers back to back, and in 1064293 a node is still catching up at ledger 3,101. They repeat at that commit.
+| `fc3bfd9` | 201,080 from 1000000 | no safety violation; four stalls; since fixed | |

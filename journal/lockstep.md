@@ -1,0 +1,26 @@
+# Nodes that need each other, and are behind together
+
+**The problem.** History is proved by seals that satisfy the reader's own quorum set. Two nodes that need each other, and were away
+together, find none: each lacks the other's seal. They must agree on every missed slot in turn. In seed 1064293 (at `fc3bfd9`) four
+such nodes closed 55 ledgers a second while the rest closed 79, and fell further behind for good.
+
+**The cause.** For each slot they asked every peer for its seal, and then two for the body: about 10 of the 500 credits a second
+that a peer grants. They ran at 116 slots a second until the credit was gone, and then waited for a timeout. The first guess, that
+the round trips alone were too slow, was wrong for that seed, whose links take 1 to 2 ms. It would be right on longer ones.
+
+| Option | |
+| --- | --- |
+| Charge less for those requests | Not built. It leaves two round trips and a statement for each slot, about what a new ledger takes. |
+| Believe any quorum's seals | Unsafe: liars who are a quorum by themselves could fork nodes that are intertwined. |
+| Pledge, in one statement, to accept a whole run | Not built. It would be fastest, but a pledge reaches far past the tip. It must be journaled, and the fence after amnesia, which rests on signing only at the tip, would need a new proof. |
+| **Lockstep** | Chosen. It changes nothing that a node signs. |
+
+Whoever sealed a header has externalized every value before it. So the seals on the last header of a run count in each of its slots,
+and the bodies are fetched ahead, as in a replay. Each slot still goes through SCP and the signature checks, and costs one statement
+from each node that is behind.
+
+In `nodes_that_need_each_other_get_level_with_ledgers_back_to_back` two nodes come back 600 ledgers behind. Before, they were at 329
+of 1,603 after ten seconds. Now they are level within that time.
+
+**What is left.** A slot still takes one trip between the nodes that need each other. If the rest close ledgers faster than that,
+which takes ledgers back to back and a quorum much closer together, those nodes cannot keep up, with or without an outage.
