@@ -125,3 +125,28 @@ fn a_watcher_hands_a_lost_payment_to_its_only_validator_again() {
         Ok(())
     });
 }
+
+#[test]
+fn a_node_in_lockstep_still_asks_for_relays() {
+    let of = |need, firms: &[&str]| (1, TrustSet::of_firms(need, firms.iter().copied()));
+    let mut firms = vec![of(3, &["f0", "f1", "f2"]); 4];
+    firms.extend([
+        of(5, &["f0", "f1", "f2", "f3", "f4", "f5", "f6"]),
+        of(3, &["f2", "f4", "f5"]),
+        of(3, &["f0", "f1", "f2"]),
+    ]);
+    let mut plan = Plan { payment_gap_ms: None, ..Plan::calm(0, Graph::new("dependent", firms)) };
+    plan.charter.ledger_ms = 200;
+    play(plan, |world| {
+        world.begin(crash([3, 6], Aftermath::Synced));
+        // Those whom it still hears cannot block it, so it cannot tell that it is behind.
+        world.begin(apart(4, [0, 1], false));
+        let mut level_seconds = 0;
+        for _ in 0..120 {
+            world.run_for(1_000)?;
+            level_seconds += u32::from(world.tip_of(4) >= Some(world.height() - 1));
+        }
+        assert!(level_seconds >= 90, "it was level in {level_seconds} seconds of 120");
+        Ok(())
+    });
+}

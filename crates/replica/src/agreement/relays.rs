@@ -41,8 +41,9 @@ impl Replica {
             return;
         }
         // Nodes that need each other, and fell behind together, find no seals that prove history to any of them. They
-        // have to agree on each slot in turn, faster than the others go on.
-        if self.is_left_behind() {
+        // have to agree on each slot in turn, faster than the others go on. Lockstep keeps slots from ever being
+        // overdue, so this is also what gets such a node its relays.
+        if self.is_left_behind() || self.is_in_lockstep() {
             self.relays.missed_up_to = self.tip() + LEFT_BEHIND;
         }
         let ask_ms = self.open.opened_ms + if self.is_in_lockstep() { LOCKSTEP_MS } else { 0 };
