@@ -22,6 +22,8 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
 | A validator that became a watcher stopped testifying, and stopped sealing the ledgers of its time as a validator. A node that was still at the old map, and needed it there, could neither start nor get past that map, for good. Watchers now testify, and seal when asked; it counts only under a map in which they are validators. | Seeds 1074563, 1081875 and 1084248 | `a_validator_that_became_a_watcher_still_testifies_and_seals_for_those_who_needed_it` |
 | Relays carried nothing for such a watcher, since under their own map it is no validator. | Reading the fix above | `what_such_a_watcher_says_is_relayed` |
 | Nodes that need each other spent all their credit on asking for each missed slot, and caught up more slowly than ledgers closed back to back. They now go in [lockstep](lockstep.md). | Seed 1064293, which passed the limit on messages | `nodes_that_need_each_other_get_level_with_ledgers_back_to_back` |
+| Lockstep kept a partly cut-off node's slots from ever being overdue, so it never asked for relays, and lagged by a second and a half for good. | Draws bent toward edits and ledgers back to back: 1 of 12,000 | `a_node_in_lockstep_still_asks_for_relays` |
+| A firm that was its own quorum closed ledgers faster than firms that need each other can exchange one statement. Those ahead now [make way](lockstep.md#those-ahead-make-way). | The same draws: 2 of 12,000 | `a_quorum_that_is_close_together_does_not_outrun_firms_that_need_each_other` |
 | A watcher never handed a payment to its only validator twice. One lost handoff cost six ledgers of waiting, and six of turning every client away. It now tries three times. | No failure: the slowest recoveries, up to 69 s of the 120 allowed (seed 2008901) | `a_watcher_hands_a_lost_payment_to_its_only_validator_again` |
 
 ## Alarms that were the simulator's own fault

@@ -22,5 +22,16 @@ from each node that is behind.
 In `nodes_that_need_each_other_get_level_with_ledgers_back_to_back` two nodes come back 600 ledgers behind. Before, they were at 329
 of 1,603 after ten seconds. Now they are level within that time.
 
-**What is left.** A slot still takes one trip between the nodes that need each other. If the rest close ledgers faster than that,
-which takes ledgers back to back and a quorum much closer together, those nodes cannot keep up, with or without an outage.
+## Those ahead make way
+
+A slot still takes one trip between the nodes that need each other. With ledgers back to back, a quorum that is much closer together
+is faster than that. Draws were bent toward this (the lopsided graph, ledgers back to back, edits, margins of 0), and 2 of 12,000
+runs ended with most firms ever further behind a firm that had made itself its own quorum. In
+`a_quorum_that_is_close_together_does_not_outrun_firms_that_need_each_other` they were at 551 of 11,956 after two minutes.
+
+Now ledgers are a second apart while validators lag, are moving, and could not be satisfied by the others. They must be of more
+firms than the safety margin, or one liar could slow a fast network by lagging on purpose. A charter with ledgers a second or more
+apart never feels this.
+
+**What is left.** Validators of no more firms than the margin, who need each other and are further apart than a ledger takes, still
+cannot keep up.

@@ -54,6 +54,8 @@ struct Peer {
     id: Option<NodeId>,
     /// The last ledger that it claims to have applied.
     closed: u64,
+    /// When that last rose.
+    moved_ms: u64,
     can_lead: bool,
     /// It says that it leaves our lane out, and that holds while our tip is below this.
     leaves_us_out_until: u64,
@@ -77,6 +79,7 @@ impl Peers {
         let peer = self.by_key.entry(key).or_insert(Peer {
             id: roster.id(&key),
             closed: 0,
+            moved_ms: now.steady_ms,
             can_lead: false,
             leaves_us_out_until: 0,
             heard_ms: now.steady_ms,
@@ -108,7 +111,9 @@ impl Peers {
 
     pub fn reached(&mut self, key: &PublicKey, sequence: u64) {
         if let Some(peer) = self.by_key.get_mut(key) {
-            peer.closed = peer.closed.max(sequence);
+            if sequence > peer.closed {
+                (peer.closed, peer.moved_ms) = (sequence, peer.heard_ms);
+            }
             self.highest = self.highest.max(sequence);
         }
     }
@@ -180,6 +185,11 @@ impl Peers {
     /// Like [`Peers::at_least`], but with peers of a later map than ours too.
     pub fn keys_at_least(&self, sequence: u64) -> impl Iterator<Item = PublicKey> {
         self.by_key.iter().filter(move |(_, peer)| peer.closed >= sequence).map(|(key, _)| *key)
+    }
+
+    /// Those who are short of `sequence`, and have closed a ledger since `since_ms`.
+    pub fn coming_up_to(&self, sequence: u64, since_ms: u64) -> NodeSet {
+        self.those(|peer| peer.closed < sequence && peer.moved_ms >= since_ms)
     }
 
     pub fn willing_to_lead(&self) -> NodeSet {

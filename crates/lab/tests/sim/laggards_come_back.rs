@@ -150,3 +150,30 @@ fn a_node_in_lockstep_still_asks_for_relays() {
         Ok(())
     });
 }
+
+/// Firm 0 is its own quorum, with ledgers back to back. The other two need it and each other, and are far apart.
+fn outrun(safety_margin: u32) -> Plan {
+    let (alone, all) = (TrustSet::of_firms(1, ["f0"]), TrustSet::of_firms(3, ["f0", "f1", "f2"]));
+    let mut plan = Plan::calm(0, Graph::new("dependent", [(1, alone), (1, all.clone()), (1, all)]));
+    (plan.charter.ledger_ms, plan.charter.safety_margin) = (0, safety_margin);
+    plan.graph.one_way_ms = vec![vec![200; 3]; 3];
+    plan
+}
+
+#[test]
+fn a_quorum_that_is_close_together_does_not_outrun_firms_that_need_each_other() {
+    play(outrun(1), |world| {
+        world.run_for(120_000)?;
+        assert!(world.tip_of(1) >= Some(world.height() - 20), "at {:?} of {}", world.tip_of(1), world.height());
+        world.demand_progress(nodes(0..3)).map(drop)
+    });
+}
+
+#[test]
+fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
+    play(outrun(2), |world| {
+        world.run_for(10_000)?;
+        assert!(world.height() > 700, "only {} ledgers closed", world.height());
+        Ok(())
+    });
+}

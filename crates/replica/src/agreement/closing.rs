@@ -119,7 +119,7 @@ impl Replica {
     fn open_next(&mut self, now: Now, proposed_ms: Option<u64>) {
         // Timing from the close time keeps all nodes in step. The bounds keep a wrong clock, ours or the leader's,
         // from hurrying or holding up the next slot.
-        let ledger_ms = self.genesis.charter.ledger_ms.max(SHORTEST_LEDGER_MS);
+        let ledger_ms = self.genesis.charter.ledger_ms.max(SHORTEST_LEDGER_MS).max(self.gentle_ledger_ms(now));
         let by_clock =
             (now.steady_ms + ledger_ms).saturating_add(self.state.tip().close_time_ms).saturating_sub(now.wall_ms);
         let by_arrival = proposed_ms.unwrap_or(now.steady_ms) + ledger_ms;

@@ -4,11 +4,22 @@
 //! for its body takes longer than closing a new ledger does. But whoever sealed a header has externalized every value
 //! before it, so one run of headers speaks for all its slots, and their bodies can be fetched ahead. What is left for
 //! each slot is one statement from each of those who are behind.
+//!
+//! Even that is slower than a quorum that is close together, with ledgers back to back. So those ahead make way.
+
+use std::collections::BTreeSet;
 
 use trellis_scp::{Statement, Value};
 
 use super::downloads::Downloads;
 use crate::{Halt, Message, Now, Replica};
+
+/// With a lag of this many ledgers, a node has lost the seals that it was sent.
+const LAG_LEDGERS: u64 = 4;
+/// A node that has closed nothing for this long is stuck, and slower ledgers would not help it.
+const MOVING_MS: u64 = 3_000;
+/// Longer than a slot takes in lockstep, over any link and one relay.
+const GENTLE_LEDGER_MS: u64 = 1_000;
 
 /// What goes with a run of headers that we follow without a proof.
 pub(super) struct Lockstep {
@@ -21,6 +32,17 @@ impl Replica {
     /// Whether the open slot's seals and body come to us unasked.
     pub(crate) fn is_in_lockstep(&self) -> bool {
         self.catch_up.source.as_ref().is_some_and(|source| source.lockstep.is_some())
+    }
+
+    /// How far apart ledgers must be for the sake of validators that lag, and that only each other can help. It takes
+    /// more firms than may be lying, and a charter with slower ledgers than that never feels it.
+    pub(crate) fn gentle_ledger_ms(&self, now: Now) -> u64 {
+        let (roster, near) = (&self.seat.roster, self.tip().saturating_sub(LAG_LEDGERS));
+        let lagging = self.peers.coming_up_to(near, now.steady_ms.saturating_sub(MOVING_MS)) & roster.validators();
+        let others = roster.validators() - lagging;
+        let bound = lagging.iter().filter(|node| !roster.fbas().satisfies(*node, &others.with(*node)));
+        let firms: BTreeSet<usize> = bound.map(|node| roster.firm_index(node)).collect();
+        if firms.len() > self.genesis.charter.safety_margin as usize { GENTLE_LEDGER_MS } else { 0 }
     }
 
     /// Begins once a run is well vouched for, and all who have come that far would still not prove it.
