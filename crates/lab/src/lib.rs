@@ -6,6 +6,7 @@ mod fixtures;
 pub mod catch_up;
 pub mod check;
 pub mod clock;
+mod cores;
 pub mod faults;
 pub mod fuzz;
 pub mod genesis;

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use trellis_client::api::Delay;
 
 use super::Latencies;
 use crate::clock::{Micros, SECOND, micros};
 use crate::load::GIVE_UP_AFTER;
-use crate::record::{Ask, Errand, Record, Word};
+use crate::network::Network;
+use crate::record::{Ask, Errand, Exchange, Record, Word};
 use crate::workload::Workload;
 
 pub const TICK: Micros = SECOND / 10;
@@ -37,6 +39,17 @@ pub struct PhaseTally {
     pub rivals_unrejected: u64,
     /// Confirmations heard during the phase, whenever they were due.
     pub confirmations: u64,
+    /// By the firm whose nodes were asked during the phase, whenever the payments were due.
+    pub served: BTreeMap<u16, Served>,
+}
+
+/// Tries of valid payments.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Served {
+    pub asked: u64,
+    pub confirmed: u64,
+    /// First tries only, and only for the node's own reasons.
+    pub refused: u64,
 }
 
 /// What happened in one [`TICK`].
@@ -57,7 +70,7 @@ pub struct Heard {
 }
 
 impl Tally {
-    pub fn new(workload: &Workload, record: &Record) -> Tally {
+    pub fn new(network: &Network, workload: &Workload, record: &Record) -> Tally {
         let spans: Vec<_> = workload
             .timed_phases()
             .map(|(start_s, phase)| micros(start_s)..micros(start_s + phase.duration_s))
@@ -80,6 +93,12 @@ impl Tally {
             }
         }
         tally.heard = heard.into_iter().map(|(ledger, times)| (ledger, vec![Heard::new(times)])).collect();
+        for exchange in record.exchanges.iter().filter(|exchange| matches!(exchange.ask, Ask::Payment | Ask::Retry)) {
+            if let Some(during) = spans.iter().position(|span| span.contains(&exchange.sent)) {
+                let firm = network.nodes[usize::from(exchange.node)].firm as u16;
+                tally.phases[during].served.entry(firm).or_default().count(exchange);
+            }
+        }
         tally.count_answers(record);
         tally
     }
@@ -162,6 +181,24 @@ impl PhaseTally {
         other.slices.into_iter().for_each(|(slice, waits)| self.slices.entry(slice).or_default().add(&waits));
         self.rivals_unrejected += other.rivals_unrejected;
         self.confirmations += other.confirmations;
+        other.served.into_iter().for_each(|(firm, served)| self.served.entry(firm).or_default().add(served));
+    }
+}
+
+impl Served {
+    fn count(&mut self, Exchange { ask, word, .. }: &Exchange) {
+        let is_refusal = match word {
+            Word::TryLater(Some(Delay::InputPending | Delay::UnknownInput | Delay::TooEarly | Delay::NotYet)) => false,
+            word => matches!(word, Word::TryLater(_)),
+        };
+        let (confirmed, refused) = (matches!(word, Word::Confirmed { .. }), is_refusal && *ask == Ask::Payment);
+        self.add(Served { asked: 1, confirmed: confirmed.into(), refused: refused.into() });
+    }
+
+    fn add(&mut self, other: Served) {
+        self.asked += other.asked;
+        self.confirmed += other.confirmed;
+        self.refused += other.refused;
     }
 }
 

@@ -53,7 +53,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    arguments.cores.map(keep_to_cores).transpose().context("cannot keep to fewer cores")?;
+    arguments.cores.map(crate::cores::keep_to_the_nodes).transpose().context("cannot keep to fewer cores")?;
     let config = NodeConfig::load(&arguments.config)?;
     let network = std::fs::read_to_string(&arguments.network).context("cannot read the network file")?;
     let key = key_file::read(&config.key_file)?;
@@ -72,20 +72,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     std::thread::spawn(move || obey_standard_input(&weather));
     trellis_node::run(config, hooks)?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// Threads that start later inherit it.
-#[cfg(target_os = "linux")]
-fn keep_to_cores(count: usize) -> std::io::Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-    let (allowed, mut kept) = (sched_getaffinity(None)?, CpuSet::new());
-    (0..CpuSet::MAX_CPU).rev().filter(|core| allowed.is_set(*core)).take(count).for_each(|core| kept.set(core));
-    Ok(sched_setaffinity(None, &kept)?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn keep_to_cores(_: usize) -> std::io::Result<()> {
-    Err(std::io::ErrorKind::Unsupported.into())
 }
 
 fn obey_standard_input(weather: &Weather) {

@@ -50,7 +50,12 @@ pub async fn carry(
 
     let (own_cpu_s, (done, outcome)) = (|| cpu_s(std::process::id()).unwrap_or(0.0), tokio::sync::oneshot::channel());
     let cpu_before_s = own_cpu_s();
-    std::thread::Builder::new().name("dispatcher".into()).spawn(move || _ = done.send(load.run(clock)))?;
+    let nodes_cores = setting.plan.options.cores;
+    let run = move || {
+        nodes_cores.map(|count| crate::cores::keep_off_the_nodes(count.get())).transpose()?;
+        load.run(clock)
+    };
+    std::thread::Builder::new().name("dispatcher".into()).spawn(move || _ = done.send(run()))?;
     let (mut record, void) = outcome.await??;
     let mut summary = ClientSummary { cpu_s: own_cpu_s() - cpu_before_s, ..ClientSummary::default() };
     summary.findings.misses.extend(void.map(|void| void.to_string()));
@@ -64,7 +69,7 @@ pub async fn carry(
     }
     let tips;
     (record.polls, tips) = watch.stop().await;
-    summary.tally = Tally::new(&setting.workload, &record);
+    summary.tally = Tally::new(&setting.network, &setting.workload, &record);
     record.exchanges.retain(|exchange| !lied(setting, exchange.node, exchange.sent, exchange.heard));
     record.polls.retain(|poll| !lied(setting, poll.node, poll.sent, poll.heard));
     summary.sightings = check::sightings(&record.polls);

@@ -44,7 +44,7 @@ pub struct Options {
     /// Caps what each of these nodes sends to its peers, such as m01=100
     #[arg(long, value_name = "SELECTOR=MBIT_S")]
     pub upload: Vec<String>,
-    /// Keeps all the nodes of a machine, together, to this many of its cores
+    /// Keeps all the nodes of a machine, together, to this many of its cores, and the load to the rest
     #[arg(long, value_name = "N")]
     pub cores: Option<NonZeroUsize>,
 }

@@ -1,6 +1,7 @@
 //! From the hosts' summaries to one report: the last checks, which need all of them, and the figures.
 
 mod costs;
+mod fairness;
 mod phases;
 mod print;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::fairness;
 use crate::check::Findings;
 use crate::clock::{SECOND, seconds};
 use crate::measure::{Latencies, PhaseTally, SLICE_S, TICK, Tally};
@@ -26,6 +27,10 @@ pub struct PhaseFigures {
     pub worst_30s_p99_s: f64,
     /// Confirmations heard during the phase, whenever they were due.
     pub confirmed_per_s: f64,
+    /// First tries that a node turned away for reasons of its own.
+    pub refused: u64,
+    /// By firm: the payments that its nodes got through, as a part of its fair share of them all.
+    pub fair_shares: BTreeMap<String, f64>,
     pub firms: BTreeMap<String, FirmFigures>,
 }
 
@@ -42,7 +47,7 @@ pub fn figures(setting: &Setting, tally: &Tally, findings: &mut Findings) -> Vec
     let nothing = PhaseTally::default();
     let of_phase = |(number, phase): (usize, &Phase)| {
         let tally = tally.phases.get(number).unwrap_or(&nothing);
-        let figures = PhaseFigures::new(&setting.network, phase, tally);
+        let figures = PhaseFigures::new(&setting.network, phase, &setting.shares.0[number], tally);
         check_expectations(phase, tally, &figures, findings);
         figures
     };
@@ -50,7 +55,7 @@ pub fn figures(setting: &Setting, tally: &Tally, findings: &mut Findings) -> Vec
 }
 
 impl PhaseFigures {
-    fn new(network: &Network, phase: &Phase, tally: &PhaseTally) -> PhaseFigures {
+    fn new(network: &Network, phase: &Phase, entry: &[f64], tally: &PhaseTally) -> PhaseFigures {
         let all: Latencies = tally.slices.values().sum();
         let of_firm = |(firm, (waits, confirmed)): (&u16, &(Latencies, u64))| {
             let (due, p50_s, p99_s) = (waits.count(), waits.quantile_s(0.5), waits.quantile_s(0.99));
@@ -60,6 +65,7 @@ impl PhaseFigures {
         let firms: BTreeMap<String, FirmFigures> = tally.firms.iter().map(of_firm).collect();
         let (slices, width) = ((phase.duration_s / SLICE_S as f64).ceil() as u64, WINDOW_S / SLICE_S);
         let window = |first| tally.slices.range(first..first + width).map(|(_, waits)| waits).sum::<Latencies>();
+        let names = network.file.firms.iter().map(|firm| firm.name.clone());
         PhaseFigures {
             name: phase.name.clone(),
             due: all.count(),
@@ -72,13 +78,15 @@ impl PhaseFigures {
                 .map(|first| window(first).quantile_s(0.99))
                 .fold(0.0, f64::max),
             confirmed_per_s: tally.confirmations as f64 / phase.duration_s,
+            refused: tally.served.values().map(|served| served.refused).sum(),
+            fair_shares: names.zip(fairness::shares(tally, all.count(), entry)).collect(),
             firms,
         }
     }
 }
 
 fn check_expectations(phase: &Phase, tally: &PhaseTally, figures: &PhaseFigures, findings: &mut Findings) {
-    let PhaseFigures { name, due, confirmed, p99_s, confirmed_per_s, .. } = figures;
+    let PhaseFigures { name, due, confirmed, p99_s, confirmed_per_s, refused, .. } = figures;
     if let Some(bound_s) = phase.p99_s {
         if *p99_s > bound_s {
             findings.miss(format!("phase {name}: p99 is {p99_s} s, over the bound of {bound_s} s"));
@@ -89,6 +97,14 @@ fn check_expectations(phase: &Phase, tally: &PhaseTally, figures: &PhaseFigures,
     }
     if let Some(floor) = phase.min_rate.filter(|floor| confirmed_per_s < floor) {
         findings.miss(format!("phase {name}: {confirmed_per_s:.0} confirmations a second, under the floor of {floor}"));
+    }
+    if let Some(bound) = phase.max_refused.filter(|bound| *refused as f64 > bound * *due as f64) {
+        findings.miss(format!("phase {name}: {refused} of {due} payments were refused, over the share of {bound}"));
+    }
+    for (firm, share) in &figures.fair_shares {
+        if let Some(floor) = phase.min_fair_share.filter(|floor| share < floor) {
+            findings.miss(format!("phase {name}: {firm} got {share:.2} of its fair share, under the floor of {floor}"));
+        }
     }
     if tally.rivals_unrejected > 0 {
         findings.miss(format!("phase {name}: {} double spends were never told so", tally.rivals_unrejected));

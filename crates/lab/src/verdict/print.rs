@@ -48,11 +48,15 @@ fn print_edit(EditOutcome { at_s, firm, relies_on, in_force_after, refusal, .. }
 }
 
 fn print_phases(fields: &Fields) {
-    println!("{:<20}      due confirmed  a second   p50 s   p99 s   max s  worst firm  worst 30 s", "phase");
+    println!(
+        "{:<20}      due confirmed  a second   p50 s   p99 s   max s  worst firm  worst 30 s  refused  least share",
+        "phase"
+    );
     for phase in &fields.phases {
         print!("{:<20}{:>9}{:>10}{:>10.0}", phase.name, phase.due, phase.confirmed, phase.confirmed_per_s);
         print!("{:>8.2}{:>8.2}{:>8.2}", phase.p50_s, phase.p99_s, phase.max_s);
-        println!("{:>12.2}{:>12.2}", phase.worst_firm_p99_s, phase.worst_30s_p99_s);
+        print!("{:>12.2}{:>12.2}", phase.worst_firm_p99_s, phase.worst_30s_p99_s);
+        println!("{:>9}{:>13.2}", phase.refused, phase.fair_shares.values().copied().fold(1.0, f64::min));
     }
 }
 

@@ -18,6 +18,8 @@ pub struct Phase<T: Default = Traffic> {
     pub traffic: T,
     pub p99_s: Option<f64>,
     pub min_rate: Option<f64>,
+    pub min_fair_share: Option<f64>,
+    pub max_refused: Option<f64>,
     #[serde(default)]
     pub may_stall: bool,
 }
@@ -35,12 +37,36 @@ pub struct Burst {
 impl PhaseEntry {
     /// The phase, with the keys that it does not replace taken from `common`.
     pub(super) fn over(self, common: &toml::Table) -> anyhow::Result<Phase> {
-        let Phase { name, duration_s, rate, rate_to, burst, traffic, p99_s, min_rate, may_stall } = self;
+        let Phase {
+            name,
+            duration_s,
+            rate,
+            rate_to,
+            burst,
+            traffic,
+            p99_s,
+            min_rate,
+            min_fair_share,
+            max_refused,
+            may_stall,
+        } = self;
         let mut keys = common.clone();
         keys.extend(traffic);
         let place = format!("in phase {name:?}");
         let traffic = keys.try_into().with_context(|| format!("in the traffic of phase {name:?}"))?;
-        let phase = Phase { name, duration_s, rate, rate_to, burst, traffic, p99_s, min_rate, may_stall };
+        let phase = Phase {
+            name,
+            duration_s,
+            rate,
+            rate_to,
+            burst,
+            traffic,
+            p99_s,
+            min_rate,
+            min_fair_share,
+            max_refused,
+            may_stall,
+        };
         phase.check().context(place)?;
         Ok(phase)
     }
@@ -65,6 +91,8 @@ impl Phase {
         for (name, amount) in [("rate_to", self.rate_to), ("p99_s", self.p99_s), ("min_rate", self.min_rate)] {
             check_amount(name, amount.unwrap_or(0.0))?;
         }
+        check_amount("min_fair_share", self.min_fair_share.unwrap_or(0.0))?;
+        check_amount("max_refused", self.max_refused.unwrap_or(0.0))?;
         if let Some(burst) = self.burst {
             check_positive("burst.every_s", burst.every_s)?;
             check_amount("burst.for_s", burst.for_s)?;

@@ -1,8 +1,11 @@
+use trellis_client::api::Delay;
+use trellis_ledger::Hash;
+
 use crate::check::Promise;
 use crate::clock::{SECOND, micros};
 use crate::fixtures::{setting, smoke_with};
 use crate::measure::Tally;
-use crate::record::{Errand, Record};
+use crate::record::{Ask, Errand, Exchange, Record, Word};
 use crate::report::Report;
 use crate::run::{ClientSummary, LedgerDigest, Setting, Summary};
 use crate::verdict::{Fields, judge};
@@ -23,7 +26,11 @@ fn errands(wait_s: impl Fn(u64) -> f64) -> Vec<Errand> {
 }
 
 fn summary(setting: &Setting, errands: &[Errand]) -> Summary {
-    let tally = Tally::new(&setting.workload, &Record { errands: errands.into(), ..Record::default() });
+    summary_of(setting, &Record { errands: errands.into(), ..Record::default() })
+}
+
+fn summary_of(setting: &Setting, record: &Record) -> Summary {
+    let tally = Tally::new(&setting.network, &setting.workload, record);
     let summary = Summary { clients: Some(ClientSummary { tally, ..ClientSummary::default() }), ..Summary::default() };
     serde_json::from_str(&serde_json::to_string(&summary).unwrap()).unwrap()
 }
@@ -31,6 +38,39 @@ fn summary(setting: &Setting, errands: &[Errand]) -> Summary {
 fn report(expectation: &str, errands: &[Errand]) -> Report<Fields> {
     let setting = expecting(expectation);
     judge(&setting, vec![summary(&setting, errands)], &[]).unwrap()
+}
+
+/// The misses of a phase in which each firm's nodes confirmed so many first tries, and put off so many for `why`.
+fn misses(expectation: &str, why: Delay, of_firm: impl Fn(usize) -> (usize, usize)) -> Vec<String> {
+    let (setting, mut exchanges) = (expecting(expectation), Vec::new());
+    for firm in 0..10 {
+        let node = setting.network.nodes_of(firm).next().unwrap() as u16;
+        let told =
+            |word| Exchange { node, id: Hash::default(), ask: Ask::Payment, sent: 1, heard: 2, as_of: None, word };
+        let (confirmed, put_off) = of_firm(firm);
+        exchanges.extend(vec![told(Word::Confirmed { ledger: 1, first_output: 0 }); confirmed]);
+        exchanges.extend(vec![told(Word::TryLater(Some(why))); put_off]);
+    }
+    let record = Record { errands: errands(|_| 1.0), exchanges, ..Record::default() };
+    judge(&setting, vec![summary_of(&setting, &record)], &[]).unwrap().fields.findings.misses
+}
+
+#[test]
+fn a_firm_is_starved_if_it_gets_less_than_others_while_it_wants_more() {
+    let with_m10 =
+        |m10| misses("min_fair_share = 0.8", Delay::Overloaded, |firm| if firm == 9 { m10 } else { (100, 900) });
+    assert!(with_m10((100, 900)).is_empty());
+    assert!(with_m10((40, 0)).is_empty(), "it wanted no more");
+    assert_eq!(with_m10((40, 60)), ["phase only: m10 got 0.43 of its fair share, under the floor of 0.8"]);
+    assert_eq!(with_m10((0, 0)).len(), 1, "clients shunned it");
+}
+
+#[test]
+fn refusals_count_unless_the_payment_itself_was_the_reason() {
+    assert!(misses("max_refused = 0.01", Delay::Overloaded, |_| (99, 1)).is_empty());
+    assert_eq!(misses("max_refused = 0.01", Delay::Overloaded, |_| (98, 2)).len(), 1);
+    assert_eq!(misses("max_refused = 0", Delay::Stalled, |_| (99, 1)).len(), 1);
+    assert!(misses("max_refused = 0", Delay::InputPending, |_| (98, 2)).is_empty());
 }
 
 #[test]

@@ -24,7 +24,8 @@ fn the_busiest_load_host_hands_back_no_more_than_its_share() {
         Errand { phase, firm, due, timed_from: due, sent: Some(due), ended, ledger, loser_rejected: None }
     };
     let record = Record { errands: (0..600 * 1_800).map(|_| errand()).collect(), ..Record::default() };
-    let mut clients = ClientSummary { tally: Tally::new(&setting.workload, &record), ..ClientSummary::default() };
+    let mut clients =
+        ClientSummary { tally: Tally::new(&setting.network, &setting.workload, &record), ..ClientSummary::default() };
     for sequence in 0..LEDGERS {
         clients.ledgers.push(LedgerDigest {
             hash: rng.random(),
