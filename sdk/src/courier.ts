@@ -51,7 +51,7 @@ export class Courier {
     for (let round = 0; ; round++) {
       const nodes = this.nodes.round();
       for (const node of nodes) {
-        const error = await this.#offer(node, open).catch((error: unknown) => error);
+        const error = await this.#offer(node, open, round > 0).catch((error: unknown) => error);
         if (error instanceof Refusal && error.code === "too_large" && open.size > 1) {
           // A token may allow fewer payments at once.
           const half = [...open].slice(open.size / 2);
@@ -69,7 +69,7 @@ export class Courier {
     }
   }
 
-  async #offer(node: Node, open: Set<Parcel>): Promise<void> {
+  async #offer(node: Node, open: Set<Parcel>, isRetry: boolean): Promise<void> {
     const parcels = [...open];
     const read = async (reply: Response) => {
       for await (const line of lines(reply)) {
@@ -84,7 +84,9 @@ export class Courier {
       }
     };
     const body = new Uint8Array(concatBytes(...parcels.map((parcel) => parcel.bytes)));
-    await node.request(`/v1/submissions?wait_ms=${WAIT_MS}`, read, body, WAIT_MS);
+    // An overloaded node then lets new payments go first.
+    const retried = isRetry ? `&retried=${parcels.length}` : "";
+    await node.request(`/v1/submissions?wait_ms=${WAIT_MS}${retried}`, read, body, WAIT_MS);
   }
 }
 

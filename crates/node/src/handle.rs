@@ -24,12 +24,20 @@ pub struct View {
     pub roster: Arc<Roster>,
     /// Why new payments would be refused now.
     pub refusal: Option<TryLater>,
+    /// Whether some may be refused for want of room all the same.
+    pub rationing: bool,
 }
 
 impl View {
     pub(crate) fn of(replica: &Replica, now: Now) -> View {
         let (tip, roster) = (replica.state().tip().clone(), replica.state().roster().clone());
-        View { serving: replica.is_serving(), tip, roster, refusal: replica.refusal(now) }
+        View {
+            serving: replica.is_serving(),
+            tip,
+            roster,
+            refusal: replica.refusal(now),
+            rationing: replica.is_rationing(),
+        }
     }
 
     pub(crate) fn differs(&self, other: &View) -> bool {

@@ -41,6 +41,7 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
         let began = Instant::now();
         // Dropping the runtime ends the API's tasks, which hold on to the store and the port.
         let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.on_thread_park(api::nap_if_called_for);
         let runtime =
             runtime.enable_all().thread_name("api-work").on_thread_start(|| Priority::Checks.assume()).build()?;
         match runtime.block_on(node.live()) {

@@ -24,7 +24,7 @@ pub enum Answer {
 pub enum TryLater {
     #[error("this node is starting or catching up; try another")]
     NotInSync,
-    #[error("this node has more payments waiting than ledgers are taking; try again shortly, or try another")]
+    #[error("this node is overloaded; try again shortly")]
     Overloaded,
     #[error("this node has closed no ledger for a while, so it may be cut off from its quorum; try another")]
     Stalled,

@@ -35,7 +35,7 @@ mod testimony;
 mod trust;
 
 pub use answer::{Answer, TryLater};
-pub use clients::OutputState;
+pub use clients::{OutputState, Try};
 pub use config::{Config, Tuning};
 pub use envelope::Envelope;
 pub use evidence::Evidence;

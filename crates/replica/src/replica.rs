@@ -20,6 +20,8 @@ use crate::{Config, Counters, Effect, Halt, History, Input, Message, Now, Recove
 
 /// The longest that a replica with nothing to wait for sleeps.
 const IDLE_MS: u64 = 1_000;
+/// A turn that comes this late shows that we were stopped, or starved of processor.
+const STOPPED_MS: u64 = 300;
 
 pub struct Replica {
     pub(crate) config: Config,
@@ -70,6 +72,8 @@ pub struct Replica {
     /// Whether an effect of this turn depends on something in the log.
     pub(crate) must_sync_log: bool,
     wake_ms: u64,
+    /// When a turn last came long after it was due.
+    resumed_ms: Option<u64>,
 }
 
 impl Replica {
@@ -95,7 +99,7 @@ impl Replica {
             lane: Lane::default(),
             spreading: Spreading::default(),
             pending: Pending::default(),
-            allowance: Allowance::new(&genesis.charter),
+            allowance: Allowance::default(),
             recent: Recent::load(&*history, &state, dice.roll())?,
             outbox: Outbox::default(),
             endorser: Endorser::default(),
@@ -110,6 +114,7 @@ impl Replica {
             effects: vec![Effect::Roster(seat.roster.clone())],
             must_sync_log: false,
             wake_ms: now.steady_ms,
+            resumed_ms: None,
             config,
             genesis,
             storage,
@@ -207,6 +212,7 @@ impl Replica {
     }
 
     pub fn advance(&mut self, now: Now) -> Result<Vec<Effect>, Halt> {
+        self.resumed_ms = self.resumed_ms(now);
         self.wake_ms = now.steady_ms + IDLE_MS;
         self.step_repair(now)?;
         self.step_catch_up(now)?;
@@ -250,6 +256,10 @@ impl Replica {
             self.wake_at(at_ms);
         }
         due
+    }
+
+    pub(crate) fn resumed_ms(&self, now: Now) -> Option<u64> {
+        if now.steady_ms > self.wake_ms.saturating_add(STOPPED_MS) { Some(now.steady_ms) } else { self.resumed_ms }
     }
 
     pub(crate) fn wake_at(&mut self, at_ms: u64) {

@@ -24,18 +24,26 @@ impl Client {
         self.post_waiting(&format!("/v1/payments?wait_ms={}", wait.as_millis()), &SubmitOne::from(payment), wait).await
     }
 
+    /// For a payment that was sent before, to any node. An overloaded node lets new payments go first.
+    pub async fn submit_again(&self, payment: &Payment, wait: Duration) -> Reply<Answer> {
+        let path = format!("/v1/payments?wait_ms={}&retried=1", wait.as_millis());
+        self.post_waiting(&path, &SubmitOne::from(payment), wait).await
+    }
+
     /// The cheapest way to submit, also for a single payment.
     pub async fn submit_many(&self, payments: &[Payment], wait: Duration) -> Reply<Answers> {
         let bytes = match payments {
             [only] => only.bytes().clone(),
             _ => payments.iter().map(|payment| &payment.bytes()[..]).collect::<Vec<_>>().concat().into(),
         };
-        self.submit_bytes(bytes, payments.len(), wait).await
+        self.submit_bytes(bytes, payments.len(), 0, wait).await
     }
 
-    /// Submits `count` payments laid end to end. If the bytes do not divide into payments, all are refused.
-    pub async fn submit_bytes(&self, bytes: Bytes, count: usize, wait: Duration) -> Reply<Answers> {
-        let (path, deadline) = (format!("/v1/submissions?wait_ms={}", wait.as_millis()), self.deadline(wait));
+    /// Submits `count` payments laid end to end, of which the first `retried` were sent before. If the bytes do not
+    /// divide into payments, all are refused.
+    pub async fn submit_bytes(&self, bytes: Bytes, count: usize, retried: usize, wait: Duration) -> Reply<Answers> {
+        let retried = pair("retried", Some(retried).filter(|retried| *retried > 0));
+        let (path, deadline) = (format!("/v1/submissions?{retried}wait_ms={}", wait.as_millis()), self.deadline(wait));
         let body = self.send(&path, Some(("application/octet-stream", bytes)), deadline).await?;
         Ok(Answers::new(Lines::new(self, body), count, deadline))
     }

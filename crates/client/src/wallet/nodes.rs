@@ -61,11 +61,17 @@ impl Nodes {
     /// Sends the same bytes to one node after another until one gives a final answer, however long that takes. It
     /// fails only if every node refuses the request itself, as for a wrong token.
     pub async fn deliver(&self, payment: &Payment) -> Result<Outcome, ClientError> {
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, mut is_retry) = (FIRST_PAUSE, false);
         loop {
             let mut refusals = Vec::new();
             for place in self.round() {
-                match self.clients[place].submit(payment, WAIT).await.map(|answer| Outcome::of(&answer.status)) {
+                let client = &self.clients[place];
+                let answer = if is_retry {
+                    client.submit_again(payment, WAIT).await
+                } else {
+                    client.submit(payment, WAIT).await
+                };
+                match answer.map(|answer| Outcome::of(&answer.status)) {
                     Ok(Some(outcome)) => {
                         self.favourite.store(place, Ordering::Relaxed);
                         return Ok(outcome);
@@ -77,6 +83,8 @@ impl Nodes {
             if refusals.len() == self.clients.len() {
                 return Err(refusals.swap_remove(0));
             }
+            // Only now: that one node is down is no reason to give way at the next.
+            is_retry = true;
             back_off(&mut pause).await;
         }
     }

@@ -118,7 +118,9 @@ struct Request {
 }
 
 impl Request {
-    fn new(end: &Arc<End>, questions: Vec<Question>) -> Request {
+    fn new(end: &Arc<End>, mut questions: Vec<Question>) -> Request {
+        // The API takes retries at the front.
+        questions.sort_by_key(|question| question.ask != Ask::Retry);
         Request { end: end.clone(), sent: end.clock.now(), questions: questions.into_iter().map(Some).collect() }
     }
 
@@ -140,7 +142,8 @@ impl Request {
 
     async fn read_answers(&mut self) -> Result<(), ClientError> {
         let payments: Vec<&[u8]> = self.questions.iter().flatten().map(|asked| &asked.signed.bytes[..]).collect();
-        let reply = Box::pin(self.end.client.submit_bytes(payments.concat().into(), payments.len(), WAIT));
+        let retried = self.questions.iter().flatten().take_while(|asked| asked.ask == Ask::Retry).count();
+        let reply = Box::pin(self.end.client.submit_bytes(payments.concat().into(), payments.len(), retried, WAIT));
         let mut answers = reply.await?;
         while let Some((place, answer)) = answers.next().await? {
             self.hear(place, answer.map_err(ClientError::Api));

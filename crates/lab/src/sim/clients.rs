@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::{Asset, Genesis, Hash, Output, Payment, PaymentBuilder, SecretKey, SupplyChange};
-use trellis_replica::Answer;
+use trellis_replica::{Answer, Try};
 
 use super::dice::Dice;
 use super::event::Event;
@@ -120,6 +120,10 @@ impl Clients {
 
     pub fn is_probing(&self, machine: usize) -> bool {
         self.probes.contains_key(&machine)
+    }
+
+    pub fn which_try(&self, id: &Hash, machines: usize) -> Try {
+        if (0..machines).any(|machine| self.told.contains_key(&(machine, *id))) { Try::Again } else { Try::First }
     }
 
     pub fn hear(&mut self, machine: usize, id: &Hash, answer: Answer) {

@@ -120,7 +120,8 @@ impl World {
             }
             Arrival::Payment(payment) => {
                 let id = payment.view().id(&self.books.network);
-                let answer = match self.running(at).replica.submit(now, payment, id) {
+                let which = self.clients.which_try(&id, self.machines.len());
+                let answer = match self.running(at).replica.submit(now, payment, id, which) {
                     Ok(answer) => answer,
                     Err(halt) => return Ok(Err(halt)),
                 };

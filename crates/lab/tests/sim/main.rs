@@ -15,6 +15,7 @@ mod liars_cost_a_round_or_two;
 mod lost_memory_is_fenced;
 mod members_change_under_faults;
 mod old_maps_strand_nobody;
+mod only_a_rush_is_refused;
 mod only_the_guilty_are_passed_over;
 mod partitions_only_cost_time;
 mod speed_returns;

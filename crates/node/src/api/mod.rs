@@ -15,6 +15,7 @@ mod context;
 mod failure;
 mod gate;
 mod indexes;
+mod nap;
 mod payments;
 mod routes;
 mod seals;
@@ -24,6 +25,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use config::{ApiClient, ApiConfig, ApiConfigError};
+pub(crate) use nap::nap_if_called_for;
 pub use routes::openapi;
 use trellis_ledger::PublicKey;
 

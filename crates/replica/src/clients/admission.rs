@@ -10,6 +10,8 @@ const TOO_FAR_BEHIND: u64 = 3;
 const TOO_OLD_MS: u64 = 3_000;
 /// After this many reminders' time without a ledger, a client is better off with another node.
 const STALLED_AFTER: u64 = 3;
+/// A node that was itself stopped needs this long to learn whether its peers have been silent.
+const LISTENING_MS: u64 = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutputState {
@@ -18,9 +20,17 @@ pub enum OutputState {
     NotYet,
 }
 
+/// What a client says of a payment that it sends. It matters only in a rush.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Try {
+    First,
+    /// It was sent before, here or elsewhere, and can wait for the room that first tries leave.
+    Again,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Sender {
-    Client,
+    Client(Try),
     /// It has kept to an allowance of its own, and passes over a lane that is left out. Its client would never hear of
     /// our refusal.
     Watcher,
@@ -29,8 +39,8 @@ enum Sender {
 impl Replica {
     /// The caller has checked that every signer signed `id`. After [`Answer::Pending`], an
     /// [`Effect::Answers`](crate::Effect::Answers) follows.
-    pub fn submit(&mut self, now: Now, payment: Payment, id: Hash) -> Result<Answer, Halt> {
-        self.take_on(now, payment, id, Sender::Client)
+    pub fn submit(&mut self, now: Now, payment: Payment, id: Hash, which: Try) -> Result<Answer, Halt> {
+        self.take_on(now, payment, id, Sender::Client(which))
     }
 
     pub(crate) fn take_over(&mut self, now: Now, payment: Payment, id: Hash) -> Result<(), Halt> {
@@ -49,7 +59,13 @@ impl Replica {
             return Ok(answer);
         }
         let contested = || self.pending.contested_input(&payment).map(|input| TryLater::InputPending { input });
-        if let Some(why) = self.refusal_to(now, sender).or_else(contested) {
+        let (refusal, bytes) = (self.refusal_to(now, sender).or_else(contested), payment.bytes().len() as u64);
+        match (sender, refusal) {
+            (Sender::Client(which), None) => self.allowance.note_taken(which, bytes),
+            (Sender::Client(which), Some(TryLater::Overloaded)) => self.allowance.note_refused(now, which, bytes),
+            _ => {}
+        }
+        if let Some(why) = refusal {
             return Ok(Answer::TryLater(why));
         }
         self.lane.push(now, id, &payment);
@@ -57,30 +73,54 @@ impl Replica {
         Ok(Answer::Pending)
     }
 
-    /// Why a new payment would be turned away now.
+    /// Why a payment's first try would be turned away now.
     pub fn refusal(&self, now: Now) -> Option<TryLater> {
-        self.refusal_to(now, Sender::Client)
+        self.refusal_to(now, Sender::Client(Try::First))
     }
 
-    /// Whether [`Replica::submit`] might have more to say of it than a refusal. This is much cheaper to find out.
-    pub fn may_know(&self, payment: PaymentView, id: &Hash) -> bool {
-        payment.inputs().any(|input| self.state.spent().is_spent(input)) || self.pending.answer(id).is_some()
+    /// For payments whose signatures have not been checked, one after another: why each is refused, unless it may be
+    /// worth the check and [`Replica::submit`].
+    pub fn screen(&mut self, now: Now) -> impl FnMut(PaymentView, &Hash, Try) -> Option<TryLater> {
+        let unfit = self.unfitness(now, Sender::Client(Try::First));
+        let [first, again] = [Try::First, Try::Again].map(|which| self.room_to(now, Sender::Client(which)));
+        let mut let_through = 0;
+        move |payment, id, which| {
+            // A copy of a confirmed payment has spent inputs, and those are much cheaper to look up than its id.
+            if payment.inputs().any(|input| self.state.spent().is_spent(input)) || self.pending.answer(id).is_some() {
+                return None;
+            }
+            let (room, bytes) = (if which == Try::First { first } else { again }, payment.bytes().len() as u64);
+            if unfit.is_none() && let_through >= room {
+                self.allowance.note_refused(now, which, bytes);
+                return Some(TryLater::Overloaded);
+            }
+            let_through += bytes;
+            unfit
+        }
     }
 
     fn refusal_to(&self, now: Now, sender: Sender) -> Option<TryLater> {
-        let most_bytes = match sender {
-            Sender::Client => self.most_pending_bytes(now),
-            Sender::Watcher => self.genesis.charter.max_firm_bytes,
-        };
+        self.unfitness(now, sender).or_else(|| (self.room_to(now, sender) == 0).then_some(TryLater::Overloaded))
+    }
+
+    fn room_to(&self, now: Now, sender: Sender) -> u64 {
+        match sender {
+            Sender::Client(which) => self.room_for(now, which),
+            Sender::Watcher => self.genesis.charter.max_firm_bytes.saturating_sub(self.pending.bytes()),
+        }
+    }
+
+    /// Why no payment would get from here into a ledger soon.
+    fn unfitness(&self, now: Now, sender: Sender) -> Option<TryLater> {
         let tip_is_old = now.wall_ms.abs_diff(self.state.tip().close_time_ms) > TOO_OLD_MS;
+        let has_listened = || self.resumed_ms(now).is_none_or(|at_ms| now.steady_ms >= at_ms + LISTENING_MS);
+        let is_cut_off = || self.is_overdue(now, 1) && has_listened() && !self.hears_a_quorum();
         if !self.is_serving() || tip_is_old && self.is_behind_by(TOO_FAR_BEHIND) {
             Some(TryLater::NotInSync)
-        } else if self.is_overdue(now, STALLED_AFTER) || self.is_overdue(now, 1) && !self.hears_a_quorum() {
+        } else if self.is_overdue(now, STALLED_AFTER) || is_cut_off() {
             Some(TryLater::Stalled)
-        } else if sender == Sender::Client && self.is_left_out() {
+        } else if sender != Sender::Watcher && self.is_left_out() {
             Some(TryLater::LeftOut)
-        } else if self.seat.me.is_some() && self.pending.bytes() >= most_bytes {
-            Some(TryLater::Overloaded)
         } else if self.seat.validator().is_none() && self.packer().is_none() {
             Some(TryLater::NoValidator)
         } else {

@@ -1,112 +1,90 @@
-//! How many bytes of payments may be pending here: our part of what the next ledger can take.
+//! How many bytes of payments may be pending here. In a rush, that is our part of what the next ledger can take.
 //!
 //! A payment that waits for a second ledger is worse than one that is refused. Its client takes the node for dead and
 //! sends it elsewhere too, so that ledgers fill with copies. Hence nodes together take on one ledger's worth, and no
-//! more. Each works out its own part from what all of them can see: how much each lane has carried.
+//! more. First tries go ahead of retries, so that once the rush is over, new payments do not queue behind its backlog.
 
-use std::collections::BTreeMap;
+use trellis_ledger::{Charter, Ledger};
 
-use trellis_ledger::{Charter, Ledger, PublicKey};
+use super::gauges::Gauges;
+use super::shares::{room, scaled, span_ms};
+use crate::{Now, Replica, Try};
 
-use crate::{Now, Replica};
-
-/// What ledgers take in this time may be pending at once, unless a single one takes longer.
-const SHORTEST_SPAN_MS: u64 = 3_000;
-/// Of a ceiling. The rest is for nodes that took payments on at the same moment, unknown to each other.
-const FULL_PERCENT: u64 = 95;
-/// A machine that needs longer than this to finish with a decided ledger has been given more than it can take.
-const LONGEST_FINISH_MS: u64 = 1_000;
 /// The pace never falls below this part of the ceiling, since a stalling disk is no faster for less work.
-const SLOWEST_PACE_PART: u64 = 6;
-/// A firm or a lane may grow by this part of what it used, and by this part of an equal share, from ledger to ledger.
-/// Whatever it leaves of that is wasted.
-const GROWTH_PART: u64 = 4;
-const FOOTING_PART: u64 = 12;
-/// Held back from a ration that is drawn up in a rush.
-const RUSH_PART: u64 = 8;
-/// This long before a proposal, room that lanes have left unused is shared out again.
+const SLOWEST_PACE_PART: u64 = 10;
+/// The pace rises while decided ledgers finish with ease, and falls only when they take too long. A pace that swings
+/// makes some payments wait out their clients' patience.
+const EASY_FINISH_MS: u64 = 750;
+const LONGEST_FINISH_MS: u64 = 1_000;
+/// Where ledgers take this long to finish, processors are the limit, and a payment taken on this close to a proposal
+/// would hold up its ledger, or miss it.
+const SLOW_FINISH_MS: u64 = 400;
+const LAST_ENTRY_MS: u64 = 400;
+/// Held back from the first ration of a rush, in which each node overrates its own lane: it sees those batches first.
+const ONSET_PART: u64 = 8;
+/// This long before a proposal, room that lanes have left unused is shared out again, if it is this part of the whole.
 const LEFTOVERS_MS: u64 = 900;
+const LEFTOVERS_PART: u64 = 8;
+/// A ledger is finished once all but this part of the validators that keep up have closed it.
+const STRAGGLERS_PART: usize = 4;
+const KEEPING_UP_LEDGERS: u64 = 3;
+/// A rush is over when nothing was refused here for this many spans: longer than clients shun a node.
+const QUIET_SPANS: u64 = 5;
+/// The rate of first tries is taken over about this long.
+const FIRST_TRIES_MS: u64 = 1_000;
 
+#[derive(Default)]
 pub(crate) struct Allowance {
-    /// `None` while there is room to spare.
-    ration: Option<u64>,
-    /// For each lane, about what ledgers took from it within the last span.
-    taken: BTreeMap<PublicKey, u64>,
-    /// The bytes of all lanes that this machine gets through in a span, as far as it has been tried.
-    pace: u64,
-    /// Whether the last ledger took more than half of the time that it may to finish.
-    is_slow: bool,
-    /// When leftovers were last shared out, or the last ledger closed.
-    leftovers_ms: u64,
+    pub(super) gauges: Gauges,
+    rush: Option<Rush>,
     /// Since when the open slot has needed nothing from the network.
     decided_ms: Option<u64>,
     closed_ms: u64,
-    /// Of the last ledger, until the turn after it shows how long it took to finish.
+    /// Until the last ledger is finished.
     finishing: Option<Finishing>,
+    /// Bytes of first tries, taken on or not: since the gauges were last read, and in a second.
+    first_tries: u64,
+    first_try_rate: u64,
+    /// Bytes of first tries that were taken on since the last ledger closed.
+    first_tries_taken: u64,
+}
+
+struct Rush {
+    /// The bytes of all lanes that the network gets through in a span.
+    pace: u64,
+    ration: u64,
+    is_slow: bool,
+    /// Whether the pace was just set or lowered. The next ledger still suffers from what came before, so its being slow
+    /// says nothing against the pace.
+    is_new: bool,
+    /// When the ration was last drawn up.
+    drawn_ms: u64,
+    refused_ms: u64,
 }
 
 struct Finishing {
     decided_ms: u64,
-    /// Since the ledger before it, and at most a span.
-    gap_ms: u64,
-}
-
-/// In bytes.
-struct Uses {
-    firms: Vec<u64>,
-    own_firm: u64,
-    /// The lanes of our firm, ours among them.
-    colleagues: Vec<u64>,
-    own_lane: u64,
+    is_done_here: bool,
 }
 
 impl Allowance {
-    pub fn new(charter: &Charter) -> Allowance {
-        let pace = room(charter, charter.max_ledger_bytes);
-        Allowance {
-            ration: None,
-            taken: BTreeMap::new(),
-            pace,
-            is_slow: false,
-            leftovers_ms: 0,
-            decided_ms: None,
-            closed_ms: 0,
-            finishing: None,
+    pub(super) fn note_ledger(&mut self, now: Now, ledger: &Ledger, charter: &Charter) {
+        self.gauges.note_ledger(ledger, charter);
+        (self.closed_ms, self.first_tries_taken) = (now.steady_ms, 0);
+        let decided_ms = self.decided_ms.take().unwrap_or(now.steady_ms);
+        self.finishing = Some(Finishing { decided_ms, is_done_here: false });
+    }
+
+    pub(super) fn note_taken(&mut self, which: Try, bytes: u64) {
+        if which == Try::First {
+            self.first_tries += bytes;
+            self.first_tries_taken += bytes;
         }
     }
 
-    pub(super) fn note(&mut self, now: Now, ledger: &Ledger, charter: &Charter) {
-        let span_ms = span_ms(charter);
-        let gap_ms = (now.steady_ms - std::mem::replace(&mut self.closed_ms, now.steady_ms)).min(span_ms);
-        self.taken.retain(|_, bytes| {
-            *bytes = scaled(*bytes, span_ms - gap_ms, span_ms);
-            *bytes > 0
-        });
-        for batch in &ledger.batches {
-            *self.taken.entry(batch.lane()).or_default() += batch.size() as u64;
-        }
-        self.leftovers_ms = now.steady_ms;
-        self.finishing = Some(Finishing { decided_ms: self.decided_ms.take().unwrap_or(now.steady_ms), gap_ms });
-    }
-
-    /// Towards the pace at which finishing would have taken just as long as it may.
-    fn adjust_pace(&mut self, finish_ms: u64, gap_ms: u64, charter: &Charter) {
-        let (span_ms, most) = (span_ms(charter), room(charter, charter.max_ledger_bytes));
-        let fitted =
-            |bytes| scaled(bytes, span_ms.saturating_add(LONGEST_FINISH_MS), span_ms.saturating_add(finish_ms));
-        let pace = if finish_ms > LONGEST_FINISH_MS {
-            fitted(self.pace.min(self.taken.values().sum()))
-        } else {
-            // A ledger that follows hard on a late one holds little, so its speed proves little.
-            self.pace + scaled(fitted(self.pace) - self.pace, gap_ms, span_ms)
-        };
-        self.pace = pace.clamp(most / SLOWEST_PACE_PART, most);
-        self.is_slow = finish_ms > LONGEST_FINISH_MS / 2;
-    }
-
-    /// However soon the next proposal comes, there is some time to take payments on.
-    fn open_until_ms(&self) -> u64 {
-        self.closed_ms + LEFTOVERS_MS
+    pub(super) fn note_refused(&mut self, now: Now, which: Try, bytes: u64) {
+        self.first_tries += if which == Try::First { bytes } else { 0 };
+        self.rush.iter_mut().for_each(|rush| rush.refused_ms = now.steady_ms);
     }
 }
 
@@ -115,112 +93,122 @@ impl Replica {
         if self.holds_decided_body() {
             self.allowance.decided_ms.get_or_insert(now.steady_ms);
         }
+        if let Some(over_ms) = self.read_gauges(now) {
+            let Allowance { first_tries, first_try_rate, .. } = &mut self.allowance;
+            let bytes = scaled(*first_try_rate, FIRST_TRIES_MS, 1_000) + std::mem::take(first_tries);
+            *first_try_rate = scaled(bytes, 1_000, FIRST_TRIES_MS + over_ms);
+            if let (None, Some(pace)) = (&self.allowance.rush, self.allowance.gauges.rush(&self.genesis.charter)) {
+                self.begin_rush(now, pace);
+            }
+        }
+        if let Some(finish_ms) = self.take_finish(now) {
+            self.draw_ration(now, finish_ms);
+        }
+        self.share_leftovers(now);
+    }
+
+    /// How long the last ledger took to finish, once that is known. Most nodes find much the same, so that they agree
+    /// on the pace, and none that is quick can keep the others from catching up.
+    fn take_finish(&mut self, now: Now) -> Option<u64> {
         // Time stands still within a turn, so what closing a ledger took shows only in the next.
-        let has_closed = self.allowance.finishing.is_some();
-        if has_closed
-            && self.is_due(now, self.allowance.closed_ms + 1)
-            && let Some(Finishing { decided_ms, gap_ms }) = self.allowance.finishing.take()
-        {
-            self.allowance.adjust_pace(now.steady_ms - decided_ms, gap_ms, &self.genesis.charter);
+        if self.allowance.finishing.is_none() || !self.is_due(now, self.allowance.closed_ms + 1) {
+            return None;
         }
-        if has_closed {
-            let taken = |lane: &PublicKey| self.allowance.taken.get(lane).copied().unwrap_or(0);
-            self.allowance.ration = self.uses(taken).filter(|uses| self.is_tight(uses)).map(|uses| self.ration(uses));
+        let those_at = |sequence| (self.peers.at_least(sequence) & self.seat.roster.validators()).len();
+        let keeping_up = those_at(self.tip().saturating_sub(KEEPING_UP_LEDGERS));
+        let most_are_done = those_at(self.tip()) >= keeping_up - keeping_up / STRAGGLERS_PART;
+        let is_done = most_are_done || self.is_due(now, self.allowance.closed_ms + LONGEST_FINISH_MS);
+        let finishing = self.allowance.finishing.as_mut()?;
+        let finish_ms = now.steady_ms - finishing.decided_ms;
+        if !std::mem::replace(&mut finishing.is_done_here, true) {
+            self.allowance.gauges.note_own_finish(finish_ms);
         }
-        self.follow_pool(now);
+        self.allowance.finishing.take_if(|_| is_done).map(|_| finish_ms)
     }
 
     /// What lanes do now shows in the pool before it shows in a ledger.
-    fn follow_pool(&mut self, now: Now) {
-        let (charter, pace, pooled) = (&self.genesis.charter, self.allowance.pace, self.pool.bytes());
-        let Some(ration) = self.allowance.ration else {
-            if pooled > room(charter, charter.max_firm_bytes).min(pace) / 2 {
-                let uses = self.uses(|lane| self.pool.bytes_of(lane));
-                // In a rush, each node overrates its own lane, whose batches it sees before the others'.
-                let ration = uses.filter(|uses| self.is_tight(uses)).map(|uses| self.ration(uses));
-                self.allowance.ration = ration.map(|ration| ration - ration / RUSH_PART);
+    fn begin_rush(&mut self, now: Now, pace: u64) {
+        let (pace, at_ms) = (self.bounded(pace), now.steady_ms);
+        let Some(uses) = self.uses(|lane| self.pool.bytes_of(lane)) else { return };
+        let ration = self.own_part(pace - pace / ONSET_PART, uses);
+        tracing::warn!(bytes_a_span = pace, "more payments are coming than ledgers can take, so some will be refused");
+        self.allowance.rush =
+            Some(Rush { pace, ration, is_slow: false, is_new: true, drawn_ms: at_ms, refused_ms: at_ms });
+    }
+
+    fn draw_ration(&mut self, now: Now, finish_ms: u64) {
+        let (span_ms, taken) = (span_ms(&self.genesis.charter), self.allowance.gauges.taken());
+        // What would have finished with ease.
+        let fitted = |bytes| scaled(bytes, span_ms + EASY_FINISH_MS, span_ms.saturating_add(finish_ms));
+        let (pace, is_new, refused_ms) = match self.allowance.rush.take() {
+            None if self.allowance.gauges.is_too_slow(now, finish_ms) => {
+                tracing::warn!(finish_ms, "ledgers are too slow for the payments that come, so some will be refused");
+                (fitted(taken), true, now.steady_ms)
             }
+            None => return,
+            Some(rush) if now.steady_ms > rush.refused_ms + QUIET_SPANS * span_ms => {
+                return tracing::info!("the rush is over");
+            }
+            // What was taken is the same for all nodes, which draws their paces together.
+            Some(Rush { pace, refused_ms, is_new, .. }) => {
+                let next = fitted(pace.midpoint(taken));
+                let falls = finish_ms > LONGEST_FINISH_MS && !is_new;
+                (if falls { next.min(pace) } else { next.max(pace) }, falls, refused_ms)
+            }
+        };
+        let (pace, is_slow) = (self.bounded(pace), finish_ms > SLOW_FINISH_MS);
+        let ration = self.uses(|lane| self.allowance.gauges.taken_from(lane)).map(|uses| self.own_part(pace, uses));
+        tracing::info!(pace, ration, finish_ms, taken, "rationed, in bytes");
+        self.allowance.rush =
+            ration.map(|ration| Rush { pace, ration, is_slow, is_new, drawn_ms: now.steady_ms, refused_ms });
+    }
+
+    fn bounded(&self, pace: u64) -> u64 {
+        let most = room(&self.genesis.charter, self.genesis.charter.max_ledger_bytes);
+        pace.clamp(most / SLOWEST_PACE_PART, most)
+    }
+
+    fn share_leftovers(&mut self, now: Now) {
+        let at_ms = self.open.due_ms.saturating_sub(LEFTOVERS_MS);
+        let Some(&Rush { pace, .. }) =
+            self.allowance.rush.as_ref().filter(|rush| !rush.is_slow && rush.drawn_ms < at_ms)
+        else {
             return;
         };
-        let at_ms = self.open.due_ms.saturating_sub(LEFTOVERS_MS);
-        if self.allowance.leftovers_ms < at_ms && self.is_due(now, at_ms) {
-            self.allowance.leftovers_ms = at_ms;
-            let uses = self.uses(|lane| self.pool.bytes_of(lane)).filter(|_| pooled < pace - pace / GROWTH_PART);
-            self.allowance.ration = uses.map(|uses| self.ration(uses)).max(Some(ration));
-        }
-    }
-
-    pub(super) fn most_pending_bytes(&self, now: Now) -> u64 {
-        match self.allowance.ration {
-            None => room(&self.genesis.charter, self.genesis.charter.max_firm_bytes),
-            // It would wait for two slow ledgers to finish.
-            Some(_)
-                if self.allowance.is_slow && now.steady_ms > self.open.due_ms.max(self.allowance.open_until_ms()) =>
-            {
-                0
+        if self.is_due(now, at_ms) {
+            let uses = self.uses(|lane| self.pool.bytes_of(lane));
+            let uses = uses.filter(|uses| uses.total() < pace - pace / LEFTOVERS_PART);
+            let ration = uses.map_or(0, |uses| self.own_part(pace, uses));
+            if let Some(rush) = &mut self.allowance.rush {
+                (rush.ration, rush.drawn_ms) = (rush.ration.max(ration), at_ms);
             }
-            Some(ration) => ration,
         }
     }
 
-    /// `None` for a node that is not in the trust map.
-    fn uses(&self, of_lane: impl Fn(&PublicKey) -> u64) -> Option<Uses> {
-        let (roster, me) = (&self.seat.roster, self.seat.me?);
-        let of_node = |node| of_lane(&self.key_of(node));
-        let mut firms = vec![0; roster.map().firms.len()];
-        roster.validators().iter().for_each(|node| firms[roster.firm_index(node)] += of_node(node));
-        let colleagues = (self.seat.colleagues & roster.validators()).iter().map(of_node).collect();
-        Some(Uses { own_firm: firms[roster.firm_index(me)], firms, own_lane: of_node(me), colleagues })
+    /// Whether payments may be refused for want of room even while [`Replica::refusal`] gives no reason.
+    pub fn is_rationing(&self) -> bool {
+        self.allowance.rush.is_some()
     }
 
-    fn is_tight(&self, uses: &Uses) -> bool {
-        let firm_room = room(&self.genesis.charter, self.genesis.charter.max_firm_bytes);
-        uses.firms.iter().sum::<u64>() > self.allowance.pace / 2 || uses.own_firm > firm_room / 2
-    }
-
-    fn ration(&self, Uses { firms, own_firm, colleagues, own_lane }: Uses) -> u64 {
-        let firm_room = room(&self.genesis.charter, self.genesis.charter.max_firm_bytes);
-        let firm_part = part(self.allowance.pace, own_firm, firms).min(firm_room);
-        if self.seat.validator().is_some() {
-            part(firm_part, own_lane, colleagues)
-        } else {
-            // A watcher's payments go into a colleague's lane, and mostly count against that one's part too.
-            firm_part / 2 / self.seat.colleagues.len() as u64
+    /// The bytes that may still be taken on.
+    pub(super) fn room_for(&self, now: Now, which: Try) -> u64 {
+        let (allowance, charter, due_ms) = (&self.allowance, &self.genesis.charter, self.open.due_ms);
+        let left_of = |most: u64| most.saturating_sub(self.pending.bytes());
+        let Some(rush) = &allowance.rush else { return left_of(room(charter, charter.max_firm_bytes)) };
+        // However soon the next proposal comes, there is some time to take payments on.
+        let is_late = now.steady_ms > due_ms.saturating_sub(LAST_ENTRY_MS).max(rush.drawn_ms + LEFTOVERS_MS);
+        let is_shut = rush.is_slow && (is_late || allowance.finishing.is_some());
+        // Parts follow use, so a lane that clients have shunned has next to none when they come back.
+        let ration = if which == Try::First { rush.ration.max(self.least_part(rush.pace)) } else { rush.ration };
+        let left = if is_shut { 0 } else { left_of(ration) };
+        let first_tries_in = |ms| scaled(allowance.first_try_rate, ms, 1_000);
+        match which {
+            Try::Again => left.saturating_sub(first_tries_in(due_ms.saturating_sub(now.steady_ms))),
+            // While first tries alone fit, it is retries that make way for them, in this ledger or the next.
+            Try::First if first_tries_in(span_ms(charter)) < ration => {
+                left.max(ration.saturating_sub(allowance.first_tries_taken))
+            }
+            Try::First => left,
         }
     }
-}
-
-/// The part of `whole` for the one among `all` who used `own`. Each claims a little more than it used, and the largest
-/// claims give way. All who see the same uses get parts that add up to the whole, and the parts of those who use them
-/// up become equal within a few ledgers.
-pub(super) fn part(whole: u64, own: u64, mut all: Vec<u64>) -> u64 {
-    let mut sharers = all.len() as u64;
-    let footing = (whole / sharers / FOOTING_PART).max(1);
-    let claim = |used: u64| used + used / GROWTH_PART + footing;
-    let claimed: u64 = all.iter().copied().map(claim).sum();
-    if claimed <= whole {
-        return scaled(whole, claim(own), claimed);
-    }
-    let mut left = whole;
-    all.sort_unstable();
-    for claim in all.into_iter().map(claim) {
-        if claim < left / sharers {
-            (left, sharers) = (left - claim, sharers - 1);
-        }
-    }
-    claim(own).min(left / sharers)
-}
-
-fn span_ms(charter: &Charter) -> u64 {
-    charter.ledger_ms.max(SHORTEST_SPAN_MS)
-}
-
-/// What may be pending under `ceiling`. With short ledgers, one must fill while another is being agreed.
-fn room(charter: &Charter, ceiling: u64) -> u64 {
-    let ledgers = (span_ms(charter) / charter.ledger_ms.max(1)).min(2);
-    ledgers * ceiling * FULL_PERCENT / 100
-}
-
-fn scaled(amount: u64, by: u64, over: u64) -> u64 {
-    (u128::from(amount) * u128::from(by) / u128::from(over)) as u64
 }

@@ -2,12 +2,15 @@
 
 mod admission;
 mod allowance;
+mod gauges;
+mod intake;
 mod pending;
 mod recent;
+mod shares;
 #[cfg(test)]
 mod tests;
 
-pub use admission::OutputState;
+pub use admission::{OutputState, Try};
 pub(crate) use allowance::Allowance;
 pub(crate) use pending::{Pending, Place};
 pub(crate) use recent::Recent;

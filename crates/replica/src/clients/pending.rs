@@ -101,7 +101,7 @@ impl Pending {
 impl Replica {
     /// Answers what the new tip has settled, and queues again what it has passed over.
     pub(crate) fn settle_pending(&mut self, now: Now, ledger: &Ledger) -> Result<(), Halt> {
-        self.allowance.note(now, ledger, &self.genesis.charter);
+        self.allowance.note_ledger(now, ledger, &self.genesis.charter);
         let crowded = self.is_crowded(ledger);
         let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
         let on_last_packer = self.seat.validator().is_none() && self.fit_packers().len() == 1;

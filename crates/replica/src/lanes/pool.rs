@@ -47,6 +47,8 @@ pub(crate) struct Pool {
     pub(super) held: BTreeMap<Hash, Held>,
     lane_bytes: BTreeMap<PublicKey, u64>,
     bytes: u64,
+    /// The bytes that have come from each lane since they were last asked for.
+    arrivals: BTreeMap<PublicKey, u64>,
     strikes: BTreeMap<PublicKey, u32>,
     /// Lanes that carried a bad signature since the last ledger.
     spoiled: BTreeSet<PublicKey>,
@@ -58,6 +60,11 @@ pub(crate) struct Pool {
 
 impl Pool {
     pub(super) fn insert(&mut self, held: Held) {
+        *self.arrivals.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
+        self.hold(held);
+    }
+
+    fn hold(&mut self, held: Held) {
         let (lane, size) = (held.batch.lane(), weight(&held.batch));
         if self.held.insert(held.batch.hash(), held).is_none() {
             *self.lane_bytes.entry(lane).or_default() += size;
@@ -101,6 +108,16 @@ impl Pool {
         self.bytes
     }
 
+    pub fn take_arrivals(&mut self) -> BTreeMap<PublicKey, u64> {
+        std::mem::take(&mut self.arrivals)
+    }
+
+    /// Of the batches whose checks are under way, or waiting their turn.
+    pub fn unchecked_bytes(&self) -> u64 {
+        let unchecked = self.held.values().filter(|held| held.checked.is_none() && !held.check_put_off);
+        unchecked.map(|held| held.batch.size() as u64).sum()
+    }
+
     pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
         self.lane_bytes.get(lane).copied().unwrap_or(0)
     }
@@ -137,7 +154,7 @@ impl Pool {
         for held in held.into_values() {
             let fresh = state.tip().sequence < held.kept_at + LOOSE_BATCH_LEDGERS;
             if fresh && held.batch.number() > state.lane_tip(&held.batch.lane()) {
-                self.insert(held);
+                self.hold(held);
             }
         }
     }

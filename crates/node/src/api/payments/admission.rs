@@ -14,9 +14,12 @@ use trellis_replica::{Answer, Halt, Now, Replica, TryLater};
 use super::door::Door;
 use super::{Item, Word};
 use crate::Handle;
+use crate::api::nap::call_for_naps;
 
-/// A group takes no further submission once it has this many payments. It bounds one call on the replica too.
+/// A group takes no further submission once it has this many payments.
 pub(super) const FULL_GROUP: usize = 512;
+/// While the replica refuses payments, it screens up to this many in one call. Most of those go no further.
+const FULL_SCREENING: usize = 8 * FULL_GROUP;
 /// Up to about a millisecond of checking costs less on the API's own thread than a trip to another.
 const FEW_SIGNATURES: usize = 48;
 /// Payments that come at least this thickly make a group worth waiting [`GATHERING`] for.
@@ -37,10 +40,13 @@ pub(super) fn start(handle: Handle, door: Arc<Door>) -> mpsc::UnboundedSender<Su
     tokio::spawn(async move {
         let mut thick_until = Instant::now();
         while let Some(Submission { mut items, mut places }) = queued.recv().await {
-            if items.len() < FAIR_GROUP && Instant::now() < thick_until {
+            let screens = is_refusing(&handle);
+            if handle.view().borrow().rationing {
+                call_for_naps();
+            } else if items.len() < FAIR_GROUP && Instant::now() < thick_until {
                 tokio::time::sleep(GATHERING).await;
             }
-            while items.len() < FULL_GROUP
+            while items.len() < if screens { FULL_SCREENING } else { FULL_GROUP }
                 && let Ok(next) = queued.try_recv()
             {
                 items.extend(next.items);
@@ -48,7 +54,8 @@ pub(super) fn start(handle: Handle, door: Arc<Door>) -> mpsc::UnboundedSender<Su
             }
             // Two that come close together by chance prove nothing.
             thick_until = Instant::now() + THICK_GAP * items.len().min(FAIR_GROUP).saturating_sub(2) as u32;
-            let signed = keep_signed(network, shed(&handle, items).await).await;
+            let items = if screens { screen(&handle, items).await } else { items };
+            let signed = keep_signed(network, items).await;
             if !signed.is_empty() {
                 submit(&handle, signed, places, door.clone()).await;
             }
@@ -57,17 +64,19 @@ pub(super) fn start(handle: Handle, door: Arc<Door>) -> mpsc::UnboundedSender<Su
     queue
 }
 
-/// While the replica refuses new payments, only copies of those that it knows are worth a signature check.
-async fn shed(handle: &Handle, items: Vec<Item>) -> Vec<Item> {
-    if handle.view().borrow().refusal.is_none() {
-        return items;
-    }
+fn is_refusing(handle: &Handle) -> bool {
+    let view = handle.view().borrow();
+    view.rationing || view.refusal.is_some()
+}
+
+/// Only payments that there is room for, and copies of those that the replica knows, are worth a signature check.
+async fn screen(handle: &Handle, mut items: Vec<Item>) -> Vec<Item> {
     let sort_out = |replica: &mut Replica, now| {
-        let mut items = items;
-        if let Some(why) = replica.refusal(now) {
-            let is_new = |item: &mut Item| !replica.may_know(item.payment.view(), &item.id);
-            items.extract_if(.., is_new).for_each(|item| item.asker.tell(Word::Answer(Answer::TryLater(why))));
-        }
+        let mut screen = replica.screen(now);
+        items.retain(|item| {
+            let refusal = screen(item.payment.view(), &item.id, item.which);
+            refusal.inspect(|why| item.asker.tell(Word::Answer(Answer::TryLater(*why)))).is_none()
+        });
         Ok(items)
     };
     handle.call(sort_out).await.unwrap_or_default()
@@ -104,7 +113,7 @@ fn first_word(replica: &mut Replica, now: Now, item: &Item) -> Result<Word, Halt
     if !replica.is_serving() {
         return Ok(Word::Answer(Answer::TryLater(TryLater::NotInSync)));
     }
-    let answer = replica.submit(now, item.payment.clone(), item.id)?;
+    let answer = replica.submit(now, item.payment.view().to_payment(), item.id, item.which)?;
     let ruled_out = (answer == Answer::Unknown).then(|| ruled_out(replica.state(), item.payment.view())).flatten();
     let as_of = replica.state().tip().sequence;
     Ok(ruled_out.map_or(Word::Answer(answer), |otherwise| Word::TooOld { as_of, otherwise }))

@@ -7,15 +7,20 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use trellis_client::api::{self, ApiError, Delay, ErrorCode, PaymentStatus};
 use trellis_ledger::{Hash, Malformed, Payment};
-use trellis_replica::{Answer, TryLater};
+use trellis_replica::{Answer, Try, TryLater};
 use trellis_store::index::{Place, Reader};
 
 use super::admission::{FULL_GROUP, Submission};
-use super::{Asker, Item, Word};
+use super::{Asker, Item, KEPT_FOR_FIRST_TRIES, Word};
 use crate::View;
 use crate::api::context::Api;
 use crate::api::failure::Failure;
 use crate::api::indexes::watchers;
+
+/// In a rush, a client that has waited a ledger and this much more hears "try later", though its payment goes on. It
+/// would soon send it elsewhere anyway, but take this node for dead, and so leave its part of the next ledgers empty.
+const OVERDUE: Duration = Duration::from_millis(1_400);
+const USUAL_LEDGER_MS: u64 = 3_000;
 
 pub(crate) type Reply = (u32, Result<api::Answer, ApiError>);
 
@@ -35,21 +40,31 @@ pub(crate) struct Inquiry {
     words: mpsc::UnboundedReceiver<(u32, Word)>,
     /// `None` once the wait is over.
     deadline: Option<Instant>,
+    /// When a submission is [`OVERDUE`], until then.
+    overdue: Option<Instant>,
 }
 
 impl Inquiry {
-    pub fn submit(api: &Arc<Api>, payments: Vec<Result<Payment, Malformed>>, wait: Duration) -> Inquiry {
+    /// The first `retried` of the payments have been sent before.
+    pub fn submit(api: &Arc<Api>, payments: Vec<Result<Payment, Malformed>>, retried: u32, wait: Duration) -> Inquiry {
         let (mut inquiry, asker) = Inquiry::new(api, payments.len(), wait);
+        let overdue = Duration::from_millis(api.genesis.charter.ledger_ms.max(USUAL_LEDGER_MS)) + OVERDUE;
+        inquiry.overdue = (overdue < wait).then(|| Instant::now() + overdue);
         let mut items = Vec::with_capacity(payments.len());
         for (index, payment) in (0..).zip(payments) {
             match payment {
                 Ok(payment) => {
                     let id = payment.view().id(&api.network);
                     inquiry.payments[index as usize].0 = id;
-                    items.push(Item { asker: Asker { index, ..asker.clone() }, id, payment });
+                    let which = if index < retried { Try::Again } else { Try::First };
+                    items.push(Item { asker: Asker { index, ..asker.clone() }, id, payment, which });
                 }
                 Err(malformed) => inquiry.reply(index, Err(ErrorCode::MalformedPayment.because(malformed))),
             }
+        }
+        if api.desk.room.available_permits() < KEPT_FOR_FIRST_TRIES {
+            let retries = items.extract_if(.., |item| item.which == Try::Again);
+            retries.for_each(|item| item.asker.tell(try_later(TryLater::Overloaded)));
         }
         // Each part of a long request queues by itself, so that no group is much larger than it should be.
         while !items.is_empty() {
@@ -78,7 +93,8 @@ impl Inquiry {
         let (sender, words) = mpsc::unbounded_channel();
         let deadline = (!wait.is_zero()).then(|| Instant::now() + wait);
         let payments = vec![(Hash::default(), Progress::Unheard); count];
-        let inquiry = Inquiry { api: api.clone(), payments, unreplied: count, ready: Vec::new(), words, deadline };
+        let inquiry =
+            Inquiry { api: api.clone(), payments, unreplied: count, ready: Vec::new(), words, deadline, overdue: None };
         (inquiry, Asker { words: sender, index: 0, waits_until: deadline })
     }
 
@@ -107,11 +123,15 @@ impl Inquiry {
     async fn listen(&mut self) -> Vec<(u32, Word)> {
         let mut words = Vec::new();
         let heard = self.words.recv_many(&mut words, usize::MAX);
-        let heard = match self.deadline {
+        let heard = match self.overdue.or(self.deadline) {
             Some(deadline) => timeout_at(deadline, heard).await,
             None => Ok(heard.await),
         };
         match heard {
+            Err(_) if self.overdue.take().is_some() => {
+                let is_rush = self.api.handle.view().borrow().rationing;
+                return self.all(|progress| is_rush && progress != Progress::Replied, try_later(TryLater::Overloaded));
+            }
             Err(_) => {
                 self.deadline = None;
                 self.api.desk.door.ring();

@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use trellis_client::api::Wait;
 use trellis_ledger::{Hash, Payment};
-use trellis_replica::Answer;
+use trellis_replica::{Answer, Try};
 
 use self::door::Door;
 pub(crate) use self::inquiry::Inquiry;
@@ -23,7 +23,9 @@ use self::waiting::Waits;
 use crate::{Handle, Observer};
 
 /// Payments that may be between their request and the replica's first word. Any more hear "try later".
-const MAX_QUEUED_PAYMENTS: usize = 16_384;
+const MAX_QUEUED_PAYMENTS: usize = 32_768;
+/// The last places in that queue are not for retries.
+const KEPT_FOR_FIRST_TRIES: usize = MAX_QUEUED_PAYMENTS / 2;
 
 /// Where requests hand in their payments.
 pub(crate) struct Desk {
@@ -86,5 +88,7 @@ impl Word {
 struct Item {
     asker: Asker,
     id: Hash,
+    /// It may keep its whole request in memory.
     payment: Payment,
+    which: Try,
 }

@@ -14,7 +14,7 @@ use trellis_ledger::{Hash, Malformed, Payment, PaymentView};
 use utoipa::IntoParams;
 
 use super::{RawBytes, Shared};
-use crate::api::body::{BYTES, LINES, Upload, push_line};
+use crate::api::body::{BYTES, Budget, LINES, Upload, push_line};
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::gate::Pass;
 use crate::api::payments::Inquiry;
@@ -24,6 +24,14 @@ use crate::api::payments::Inquiry;
 pub(super) struct Waiting {
     /// How long to hold the answer back while the payment is pending. By default not at all; at most a minute.
     wait_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Retrying {
+    /// How many of the payments, from the first on, were sent before, to any node. An overloaded node gives them only
+    /// the room that new payments leave. By default none.
+    retried: Option<u32>,
 }
 
 impl Waiting {
@@ -36,29 +44,35 @@ impl Waiting {
 ///
 /// Sending the same bytes again, to any node, is always safe. A bad signature is an error and not an answer, because
 /// it says nothing about the payment with that id.
-#[utoipa::path(post, path = "/v1/payments", tag = "payments", params(Waiting), request_body = SubmitOne,
+#[utoipa::path(post, path = "/v1/payments", tag = "payments", params(Waiting, Retrying), request_body = SubmitOne,
     responses((status = 200, description = "What the node knows of the payment", body = Answer)))]
-pub(super) async fn submit(api: Shared, query: InQuery<Waiting>, upload: Upload) -> Result<Json<Answer>, Failure> {
+pub(super) async fn submit(
+    api: Shared,
+    query: InQuery<Waiting>,
+    retrying: InQuery<Retrying>,
+    upload: Upload,
+) -> Result<Json<Answer>, Failure> {
     let payment = Payment::from_base64(&upload.json::<SubmitOne>()?.payment);
-    Inquiry::submit(&api, vec![payment], query.0.duration()).only().await.map(Json)
+    Inquiry::submit(&api, vec![payment], retrying.0.retried.unwrap_or(0), query.0.duration()).only().await.map(Json)
 }
 
 /// Submit many payments
 ///
 /// The body lists them in JSON, or is their bytes laid end to end. Each gets exactly one line of the reply, as soon as
 /// its answer is known, so not in order.
-#[utoipa::path(post, path = "/v1/submissions", tag = "payments", params(Waiting),
+#[utoipa::path(post, path = "/v1/submissions", tag = "payments", params(Waiting, Retrying),
     request_body(content((SubmitMany = "application/json"), (RawBytes = "application/octet-stream"))),
     responses((status = 200, description = "A line each", body = AnswerLine, content_type = "application/x-ndjson")))]
 pub(super) async fn submit_many(
     api: Shared,
     Extension(pass): Extension<Pass>,
     query: InQuery<Waiting>,
+    retrying: InQuery<Retrying>,
     upload: Upload,
 ) -> Result<Response, Failure> {
-    let payments = unpack(upload)?;
+    let payments = unpack(upload, &api.uploads)?;
     pass.charge(payments.len())?;
-    let mut inquiry = Inquiry::submit(&api, payments, query.0.duration());
+    let mut inquiry = Inquiry::submit(&api, payments, retrying.0.retried.unwrap_or(0), query.0.duration());
     // The headers wait for the first lines, which are often all of them. Then the whole reply is one write.
     let first = next_lines(&mut inquiry).await;
     let body = if inquiry.is_over() {
@@ -72,16 +86,18 @@ pub(super) async fn submit_many(
     Ok(([(CONTENT_TYPE, const { axum::http::HeaderValue::from_static(LINES) })], body).into_response())
 }
 
-fn unpack(upload: Upload) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
+fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
     let mut payments = Vec::new();
     if upload.media_type == BYTES {
-        let mut rest = &upload.bytes[..];
+        // In a rush most are refused, so none is copied until it reaches the replica.
+        let body = budget.hold(upload.bytes)?;
+        let mut rest = &body[..];
         while !rest.is_empty() && payments.len() <= MAX_SUBMIT_PAYMENTS {
             // Past a payment that is malformed, nobody can say where the next begins, so all are refused.
             let (payment, after) = PaymentView::split_first(rest).map_err(|error| {
                 Failure::new(ErrorCode::MalformedPayment, format!("at index {}: {error}", payments.len()))
             })?;
-            payments.push(Ok(payment.to_payment()));
+            payments.push(Payment::parse(body.slice_ref(payment.bytes())));
             rest = after;
         }
     } else {
@@ -97,7 +113,7 @@ fn unpack(upload: Upload) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
 
 async fn next_lines(inquiry: &mut Inquiry) -> Vec<u8> {
     let replies = inquiry.next().await;
-    let mut lines = Vec::with_capacity(192 * replies.len());
+    let mut lines = Vec::with_capacity(224 * replies.len());
     for (index, reply) in replies {
         let (answer, error) = reply.map_or_else(|error| (None, Some(error)), |answer| (Some(answer), None));
         push_line(&mut lines, &AnswerLine { index, answer, error });

@@ -1,4 +1,4 @@
-use crate::clients::allowance::part;
+use crate::clients::shares::part;
 use crate::dice::Dice;
 
 const WHOLE: u64 = 30_000_000;
@@ -22,14 +22,14 @@ fn parts_add_up_to_the_whole_and_nobody_gets_nothing() {
         let uses: Vec<u64> = (0..=dice.roll() % 45).map(|_| (dice.roll() % WHOLE) >> (dice.roll() % 16)).collect();
         let (parts, sharers) = (parts(&uses), uses.len() as u64);
         assert!((WHOLE - sharers..=WHOLE).contains(&parts.iter().sum()), "{uses:?}");
-        assert!(parts.iter().all(|part| *part >= WHOLE / sharers / 12), "{uses:?}");
+        assert!(parts.iter().all(|part| *part >= WHOLE / sharers / 8), "{uses:?}");
     }
 }
 
 #[test]
-fn a_firm_that_had_nothing_has_an_equal_share_within_seven_ledgers() {
+fn a_firm_that_had_nothing_has_an_equal_share_within_five_ledgers() {
     let uses = [vec![0], vec![WHOLE / 9; 9]].concat();
-    assert_eq!(settle(uses, &[WHOLE; 10], 7), [WHOLE / 10; 10]);
+    assert_eq!(settle(uses, &[WHOLE; 10], 5), [WHOLE / 10; 10]);
 }
 
 #[test]

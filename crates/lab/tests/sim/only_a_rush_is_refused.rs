@@ -1,0 +1,107 @@
+//! Ledgers of 1 MiB hold 39 of these wide payments a second. Four firms take them in turn.
+
+use trellis_lab::network::test_key;
+use trellis_lab::sim::{Broken, Graph, Plan, World};
+use trellis_ledger::trust::TrustSet;
+use trellis_ledger::{Output, Payment, PaymentBuilder};
+use trellis_replica::{Answer, TryLater};
+
+use crate::stage::{Scene, play};
+
+const FIRMS: usize = 4;
+const WIDTH: u64 = 200;
+/// The first wallet's outputs of the first asset in the genesis, some of them.
+const FOUNDING: [u64; 8] = [0, 4, 12, 16, 24, 28, 36, 40];
+const FOUNDING_AMOUNT: u64 = 1 << 40;
+const STEP_MS: u64 = 200;
+
+fn plan() -> Plan {
+    let trusts = TrustSet::of_firms(3, (0..FIRMS).map(|firm| format!("f{firm}")));
+    let graph = Graph::new("firms", [1; FIRMS].map(|validators| (validators, trusts.clone())));
+    // Simulated segments are tiny, so this many outputs would keep any disk syncing for seconds.
+    let mut plan = Plan { payment_gap_ms: None, work_ms: 0, ..Plan::calm(0, graph) };
+    (plan.charter.ledger_ms, plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) = (3_000, 1 << 20, 1 << 20);
+    plan
+}
+
+struct Clients {
+    coins: Vec<u64>,
+    refused: Vec<Payment>,
+    turn: usize,
+}
+
+/// All its outputs but the last hold the same amount.
+fn split(world: &World, input: u64, amount: u64) -> Payment {
+    let (key, state) = (test_key("wallet-0"), world.replica(0).unwrap().state());
+    let output = |amount| Output { owner: key.public(), asset: 0, amount };
+    let mut outputs = vec![output(amount / WIDTH); WIDTH as usize - 1];
+    outputs.push(output(amount / WIDTH + amount % WIDTH));
+    let expiry_ms = state.tip().close_time_ms + 100_000;
+    let draft = PaymentBuilder { expiry_ms, inputs: vec![input], outputs, ..Default::default() };
+    draft.sign(&state.network(), &[&key]).unwrap()
+}
+
+impl Clients {
+    fn new(world: &mut World) -> Result<Clients, Broken> {
+        let splits = FOUNDING.map(|input| split(world, input, FOUNDING_AMOUNT));
+        splits.iter().for_each(|payment| world.submit(0, payment.clone()));
+        world.close_ledgers(3)?;
+        let coins = splits.iter().flat_map(|payment| match world.last_answer(0, payment) {
+            Some(Answer::Confirmed { first_output, .. }) => first_output..first_output + WIDTH - 1,
+            answer => panic!("{answer:?}"),
+        });
+        Ok(Clients { coins: coins.collect(), refused: Vec::new(), turn: 0 })
+    }
+
+    /// In each of `steps`, sends `new` payments, and before them up to `again` that were refused. Returns how many of
+    /// the new ones were refused.
+    fn send(&mut self, world: &mut World, steps: u64, new: usize, again: usize) -> Result<usize, Broken> {
+        let mut new_refused = 0;
+        for _ in 0..steps {
+            let mut payments: Vec<Payment> = self.refused.drain(..again.min(self.refused.len())).collect();
+            let retries = payments.len();
+            payments.extend(self.coins.drain(..new).map(|coin| split(world, coin, FOUNDING_AMOUNT / WIDTH)));
+            let sent: Vec<(usize, Payment)> = (self.turn..).map(|turn| turn % FIRMS).zip(payments).collect();
+            self.turn += sent.len();
+            sent.iter().for_each(|(machine, payment)| world.submit(*machine, payment.clone()));
+            world.run_for(STEP_MS)?;
+            for (place, (machine, payment)) in sent.into_iter().enumerate() {
+                if world.last_answer(machine, &payment) == Some(Answer::TryLater(TryLater::Overloaded)) {
+                    new_refused += usize::from(place >= retries);
+                    self.refused.push(payment);
+                }
+            }
+        }
+        Ok(new_refused)
+    }
+}
+
+#[test]
+fn the_heap_that_a_stall_leaves_is_not_refused() {
+    play(plan(), |world| {
+        let mut clients = Clients::new(world)?;
+        // 35 a second, then nothing for 2 s, and then all that at once.
+        assert_eq!(clients.send(world, 100, 7, 0)?, 0);
+        world.run_for(2_000)?;
+        assert_eq!(clients.send(world, 1, 77, 0)? + clients.send(world, 50, 7, 0)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rush_is_refused_and_afterwards_new_payments_go_ahead_of_its_backlog() {
+    play(plan(), |world| {
+        let mut clients = Clients::new(world)?;
+        // Of 1,200 in 15 s, five or six ledgers take 117 each, and the first second or two go unrationed.
+        let refused = clients.send(world, 75, 16, 0)?;
+        assert!((300..620).contains(&refused), "{refused}");
+        clients.send(world, 20, 1, 60)?;
+        assert_eq!(clients.send(world, 30, 1, 60)?, 0);
+        assert!(!clients.refused.is_empty(), "there was no backlog to go ahead of");
+        clients.send(world, 75, 1, 60)?;
+        assert!(clients.refused.is_empty());
+        world.close_ledgers(7)?;
+        assert!(!world.replica(0).unwrap().is_rationing());
+        Ok(())
+    });
+}
