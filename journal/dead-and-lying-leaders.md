@@ -6,7 +6,7 @@ At 3-second ledgers p99 is 3.8 s, so a slot has 1.2 s to spare, and one slow slo
 
 | way | a dead leader costs | |
 | --- | --- | --- |
-| Wait out a round | 550 ms, each time that its turn comes | The fallback |
+| Wait out a round | 550 ms then, 400 now, each time that its turn comes | The fallback |
 | Record absences in the ledger | the same until it is recorded | Not built: a leader could mark others absent |
 | Ping the coming leader | nothing | Not built, once we saw the next row |
 | **Move it back if its link is down or it has not sealed lately** | nothing | Every validator already sends every node a seal for each ledger |
@@ -36,8 +36,6 @@ An equivocating leader followed by a second liar took 2.4 s, since the third rou
 at 0.3. Rounds went from 700 + 300 ms to 550 + 100, and the first ballot from 1,000 ms to 800. We did not go lower, because a round that ends
 while an honest proposal is still on its way makes two proposals, and costs a ballot.
 
-**Left.** The bound is still missed under the first two lies, each by one slot: 2.7 s for an equivocator, and 2.3 s when two rounds in a row failed under withholding. Each run draws
-other liars and turns, so the three rows do not rank the timeouts; shorter ones did not visibly help.
-
-One firm can still slow slots by sending a large batch to the next leader alone, until its lane is passed over; see
-[`review.md`](review.md). The cure is for leaders to list only batches that others have acknowledged, at a message delay for every payment.
+The bound was still missed under the first two lies, each by one slot: 2.7 s for an equivocator, and 2.3 s when two rounds in a row failed under
+withholding. Each run draws other liars and turns, so the three rows do not rank the timeouts. It took another design:
+[`led-ballots.md`](led-ballots.md).

@@ -13,7 +13,7 @@ counts more than the p99.
 
 Five saves 0.27 s, which is the two delays, and a sixth of the messages. On a simulated clock with 110 ms links it is 550 ms against 770.
 The price is a leader that splits the vote: 1,660 ms at worst against 1,100, since a ballot is wasted. That happens once for each lying
-firm, which is then passed over, while the gain comes in every slot. The `scp` crate still offers both, because the plain protocol is what
+firm, which is then passed over ([`led-ballots.md`](led-ballots.md) has since cut the usual cost), while the gain comes in every slot. The `scp` crate still offers both, because the plain protocol is what
 runs after a failed first ballot, and its scenarios test it from the start.
 
 ## Trust the link for a peer's own statement

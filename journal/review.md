@@ -56,10 +56,9 @@ hidden that. A lane whose batches keep missing ledgers now asks for relays (`0e3
 
 ## What is left, and why
 
-- **Batches sent to the leader alone.** By arithmetic, 12 MiB to 130 nodes is 13 s of a gigabit link, and a liar can do it in every
-  slot. Strikes do not stop it: they fade in a ledger or two, and a liar that drops its other links gets none. Long sentences
-  would also fall on honest lanes after a partition or an overload. The cure is for a leader to list only what others have
-  acknowledged. That adds a round trip before every proposal, and wants measuring.
+- **Batches sent to the leader alone** could take 13 s of a gigabit link in every slot. They now cost two rounds
+  ([`led-ballots.md`](led-ballots.md)). Strikes do not stop them: they fade in a ledger or two, and a liar that drops its other links
+  gets none. Long sentences would also fall on honest lanes after a partition or an overload.
 - **Junk within a firm's share**, and batches that no ledger takes, stay in the log. Without fees only the charter bounds them.
 - **Sentences go by key, and one good turn ends them.** That pardon is what brings nodes' views of the leaders back together.
 - **A peer that claims to be ahead is asked for bodies**, and each wasted request costs 400 ms or more.

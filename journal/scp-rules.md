@@ -17,9 +17,9 @@ next leader's value is fetched ahead of time too.
 
 ## The early ballot
 
-With `early_ballot`, ballot 1 opens on a node's first nomination vote. In a good slot the statements that confirm the
-candidate also confirm the ballot as prepared. If the first candidate comes without that, somebody guessed otherwise,
-and the node goes to counter 2 at once instead of waiting for the timer.
+Ballot 1 opens on a node's first nomination vote. In a good slot the statements that confirm the candidate also confirm
+the ballot as prepared. At first, a node whose candidate came without that went to counter 2 at once, and the table is of
+that rule. The next leader now names ballot 2, and an even split takes 770 ms ([`led-ballots.md`](led-ballots.md)).
 
 Time until the last node externalizes, from `tests/network/delays.rs`: ten nodes that need seven, 110 ms for each
 message, 220 ms to fetch a body, a first round of 600 ms and a first ballot of 1,000 ms.
