@@ -82,7 +82,10 @@ impl Replica {
     /// Returns whom it asked.
     pub(crate) fn ask_for_relays(&mut self, now: Now) -> NodeSet {
         let (slot, heard) = (self.open.sequence, self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS)));
-        let unheard = (self.seat.roster.validators() - heard).iter().map(|node| self.key_of(node));
+        // Those outside our closure owe us no word between two seals. They are silent only once they ignore a reminder.
+        let is_first = self.open.reminders == 1 && !self.has_missed_slot();
+        let quiet = if is_first { self.peers.at_least(self.tip()) - self.seat.closure } else { NodeSet::EMPTY };
+        let unheard = (self.seat.roster.validators() - heard - quiet).iter().map(|node| self.key_of(node));
         let unheard: Vec<PublicKey> = unheard.filter(|key| *key != self.key).collect();
         let candidates: Vec<_> = heard.iter().collect();
         let relays: NodeSet = (0..RELAYS_ASKED).filter_map(|_| self.dice.pick(&candidates)).collect();
