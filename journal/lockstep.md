@@ -29,9 +29,10 @@ is faster than that. Draws were bent toward this (the lopsided graph, ledgers ba
 runs ended with most firms ever further behind a firm that had made itself its own quorum. In
 `a_quorum_that_is_close_together_does_not_outrun_firms_that_need_each_other` they were at 551 of 11,956 after two minutes.
 
-Now ledgers are a second apart while validators lag, are moving, and could not be satisfied by the others. They must be of more
-firms than the safety margin, or one liar could slow a fast network by lagging on purpose. A charter with ledgers a second or more
-apart never feels this.
+Now ledgers are a second apart while validators lag, are moving, and could not be satisfied by those who are level. The first
+version took every validator that was not seen to lag for level, and so missed those that wait for a node out of sight: 2 of the
+same 12,000 runs. They, with one firm that they wait for, must be of more firms than the safety margin, or one liar could slow a
+fast network by lagging on purpose. A charter with ledgers a second or more apart never feels this.
 
 **What is left.** Validators of no more firms than the margin, who need each other and are further apart than a ledger takes, still
 cannot keep up.

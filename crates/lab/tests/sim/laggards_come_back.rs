@@ -177,3 +177,18 @@ fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
         Ok(())
     });
 }
+
+#[test]
+fn a_node_keeps_up_through_a_relay_that_needs_it() {
+    let (top, follows) = (TrustSet::of_firms(2, ["f0", "f1"]), TrustSet::of_firms(1, ["f2"]));
+    let graph = Graph::new("dependent", [(1, top.clone()), (1, top.clone()), (1, top), (1, follows)]);
+    let mut plan = Plan { work_ms: 0, ..Plan::calm(0, graph) };
+    (plan.charter.ledger_ms, plan.charter.safety_margin, plan.graph.one_way_ms) = (0, 1, vec![vec![1; 4]; 4]);
+    play(plan, |world| {
+        // Firm 3 is never ahead of firm 2, so it has no history to give, and those ahead cannot see who holds it up.
+        world.begin(apart(2, [0, 1], false));
+        world.run_for(30_000)?;
+        assert!(world.tip_of(2) >= Some(world.height() - 20), "at {:?} of {}", world.tip_of(2), world.height());
+        world.demand_progress(nodes(0..4)).map(drop)
+    });
+}

@@ -29,6 +29,8 @@ pub(crate) struct Relays {
     leases: BTreeMap<PublicKey, BTreeMap<PublicKey, u64>>,
     /// What was said in the slots up to this one went by while we were too far behind to keep it.
     missed_up_to: u64,
+    /// The furthest slot of any statement that was relayed to us, true or not.
+    pub(super) highest_slot: u64,
 }
 
 impl Replica {
@@ -64,7 +66,7 @@ impl Replica {
     pub(crate) fn is_left_behind(&self) -> bool {
         let far = self.tip() + LEFT_BEHIND;
         let linked = self.peers.at_least(far);
-        if linked.is_empty() {
+        if linked.is_empty() && self.relays.highest_slot <= far {
             return false;
         }
         let heard = self.memory.journal().heard.values().filter(|envelope| envelope.slot > far);

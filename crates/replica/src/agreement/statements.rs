@@ -40,6 +40,9 @@ impl Replica {
         if is_of_open_slot {
             self.open.scp.receive(node, &envelope.statement).ok();
         }
+        if !direct {
+            self.relays.highest_slot = self.relays.highest_slot.max(envelope.slot);
+        }
         if is_newest {
             self.relay(now, from, &envelope.node, || Message::Statement(envelope.clone()));
             self.memory.hear(envelope);

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 
+use trellis_quorum::NodeId;
 use trellis_scp::{Statement, Value};
 
 use super::downloads::Downloads;
@@ -16,8 +17,11 @@ use crate::{Halt, Message, Now, Replica};
 
 /// With a lag of this many ledgers, a node has lost the seals that it was sent.
 const LAG_LEDGERS: u64 = 4;
-/// A node that has closed nothing for this long is stuck, and slower ledgers would not help it.
-const MOVING_MS: u64 = 3_000;
+/// A node that has closed nothing for this long is stuck, and slower ledgers would not help it. Finding a relay
+/// takes over half of that.
+const MOVING_MS: u64 = 10_000;
+/// One that waits says so more often than this, unless it is cut off.
+const HEARD_MS: u64 = 3_000;
 /// Longer than a slot takes in lockstep, over any link and one relay.
 const GENTLE_LEDGER_MS: u64 = 1_000;
 
@@ -34,15 +38,24 @@ impl Replica {
         self.catch_up.source.as_ref().is_some_and(|source| source.lockstep.is_some())
     }
 
-    /// How far apart ledgers must be for the sake of validators that lag, and that only each other can help. It takes
-    /// more firms than may be lying, and a charter with slower ledgers than that never feels it.
+    /// How far apart ledgers must be for the sake of validators that lag, and that those who are level cannot satisfy.
+    /// It takes more firms than may be lying, and a charter with slower ledgers than that never feels it.
     pub(crate) fn gentle_ledger_ms(&self, now: Now) -> u64 {
         let (roster, near) = (&self.seat.roster, self.tip().saturating_sub(LAG_LEDGERS));
-        let lagging = self.peers.coming_up_to(near, now.steady_ms.saturating_sub(MOVING_MS)) & roster.validators();
-        let others = roster.validators() - lagging;
-        let bound = lagging.iter().filter(|node| !roster.fbas().satisfies(*node, &others.with(*node)));
-        let firms: BTreeSet<usize> = bound.map(|node| roster.firm_index(node)).collect();
-        if firms.len() > self.genesis.charter.safety_margin as usize { GENTLE_LEDGER_MS } else { 0 }
+        let trying = self.peers.coming_up_to(near, now.steady_ms.saturating_sub(MOVING_MS))
+            & self.peers.heard_since(now.steady_ms.saturating_sub(HEARD_MS));
+        let level = self.peers.at_least(near) | self.seat.me.into_iter().collect();
+        let is_bound = |node: &NodeId| !roster.fbas().satisfies(*node, &level.with(*node));
+        let bound: Vec<NodeId> = (trying & roster.validators()).iter().filter(is_bound).collect();
+        let firms: BTreeSet<usize> = bound.iter().map(|node| roster.firm_index(*node)).collect();
+        // A firm that they need lags too, though we may have no link with it.
+        let in_sight = firms.iter().fold(level, |nodes, firm| nodes | roster.nodes_of(*firm));
+        let one_more = bound.iter().any(|node| !roster.fbas().satisfies(*node, &in_sight));
+        if firms.len() + usize::from(one_more) > self.genesis.charter.safety_margin as usize {
+            GENTLE_LEDGER_MS
+        } else {
+            0
+        }
     }
 
     /// Begins once a run is well vouched for, and all who have come that far would still not prove it.
