@@ -8,6 +8,8 @@
 //! Nothing here touches a secret, so nothing here needs to run in constant time.
 
 mod memo;
+#[cfg(test)]
+mod weights_tests;
 #[cfg(target_arch = "x86_64")]
 mod wide;
 

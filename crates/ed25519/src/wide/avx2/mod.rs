@@ -5,6 +5,9 @@ macro_rules! vectorized {
     ($($function:item)*) => { $(#[target_feature(enable = "avx2,fma")] $function)* };
 }
 
+#[cfg(test)]
+#[path = "../curve_tests.rs"]
+mod curve_tests;
 mod field;
 #[cfg(test)]
 #[path = "../field_tests.rs"]

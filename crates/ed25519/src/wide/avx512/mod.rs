@@ -5,6 +5,9 @@ macro_rules! vectorized {
     ($($function:item)*) => { $(#[target_feature(enable = "avx512f,avx512ifma")] $function)* };
 }
 
+#[cfg(test)]
+#[path = "../curve_tests.rs"]
+mod curve_tests;
 mod field;
 #[cfg(test)]
 #[path = "../field_tests.rs"]
