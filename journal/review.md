@@ -69,7 +69,7 @@ hidden that. A lane whose batches keep missing ledgers now asks for relays (`0e3
 - **After a failed sync**, a restart without a reboot may read pages that never reached the disk. The journal is written afresh at
   each start. A ledger in such pages would later be found damaged and fetched again, but it was counted as durable meanwhile.
 
-## A second reading: replaced tests, a rule, and AVX2
+## A second reading: replaced tests and a rule
 
 By someone who wrote none of these, at `fc3bfd9`, and by reading only. Each replaced test was asked whether it is as strict as the
 old one, or whether the old one was wrong.
@@ -104,12 +104,41 @@ It takes two quorums whose only honest shared member is this node, and the node 
 on the node's own word. (`e067a1e` closes it another way: the reach now grows by every slot that could have closed
 since the node's tip did. `far_statements_are_judged` tests that.)
 
-**AVX2: no way was found to pass a group that ed25519-zebra refuses.** These bounds, and the three curve constants, were also computed:
+## The arithmetic in doubles
 
-- With limbs 1% over their widths, a column is below 2^59, and 19 times a limb below 2^31. A subtraction adds exactly 2^36 p, whose
-  limbs are near 2^61 or more. From any limbs below 2^63, a carry overflows nothing and leaves them at most 0.24% over.
-- So a number is below 2p, and `least` gives its one form. Every test of zero or sign goes through it, also for y of p or more.
-- Masks have four bits, and the high bits of the two that are inverted are dropped. Rows pack limbs below 2^32. Lanes that only pad
-  repeat a real term, and are never added. Four divides the 16 short digits, so no nonce's digit is skipped.
+By someone who wrote none of it, at `c5b9972`: the AVX2 field, the products modulo the order, the prefetch and the `unsafe`.
+**No input was found on which a group's verdict differs from ed25519-zebra's, and no arithmetic had to change.**
 
-No test drives limbs to those bounds, and on a processor without AVX2 the tests pass without running that code.
+**Bounds**, derived again in whole numbers, with U = 2^50. Every operation takes any `Field` (limbs within U + 256) and returns one.
+A `Loose` can only be added or subtracted, and is then carried. So the bounds hold for every sequence that compiles.
+
+| At worst | Product | Square | Limit |
+| --- | --- | --- | --- |
+| One side of a column | 3 U² | 3 U² | 4 U², where the spacing of doubles changes |
+| A limb before folding | 7 U | 5 U | 8 U, to be exact |
+| `low + 19 high`, which is rounded | 124.5 U | 86.5 U | 128 U, to be off by 8 at most |
+| `19 high - excess` | 6.5 U | 6 U | 8 U |
+| A limb of the result | U + 103 | U + 141 | U + 256 |
+
+- **Zero and sign.** A number is within about 2^254 of zero, so 0 is the only multiple of p, and its top limb outweighs the rest. Both
+  tests compare values and not sign bits, so -0 is 0.
+- **The compiler** may not fuse or reorder these steps. The only plain product is by 2^51, so fusing would change nothing. The tests also
+  pass at `opt-level=1` with overflow checks, and with `target-cpu=native` and fusing forced on.
+- **The processor's mode.** In each of the three other rounding modes, all of some 8,000 groups failed, the good and the bad. That costs
+  time only. Flushing tiny numbers to zero changed nothing, and with traps on for all but inexact results, none fired.
+- **Multipliers.** The division's guess is at most one too high, and a weight times a challenge fits 640 bits. Weights take 2^128
+  values. They are a hash of every byte of the group, so each try at a forgery has one chance in 2^128.
+- **`unsafe`** is one call, after the processor is asked for the very features that the code is built with. A prefetch cannot fault.
+
+**"A slip can only fail a group" was too strong.** It holds for NaN, which equals nothing, and for the all-zero point, whose Z is asked for.
+But a wrong sign in decoding gives a proper point, and would pass a signature made for its negative. That rests on the bounds above.
+
+**Against the library,** once, on both instruction sets: 559,401 groups of 1 to 3,072, with 16 million signatures from a changing pool.
+It had keys and nonces of small and mixed order, in all their encodings. In 292,977 groups one claim was bad: a sign flipped before
+signing, limbs at their edges, `s` negated, damaged or too large. No verdict differed. The field's and the curve's tests also passed
+with fifty times their rounds.
+
+**The gap was in the tests.** Of six faults put in on purpose, four passed them all: Z not asked for, NaN equal to zero, and weights
+that ignore the digest or `s`. The last lets anyone forge. `curve_tests` and `weights_tests` now catch all six.
+
+On a processor without these instructions, the tests still pass without running that code. All of this ran on one Xeon.

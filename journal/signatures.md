@@ -36,7 +36,8 @@ which stays in registers.
 
 - It handles no secret. It only verifies.
 - It can only *pass a group*. A group that it fails is searched, and each refusal is ed25519-zebra's. A slip in the arithmetic
-  gives a random point, which is not zero, so it would cost time and not money.
+  gives a random point, which is not zero, so it would cost time and not money. The exception is a wrong *sign* in decoding, which
+  gives a proper point. [That was checked on its own](review.md#the-arithmetic-in-doubles).
 - What is left is passing something that ed25519-zebra would refuse, or the reverse, through a difference in *rules*. The tests put
   every odd encoding, every point of small order, mixed-order keys, an oversized `s` and each single flipped bit through both.
 - The AVX-512 version is about 450 lines, with one `unsafe` call, made after the processor is asked what it has. The lab's checker does not use it.

@@ -2,7 +2,8 @@
 //!
 //! AVX2 multiplies integers of only 32 bits, but a fused multiply-add sees the whole product of two doubles. Every
 //! value here is a whole number, and doubles hold those exactly up to 2^53. Nothing is rounded but where a comment says
-//! so, and what is rounded off is always recovered.
+//! so, and what is rounded off is always recovered. That needs rounding to nearest, which Rust takes for granted too.
+//! In any other mode every group fails, and is left to the library.
 //!
 //! Bounds are given in units of U = 2^50, so 8 U is the limit. A "+" after one stands for less than 2^12 more.
 
