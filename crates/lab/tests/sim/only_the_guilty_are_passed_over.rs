@@ -4,11 +4,11 @@
 use trellis_lab::liars::Lie;
 use trellis_lab::network::test_key;
 use trellis_lab::sim::{Aftermath, Fault, Graph, Plan, Topic, World};
-use trellis_ledger::{Batch, Proposal};
+use trellis_ledger::{Batch, Header, Proposal};
 use trellis_replica::{Envelope, Message};
 use trellis_scp::{Nomination, Statement, Value};
 
-use crate::stage::{Scene, play, with_liars};
+use crate::stage::{Scene, apart, play, with_liars};
 
 const LEDGER_MS: u64 = 3_000;
 
@@ -41,6 +41,40 @@ fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
             world.time_a_slot()?;
             world.run_for(500)?;
             (1..7).for_each(|at| assert_eq!(passed_over(world, at, "two proposals"), ["f0-1"], "seed {seed}"));
+            Ok(())
+        });
+    }
+}
+
+/// An honest key may have signed it on another network, and those who were not shown it would refuse it as proof.
+#[test]
+fn a_proposal_on_another_parent_convicts_nobody() {
+    play(plan(0, 5, 7), |world| {
+        world.run_for(500)?;
+        let tip = world.replica(1).unwrap().state().tip().clone();
+        let elsewhere = Header { close_time_ms: tip.close_time_ms + 1, ..tip };
+        let foreign = Proposal::sign(&test_key("f0-1"), &elsewhere, elsewhere.close_time_ms + 1, Vec::new());
+        for proposal in [foreign, liars_proposal(world, LEDGER_MS, &[])] {
+            world.forge(0, &[1, 2, 3], Message::Proposal(proposal));
+        }
+        world.time_a_slot()?;
+        world.run_for(500)?;
+        (1..7).for_each(|at| assert_eq!(passed_over(world, at, "two proposals"), [""; 0]));
+        Ok(())
+    });
+}
+
+#[test]
+fn no_leader_is_blamed_for_a_slot_that_had_no_quorum() {
+    for (seed, noticed) in (0..6).zip([true, false].into_iter().cycle()) {
+        play(Plan { liars: Vec::new(), ..plan(seed, 5, 7) }, |world| {
+            world.run_for(500)?;
+            let cuts = [0, 1, 2].map(|machine| world.begin(apart(machine, 3..7, noticed)));
+            world.run_for(12_000)?;
+            cuts.into_iter().for_each(|cut| world.end(cut));
+            let stalled = Some(world.height() + 1);
+            world.wait_for("the slot", |world| (0..7).all(|at| world.tip_of(at) >= stalled))?;
+            (0..7).for_each(|at| assert_eq!(passed_over(world, at, "missed"), [""; 0], "seed {seed}, node {at}"));
             Ok(())
         });
     }

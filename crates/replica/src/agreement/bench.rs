@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Batch, Ledger, PublicKey, Value};
 use trellis_scp::INFINITY;
 
-use crate::{Message, Replica};
+use crate::{Message, Now, Replica};
 
 /// For how many slots a leader is passed over after its first failure. Each further one makes it four times as many.
 const FIRST_BENCH_SLOTS: u64 = 64;
 const LONGEST_BENCH_SLOTS: u64 = 4_096;
 /// A batch that we have held this long before a proposal came should have reached its leader too.
 const SURELY_ARRIVED_MS: u64 = 1_000;
+/// A slot that lasts this many reminders' time has outlasted every led round. What it lacked was a quorum, not a leader.
+const BLAMELESS_AFTER: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Offence {
@@ -82,9 +84,9 @@ impl Bench {
 }
 
 impl Replica {
-    pub(super) fn judge_leaders(&mut self, ledger: &Ledger, arrived_ms: u64) {
+    pub(super) fn judge_leaders(&mut self, now: Now, ledger: &Ledger, arrived_ms: u64) {
         let (sequence, winner) = (ledger.header.sequence, ledger.proposal.value.proposer);
-        for leader in self.who_missed_their_turn(&winner, arrived_ms) {
+        for leader in self.who_missed_their_turn(now, &winner, arrived_ms) {
             self.bench.add(leader, sequence, Offence::MissedTurn);
         }
         if self.left_out_too_much(ledger, arrived_ms) {
@@ -92,7 +94,7 @@ impl Replica {
         } else {
             self.bench.pardon(&winner, sequence);
         }
-        for pair in self.open.rival_proposals() {
+        for pair in self.open.rival_proposals(&ledger.header.parent) {
             if !self.bench.has_convicted(&pair[0].proposer, sequence) {
                 self.convict(&pair[0]);
                 self.broadcast(Message::Equivocated(Box::new(pair)));
@@ -101,7 +103,10 @@ impl Replica {
         self.bench.keep_at_most(self.seat.roster.validators().len() / 2, sequence);
     }
 
-    fn who_missed_their_turn(&self, winner: &PublicKey, arrived_ms: u64) -> Vec<PublicKey> {
+    fn who_missed_their_turn(&self, now: Now, winner: &PublicKey, arrived_ms: u64) -> Vec<PublicKey> {
+        if self.is_overdue(now, BLAMELESS_AFTER) {
+            return Vec::new();
+        }
         let (timing, leaders, fit) = (self.config.tuning.timing, &self.open.leaders, self.fit_leaders());
         let place = leaders.iter().take(timing.led_rounds as usize).position(|node| self.key_of(*node) == *winner);
         // If the winner was on time and had the first ballot, it was first for the others, and our own view is at fault.

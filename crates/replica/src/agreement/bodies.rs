@@ -54,10 +54,10 @@ impl OpenSlot {
         proposals.find(|proposal| proposal.value.proposer == *proposer && proposal.value.parent == *parent)
     }
 
-    /// Two values of each proposer that has shown us more than one.
-    pub(super) fn rival_proposals(&self) -> Vec<[Value; 2]> {
+    /// Two values of each proposer that has shown us more than one on top of `parent`.
+    pub(super) fn rival_proposals(&self, parent: &Hash) -> Vec<[Value; 2]> {
         let mut first_of = BTreeMap::new();
-        let values = self.bodies.values().map(|body| &body.proposal.value);
+        let values = self.bodies.values().map(|body| &body.proposal.value).filter(|value| value.parent == *parent);
         values.filter_map(|value| Some([first_of.insert(value.proposer, value)?.clone(), value.clone()])).collect()
     }
 

@@ -52,7 +52,7 @@ impl Replica {
         self.counters.ledgers_agreed += 1;
         self.counters.first_ballot_ledgers += u64::from(self.open.scp.decided_on_first_ballot());
         self.log_if_slow(now, &ledger, arrived_ms);
-        self.judge_leaders(&ledger, arrived_ms);
+        self.judge_leaders(now, &ledger, arrived_ms);
         let withholders = self.find_withholders(ledger.header.sequence);
         self.pool.judge_lanes(withholders);
         self.can_lead = self.open.voting;
