@@ -1,12 +1,13 @@
 //! Ledgers of 1 MiB hold 39 of these wide payments a second. Four firms take them in turn.
 
+use trellis_lab::liars::Lie;
 use trellis_lab::network::test_key;
 use trellis_lab::sim::{Broken, Graph, Plan, World};
 use trellis_ledger::trust::TrustSet;
-use trellis_ledger::{Output, Payment, PaymentBuilder};
-use trellis_replica::{Answer, TryLater};
+use trellis_ledger::{Batch, Output, Payment, PaymentBuilder};
+use trellis_replica::{Answer, Message, TryLater};
 
-use crate::stage::{Scene, play};
+use crate::stage::{Scene, play, with_liars};
 
 const FIRMS: usize = 4;
 const WIDTH: u64 = 200;
@@ -28,6 +29,8 @@ struct Clients {
     coins: Vec<u64>,
     refused: Vec<Payment>,
     turn: usize,
+    /// How many of the firms they use.
+    firms: usize,
 }
 
 /// All its outputs but the last hold the same amount.
@@ -50,7 +53,7 @@ impl Clients {
             Some(Answer::Confirmed { first_output, .. }) => first_output..first_output + WIDTH - 1,
             answer => panic!("{answer:?}"),
         });
-        Ok(Clients { coins: coins.collect(), refused: Vec::new(), turn: 0 })
+        Ok(Clients { coins: coins.collect(), refused: Vec::new(), turn: 0, firms: FIRMS })
     }
 
     /// In each of `steps`, sends `new` payments, and before them up to `again` that were refused. Returns how many of
@@ -61,7 +64,7 @@ impl Clients {
             let mut payments: Vec<Payment> = self.refused.drain(..again.min(self.refused.len())).collect();
             let retries = payments.len();
             payments.extend(self.coins.drain(..new).map(|coin| split(world, coin, FOUNDING_AMOUNT / WIDTH)));
-            let sent: Vec<(usize, Payment)> = (self.turn..).map(|turn| turn % FIRMS).zip(payments).collect();
+            let sent: Vec<(usize, Payment)> = (self.turn..).map(|turn| turn % self.firms).zip(payments).collect();
             self.turn += sent.len();
             sent.iter().for_each(|(machine, payment)| world.submit(*machine, payment.clone()));
             world.run_for(STEP_MS)?;
@@ -102,6 +105,45 @@ fn a_rush_is_refused_and_afterwards_new_payments_go_ahead_of_its_backlog() {
         assert!(clients.refused.is_empty());
         world.close_ledgers(7)?;
         assert!(!world.replica(0).unwrap().is_rationing());
+        Ok(())
+    });
+}
+
+/// As under the default charter, a firm may fill three eighths of a ledger, and have twice that waiting.
+#[test]
+fn a_firm_that_dumps_its_whole_budget_gets_no_payment_of_another_refused() {
+    let (liar, honest) = (6, [0, 1, 2, 3, 4, 5]);
+    let mut plan =
+        Plan { payment_gap_ms: None, work_ms: 0, ..with_liars(0, Graph::flat(5, 7), &[(6, Lie::BadHistory)]) };
+    (plan.charter.ledger_ms, plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) =
+        (3_000, 1 << 20, (8 << 20) / 3);
+    play(plan, |world| {
+        let mut clients = Clients { firms: 1, ..Clients::new(world)? };
+        let network = world.replica(0).unwrap().state().network();
+        let junk = split(world, u64::MAX, FOUNDING_AMOUNT).bytes().repeat(28);
+        let (mut numbers, mut refused) = (1 << 60.., clients.send(world, 45, 4, 0)?);
+        for _ in 0..3 {
+            for number in numbers.by_ref().take(9) {
+                let batch = Batch::sign(&network, &test_key("f6-1"), number, Vec::new(), junk.clone());
+                world.forge(liar, &honest, Message::Batch(batch.unwrap()));
+            }
+            refused += clients.send(world, 110, 4, 0)?;
+        }
+        assert_eq!(refused, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn one_slow_validator_of_four_does_not_make_the_others_refuse_more_in_a_rush() {
+    let mut plan = plan();
+    plan.graph.one_way_ms[3] = vec![1_500; FIRMS];
+    play(plan, |world| {
+        let mut clients = Clients { firms: 3, ..Clients::new(world)? };
+        clients.send(world, 30, 10, 0)?;
+        // Of 1,200 in 24 s, eight ledgers can take 117 each.
+        let refused = clients.send(world, 120, 10, 0)?;
+        assert!(refused < 360, "{refused}");
         Ok(())
     });
 }

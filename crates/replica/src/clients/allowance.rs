@@ -114,7 +114,9 @@ impl Replica {
         if self.allowance.finishing.is_none() || !self.is_due(now, self.allowance.closed_ms + 1) {
             return None;
         }
-        let those_at = |sequence| (self.peers.at_least(sequence) & self.seat.roster.validators()).len();
+        // We count too. Otherwise one slow validator of four would be too many to do without.
+        let (me, validators) = (self.seat.me.into_iter().collect(), self.seat.roster.validators());
+        let those_at = |sequence| ((self.peers.at_least(sequence) | me) & validators).len();
         let keeping_up = those_at(self.tip().saturating_sub(KEEPING_UP_LEDGERS));
         let most_are_done = those_at(self.tip()) >= keeping_up - keeping_up / STRAGGLERS_PART;
         let is_done = most_are_done || self.is_due(now, self.allowance.closed_ms + LONGEST_FINISH_MS);
@@ -126,10 +128,12 @@ impl Replica {
         self.allowance.finishing.take_if(|_| is_done).map(|_| finish_ms)
     }
 
-    /// What lanes do now shows in the pool before it shows in a ledger.
+    /// What lanes do now shows in the pool before it shows in a ledger. But just after a close the pool holds little
+    /// except the heap that began the rush, whose firm would then get the room that the others were using.
     fn begin_rush(&mut self, now: Now, pace: u64) {
         let (pace, at_ms) = (self.bounded(pace), now.steady_ms);
-        let Some(uses) = self.uses(|lane| self.pool.bytes_of(lane)) else { return };
+        let of_lane = |lane: &_| self.pool.bytes_of(lane).max(self.allowance.gauges.taken_from(lane));
+        let Some(uses) = self.uses(of_lane) else { return };
         let ration = self.own_part(pace - pace / ONSET_PART, uses);
         tracing::warn!(bytes_a_span = pace, "more payments are coming than ledgers can take, so some will be refused");
         self.allowance.rush =
