@@ -37,7 +37,7 @@ its seal on its tip again. Those have to be lost as well.
 ## Still weak
 
 - A key that is switched off at the first close uses up one firm of the liveness margin for that ledger. Among five that need four,
-  a lost disk at that moment stalls the network until its operator overrides the amnesia. So those cases run on five of seven.
+  a lost disk at that moment stalls the network until its operator overrides the amnesia. So those cases run on five of seven alone.
 - After a restart a node no longer knows the map before the change, and asks only today's validators. It gathers retired keys'
   seals when a client asks.
 - The drawn runs still make none of these three edits.

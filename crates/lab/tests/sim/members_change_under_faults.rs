@@ -79,21 +79,33 @@ fn survives(it: &mut Consortium, edit: Edit, moment: Moment, blow: Blow, victim:
     Ok(())
 }
 
-/// The key that leaves is gone from the first close on, and is all the margin that four of five have. So a lost memory
-/// on top of that is tried on five of seven.
+/// Whether the edit takes all the margin that four of five have. A rotated key is gone before the new one can follow,
+/// and an expulsion leaves four of four.
+fn uses_up_the_margin(edit: Edit, moment: Moment) -> bool {
+    match edit {
+        Edit::Rotate(_) => matches!(moment, Moment::FirstClose | Moment::Unsealed),
+        Edit::Admit(_) => false,
+        Edit::Expel(_) => true,
+    }
+}
+
+/// A lost memory takes some margin too. It is tried on five of seven, and on four of five wherever they can bear it.
 fn survives_every_blow(edit: fn(usize) -> Edit) {
     use Moment::*;
     let blows = [Blow::Blackout, Blow::Split, Blow::Crash, Blow::OldDisk, Blow::EmptyDisk];
     let cases = [Pending, Undecided, FirstClose, Unsealed, NextLedger].map(|moment| blows.map(|blow| (moment, blow)));
     for (seed, (moment, blow)) in (0..).zip(cases.concat()) {
-        let (need, core) = if matches!(blow, Blow::OldDisk | Blow::EmptyDisk) { (5, 7) } else { (4, 5) };
-        println!("seed {seed}: {blow:?} at {moment:?}");
-        play_among(seed, (need, core), &[4], |it| {
-            if let Edit::Admit(firm) = edit(core) {
-                it.enact(Edit::Expel(firm))?;
-            }
-            survives(it, edit(core), moment, blow, it.validator(seed as usize % 3))
-        });
+        let forgets = matches!(blow, Blow::OldDisk | Blow::EmptyDisk);
+        let small = (!forgets || !uses_up_the_margin(edit(5), moment)).then_some((4, 5));
+        for (need, core) in small.into_iter().chain(forgets.then_some((5, 7))) {
+            println!("seed {seed}: {blow:?} at {moment:?}, on {need} of {core}");
+            play_among(seed, (need, core), &[4], |it| {
+                if let Edit::Admit(firm) = edit(core) {
+                    it.enact(Edit::Expel(firm))?;
+                }
+                survives(it, edit(core), moment, blow, it.validator(seed as usize % 3))
+            });
+        }
     }
 }
 
