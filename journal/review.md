@@ -79,8 +79,7 @@ old one, or whether the old one was wrong.
   time of serving. A control shows that the majority fails the same bound.
 - **`drawn_runs_hold` (`5038c46`): stricter on progress than the test just before it.** It keeps every seed and the floor of four
   fifths, and adds three demands. The first floor, nine tenths, was lowered in `2ccf6ea` and has not come back; the true share is
-  89%, so it could not hold. One thing is looser: a rare path now has 480 seeds in which to show, not 240. (It is
-  240 again, with [draws that reach the rarest](simulator.md) four times as often.)
+  89%, so it could not hold.
 - **The oracle for old disks (`72a0112`): the old one was wrong.** A current disk with that fence would be shown the same statement,
   so no node could tell the two apart. The excuse still covers only rolled-back statements, and no disk that is in amnesia.
 - **The lane tests (`5043410`): as strict, about a milder rule.** `b611e3f` cut the first ban from 64 ledgers to 2 on purpose. The
@@ -90,10 +89,8 @@ old one, or whether the old one was wrong.
   get that liar back in just as soon.
 - **The control for forged history (`5043410`): stricter.** The old one required a belief that `00f03fe` removed as unsafe. The
   refusal that it tested is kept, two are added, and a true ledger can no longer pass for the forged one.
-- **The outside check's late flood: less strict.** The old order was wrong on `quick`, where a liar and an old disk are more than four
-  validators can bear. On `small` and `meridian` it was fair, and now no flooder is ever restarted there. Only
-  `who_flooded_and_were_mended_vote_again` does that, and without a loss of power. The cause was that peers kept the far statement. (They now drop it, and the old
-  order is back.)
+
+It found two others less strict. Both were restored, and are judged [below](#tests-that-were-changed).
 
 **A statement more than 8 slots past the tip is taken for a forgery (`b78289f`). That can let an honest node contradict itself, in one
 narrow case.** After amnesia it is sound, since the height comes from a quorum without the node. But a node that does not yet know
@@ -142,3 +139,55 @@ with fifty times their rounds.
 that ignore the digest or `s`. The last lets anyone forge. `curve_tests` and `weights_tests` now catch all six.
 
 On a processor without these instructions, the tests still pass without running that code. All of this ran on one Xeon.
+
+## A third reading: coming back, rationing and the benches
+
+By someone who wrote none of `9446f3d..c1d0dfb`, without `ed25519` and the led ballots. It was reading and the simulator.
+**No way was found to a fork, a wrong answer or a vote against oneself.**
+
+- **Seals and testimony of watchers and retired keys.** A node seals only headers of its own chain, and a seal counts only for a
+  validator of that ledger's map. A watcher that lost its disk has amnesia like any node, and so gives no height.
+- **Lockstep.** A run is linked by hash to the tip and lies under one map, so a seal on its last header says no more than seals on each
+  would. Every slot still needs its quorum, and every body is checked.
+- **Dropping a far statement.** The fence after an empty disk rests on heights, and on no statement. For an old disk, a witness that
+  drops a true one is one that never heard it. With ledgers back to back that takes no slow clock: a close time may be a second ahead.
+- **The verified seals** are kept by sequence, and both routes check them against the same header and map. **A key that has left** is no
+  member during its five seconds. **A second handoff** is known by its id. **The order of leaders** holds every validator once.
+
+Four things cost time. Each test failed before its fix.
+
+| What | Seen in the test | Now |
+| --- | --- | --- |
+| One firm dumps its budget just after a close. That began a rush, whose first rations went by the pool, where the others had nothing yet | 71 of another firm's payments refused | A lane's use is at least what the last ledger took from it |
+| A node waited for three quarters of its *peers* to finish a ledger, which among four is all of them | With one slow, 592 of 1,200 refused | It counts itself: 288 |
+| A proposal on another parent counted as a second proposal, though peers refuse it as proof. An honest key may have signed it on another network | Benched by those who were shown it | It does not count |
+| A leader was benched for a slot that had no quorum | Benched after a partition | Nobody is, once a slot has taken 4 s |
+
+**Left as it is.**
+
+- **One liar can hold fast ledgers to one a second,** while firms that it claims to need are down. It has only to report a new ledger
+  every few seconds. With a margin of 1 and one such firm, 100 ledgers a second became 1 for as long as it did; without the lie, for 10 s.
+  A node cannot tell that from [an honest firm that waits for one out of sight](lockstep.md#those-ahead-make-way).
+- **The heap of one firm still begins a rush,** in which others may grow by only a quarter from ledger to ledger.
+- **The slot after a long partition** can bench live leaders: 3 of 6 seeds did. It costs them turns, and the network little.
+- **Proof of two proposals that comes just as it expires** reaches some benches only. Any window has such an edge, and a liar can already
+  split the order for its own turns by telling half that it cannot lead.
+- **Far statements from a set that blocks a node** make it think itself left behind, so it does not drop them. If one came by a relay,
+  that lasts until it restarts.
+
+### Tests that were changed
+
+| | Verdict |
+| --- | --- |
+| The outside check's flood | **Restored.** It comes before the losses of quorum and power again, with every kind of fault kept. |
+| `drawn_runs_hold` | **Restored.** Every rare path must show in 240 seeds, and its other demands are unchanged. `scripts/test sim` still runs the seeds from 240 on. |
+| The oracle of progress | **Stricter.** "Free to vote" now also means at most six round trips behind, and whether ledgers outrun the links goes by true time. |
+| The oracle of durability | **Stricter.** A voter that seals must have journaled its acceptance. |
+| The oracle of maps | **As strict.** It finds a firm by name, since an expulsion renumbers them, and owes a newcomer its margin. |
+| The simulator's memo of signatures | **As strict.** It holds only claims that passed, by all their bytes. |
+| The simulator's draws | **As strict.** Two more liars, and fewer led rounds in some runs. No limit on time or messages was changed. |
+| `who_flooded_and_were_mended_vote_again` | **As strict, with its twin.** Faults, times and the demand for confirmations are the same. It now checks that peers drop the forgery, and no longer that the owner was shown it. `far_statements_are_judged` forces that case. |
+| Membership changes on five of seven | **Was weaker than it had to be.** Of the 30 cases with a lost memory, 17 pass on four of five, and 16 now run there too. In the rest the edit uses the whole margin: 7 stalled, the simulator declined 6, and none broke safety. |
+| `rations_are_fair_and_fit` | **Stricter:** an eighth of an equal share, not a twelfth, and five ledgers, not seven. |
+| `workloads/overload.toml` | **Stricter.** The rush and its floor are the same. Every payment must now confirm, no firm may starve, and the bound of 5 s holds from 10 s after the rush, not from 40 s. It ends 10 s sooner. |
+| The load's retries | **The same bytes, at the same times, to the same nodes, timed from when they were due.** But it now says which are retries, which the workload format does not ask of a client. The bound on the backlog rests on that courtesy. With `--cores` it also keeps off the nodes' cores, so such figures do not compare with older ones. |
