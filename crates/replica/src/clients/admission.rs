@@ -62,7 +62,9 @@ impl Replica {
         let (refusal, bytes) = (self.refusal_to(now, sender).or_else(contested), payment.bytes().len() as u64);
         match (sender, refusal) {
             (Sender::Client(which), None) => self.allowance.note_taken(which, bytes),
-            (Sender::Client(which), Some(TryLater::Overloaded)) => self.allowance.note_refused(now, which, bytes),
+            (Sender::Client(which), Some(TryLater::Overloaded)) => {
+                self.allowance.note_refused(now, which, bytes, &self.genesis.charter)
+            }
             _ => {}
         }
         if let Some(why) = refusal {
@@ -91,7 +93,7 @@ impl Replica {
             }
             let (room, bytes) = (if which == Try::First { first } else { again }, payment.bytes().len() as u64);
             if unfit.is_none() && let_through >= room {
-                self.allowance.note_refused(now, which, bytes);
+                self.allowance.note_refused(now, which, bytes, &self.genesis.charter);
                 return Some(TryLater::Overloaded);
             }
             let_through += bytes;

@@ -14,8 +14,10 @@ use crate::{Now, Replica, Try};
 const SLOWEST_PACE_PART: u64 = 10;
 /// The pace rises while decided ledgers finish with ease, and falls only when they take too long. A pace that swings
 /// makes some payments wait out their clients' patience.
-const EASY_FINISH_MS: u64 = 750;
+const EASY_FINISH_MS: u64 = 800;
 const LONGEST_FINISH_MS: u64 = 1_000;
+/// A pace has been tried if ledgers took all but this part of it.
+const UNUSED_PART: u64 = 6;
 /// Where ledgers take this long to finish, processors are the limit, and a payment taken on this close to a proposal
 /// would hold up its ledger, or miss it.
 const SLOW_FINISH_MS: u64 = 400;
@@ -28,7 +30,8 @@ const LEFTOVERS_PART: u64 = 8;
 /// A ledger is finished once all but this part of the validators that keep up have closed it.
 const STRAGGLERS_PART: usize = 4;
 const KEEPING_UP_LEDGERS: u64 = 3;
-/// A rush is over when nothing was refused here for this many spans: longer than clients shun a node.
+/// A rush is over when for this many spans, longer than clients shun a node, less was refused here than could be taken
+/// on. Waiting for no refusals at all would not do: a busy firm's node that saw a rush alone would keep it up alone.
 const QUIET_SPANS: u64 = 5;
 /// The rate of first tries is taken over about this long.
 const FIRST_TRIES_MS: u64 = 1_000;
@@ -45,6 +48,8 @@ pub(crate) struct Allowance {
     /// Bytes of first tries, taken on or not: since the gauges were last read, and in a second.
     first_tries: u64,
     first_try_rate: u64,
+    /// Bytes that were refused since this time, which is less than a span ago.
+    refused: (u64, u64),
     /// Bytes of first tries that were taken on since the last ledger closed.
     first_tries_taken: u64,
 }
@@ -59,6 +64,7 @@ struct Rush {
     is_new: bool,
     /// When the ration was last drawn up.
     drawn_ms: u64,
+    /// When a whole ration was last refused within a span.
     refused_ms: u64,
 }
 
@@ -82,9 +88,14 @@ impl Allowance {
         }
     }
 
-    pub(super) fn note_refused(&mut self, now: Now, which: Try, bytes: u64) {
+    pub(super) fn note_refused(&mut self, now: Now, which: Try, bytes: u64, charter: &Charter) {
         self.first_tries += if which == Try::First { bytes } else { 0 };
-        self.rush.iter_mut().for_each(|rush| rush.refused_ms = now.steady_ms);
+        let (before, since_ms) = self.refused;
+        let is_recent = now.steady_ms < since_ms + span_ms(charter);
+        self.refused = if is_recent { (before + bytes, since_ms) } else { (bytes, now.steady_ms) };
+        if let Some(rush) = self.rush.as_mut().filter(|rush| self.refused.0 > rush.ration) {
+            rush.refused_ms = now.steady_ms;
+        }
     }
 }
 
@@ -153,11 +164,13 @@ impl Replica {
             Some(rush) if now.steady_ms > rush.refused_ms + QUIET_SPANS * span_ms => {
                 return tracing::info!("the rush is over");
             }
-            // What was taken is the same for all nodes, which draws their paces together.
             Some(Rush { pace, refused_ms, is_new, .. }) => {
-                let next = fitted(pace.midpoint(taken));
                 let falls = finish_ms > LONGEST_FINISH_MS && !is_new;
-                (if falls { next.min(pace) } else { next.max(pace) }, falls, refused_ms)
+                // What was taken is the same for all nodes, which draws their paces together. Some of a pace always
+                // goes unused, and that must not keep it from rising.
+                let tried =
+                    if !falls && taken > pace - pace / UNUSED_PART { pace.max(taken) } else { pace.midpoint(taken) };
+                (if falls { fitted(tried).min(pace) } else { fitted(tried).max(pace) }, falls, refused_ms)
             }
         };
         let (pace, is_slow) = (self.bounded(pace), finish_ms > SLOW_FINISH_MS);

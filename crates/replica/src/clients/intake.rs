@@ -49,8 +49,10 @@ impl Intake {
 
 /// Less than this may only be waiting for company.
 const CHECKS_BUSY_BYTES: u64 = 1 << 20;
-/// A backlog that has stood this long shows how fast checks go, and one that takes this long to clear is too much.
-const CHECKS_BEHIND_MS: u64 = 800;
+/// A backlog that has stood this long shows how fast checks go.
+const CHECKS_BUSY_MS: u64 = 600;
+/// One that takes this long to clear is too much.
+const CHECKS_BEHIND_MS: u64 = 1_200;
 
 /// The checking of signatures, which is where a shortage of processors shows first: well before a ledger is slow.
 #[derive(Default)]
@@ -73,7 +75,7 @@ impl Checks {
 
     /// The bytes that they get through in a second, if they have fallen behind.
     pub fn rate_if_behind(&self) -> Option<u64> {
-        let rate = (self.busy_ms >= CHECKS_BEHIND_MS).then(|| scaled(self.done, 1_000, self.busy_ms));
+        let rate = (self.busy_ms >= CHECKS_BUSY_MS).then(|| scaled(self.done, 1_000, self.busy_ms));
         rate.filter(|rate| self.waiting > scaled(*rate, CHECKS_BEHIND_MS, 1_000))
     }
 }
