@@ -11,11 +11,11 @@ patience, clients sent the same payments elsewhere, and ledgers filled with copi
 
 A client also shuns a silent node for 10 s. So one payment that waits for a second ledger empties a whole lane for three.
 
-## What nodes do now
+## Rations
 
-`replica/src/clients/allowance.rs`. Once ledgers are half full, the nodes together take on 95% of one ledger, counting the one being
-agreed. Each works out its part from what the last ledger took from every lane, so nothing new is sent. A machine that needs over a second
-to finish a decided ledger divides less, down to a sixth of the ceiling, and works its way back up.
+`replica/src/clients/allowance.rs`. In a rush, the nodes together take on 95% of one ledger, counting the one being
+agreed. Each works out its part from what the last ledger took from every lane, so nothing new is sent. Where decided ledgers need over a
+second to finish, they divide less, and work their way back up. At first a rush was any ledger that was half full; see below.
 
 Tried, with ledgers of 8 MiB, which hold 13,400 a second, and 25,000 offered:
 
@@ -30,7 +30,7 @@ The machine's load differs so much that the rates do not rank these. The last wa
 while things are steady. With ledgers of 4 MiB, the record shows each of nine firms that asked getting 2,070 to 2,353 places in one
 ledger, though the busiest asked ten times as often as the least.
 
-## Results
+## First results
 
 | limit | best rate | offered | confirmed | p99 afterwards | median validator | load | |
 |---|---|---|---|---|---|---|---|
@@ -44,6 +44,56 @@ The best rate under a ceiling is 95% of it. On four cores it is the last step of
 itself needs over 12 cores, and when it falls behind, its clients take every node for silent.
 
 "Afterwards" begins 40 s after the rush. Refused clients keep trying, so the overload lasts until their backlog is gone, some 28 s.
+
+## What was wrong with that
+
+Workloads can now expect `min_fair_share` and `max_refused`, and `--cores` keeps the load off the nodes' cores. With all 15 nodes on two
+cores, and the machine's load at 40 to 75, the rations above failed both at once.
+
+**Firms starved.** Three got 0.09 to 0.15 of a fair share. One payment that waits 5 s makes every client shun its node for 10, and the lane's
+part then dwindles. So in a rush, a client that has waited 4.4 s hears "try later", which is true, and is no silence. The first run with that,
+at 4.6 s, raised the least share to 0.82. The wrong guess was that some nodes lagged by whole ledgers. Their logs showed none over 3 s behind: the
+late answers were to payments that a copy had got through. But the guess left something useful. A ledger counts as finished when three quarters
+of the validators have closed it, so nodes agree on the pace, and a quick machine learns that the network is slow.
+
+**Stalls brought refusals.** `stalls.toml` pauses one validator, one firm, and then all nodes. At 9,600 a second, 33,610 of 482,641 payments
+were refused, with a p99 of 5.90 s and a longest wait of 16 s. Now it takes one of these to begin rationing (`gauges.rs`):
+
+- arrivals run 0.9 s ahead of a ceiling, after making up for what a stall held back;
+- arrivals are half as many again as usual, and checks fall 1.2 s behind or a ledger needs 1.8 s to finish;
+- five ledgers in a row need that long, and it is not getting better.
+
+The same run then refused none, with 5.55 s and 7.5 s. At 11,300 a second, with four busy loops on the two cores for 3 s as well, it refused no
+first try, with 6.99 s and 8.4 s. It did refuse 7,108 retries, though no node rationed; most likely at the API's queue, half of which is kept for
+first tries. Looser tests failed: a surge of a third, or checks 0.6 s behind, took a brisk start for a rush. In one such run two nodes rationed alone
+to its end, since their own refusals kept the rush up. So it now ends once less than a ration is being refused.
+
+**New payments queued behind the backlog.** The backlog is as large as the rush was long, and 88% of the capacity is free for it, so no network
+can be rid of it in 10 s: it takes some 25. But it need not hold up anyone else. Clients say which payments they have sent before (`retried`),
+and those get the room that first tries leave. The load's timers are unchanged. The price is that a payment refused once waits out the rush, and that
+clients which do not say so gain by it. A payment's expiry would tell its age with no help, but would punish whoever asks for a short life.
+
+**The flood of retries takes the processors.** It reaches 100,000 a second beside 12,000 confirmed. In a rush the API's thread now naps 12 ms
+when it runs dry, and refused payments are not copied. The naps took it from 34% of the two cores to 28%, in one run each. Holding refusals back, to slow
+retries down, was not built: on paper it spares a third of them, and draws out the backlog.
+
+## Results
+
+Fresh seeds, 1.5 million wallets. "From 10 s" is the p99 of payments due 10 to 25 s after the rush, while the backlog is still being
+offered. Every payment of every run was confirmed, the last within 62 s.
+
+| limit | offered | confirmed | of the best | least fair share | from 10 s | from 25 s | median validator | load | |
+|---|---|---|---|---|---|---|---|---|---|
+| ledgers of 8 MiB, seed 201 | 25,500 | 12,933 | 102% | 0.98 | 3.73 s | 3.62 s | 222 MB | 84 | passes |
+| 202 | 25,500 | 12,779 | 101% | 0.97 | 3.73 s | 3.63 s | 215 MB | 51 | passes |
+| 203 | 25,500 | 12,833 | 101% | 0.97 | 3.79 s | 3.62 s | 217 MB | 122 | passes |
+| two cores, seed 101 | 28,050 | 10,639 | 76% | 0.79 | 4.32 s | 3.73 s | 189 MB | 46 | fails: the rate, and 5.16 s before the rush |
+| 102 | 28,050 | 12,381 | 88% | 0.75 | 4.70 s | 3.60 s | 197 MB | 35 | fails: the rate |
+| 103 | 28,050 | 11,312 | 81% | 0.61 | 4.85 s | 3.72 s | 193 MB | 33 | fails: the rate, and two firms' shares |
+
+The best rate is 12,700 under that ceiling. On two cores it is taken as 14,000: the highest step of 1,000 with no refusal and a p99 within 5 s, in
+the best of several ramps. Another gave 13,000, and the cores' speed varied with the machine's other work. The runs were `--rate 0.25` with
+`max_ledger_bytes = 8388608` and `max_firm_bytes = 3145728` in the charter, and `--cores 2 --rate 0.275`, both with `--wallets 0.05`.
 
 ## Costs
 
@@ -62,7 +112,10 @@ starved in different ways, broke no connection.
 
 ## Open
 
-- The pace is learned from a slow ledger, so the first one of a rush is too large, and its clients shun their nodes.
-- A lane that was shunned needs up to seven ledgers to have an equal share again.
+- Short of processors, it keeps 76 to 88% of its best rate, where 90% is asked. Once the flood of retries ebbs, the same runs confirm 13,700 to 14,600 a
+  second, so refusing is much of the gap. The rest is the pace: it starts low, and overshoots once, since a ledger's finish says little until it is too late.
+- Some lanes still seem to be shunned then, and need five ledgers to have an equal share again.
+- A rush is noticed after a second or so. Short of processors, its first ledger is slow, also for the payments from just before it.
+- A shortage of processors within seconds of a steep rise in traffic is taken for a rush, for 15 s at least.
 - While ledgers are rationed, a watcher gets half of what a validator of its firm does, or less.
-- A node remembers every id for 160 s. Minutes on end at 51,000 a second would take some 300 MB more than these runs did.
+- No expectation bounds memory. A node remembers every id for 160 s, so minutes on end at 51,000 a second would take some 300 MB more than the first runs did.
