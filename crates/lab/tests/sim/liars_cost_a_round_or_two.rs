@@ -70,3 +70,18 @@ fn a_batch_for_each_leader_alone_spoils_two_rounds_and_no_more() {
         });
     }
 }
+
+#[test]
+fn liars_who_claim_to_hear_nobody_share_one_budget_of_relaying() {
+    let messages = |lies: bool| {
+        let liars = Vec::from_iter((0..9).map(|node| (node, Lie::Flood)).filter(|_| lies));
+        let mut world = World::new(with_liars(0, Graph::flat(27, 40), &liars));
+        world.run_for(2_000).unwrap();
+        let before = world.tally().messages;
+        world.run_for(5_000).unwrap();
+        world.tally().messages - before
+    };
+    let (calm, flooded) = (messages(false), messages(true));
+    // It is 7 times, the flood itself included, and would be 18 times if each liar had all that it asks for.
+    assert!(flooded < 10 * calm, "{flooded} messages against {calm}");
+}

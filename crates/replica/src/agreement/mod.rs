@@ -9,6 +9,7 @@ mod bodies;
 mod closing;
 mod leaders;
 mod leading;
+mod leases;
 mod open_slot;
 mod relays;
 mod seal_book;

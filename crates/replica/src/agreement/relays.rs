@@ -3,12 +3,11 @@
 //! Nothing is resent or relayed in a slot that goes well. A node that is waiting pulls what it lacks, and asks a peer
 //! to carry statements, seals, proposals and batches both ways between it and those whom it cannot hear.
 
-use std::collections::BTreeMap;
-
 use trellis_ledger::PublicKey;
 use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::closing::LAST_LEDGERS;
+use super::leases::Leases;
 use crate::peers::Cost;
 use crate::{Effect, Halt, Message, Now, Replica};
 
@@ -19,14 +18,12 @@ pub(super) const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
 const LEFT_BEHIND: u64 = LAST_LEDGERS as u64 + 1;
 /// How long a missed slot gets to finish in lockstep before we ask. Asking more often would spend all our credit.
 const LOCKSTEP_MS: u64 = 25;
-const LEASE_MS: u64 = 20_000;
 /// How many peers are asked to relay at a time. They are drawn afresh at each reminder.
 const RELAYS_ASKED: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Relays {
-    /// For each node, who wants its words passed on, and until when.
-    leases: BTreeMap<PublicKey, BTreeMap<PublicKey, u64>>,
+    leases: Leases,
     /// What was said in the slots up to this one went by while we were too far behind to keep it.
     missed_up_to: u64,
     /// The furthest slot of any statement that was relayed to us, true or not.
@@ -119,12 +116,10 @@ impl Replica {
         for node in unheard.iter().take(MAX_NODES) {
             // A watcher of our map may be a validator of the asker's.
             let Some(id) = self.seat.roster.id(node) else { continue };
-            self.relays.leases.entry(*node).or_default().insert(from, now.steady_ms + LEASE_MS);
-            // The other end may have a quorum without the asker, and so never ask for itself.
-            if heard.contains(id) && *node != from {
-                self.relays.leases.entry(from).or_default().insert(*node, now.steady_ms + LEASE_MS);
-            }
-            if let Some(envelope) = self.memory.journal().heard.get(node).filter(|envelope| envelope.slot >= slot) {
+            self.relays.leases.grant(now, from, *node, heard.contains(id) && *node != from);
+            if let Some(envelope) = self.memory.journal().heard.get(node).filter(|envelope| envelope.slot >= slot)
+                && self.relays.leases.pay(now, &from)
+            {
                 self.send(from, Message::Statement(envelope.clone()));
             }
         }
@@ -184,12 +179,8 @@ impl Replica {
         bytes: usize,
         message: impl FnOnce() -> Message,
     ) {
-        let Some(leases) = self.relays.leases.get_mut(node) else { return };
-        leases.retain(|_, until_ms| *until_ms > now.steady_ms);
-        let to: Vec<PublicKey> = leases.keys().filter(|to| *to != from).copied().collect();
-        if leases.is_empty() {
-            self.relays.leases.remove(node);
-        } else if !to.is_empty() && self.peers.charge_if_spare(now, from, Cost::of_relaying(to.len(), bytes)) {
+        let to = self.relays.leases.listeners(now, node, from);
+        if !to.is_empty() && self.peers.charge_if_spare(now, from, Cost::of_relaying(to.len(), bytes)) {
             self.effects.push(Effect::Send { to, message: message() });
         }
     }
