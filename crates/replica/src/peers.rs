@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::PublicKey;
 use trellis_ledger::trust::Roster;
+use trellis_ledger::{Header, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use crate::{Message, Now};
@@ -56,6 +56,8 @@ struct Peer {
     closed: u64,
     /// When that last rose.
     moved_ms: u64,
+    /// Of the last ledger that it announced.
+    close_time_ms: u64,
     can_lead: bool,
     /// It says that it leaves our lane out, and that holds while our tip is below this.
     leaves_us_out_until: u64,
@@ -79,6 +81,7 @@ impl Peers {
         let peer = self.by_key.entry(key).or_insert(Peer {
             id: roster.id(&key),
             closed: 0,
+            close_time_ms: 0,
             moved_ms: now.steady_ms,
             can_lead: false,
             leaves_us_out_until: 0,
@@ -118,10 +121,10 @@ impl Peers {
         }
     }
 
-    pub fn closed(&mut self, key: &PublicKey, sequence: u64, can_lead: bool) {
-        self.reached(key, sequence);
+    pub fn closed(&mut self, key: &PublicKey, header: &Header, can_lead: bool) {
+        self.reached(key, header.sequence);
         if let Some(peer) = self.by_key.get_mut(key) {
-            peer.can_lead = can_lead;
+            (peer.can_lead, peer.close_time_ms) = (can_lead, peer.close_time_ms.max(header.close_time_ms));
         }
     }
 
@@ -190,6 +193,10 @@ impl Peers {
     /// Those who are short of `sequence`, and have closed a ledger since `since_ms`.
     pub fn coming_up_to(&self, sequence: u64, since_ms: u64) -> NodeSet {
         self.those(|peer| peer.closed < sequence && peer.moved_ms >= since_ms)
+    }
+
+    pub fn closed_since(&self, close_time_ms: u64) -> NodeSet {
+        self.those(|peer| peer.close_time_ms >= close_time_ms)
     }
 
     pub fn willing_to_lead(&self) -> NodeSet {

@@ -159,7 +159,7 @@ impl Replica {
             Message::Statement(envelope) => self.on_statement(now, &from, envelope),
             Message::Proposal(proposal) => self.on_proposal(now, &from, proposal),
             Message::Closed { header, seal, can_lead } => {
-                self.peers.closed(&from, header.sequence, can_lead);
+                self.peers.closed(&from, &header, can_lead);
                 self.open.reconsider_leaders();
                 self.on_seals(now, &from, &header, seal.as_slice())?;
             }

@@ -192,3 +192,22 @@ fn a_node_keeps_up_through_a_relay_that_needs_it() {
         world.demand_progress(nodes(0..4)).map(drop)
     });
 }
+
+#[test]
+fn a_watcher_makes_do_with_a_validator_that_trails_it_by_a_few_short_ledgers() {
+    let mut plan = Plan { payment_gap_ms: None, ..Plan::calm(0, Graph::flat(2, 3).with_watcher(2)) };
+    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (0, vec![vec![5, 5, 60], vec![5, 5, 60], vec![60, 60, 60]]);
+    play(plan, |world| {
+        let (validator, watcher) = (2, 3);
+        world.begin(apart(validator, [1], true));
+        world.run_for(5_000)?;
+        for _ in 0..5 {
+            let payment = world.sound_payment();
+            world.submit(watcher, payment.clone());
+            let answer = |world: &World| world.last_answer(watcher, &payment).filter(|it| *it != Answer::Pending);
+            world.wait_for("an answer", |world| answer(world).is_some())?;
+            assert!(matches!(answer(world), Some(Answer::Confirmed { .. })), "{:?}", answer(world));
+        }
+        Ok(())
+    });
+}

@@ -18,6 +18,8 @@ const HANDOFF_MS: u64 = 5;
 /// How much a watcher hands to one validator before it turns to the next. A quiet watcher so keeps one lane cutting
 /// batches, not all of its firm's, and a busy one shares out the upload.
 const STINT_BYTES: usize = 16 << 10;
+/// If none of its validators is level, a watcher makes do with one this far behind, which may be many short ledgers.
+const PACKER_LAG_MS: u64 = 2_000;
 const PACKER_REST_LEDGERS: u64 = 6;
 /// With ledgers closer than this, a slot ends about when the next is due, and nobody can tell when that will be
 /// proposed. A lane then cuts often instead.
@@ -172,7 +174,12 @@ impl Replica {
     /// The validators of our firm that a watcher could hand payments to.
     pub(crate) fn fit_packers(&self) -> NodeSet {
         let unfit = self.lane.resting.keys().chain(self.pool.passed_over()).filter_map(|key| self.seat.roster.id(key));
-        (self.present() & self.seat.colleagues) - unfit.collect()
+        let mut packers = self.present() & self.seat.colleagues;
+        if packers.is_empty() {
+            let since_ms = self.state.tip().close_time_ms.saturating_sub(PACKER_LAG_MS);
+            packers = self.peers.closed_since(since_ms) & self.seat.colleagues & self.seat.roster.validators();
+        }
+        packers - unfit.collect()
     }
 
     /// The one that they go to for now.
