@@ -211,3 +211,19 @@ fn a_watcher_makes_do_with_a_validator_that_trails_it_by_a_few_short_ledgers() {
         Ok(())
     });
 }
+
+#[test]
+fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_could_send() {
+    let (top, follows) = (TrustSet::of_firms(2, ["f0", "f1"]), TrustSet::of_firms(1, ["f2"]));
+    let graph = Graph::new("dependent", [(1, top.clone()), (1, top.clone()), (1, top.clone()), (1, follows), (1, top)]);
+    play(Plan::calm(0, graph), |world| {
+        let away = world.begin(crash([2], Aftermath::Synced));
+        world.close_ledgers(10)?;
+        world.begin(apart(2, [0, 1], true));
+        world.end(away);
+        world.wait_for("a proof", |world| world.status(2).is_some_and(|status| status.catch_up.is_some()))?;
+        // Of its two peers only firm 4 is ahead, and it sends no more history.
+        world.begin(Fault::Deaf { machines: vec![2], to: Topic::History });
+        world.demand_progress(nodes(0..4)).map(drop)
+    });
+}

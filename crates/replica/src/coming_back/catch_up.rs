@@ -4,6 +4,7 @@
 //! that was away walks forward to the current map.
 
 use std::collections::VecDeque;
+use std::mem::take;
 
 use trellis_ledger::{Batch, Header, Ledger, PublicKey, Seal};
 
@@ -19,6 +20,9 @@ const FAR: u64 = 3;
 /// How long the open slot gets to do that.
 const PATIENCE_MS: u64 = 1_500;
 const HEADERS_TIMEOUT_MS: u64 = 2_000;
+/// How long a replay may stand still while all who could send its bodies may be lying, and how long the slots then get.
+const STARVED_MS: u64 = 3_000;
+const FALLBACK_MS: u64 = 60_000;
 /// A turn replays no more than this, so that the node goes on hearing its peers.
 const REPLAY_BYTES_A_TURN: usize = 16 << 20;
 
@@ -39,6 +43,8 @@ pub(crate) struct CatchUp {
     /// The headers after our tip that seals have proved.
     proved: VecDeque<Header>,
     downloads: Downloads,
+    /// Since when the replay has been at this tip.
+    replaying_since_ms: Option<u64>,
     /// The tip and the time when this catching up began.
     began: Option<(u64, u64)>,
 }
@@ -49,7 +55,7 @@ impl CatchUp {
     }
 
     pub fn tip_moved(&mut self, tip: &Header) {
-        self.behind_since_ms = None;
+        (self.behind_since_ms, self.replaying_since_ms) = (None, None);
         self.proved.pop_front_if(|header| header == tip);
         self.downloads.pass(tip.sequence);
         if self.proved.is_empty() {
@@ -109,12 +115,29 @@ impl Replica {
                 self.send(peer, Message::HistoryRequest(request));
             }
             self.wake_at(self.catch_up.downloads.next_timeout_ms(now));
+            self.fall_back_if_starved(now);
         }
         if !self.catch_up.is_replaying() {
             self.ask_for_headers(now)?;
             self.step_lockstep(now);
         }
         Ok(())
+    }
+
+    /// History is not relayed, but a slot's body is. The proof may have counted on us, but only for ledgers that we
+    /// have applied: we told nobody of it, so to forget it is no worse than a restart.
+    fn fall_back_if_starved(&mut self, now: Now) {
+        if !self.catch_up.is_replaying() || !self.can_follow_slots() || self.is_behind_by(1) {
+            return;
+        }
+        let since_ms = *self.catch_up.replaying_since_ms.get_or_insert(now.steady_ms);
+        if self.is_due(now, since_ms + STARVED_MS) {
+            let CatchUp { proved, downloads, source, replaying_since_ms, .. } = &mut self.catch_up;
+            let lockstep = Some(Lockstep { downloads: take(downloads), has_moved: false, is_fallback: true });
+            let until_ms = now.steady_ms + FALLBACK_MS;
+            *source = Some(Source { peer: self.key, until_ms, headers: take(proved), lockstep });
+            *replaying_since_ms = None;
+        }
     }
 
     /// A source has a time in which to get its headers proved, and more for as long as they serve for lockstep.
@@ -211,7 +234,11 @@ impl Replica {
     }
 
     fn prove_headers(&mut self, now: Now) {
-        let Some(Source { headers, .. }) = &self.catch_up.source else { return };
+        let Some(Source { headers, lockstep: None | Some(Lockstep { is_fallback: false, .. }), .. }) =
+            &self.catch_up.source
+        else {
+            return;
+        };
         let (Some(first), Some(last)) = (headers.front(), headers.back()) else { return };
         let mut sealers = self.seals.sealers(last, &self.seat.roster);
         // Our slices may need ourselves. Counting ourselves is accepting these commits, so it takes what a vote takes.

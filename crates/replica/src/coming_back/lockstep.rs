@@ -30,6 +30,8 @@ pub(super) struct Lockstep {
     pub downloads: Downloads,
     /// Whether our tip has moved along the run since we last looked.
     pub has_moved: bool,
+    /// The run was proved, but its bodies did not come, so we went back to agreeing on each slot.
+    pub is_fallback: bool,
 }
 
 impl Replica {
@@ -69,7 +71,7 @@ impl Replica {
         };
         let Some(source) = &mut self.catch_up.source else { return };
         if begins {
-            source.lockstep = Some(Lockstep { downloads: Downloads::default(), has_moved: false });
+            source.lockstep = Some(Lockstep { downloads: Downloads::default(), has_moved: false, is_fallback: false });
         }
         let Some(Lockstep { downloads, .. }) = &mut source.lockstep else { return };
         let requests = downloads.requests(now, &source.headers, &self.peers, &mut self.sources, &mut self.dice);
