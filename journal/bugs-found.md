@@ -41,3 +41,5 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
 - It took an old disk for exposed when a peer showed a statement from under that disk's own fence (seed 326619, a `Consistency`
   alarm). The node had been put back twice, and had got over the first time. No peer held what it had said since, so nothing
   could tell it of the second. That is the old disk that `docs/safety.md` counts as a liar.
+- One liar added to the close time of a proposal that it relayed, which another liar had set to the largest number (seed 8003272 at
+  `09121d3`, a panic in the liar's own code).

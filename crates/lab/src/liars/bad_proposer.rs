@@ -16,7 +16,7 @@ fn forge(voice: &mut Voice, to: &[PublicKey], own: &Proposal) -> Option<Proposal
     match voice.dice.random_range(0..8) {
         0 => close_time_ms = parent.close_time_ms,
         1 => close_time_ms = parent.close_time_ms + 1,
-        2 => close_time_ms += voice.dice.random_range(500..3_000),
+        2 => close_time_ms = close_time_ms.saturating_add(voice.dice.random_range(500..3_000)),
         3 => close_time_ms = u64::MAX,
         4 => parent.state = voice.made_up_hash(),
         5 => manifest.extend(own.manifest.first()),

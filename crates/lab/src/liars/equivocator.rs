@@ -17,7 +17,7 @@ impl Equivocator {
     fn pair(&mut self, voice: &mut Voice, slot: u64, first: Value, like: Option<&Proposal>) -> Option<(Value, Value)> {
         if self.pair.is_none_or(|(paired, ..)| paired < slot) {
             let rival = match like {
-                Some(own) => voice.proposal(slot, own.value.close_time_ms + 1, own.manifest.clone()),
+                Some(own) => voice.proposal(slot, own.value.close_time_ms.wrapping_add(1), own.manifest.clone()),
                 None => voice.proposal(slot, voice.parent_of(slot)?.close_time_ms + 1, Vec::new()),
             }?;
             self.pair = Some((slot, first, value_of(&rival)));

@@ -17,8 +17,13 @@ impl Liar for FalseSealer {
         let false_header = match voice.dice.random_range(0..5) {
             0 => Header { state: made_up, ..header.clone() },
             1 => Header { value: made_up, ..header.clone() },
-            2 => Header { sequence: header.sequence + 1, parent: header.hash(), value: made_up, ..header.clone() },
-            3 => Header { sequence: header.sequence + 1_000, ..header.clone() },
+            2 => Header {
+                sequence: header.sequence.saturating_add(1),
+                parent: header.hash(),
+                value: made_up,
+                ..header.clone()
+            },
+            3 => Header { sequence: header.sequence.saturating_add(1_000), ..header.clone() },
             _ => Header { sequence: u64::MAX, ..header.clone() },
         };
         let seal = Seal::sign(&voice.network, &voice.key, &false_header);

@@ -29,7 +29,14 @@ impl Liar for Flooder {
             let made_up = voice.made_up_hash();
             let first = said.statement.values().next().unwrap_or(trellis_scp::Value(made_up.0));
             let statement = exchanged(&said.statement, first, trellis_scp::Value(made_up.0));
-            let slots = [0, said.slot.saturating_sub(1), said.slot + 1, said.slot + 2, said.slot + far, u64::MAX];
+            let slots = [
+                0,
+                said.slot.saturating_sub(1),
+                said.slot.saturating_add(1),
+                said.slot.saturating_add(2),
+                said.slot.saturating_add(far),
+                u64::MAX,
+            ];
             let mut flood = Vec::from(slots.map(|slot| voice.statement(slot, far as u32, statement.clone())));
             flood.extend(self.stale.iter().step_by(8).cloned());
             flood.extend([
