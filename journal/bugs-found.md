@@ -27,6 +27,7 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
 | A node whose only relay needed it had no peer ahead, so it never took itself for left behind, and waited 2 s in every slot. Those ahead did not make way, since they could not see it lag. | The same draws again: 2 of 12,000 | `a_node_keeps_up_through_a_relay_that_needs_it` |
 | A watcher took its only validator for absent when that trailed by two ledgers, even of 67 ms each, and turned every client away for good. It now makes do with one that is up to 2 s behind. | Draws bent toward ledgers back to back and cut links: 1 of 20,000 | `a_watcher_makes_do_with_a_validator_that_trails_it_by_a_few_short_ledgers` |
 | A node proved a liar's true headers, and from then on said nothing in its slot. Its only honest peer was no further, so no body ever came. A replay that starves now falls back on lockstep, whose bodies are relayed. | Draws bent toward the lopsided graph and cut links | `a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_could_send` |
+| After a restart a leader stood by its earlier proposal, also when a torn write had kept that and lost its batch. A validator with no other leader never proposed again. | Seed 8007611 | `a_leader_does_not_stand_by_a_proposal_whose_batch_was_torn_off` |
 | A watcher never handed a payment to its only validator twice. One lost handoff cost six ledgers of waiting, and six of turning every client away. It now tries three times. | No failure: the slowest recoveries, up to 69 s of the 120 allowed (seed 2008901) | `a_watcher_hands_a_lost_payment_to_its_only_validator_again` |
 
 ## Alarms that were the simulator's own fault

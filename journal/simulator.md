@@ -80,3 +80,10 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `c4e9ddf` | 312000..336000 | 326619, a false alarm; since fixed | 56 s |
 | `e06df61` | 1000..1288 on `meridian.toml` | none of 272; seven pairs had no verdict in 210 s, and one was not run | |
 | `fc3bfd9` | 201,080 from 1000000 | no safety violation; four stalls; since fixed | |
+| `3dac057` | 2000..2030 on `meridian.toml`, at 23 core-seconds each | none | 9 s |
+| `09121d3` | 8000000..8014000 | 8007611, a stall, and 8003272, a false alarm; since fixed | 28 s |
+
+**Bent draws.** All four stalls at `fc3bfd9` came in runs with trust edits. So about 100,000 more runs were made with a throwaway
+patch that bent the draws toward edits, changes of role, ledgers back to back, the lopsided graph and links that stay cut. They found
+[five more stalls](bugs-found.md), each of which would take some hundred thousand plain seeds to meet. Bend the draws after any change to
+catching up or to relays.

@@ -78,3 +78,14 @@ fn a_validator_that_is_its_own_quorum_ends_its_turns_with_ledgers_back_to_back()
     plan.charter.ledger_ms = 0;
     play(plan, World::heal);
 }
+
+#[test]
+fn a_leader_does_not_stand_by_a_proposal_whose_batch_was_torn_off() {
+    for seed in 0..600 {
+        play(Plan { payment_gap_ms: Some(100), ..Plan::calm(seed, Graph::flat(1, 1)) }, |world| {
+            world.begin(Fault::Crash { machines: vec![0], fuse: Some(seed % 10), disk: Aftermath::Torn });
+            world.wait_for("a crash", |world| world.replica(0).is_none())?;
+            world.heal()
+        });
+    }
+}

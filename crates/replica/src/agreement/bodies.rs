@@ -49,9 +49,9 @@ impl OpenSlot {
     }
 
     /// What `proposer` has proposed on top of `parent`.
-    pub(super) fn proposal_by(&self, proposer: &PublicKey, parent: &Hash) -> Option<&Proposal> {
-        let mut proposals = self.bodies.values().map(|body| &body.proposal);
-        proposals.find(|proposal| proposal.value.proposer == *proposer && proposal.value.parent == *parent)
+    pub(super) fn proposals_on(&self, proposer: PublicKey, parent: Hash) -> impl Iterator<Item = &Proposal> {
+        let proposals = self.bodies.values().map(|body| &body.proposal);
+        proposals.filter(move |proposal| proposal.value.proposer == proposer && proposal.value.parent == parent)
     }
 
     /// Two values of each proposer that has shown us more than one on top of `parent`.

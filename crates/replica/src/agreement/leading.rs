@@ -18,16 +18,17 @@ impl Replica {
             return Ok(false);
         }
         // After a restart our turn can come again, and a second proposal would get our firm passed over.
-        let proposal = match self.open.proposal_by(&self.key, &self.state.tip().hash()) {
-            Some(earlier) => earlier.clone(),
+        // But one whose batches were torn off never left us, and nobody could supply them.
+        let is_whole = |earlier: &&Proposal| earlier.manifest.iter().all(|batch| self.pool.get(batch).is_some());
+        let earlier = self.open.proposals_on(self.key, self.state.tip().hash()).find(is_whole).cloned();
+        let proposal = match earlier {
+            Some(earlier) => earlier,
             None => self.sign_proposal(now)?,
         };
         let value = proposal.value.hash();
         self.open.proposed = Some(value);
         self.admit_proposal(now, proposal.clone());
-        if proposal.manifest.iter().all(|batch| self.pool.get(batch).is_some()) {
-            self.validate(&value)?;
-        }
+        self.validate(&value)?;
         if self.open.bodies.get(&value).is_some_and(Body::is_valid) {
             self.broadcast(Message::Proposal(proposal));
             self.open.scp.propose(trellis_scp::Value(value.0));
