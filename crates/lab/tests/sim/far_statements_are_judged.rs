@@ -1,12 +1,13 @@
 //! A statement for a slot far past a node's tip is a forgery, or proof of an old disk. Neither may pass for the other.
 
+use trellis_lab::liars::Lie;
 use trellis_lab::network::test_key;
 use trellis_lab::sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 use trellis_ledger::Hash;
 use trellis_replica::{Envelope, Message, Stage};
 use trellis_scp::{Statement, Value};
 
-use crate::stage::{Scene, apart, play};
+use crate::stage::{Scene, apart, play, with_liars};
 
 fn signed_by_node_0(world: &World, slot: u64) -> Envelope {
     let network = world.replica(1).unwrap().state().network();
@@ -86,4 +87,25 @@ fn a_node_whose_tip_is_old_believes_a_statement_of_its_own_from_as_far_on_as_led
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_watcher_drops_a_forgery_for_good_though_it_has_no_vote_to_write_that_with() {
+    const WATCHER: usize = 4;
+    play(with_liars(0, Graph::flat(3, 4).with_watcher(3), &[(0, Lie::BadHistory)]), |world| {
+        // Two statements for one slot are evidence, and writing that takes the forgery to the disk.
+        let far = signed_by_node_0(world, u64::MAX / 2);
+        let network = world.replica(1).unwrap().state().network();
+        let rival = Envelope::sign(&network, &test_key("f0-1"), far.slot, 1, Statement::externalized(Value([1; 32])));
+        world.forge(0, &[WATCHER], Message::Statement(far));
+        world.run_for(20)?;
+        world.forge(0, &[WATCHER], Message::Statement(rival));
+        world.close_ledgers(4)?;
+        world.begin(Fault::Deaf { machines: (0..5).collect(), to: Topic::Proposals });
+        world.run_for(200)?;
+        world.restart([WATCHER], Aftermath::Synced);
+        world.run_for(2_000)?;
+        assert!(shown_by(world, WATCHER)?.is_none_or(|shown| shown.slot < 100));
+        Ok(())
+    });
 }

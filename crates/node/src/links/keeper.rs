@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -31,6 +32,8 @@ pub(super) struct Keeper {
     pub switchboard: Arc<Switchboard>,
     pub handshaker: Handshaker,
     pub rosters: Rosters,
+    /// Every key of every map since this node started. It grows by a few keys with each edit.
+    pub known: Mutex<BTreeSet<PublicKey>>,
     /// The thread of each channel.
     pub carriers: [tokio::runtime::Handle; 3],
 }
@@ -38,6 +41,11 @@ pub(super) struct Keeper {
 impl Keeper {
     pub fn is_member(&self, key: &PublicKey) -> bool {
         *key != self.switchboard.me && self.rosters.borrow().as_ref().is_some_and(|roster| roster.id(key).is_some())
+    }
+
+    /// A seed may have joined under a later map than ours. One that we have seen leave is not such a seed.
+    fn is_welcome(&self, key: &PublicKey, is_seed: bool) -> bool {
+        self.is_member(key) || is_seed && !self.known.lock().contains(key)
     }
 
     fn name(&self, key: &PublicKey) -> String {
@@ -67,7 +75,8 @@ impl Keeper {
                 diallers.entry(address.clone()).or_insert_with(|| dial().abort_handle());
             }
             let links = self.switchboard.links().into_iter();
-            for link in links.filter(|link| link.origin != Origin::Seed && !self.is_member(&link.peer)) {
+            self.known.lock().extend(nodes(&roster).map(|node| node.key));
+            for link in links.filter(|link| !self.is_welcome(&link.peer, link.origin == Origin::Seed)) {
                 tokio::spawn(async move {
                     sleep(FAREWELL).await;
                     link.end();
@@ -116,7 +125,7 @@ impl Keeper {
         if connections.iter().any(|connection| connection.peer != peer) {
             return Err(LinkError::Protocol("several nodes answer at one address"));
         }
-        if !is_seed && !self.is_member(&peer) {
+        if !self.is_welcome(&peer, is_seed) {
             return Err(LinkError::Stranger(peer));
         }
         self.open(connections, if is_seed { Origin::Seed } else { Origin::Dialled });

@@ -49,7 +49,8 @@ impl Memory {
     fn forget_beyond(&mut self, reach: u64) {
         for (key, Envelope { slot, .. }) in self.journal.heard.extract_if(.., |_, heard| heard.slot > reach) {
             tracing::warn!(%key, slot, "a peer's key signed for a slot that no ledger is near; its firm should replace it");
-            self.heard_anew.insert(key);
+            // This cannot wait for our next vote, since a watcher has none.
+            self.unwritten.push(JournalEntry::Forged(key));
         }
     }
 

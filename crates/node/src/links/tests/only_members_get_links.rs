@@ -76,3 +76,16 @@ fn a_node_that_restarts_at_a_new_address_is_linked_again() {
     let mut moved = Peer::start(2, &roster(&[(1, &address), (2, &free_address())]));
     moved.until_linked(one.key);
 }
+
+#[test]
+fn a_seed_that_leaves_the_map_loses_its_link_like_any_other() {
+    let address = free_address();
+    let both = roster(&[(1, &address), (2, NOWHERE)]);
+    let seed = Peer::start(1, &both);
+    let mut config = NodeConfig::new(NETWORK);
+    config.links.seeds = vec![address];
+    let mut node = Peer::configured(2, Some(both), &config);
+    node.until_linked(seed.key);
+    node.links.follow(roster(&[(2, NOWHERE)]));
+    node.until_unlinked(seed.key);
+}
