@@ -189,7 +189,10 @@ impl Inquiry {
                 },
                 (Word::Answer(answer), ..) => status(answer),
             };
-            let (id, as_of) = (self.payments[index as usize].0, view.as_ref().map(|view| view.tip.sequence));
+            // The node may have come into sync since it refused, but the refusal reflects no ledger.
+            let is_in_sync = !matches!(status, PaymentStatus::TryLater { reason: Delay::NotInSync, .. });
+            let as_of = view.as_ref().filter(|_| is_in_sync).map(|view| view.tip.sequence);
+            let id = self.payments[index as usize].0;
             self.reply(index, Ok(api::Answer { id, as_of, status }));
         }
     }
