@@ -149,7 +149,12 @@ impl World {
     /// The whole plan: faults, healing, progress.
     pub fn run(&mut self) -> Verdict {
         let (ledgers, overdue_ms) = (self.plan.ledgers, 30_000 + 2 * self.plan.ledgers * self.plan.pace_ms());
-        self.run_until(overdue_ms, |world| world.height() >= ledgers)?;
+        // Once an edit has left nobody intertwined, the books stand still, however many ledgers the nodes close.
+        let has_come = |world: &World, at| world.replica(at).is_some_and(|it| it.state().tip().sequence >= ledgers);
+        let unjudged = |world: &World| {
+            world.intertwined.is_empty() && (0..world.machines.len()).all(|machine| has_come(world, machine))
+        };
+        self.run_until(overdue_ms, |world| world.height() >= ledgers || unjudged(world))?;
         self.heal()
     }
 
