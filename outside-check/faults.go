@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log"
@@ -16,6 +17,8 @@ import (
 
 // docs/safety.md gives a healed network two minutes.
 const patience = 2 * time.Minute
+
+const mostInARush = 30_000
 
 // A storm does every kind of fault once. It goes on to the next when all nodes are back, not by the clock, so a slow
 // machine makes it longer and never piles up more than the network is meant to bear.
@@ -39,7 +42,7 @@ var kinds = []string{record.Lie + "bad_history", record.EmptyDisk, record.Lie + 
 	record.Lie + "flood", record.Kill}
 
 func (s *storm) run() error {
-	for _, act := range []func() error{s.editTrust, s.rounds, s.loseQuorum, s.losePower} {
+	for _, act := range []func() error{s.editTrust, s.rounds, s.loseQuorum, s.losePower, s.rush, s.changeMembers} {
 		if err := act(); err != nil {
 			return err
 		}
@@ -108,7 +111,7 @@ func set(conditions testnet.Conditions) action {
 func (s *storm) actions(f fault) (begin, end action) {
 	heal := set(testnet.Conditions{})
 	switch f.kind {
-	case record.Kill:
+	case record.Kill, record.PowerLoss:
 		return (*testnet.Node).Kill, (*testnet.Node).Start
 	case record.Pause:
 		return (*testnet.Node).Pause, (*testnet.Node).Resume
@@ -145,8 +148,7 @@ func (s *storm) inflict(hold time.Duration, faults ...fault) error {
 		}
 		noted := f.note(began)
 		finish := func() error {
-			noted.Until = record.Now()
-			s.record.Add(record.Entry{Fault: noted})
+			s.ended(noted)
 			return testnet.Each(f.nodes, end)
 		}
 		if strings.HasPrefix(f.kind, record.Lie) {
@@ -201,8 +203,7 @@ func (s *storm) losePower() error {
 			return err
 		}
 		noted, err := fault{record.PowerLoss, all}.note(began), whileDark()
-		noted.Until = record.Now()
-		s.record.Add(record.Entry{Fault: noted})
+		s.ended(noted)
 		if err := errors.Join(err, testnet.Each(all, (*testnet.Node).Start)); err != nil {
 			return err
 		}
@@ -228,31 +229,34 @@ func (s *storm) auditDisks() error {
 	})
 }
 
-// editTrust sends an edit that would let a firm close ledgers alone, and one that only lists a firm's partners in another
-// order. So every node that loses its disk later has to follow a change of the map.
-func (s *storm) editTrust() error {
-	if err := s.awaitAll("the start"); err != nil {
-		return err
-	}
-	firms := s.network.Firms
-	propose := func(firm *testnet.Firm, need int, members []string, more ...string) error {
-		_, err := s.network.Run("trellis", append([]string{"trust", "propose", "--firm", firm.Name, "--key", firm.Name + "/admin.key",
-			"--node", "http://" + firm.Nodes[0].API, "--rely-on", fmt.Sprintf("%d of (%s)", need, strings.Join(members, ", "))}, more...)...)
-		return err
-	}
-	reckless, careful := firms[len(firms)-1], firms[len(firms)-2]
-	reversed := slices.Clone(careful.Trusts)
-	slices.Reverse(reversed)
-	sent := make(chan error)
-	go func() { sent <- propose(reckless, 1, []string{reckless.Name}, "--unchecked", "--wait-s", "5") }()
-	defer func() { <-sent }() // The ledgers show what became of it.
-	return propose(careful, careful.Need, reversed, "--wait-s", fmt.Sprint(int(patience.Seconds())))
+// rush sends one firm more than its share of two ledgers holds, if there are outputs enough, and kills one of its nodes in the middle of that.
+func (s *storm) rush() error {
+	nodes := s.trustedFirms(1)[0].Nodes
+	lasts := 2 * time.Duration(s.network.Charter["ledger_ms"]) * time.Millisecond
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	noted := fault{record.Rush, nodes}.note(record.Now())
+	await := inBackground(func() { s.clients.Rush(ctx, nodes, min(s.outputs/2, mostInARush), lasts) })
+	time.Sleep(lasts * 3 / 4)
+	err := s.inflict(lasts/4, fault{record.Kill, nodes[:1]})
+	await()
+	s.ended(noted)
+	return err
+}
+
+func (s *storm) ended(noted *record.Fault) {
+	noted.Until = record.Now()
+	s.record.Add(record.Entry{Fault: noted})
 }
 
 // awaitAll returns when every node but these serves a ledger that nobody had heard of, and votes if it is a validator.
 func (s *storm) awaitAll(after string, except ...*testnet.Node) error {
+	return s.await(s.network.Nodes, after, except...)
+}
+
+func (s *storm) await(nodes []*testnet.Node, after string, except ...*testnet.Node) error {
 	began, past := time.Now(), s.clients.Newest()
-	err := testnet.Each(s.network.Nodes, func(n *testnet.Node) error {
+	err := testnet.Each(nodes, func(n *testnet.Node) error {
 		for !slices.Contains(except, n) {
 			status := s.clients.Get(n, "/v1/node")
 			if status.Tip != nil && status.Tip.Sequence > past && (status.Stage == "voting" || n.Watcher) {

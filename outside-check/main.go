@@ -98,6 +98,8 @@ func run(o options, dir string, writer *record.Writer) (err error) {
 	}
 	// So short that validators forget ids, and payments expire in a stall, within one run.
 	file.Charter["max_lifetime_ms"] = 20_000
+	// The least allowed, so that a rush which one machine can make overloads a firm.
+	file.Charter["max_firm_bytes"] = 1 << 20
 	if o.ledgerMs > 0 {
 		file.Charter["ledger_ms"] = o.ledgerMs
 	}

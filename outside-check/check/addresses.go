@@ -14,6 +14,8 @@ type books struct {
 	*judge
 	owned   map[string][]uint64
 	entries map[string][]entry
+	// The payment that an address and a cursor stand for.
+	cursors map[[2]string]protocol.Hash
 }
 
 // entry is what a payment did to an address. The genesis is an entry without a payment.
@@ -35,7 +37,7 @@ type balance struct {
 }
 
 func (j *judge) books() *books {
-	b := &books{j, map[string][]uint64{}, map[string][]entry{}}
+	b := &books{judge: j, owned: map[string][]uint64{}, entries: map[string][]entry{}}
 	for number := range j.chain.Headers[0].OutputCount {
 		b.enter(0, protocol.Hash{}, number, false)
 	}
@@ -47,6 +49,7 @@ func (j *judge) books() *books {
 			b.enter(p.Ledger, p.ID, p.FirstOutput+uint64(i), false)
 		}
 	}
+	b.learnCursors()
 	return b
 }
 
@@ -89,16 +92,6 @@ func (b *books) held(address string, asOf uint64) []balance {
 
 func (b *books) balances(h *heard, asOf uint64) (got, want any) {
 	return parse[struct{ Balances []balance }](b.judge, h).Balances, b.held(h.subject, asOf)
-}
-
-func (b *books) outputs(h *heard, asOf uint64) (got, want any) {
-	return parse[struct{ Outputs []outputInfo }](b.judge, h).Outputs, firstPage(h, b.unspent(h.subject, asOf))
-}
-
-func (b *books) history(h *heard, asOf uint64) (got, want any) {
-	entries := slices.DeleteFunc(slices.Clone(b.entries[h.subject]), func(e entry) bool { return e.Ledger > asOf })
-	slices.Reverse(entries)
-	return parse[struct{ Entries []entry }](b.judge, h).Entries, firstPage(h, entries)
 }
 
 // statement compares the closing balances of one for all time. The clients' assets have no decimals.

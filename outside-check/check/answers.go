@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"trellis/outside-check/protocol"
+	"trellis/outside-check/record"
 )
 
 // The table of errors in docs/api.md.
@@ -74,6 +75,8 @@ func (j *judge) answer(h *heard) {
 		return
 	}
 	switch status {
+	case "try_later", "pending":
+		j.putOff(h, applied)
 	case "confirmed":
 		j.require(Durability, applied != nil && applied.Ledger == h.reply.Ledger && applied.FirstOutput == h.reply.FirstOutput,
 			"the chain has it otherwise, or not at all: %v", h)
@@ -94,4 +97,33 @@ func (j *judge) borneOut(h *heard, p *protocol.Payment) bool {
 		reason = protocol.Rejection{Reason: "expired"}
 	}
 	return reason.Lasting() && slices.Contains(j.chain.Faults(p, asOf, asOf, j.chain.Headers[asOf].CloseTime+1), reason)
+}
+
+var reasonsToTryLater = []string{"not_in_sync", "stalled", "overloaded", "left_out", "no_validator", "input_pending", "unknown_input",
+	"too_early", "not_yet"}
+
+// putOff judges an answer that sends the client on. A validator knows a confirmed payment at least until its expiry.
+func (j *judge) putOff(h *heard, applied *protocol.Applied) {
+	if reason := h.reply.Reason; h.reply.Status == "try_later" {
+		j.Counts["answers: try_later, "+reason]++
+		j.require(TryLater, slices.Contains(reasonsToTryLater, reason), "no reason of the table: %v", h)
+		if reason == "overloaded" && h.Ended-h.Began > record.Micros(j.chain.Genesis.Charter.LedgerMs+1000)*1000 {
+			j.Counts["answers: try_later, overloaded, after waiting a ledger and a second"]++
+		}
+	}
+	if asOf := h.reply.AsOf; asOf != nil && applied != nil && (h.Sent == nil || h.wellSigned) {
+		known := applied.Ledger <= *asOf && j.chain.Headers[*asOf].CloseTime <= applied.Expiry
+		j.require(TryLater, !known, "ledger %d has confirmed it: %v", applied.Ledger, h)
+	}
+}
+
+func (j *judge) submissions() {
+	for _, s := range j.record.Submissions {
+		if j.lied(s.Node, s.Ended, s.Ended) {
+			continue
+		}
+		lines := slices.Compact(slices.Sorted(slices.Values(s.Lines)))
+		each := len(s.Lines) == s.Payments && len(lines) == s.Payments && lines[0] == 0 && lines[len(lines)-1] == s.Payments-1
+		j.require(Submissions, each, "%s answered %d payments at %d µs with the lines %v", s.Node, s.Payments, s.Ended, s.Lines)
+	}
 }

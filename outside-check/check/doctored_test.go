@@ -41,6 +41,8 @@ func (s specimen) last(path, text string, also ...func(*exchange) bool) *exchang
 	return nil
 }
 
+func (s specimen) lastSubmission() *record.Submission { return &s.Submissions[len(s.Submissions)-1] }
+
 func (s specimen) drop(unwanted func(exchange) bool) {
 	s.Exchanges = slices.DeleteFunc(s.Exchanges, unwanted)
 }
@@ -168,6 +170,39 @@ var doctorings = []struct {
 		e.Status, e.JSON = 400, []byte(`{"code":"bad_signature","retry":false}`)
 	}},
 	{BadBytes, "malformed bytes get an answer", func(s specimen) { s.last(submission, confirmed).Sent = []byte{1} }},
+	{TryLater, "a confirmed payment is put off", func(s specimen) {
+		e := s.last(submission, confirmed, func(e *exchange) bool { return e.Ended-e.Began > 100_000 })
+		set(e, "status", "try_later")
+		set(e, "reason", "overloaded")
+	}},
+	{TryLater, "a confirmed payment is called pending", func(s specimen) {
+		set(s.last(submission, confirmed, func(e *exchange) bool { return e.Ended-e.Began > 100_000 }), "status", "pending")
+	}},
+	{TryLater, "a reason of its own", change(submission, `"status":"try_later"`, "reason", "tired")},
+	{Submissions, "a payment gets no line", func(s specimen) { s.lastSubmission().Lines = s.lastSubmission().Lines[1:] }},
+	{Submissions, "a payment gets another's line", func(s specimen) { s.lastSubmission().Lines[0] = s.lastSubmission().Lines[1] }},
+	{Paging, "next skips an output", change("/outputs?", `"next":1`, "next", 1<<40)},
+	{Paging, "a later page of outputs is empty", change("/outputs?limit=3&from", "number", "outputs", []any{})},
+	{Paging, "a later page of history is empty", change("&cursor=", "movements", "entries", []any{})},
+	{Paging, "history ends too soon", change("/history", `"more":true`, "more", false)},
+	{Paging, "a cursor means two things", func(s specimen) {
+		e := s.last("/history?limit=2", `"more":true`)
+		var body historyPage
+		json.Unmarshal(e.JSON, &body)
+		set(e, "entries.cursor", body.Entries[1].Cursor)
+	}},
+	{Paging, "a ledger's payments end too soon", change("/payments?limit", `"next":3`, "next", nil)},
+	{Paging, "a wrong page of headers", change("/v1/ledgers?", "sequence", "headers.state", zeros)},
+	{Reads, "a wrong trust map", change("/trust-map", "firms", "firms.admin", zeros)},
+	{Reads, "a route never answers", func(s specimen) { s.drop(func(e exchange) bool { return strings.Contains(e.Path, "/balances") }) }},
+	{TrustEdits, "another edit is shown", change("/trust/changes", "seals", "changes.edit.firm", "north")},
+	{TrustEdits, "a node never lists the changes", func(s specimen) { s.last("/trust/changes", "seals").Status = 0 }},
+	{Members, "a key stays", func(s specimen) {
+		s.Faults = append(s.Faults, record.Fault{Kind: record.NewKey, Nodes: []string{"west-1"}})
+	}},
+	{Members, "a validator stays one", func(s specimen) {
+		s.Faults = append(s.Faults, record.Fault{Kind: record.Demotion, Nodes: []string{"west-1"}})
+	}},
 	{Indexes, "a node with indexes does not know", func(s specimen) {
 		set(s.last(submission, confirmed, func(e *exchange) bool { return slices.Contains(s.Setup.Indexed, e.Node) }), "status", "unknown")
 	}},

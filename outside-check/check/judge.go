@@ -54,7 +54,8 @@ func Judge(r *record.Record) *Report {
 	j.listen()
 	if j.replay() {
 		j.leaveOutTheUncollected()
-		for _, check := range []func(){j.ledgersOfEveryNode, j.disks, j.order, j.stalls, j.answers, j.reads, j.streams, j.proofs, j.edits} {
+		for _, check := range []func(){j.ledgersOfEveryNode, j.disks, j.order, j.stalls, j.answers, j.submissions, j.reads, j.streams,
+			j.proofs, j.edits, j.members} {
 			check()
 		}
 	}

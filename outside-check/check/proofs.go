@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"trellis/outside-check/protocol"
+	"trellis/outside-check/record"
 )
 
 func (j *judge) proofs() {
@@ -36,6 +37,12 @@ func (j *judge) proofs() {
 	}
 }
 
+type mapChange struct {
+	Header protocol.Header
+	Edit   protocol.Edit
+	Seals  []protocol.Signed
+}
+
 // edits requires that no firm came to rely on itself alone, although one asked to; and that every node can lead a reader
 // from the genesis' map to the last.
 func (j *judge) edits() {
@@ -56,17 +63,39 @@ func (j *judge) edits() {
 		}
 	}
 	j.Counts["trust edits enacted"] = len(changed)
+	for _, node := range j.chain.Maps[0].Nodes() {
+		j.require(TrustEdits, slices.ContainsFunc(j.on("trust/changes"), func(h *heard) bool { return h.Node == node.Name }),
+			"%s never listed the changes", node.Name)
+	}
 	for _, h := range j.on("trust/changes") {
 		var listed []uint64
-		for _, change := range parse[struct{ Changes []protocol.Receipt }](j, h).Changes {
+		for _, change := range parse[struct{ Changes []mapChange }](j, h).Changes {
 			if sequence := change.Header.Sequence; j.isTrue(h, change.Header) && sequence > 0 {
 				before := j.chain.Maps[sequence-1]
 				own := slices.IndexFunc(before.Nodes(), func(n protocol.Placed) bool { return n.Name == h.Node })
 				j.require(TrustEdits, own >= 0 && before.Proves(j.chain.Network, change.Header, change.Seals, before.Nodes()[own].Firm.Trusts),
 					"the seals do not prove the change to the node's own firm: %v", h)
+				next := before.Changed(change.Edit)
+				j.require(TrustEdits, next != nil && next.Hash() == change.Header.TrustMap, "the edit does not lead to the map of ledger %d: %v", sequence, h)
 				listed = append(listed, sequence)
 			}
 		}
 		j.require(TrustEdits, slices.Equal(listed, changed), "the map changed in ledgers %v: %v", changed, h)
+	}
+}
+
+// members requires each new key and each demotion to be in the last map, and the new key to have payments in a ledger. That a
+// retired key has none is a rule of the replay.
+func (j *judge) members() {
+	first, last := j.chain.Maps[0].Nodes(), j.chain.Maps[j.chain.Tip()].Nodes()
+	for _, f := range j.record.Faults {
+		i := slices.IndexFunc(first, func(n protocol.Placed) bool { return n.Name == f.Nodes[0] })
+		switch f.Kind {
+		case record.NewKey:
+			j.require(Members, last[i].Key != first[i].Key, "%s still has its old key", f.Nodes[0])
+			j.require(Members, j.chain.HasBatchOf(last[i].Key), "no ledger took a batch under the new key of %s", f.Nodes[0])
+		case record.Demotion:
+			j.require(Members, last[i].Role == protocol.Watcher, "%s is still a validator", f.Nodes[0])
+		}
 	}
 }

@@ -3,8 +3,6 @@ package check
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
-	"strconv"
 
 	"trellis/outside-check/protocol"
 )
@@ -35,15 +33,18 @@ func (j *judge) reads() {
 	books := j.books()
 	for route, compare := range map[string]func(h *heard, asOf uint64) (got, want any){
 		"network": j.network, "outputs/*": j.output, "payments/*/details": j.details, "ledgers/*/payments": j.paymentPage,
+		"ledgers": j.headerPage, "ledgers/*/trust-map": j.trustMap,
 		"ledgers/latest": j.ledgerInfo, "ledgers/*": j.ledgerInfo, "ledgers/stream": j.ledgerInfo,
 		"addresses/*/balances": books.balances, "addresses/*/outputs": books.outputs, "addresses/*/history": books.history,
 		"addresses/*/statement": books.statement,
 	} {
+		// Else a route that always said "try later" would pass.
+		j.require(Reads, len(j.on(route)) > 0, "no node ever answered on %s", route)
 		for _, h := range j.on(route) {
 			if j.require(Replies, h.reply.AsOf != nil, "it names no ledger: %v", h) {
 				j.Counts["reads: "+route]++
 				got, want := compare(h, min(*h.reply.AsOf, j.chain.Tip()))
-				j.require(Reads, fmt.Sprint(got) == fmt.Sprint(want), "%v, not %v: %v", got, want, h)
+				j.require(promiseOf(h), fmt.Sprint(got) == fmt.Sprint(want), "%v, not %v: %v", got, want, h)
 			}
 		}
 	}
@@ -111,16 +112,7 @@ func (j *judge) details(h *heard, asOf uint64) (got, want any) {
 	return parse[details](j, h), want
 }
 
-// firstPage cuts a list to the request's limit.
-func firstPage[T any](h *heard, all []T) []T {
-	limit, _ := strconv.Atoi(h.query.Get("limit"))
-	return slices.Clip(all[:min(limit, len(all))])
-}
-
-func (j *judge) paymentPage(h *heard, asOf uint64) (got, want any) {
-	var page []paymentInfo
-	for _, p := range firstPage(h, j.chain.Payments[min(h.number(), asOf)]) {
-		page = append(page, j.paymentInfo(p))
-	}
-	return parse[struct{ Payments []paymentInfo }](j, h).Payments, page
+func (j *judge) trustMap(h *heard, asOf uint64) (got, want any) {
+	m := parse[protocol.TrustMap](j, h)
+	return m.Hash(), j.chain.Headers[min(h.number(), asOf)].TrustMap
 }

@@ -24,6 +24,10 @@ const (
 	FinalAnswers Promise = "final-answers"
 	Reasons      Promise = "reasons"
 	BadBytes     Promise = "bad-bytes"
+	TryLater     Promise = "try-later"
+	Submissions  Promise = "submissions"
+	Paging       Promise = "paging"
+	Members      Promise = "members"
 	Indexes      Promise = "indexes"
 	Reads        Promise = "reads"
 	Streams      Promise = "streams"
@@ -35,7 +39,7 @@ const (
 )
 
 var Promises = []Promise{Agreement, Durability, OnDisk, SingleSpend, Order, Stall, Ledgers, Rules, Headers, FinalAnswers, Reasons,
-	BadBytes, Indexes, Reads, Streams, Receipts, TrustEdits, Evidence, Replies, Progress}
+	BadBytes, TryLater, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Members, Evidence, Replies, Progress}
 
 const examplesShown = 5
 

@@ -23,6 +23,7 @@ const (
 	// A request outlasts a pause of its node now and then, so that late replies are in the record too.
 	requestLimit = 8 * time.Second
 	waitQuery    = "?wait_ms=5000"
+	retryQuery   = waitQuery + "&retried=1"
 )
 
 type Clients struct {
@@ -149,10 +150,11 @@ func (c *Clients) submit(node *testnet.Node, payment []byte) record.Reply {
 	return c.keep(c.exchange(node, "/v1/payments"+waitQuery, payment))
 }
 
-// lines hands over each line of a reply as an exchange of its own. A refusal is one line.
-func lines(e record.Exchange, response *http.Response, each func(record.Exchange)) {
+// lines hands over each line of a reply as an exchange of its own, and says whether the reply came whole. A refusal is
+// one line.
+func lines(e record.Exchange, response *http.Response, each func(record.Exchange)) bool {
 	if response == nil {
-		return
+		return false
 	}
 	defer response.Body.Close()
 	for body := bufio.NewReader(response.Body); ; {
@@ -162,7 +164,7 @@ func lines(e record.Exchange, response *http.Response, each func(record.Exchange
 			each(e)
 		}
 		if err != nil {
-			return
+			return err == io.EOF
 		}
 	}
 }

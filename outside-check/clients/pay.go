@@ -3,9 +3,7 @@ package clients
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -146,13 +144,19 @@ func (c *Clients) breakARule(p *protocol.Payment) {
 // settle sends the same bytes until a node gives a final answer, and then acts on it as a wallet would: it spends the
 // outputs of a confirmed payment, and the coins of one that failed.
 func (c *Clients) settle(ctx context.Context, p *protocol.Payment, coins []coin) {
+	c.persist(ctx, p, coins, waitQuery)
+}
+
+// persist makes its first try with this query, and says of the others that they are retries.
+func (c *Clients) persist(ctx context.Context, p *protocol.Payment, coins []coin, query string) {
 	payment, reply := c.sign(p), record.Reply{}
 	for pause := 100 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 3*time.Second) {
 		node := c.anyNode(reply.Status == "unknown")
-		if reply = c.submit(node, payment); reply.Final() {
+		if reply = c.keep(c.exchange(node, "/v1/payments"+query, payment)); reply.Final() {
 			c.actOn(node, reply, p, coins)
 			return
 		}
+		query = retryQuery
 		time.Sleep(pause/2 + rand.N(pause))
 	}
 }
@@ -169,30 +173,4 @@ func (c *Clients) actOn(node *testnet.Node, reply record.Reply, p *protocol.Paym
 	if rand.IntN(10) == 0 {
 		c.readAbout(node, settled{p, reply.Ledger})
 	}
-}
-
-// payMany uses /v1/submissions, with a copy and a damaged copy among the payments.
-func (c *Clients) payMany(ctx context.Context, coins []coin) {
-	var payments []*protocol.Payment
-	var sent [][]byte
-	for _, one := range append(coins, c.wallets.take(10)...) {
-		p := c.wallets.draft([]coin{one}, expiry(c.lifetime()/2))
-		payments, sent = append(payments, p), append(sent, c.sign(p))
-	}
-	sent = slices.Concat([][]byte{damaged(sent[0])}, sent, sent[:1])
-	limited, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	e, response := c.open(limited, c.anyNode(false), "/v1/submissions"+waitQuery, "application/octet-stream", slices.Concat(sent...))
-	lines(e, response, func(line record.Exchange) {
-		var which struct{ Index *int }
-		if json.Unmarshal(line.JSON, &which) == nil && which.Index != nil && *which.Index >= 0 && *which.Index < len(sent) {
-			line.Sent = sent[*which.Index]
-		}
-		c.keep(line)
-	})
-	var rest []func()
-	for _, p := range payments {
-		rest = append(rest, func() { c.settle(ctx, p, nil) })
-	}
-	together(rest...)
 }

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -71,13 +72,54 @@ func (c *Clients) readAbout(node *testnet.Node, old settled) record.Reply {
 	receipt := payment + "/receipt?firm=" + pick(c.network.Firms).Name
 	paths := []string{payment, payment, payment, payment + "/details", fmt.Sprint("/v1/outputs/", rand.IntN(200_000)),
 		pick([]string{receipt, fmt.Sprint(receipt, "&ledger=", max(old.ledger, 1)), ledger + "/seals"}),
-		pick([]string{ledger, ledger + "/payments?limit=3"})}
+		pick([]string{ledger, ledger + "/payments?limit=3"}),
+		pick([]string{ledger + "/trust-map", fmt.Sprint("/v1/ledgers?limit=3&from=", old.ledger), ledger + "/payments?limit=2&from=1"})}
 	for _, input := range old.Inputs[:min(1, len(old.Inputs))] {
 		paths = append(paths, fmt.Sprint("/v1/outputs/", input))
 	}
 	if address := "/v1/addresses/" + protocol.Address(pick(old.Outputs).Owner); node.Indexed {
+		if rand.IntN(10) == 0 {
+			return pick([]func(*testnet.Node, string) record.Reply{c.pageOutputs, c.pageHistory})(node, address)
+		}
 		paths = append(paths, address+"/balances", address+"/balances", address+"/outputs?limit=10", address+"/history?limit=5",
 			address+"/statement?from_ms=0&to_ms=9999999999999")
 	}
 	return c.Get(node, pick(paths))
+}
+
+const pagesFollowed = 4
+
+// followPages asks for each further page at another node. `next` gives the query for it, or nothing after the last.
+func (c *Clients) followPages(node *testnet.Node, path string, next func(page []byte) string) record.Reply {
+	e := c.exchange(node, path, nil)
+	first := c.keep(e)
+	for range pagesFollowed {
+		query := next(e.JSON)
+		if query == "" {
+			break
+		}
+		e = c.exchange(c.anyNode(true), path+query, nil)
+		c.keep(e)
+	}
+	return first
+}
+
+func (c *Clients) pageOutputs(node *testnet.Node, address string) record.Reply {
+	return c.followPages(node, address+"/outputs?limit=3", func(reply []byte) string {
+		var page struct{ Next *uint64 }
+		if json.Unmarshal(reply, &page) != nil || page.Next == nil {
+			return ""
+		}
+		return fmt.Sprint("&from=", *page.Next)
+	})
+}
+
+func (c *Clients) pageHistory(node *testnet.Node, address string) record.Reply {
+	return c.followPages(node, address+"/history?limit=2&order="+pick([]string{"newest", "oldest"}), func(reply []byte) string {
+		var page struct{ Entries []struct{ Cursor string } }
+		if json.Unmarshal(reply, &page) != nil || len(page.Entries) == 0 {
+			return ""
+		}
+		return "&cursor=" + page.Entries[len(page.Entries)-1].Cursor
+	})
 }

@@ -69,6 +69,8 @@ func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
 
 func (c *Chain) Tip() uint64 { return uint64(len(c.Headers) - 1) }
 
+func (c *Chain) HasBatchOf(lane Key) bool { return c.lanes[lane] > 0 }
+
 // Spent says whether a ledger up to `asOf` has spent the output.
 func (c *Chain) Spent(output, asOf uint64) bool {
 	ledger, spent := c.spentIn[output]

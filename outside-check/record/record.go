@@ -50,6 +50,7 @@ type Fault struct {
 const (
 	Kill, Pause, OldDisk, EmptyDisk, PowerLoss = "kill", "pause", "old_disk", "empty_disk", "power_loss"
 	Cut, OneWayCut, Lossy                      = "cut", "one_way_cut", "lossy"
+	NewKey, Demotion, Rush                     = "new_key", "demotion", "rush"
 	// Followed by the way of lying.
 	Lie = "lie_"
 )
@@ -63,6 +64,14 @@ type Disk struct {
 	Said    string
 }
 
+// Submission is a request to /v1/submissions whose reply came whole. Lines has each line's index.
+type Submission struct {
+	Node     string
+	Ended    Micros
+	Payments int
+	Lines    []int
+}
+
 // Setup names the network. Its hash is the one printed at the founding, not a node's word.
 type Setup struct {
 	Network protocol.Hash
@@ -70,21 +79,23 @@ type Setup struct {
 }
 
 type Record struct {
-	Setup     Setup
-	Exchanges []Exchange
-	Faults    []Fault
-	Disks     []Disk
+	Setup       Setup
+	Exchanges   []Exchange
+	Faults      []Fault
+	Disks       []Disk
+	Submissions []Submission
 	// What had not happened two minutes after a fault ended.
 	Overdue []string
 }
 
 // Entry is one line of a record's file, with one field set.
 type Entry struct {
-	Setup    *Setup    `json:",omitempty"`
-	Exchange *Exchange `json:",omitempty"`
-	Fault    *Fault    `json:",omitempty"`
-	Disk     *Disk     `json:",omitempty"`
-	Overdue  string    `json:",omitempty"`
+	Setup      *Setup      `json:",omitempty"`
+	Exchange   *Exchange   `json:",omitempty"`
+	Fault      *Fault      `json:",omitempty"`
+	Disk       *Disk       `json:",omitempty"`
+	Submission *Submission `json:",omitempty"`
+	Overdue    string      `json:",omitempty"`
 }
 
 // Writer makes a file of gzipped lines of JSON.
@@ -148,6 +159,8 @@ func Read(path string) (*Record, error) {
 			r.Faults = append(r.Faults, *entry.Fault)
 		case entry.Disk != nil:
 			r.Disks = append(r.Disks, *entry.Disk)
+		case entry.Submission != nil:
+			r.Submissions = append(r.Submissions, *entry.Submission)
 		default:
 			r.Overdue = append(r.Overdue, entry.Overdue)
 		}

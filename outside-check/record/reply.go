@@ -15,6 +15,7 @@ type Reply struct {
 	Ledger      uint64
 	FirstOutput uint64 `json:"first_output"`
 	Rejection   protocol.Rejection
+	Reason      string
 
 	Code  string
 	Retry bool

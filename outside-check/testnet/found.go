@@ -73,6 +73,7 @@ func (n *Network) placeNodes() {
 			if node.Watcher {
 				node.Name = fmt.Sprintf("%s-w%d", firm.Name, i+1-firm.validators)
 			}
+			node.folder = node.Name
 			node.Indexed = node.Watcher || node.number%4 == 2
 			firm.Nodes, n.Nodes = append(firm.Nodes, node), append(n.Nodes, node)
 		}

@@ -21,8 +21,10 @@ type Node struct {
 	Name, Firm, API  string
 	Watcher, Indexed bool
 
-	address string
-	number  int
+	address, folder string
+	number          int
+	// It runs as `trellis node`, since the lab does not know its key. It can only be killed and paused.
+	shipped bool
 	network *Network
 	process *exec.Cmd
 	input   io.Writer
@@ -46,7 +48,7 @@ func Each(nodes []*Node, do func(*Node) error) error {
 	return errors.Join(errs...)
 }
 
-func (n *Node) path(name string) string { return filepath.Join(n.network.dir, n.Firm, n.Name, name) }
+func (n *Node) path(name string) string { return filepath.Join(n.network.dir, n.Firm, n.folder, name) }
 
 func (n *Node) Start() error {
 	log, err := os.OpenFile(n.path("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
@@ -56,6 +58,10 @@ func (n *Node) Start() error {
 	defer log.Close()
 	process, ended := exec.Command(filepath.Join(n.network.bin, "trellis-lab"), "node", "--volatile-disk",
 		"--config", n.path("node.toml"), "--network", n.network.Path), make(chan struct{})
+	if n.shipped {
+		process = exec.Command(filepath.Join(n.network.bin, "trellis"), "node", n.path("node.toml"))
+		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	}
 	process.Stderr = log
 	if n.input, err = process.StdinPipe(); err != nil {
 		return err

@@ -1,0 +1,55 @@
+package testnet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+)
+
+// Propose sends an edit of the firm's, and returns when it is in force. It asks the first node, whose key is never replaced:
+// one whose key is stops answering.
+func (n *Network) Propose(firm *Firm, wait time.Duration, edit ...string) error {
+	out, err := n.Run("trellis", append([]string{"trust", "propose", "--firm", firm.Name, "--key", firm.Name + "/admin.key",
+		"--node", "http://" + n.Nodes[0].API, "--wait-s", fmt.Sprint(int(wait.Seconds()))}, edit...)...)
+	if err != nil {
+		return errors.Join(err, errors.New(out))
+	}
+	return nil
+}
+
+// Entry writes the file for --put-node that describes the node, and gives its path.
+func (n *Node) Entry() (string, error) {
+	arguments := []string{"trust", "node-entry", n.Name, "--firm", n.Firm, "--address", n.address, "--key", n.path("node.key"),
+		"--out", n.path("entry.json")}
+	if n.Watcher {
+		arguments = append(arguments, "--watcher")
+	}
+	_, err := n.network.Run("trellis", arguments...)
+	return n.path("entry.json"), err
+}
+
+// Successor sets up a node of the same name with a new key, a new address and no data. It is not started.
+func (n *Node) Successor(seed *Node) (*Node, error) {
+	host, _, _ := strings.Cut(n.API, ":")
+	next := &Node{Name: n.Name, Firm: n.Firm, API: host + ":14998", Indexed: n.Indexed, address: host + ":14999",
+		folder: n.folder + "-next", number: n.number, network: n.network, shipped: true}
+	arguments := []string{"join", next.path(""), "--network", n.network.Hash.String(), "--seed", seed.address, "--api", next.API}
+	if n.Indexed {
+		arguments = append(arguments, "--indexes")
+	}
+	_, err := n.network.Run("trellis", arguments...)
+	return next, err
+}
+
+// GiveWayTo ends the node for good, and restarts its successor where its clients are.
+func (n *Node) GiveWayTo(next *Node) error {
+	config, err := os.ReadFile(next.path("node.toml"))
+	if err := errors.Join(err, n.Kill(), next.Kill()); err != nil {
+		return err
+	}
+	n.address, n.folder, n.shipped = next.address, next.folder, next.shipped
+	return errors.Join(os.WriteFile(n.path("node.toml"), bytes.Replace(config, []byte(next.API), []byte(n.API), 1), 0o644), n.Start())
+}
