@@ -74,7 +74,7 @@ func (s *storm) demote(firm *testnet.Firm, node *testnet.Node) error {
 	return s.awaitAll(record.Demotion)
 }
 
-// replaceKey follows docs/trust.md. Clients go on asking the old node until the new one votes.
+// replaceKey follows docs/trust.md. Clients go on asking the old node until the new one has taken its place.
 func (s *storm) replaceKey(firm *testnet.Firm, node *testnet.Node) error {
 	defer s.ended(fault{record.NewKey, []*testnet.Node{node}}.note(record.Now()))
 	next, err := node.Successor(s.network.Nodes[0])
@@ -89,8 +89,27 @@ func (s *storm) replaceKey(firm *testnet.Firm, node *testnet.Node) error {
 	}
 	// The record knows the two nodes apart by name.
 	next.Name += "-next"
-	if err := errors.Join(s.await([]*testnet.Node{next}, record.NewKey), node.GiveWayTo(next)); err != nil {
+	err = s.await(append(slices.Clone(s.network.Nodes), next), record.NewKey, node)
+	if err == nil {
+		err = s.leaveRunning(node)
+	}
+	if err := errors.Join(err, node.GiveWayTo(next)); err != nil {
 		return err
 	}
 	return s.awaitAll(record.NewKey)
+}
+
+// leaveRunning gives a retired key the time to lose its links, and then the chance to hear of ledgers that it should not.
+func (s *storm) leaveRunning(retired *testnet.Node) error {
+	defer s.ended(fault{record.RetiredKey, []*testnet.Node{retired}}.note(record.Now()))
+	time.Sleep(record.LinksClosed)
+	// The first new ledger may have been proposed earlier.
+	for range 2 {
+		if err := s.awaitAll(record.RetiredKey, retired); err != nil {
+			return err
+		}
+	}
+	time.Sleep(3 * time.Second)
+	s.clients.Get(retired, "/v1/node")
+	return nil
 }

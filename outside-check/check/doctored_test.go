@@ -43,6 +43,10 @@ func (s specimen) last(path, text string, also ...func(*exchange) bool) *exchang
 
 func (s specimen) lastSubmission() *record.Submission { return &s.Submissions[len(s.Submissions)-1] }
 
+func (s specimen) retirement() *record.Fault {
+	return &s.Faults[slices.IndexFunc(s.Faults, func(f record.Fault) bool { return f.Kind == record.RetiredKey })]
+}
+
 func (s specimen) drop(unwanted func(exchange) bool) {
 	s.Exchanges = slices.DeleteFunc(s.Exchanges, unwanted)
 }
@@ -203,6 +207,11 @@ var doctorings = []struct {
 	{Members, "a validator stays one", func(s specimen) {
 		s.Faults = append(s.Faults, record.Fault{Kind: record.Demotion, Nodes: []string{"west-1"}})
 	}},
+	{Members, "a retired key reads on", func(s specimen) {
+		f := s.retirement()
+		set(s.last("/v1/node", "applied", func(e *exchange) bool { return e.Node == f.Nodes[0] && e.Ended < f.Until }), "applied", 1_000_000)
+	}},
+	{Members, "a retired key is stopped too soon to tell", func(s specimen) { s.retirement().Until = s.retirement().From }},
 	{Indexes, "a node with indexes does not know", func(s specimen) {
 		set(s.last(submission, confirmed, func(e *exchange) bool { return slices.Contains(s.Setup.Indexed, e.Node) }), "status", "unknown")
 	}},

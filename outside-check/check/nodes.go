@@ -87,8 +87,7 @@ func (j *judge) stalls() {
 		if fault.Kind != record.Cut && fault.Kind != record.Kill && fault.Kind != record.Pause && fault.Kind != record.EmptyDisk {
 			continue
 		}
-		headers := j.chain.Headers
-		late := uint64(sort.Search(len(headers), func(i int) bool { return record.Micros(headers[i].CloseTime*1000) > fault.From+graceMicros }))
+		late := j.firstProposedAfter(fault.From + graceMicros)
 		stranded := j.withoutQuorum(j.chain.Maps[max(late, 1)-1], fault.Nodes)
 		for _, h := range j.heard {
 			if stranded[h.Node] && h.reply.AsOf != nil && fault.From+graceMicros < h.Ended && h.Ended < fault.Until {
@@ -96,6 +95,11 @@ func (j *judge) stalls() {
 			}
 		}
 	}
+}
+
+func (j *judge) firstProposedAfter(moment record.Micros) uint64 {
+	headers := j.chain.Headers
+	return uint64(sort.Search(len(headers), func(i int) bool { return record.Micros(headers[i].CloseTime*1000) > moment }))
 }
 
 // withoutQuorum finds the nodes that have none on their own side, when `parted` and the rest cannot hear each other.

@@ -96,6 +96,21 @@ func (j *judge) members() {
 			j.require(Members, j.chain.HasBatchOf(last[i].Key), "no ledger took a batch under the new key of %s", f.Nodes[0])
 		case record.Demotion:
 			j.require(Members, last[i].Role == protocol.Watcher, "%s is still a validator", f.Nodes[0])
+		case record.RetiredKey:
+			j.shutOut(f)
 		}
 	}
+}
+
+// shutOut requires a retired key to have no ledger that was proposed after its links should have closed.
+func (j *judge) shutOut(f record.Fault) {
+	closed := f.From + record.Micros(record.LinksClosed.Microseconds())
+	late, asked := j.firstProposedAfter(closed), false
+	for _, h := range j.on("node") {
+		if h.Node == f.Nodes[0] && closed < h.Began && h.Ended < f.Until {
+			asked = true
+			j.require(Members, parse[struct{ Applied uint64 }](j, h).Applied < late, "a retired key still reads the ledger: %v", h)
+		}
+	}
+	j.require(Members, asked && late < j.firstProposedAfter(f.Until), "nothing shows that the retired key of %s was shut out", f.Nodes[0])
 }

@@ -51,9 +51,15 @@ const (
 	Kill, Pause, OldDisk, EmptyDisk, PowerLoss = "kill", "pause", "old_disk", "empty_disk", "power_loss"
 	Cut, OneWayCut, Lossy                      = "cut", "one_way_cut", "lossy"
 	NewKey, Demotion, Rush                     = "new_key", "demotion", "rush"
+	// A node runs on under its old key. By From, every other node had the ledger that retired it.
+	RetiredKey = "retired_key"
 	// Followed by the way of lying.
 	Lie = "lie_"
 )
+
+// LinksClosed is how long after an edit the key that it retired has no links: the five seconds of docs/operating.md, and two
+// for a busy machine.
+const LinksClosed = 7 * time.Second
 
 // Disk is what `trellis audit` made of a node's folder after a loss of power.
 type Disk struct {

@@ -32,6 +32,7 @@ func (n *Node) Entry() (string, error) {
 }
 
 // Successor sets up a node of the same name with a new key, a new address and no data. It is not started.
+// Its second seed is the old node, so that at least one peer goes on dialling the retired key.
 func (n *Node) Successor(seed *Node) (*Node, error) {
 	host, _, _ := strings.Cut(n.API, ":")
 	next := &Node{Name: n.Name, Firm: n.Firm, API: host + ":14998", Indexed: n.Indexed, address: host + ":14999",
@@ -40,16 +41,25 @@ func (n *Node) Successor(seed *Node) (*Node, error) {
 	if n.Indexed {
 		arguments = append(arguments, "--indexes")
 	}
-	_, err := n.network.Run("trellis", arguments...)
-	return next, err
+	if _, err := n.network.Run("trellis", arguments...); err != nil {
+		return nil, err
+	}
+	return next, next.reconfigure(seed.address, seed.address+`", "`+n.address)
+}
+
+func (n *Node) reconfigure(old, new string) error {
+	config, err := os.ReadFile(n.path("node.toml"))
+	if err != nil || !bytes.Contains(config, []byte(old)) {
+		return errors.Join(err, fmt.Errorf("%s lacks %s", n.path("node.toml"), old))
+	}
+	return os.WriteFile(n.path("node.toml"), bytes.Replace(config, []byte(old), []byte(new), 1), 0o644)
 }
 
 // GiveWayTo ends the node for good, and restarts its successor where its clients are.
 func (n *Node) GiveWayTo(next *Node) error {
-	config, err := os.ReadFile(next.path("node.toml"))
-	if err := errors.Join(err, n.Kill(), next.Kill()); err != nil {
+	if err := errors.Join(n.Kill(), next.Kill(), next.reconfigure(next.API, n.API)); err != nil {
 		return err
 	}
 	n.address, n.folder, n.shipped = next.address, next.folder, next.shipped
-	return errors.Join(os.WriteFile(n.path("node.toml"), bytes.Replace(config, []byte(next.API), []byte(n.API), 1), 0o644), n.Start())
+	return n.Start()
 }
