@@ -107,6 +107,7 @@ func (j *judge) putOff(h *heard, applied *protocol.Applied) {
 	if reason := h.reply.Reason; h.reply.Status == "try_later" {
 		j.Counts["answers: try_later, "+reason]++
 		j.require(TryLater, slices.Contains(reasonsToTryLater, reason), "no reason of the table: %v", h)
+		j.require(TryLater, reason != "not_in_sync" || h.reply.AsOf == nil, "it names a ledger although it is not in sync: %v", h)
 		if reason == "overloaded" && h.Ended-h.Began > record.Micros(j.chain.Genesis.Charter.LedgerMs+1000)*1000 {
 			j.Counts["answers: try_later, overloaded, after waiting a ledger and a second"]++
 		}

@@ -183,6 +183,7 @@ var doctorings = []struct {
 		set(s.last(submission, confirmed, func(e *exchange) bool { return e.Ended-e.Began > 100_000 }), "status", "pending")
 	}},
 	{TryLater, "a reason of its own", change(submission, `"status":"try_later"`, "reason", "tired")},
+	{TryLater, "a node that is not in sync names a ledger", change(submission, `"reason":"not_in_sync"`, "as_of", 0)},
 	{Submissions, "a payment gets no line", func(s specimen) { s.lastSubmission().Lines = s.lastSubmission().Lines[1:] }},
 	{Submissions, "a payment gets another's line", func(s specimen) { s.lastSubmission().Lines[0] = s.lastSubmission().Lines[1] }},
 	{Paging, "next skips an output", change("/outputs?", `"next":1`, "next", 1<<40)},
