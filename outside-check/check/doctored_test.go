@@ -41,6 +41,11 @@ func (s specimen) last(path, text string, also ...func(*exchange) bool) *exchang
 	return nil
 }
 
+// firstPage matters because a wrong page after it counts against paging.
+func firstPage(e *exchange) bool {
+	return !strings.Contains(e.Path, "from=") && !strings.Contains(e.Path, "cursor=")
+}
+
 func (s specimen) lastSubmission() *record.Submission { return &s.Submissions[len(s.Submissions)-1] }
 
 func (s specimen) retirement() *record.Fault {
@@ -94,14 +99,15 @@ func inHeader(spoil func(*protocol.Header)) func(specimen) {
 	return inLedger(func(l *protocol.Ledger, _ *protocol.Chain) bool { spoil(&l.Header); return true })
 }
 
-// applyAnyway sets the bit of a payment that a ledger passed over for this reason.
+// applyAnyway sets the bit of a well-signed payment that a ledger passed over for this reason.
 func applyAnyway(reason string) func(specimen) {
 	return inLedger(func(l *protocol.Ledger, c *protocol.Chain) bool {
 		i := 0
 		for _, batch := range l.Batches {
 			payments, _ := protocol.ParsePayments(batch.Payments)
 			for _, p := range payments {
-				if faults := c.Faults(p, c.Tip(), c.Tip(), l.Value.CloseTime); faults != nil && faults[0].Reason == reason {
+				if faults := c.Faults(p, c.Tip(), c.Tip(), l.Value.CloseTime); faults != nil && faults[0].Reason == reason &&
+					p.WellSigned(p.ID(c.Network)) {
 					l.Results[i/8] |= 1 << (i % 8)
 					return true
 				}
@@ -217,8 +223,8 @@ var doctorings = []struct {
 		set(s.last(submission, confirmed, func(e *exchange) bool { return slices.Contains(s.Setup.Indexed, e.Node) }), "status", "unknown")
 	}},
 	{Reads, "a wrong balance", change("/balances", "amount", "balances.amount", "7")},
-	{Reads, "a wrong list of outputs", change("/outputs?", "number", "outputs", []any{})},
-	{Reads, "a wrong history", change("/history", "movements", "entries.movements.received", "7")},
+	{Reads, "a wrong list of outputs", func(s specimen) { set(s.last("/outputs?", "number", firstPage), "outputs", []any{}) }},
+	{Reads, "a wrong history", func(s specimen) { set(s.last("/history", "movements", firstPage), "entries.movements.received", "7") }},
 	{Reads, "a wrong statement", func(s specimen) { s.last("/statement", "closing").Bytes = nil }},
 	{Reads, "a spent output is called unspent", change("/v1/outputs/", `"spent"`, "status", "unspent")},
 	{Reads, "a wrong supply", change("/v1/network", "charter", "assets.supply", "7")},
