@@ -156,9 +156,8 @@ impl Replica {
             return Ok(());
         }
         match message {
-            // A seed need not be in our map, since we may be behind. But it may as well have been expelled.
             Message::WantProposal(_) | Message::WantBatches(_) | Message::HistoryRequest(_)
-                if self.seat.roster.id(&from).or(self.tip_roster.id(&from)).is_none() => {}
+                if !self.may_read(&from) => {}
             Message::Statement(envelope) => self.on_statement(now, &from, envelope),
             Message::Proposal(proposal) => self.on_proposal(now, &from, proposal),
             Message::Closed { header, seal, can_lead } => {

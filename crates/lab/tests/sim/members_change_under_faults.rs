@@ -1,6 +1,7 @@
 //! Keys are rotated, and firms admitted and expelled, with a fault at each step around the ledger that changes the map.
 
 use trellis_lab::sim::{Aftermath, Broken, Fault, Topic, World};
+use trellis_replica::{HistoryRequest, Message};
 
 use crate::consortium::{Consortium, Edit, play_among};
 use crate::stage::{Scene, crash};
@@ -154,6 +155,30 @@ fn seals_of_keys_that_have_been_retired_are_gathered_for_a_receipt() {
         it.world.want_seals(newcomer, sequence);
         it.world.run_for(1_000)?;
         assert!(it.world.can_prove(newcomer, sequence));
+        Ok(())
+    });
+}
+
+/// Its link may outlast it, as a seed's does, so this leaves the links as they are.
+#[test]
+fn an_expelled_firm_is_served_until_it_has_sealed_its_leaving_and_not_afterwards() {
+    play_among(0, (4, 5), &[4], |it| {
+        let (leaving, peer) = (it.validator(3), it.validator(0));
+        let is_served = |world: &mut World| {
+            world.overhear();
+            let request = HistoryRequest::Ledgers { from: 1, count: 1 };
+            world.forge(leaving, &[peer], Message::HistoryRequest(request));
+            world.run_for(100)?;
+            Ok(world.overhear().iter().any(|message| matches!(message, Message::HistoryReply(_))))
+        };
+        let changes = it.propose(Edit::Expel(3));
+        let unsealed = it.world.begin(Fault::Deaf { machines: vec![peer], to: Topic::Seals });
+        it.await_change(changes)?;
+        it.world.close_ledgers(3)?;
+        assert!(is_served(it.world)?);
+        it.world.end(unsealed);
+        it.world.close_ledgers(20)?;
+        assert!(!is_served(it.world)?);
         Ok(())
     });
 }

@@ -54,6 +54,13 @@ impl ChangeSeals {
 }
 
 impl Replica {
+    /// Whether `key` gets ledgers and bodies from us. A seed need not be in our map, since we may be behind, but it may
+    /// as well have been expelled. One that is leaving may have yet to fetch the ledger that we want its seal on.
+    pub(crate) fn may_read(&self, key: &PublicKey) -> bool {
+        let earlier = self.change_seals.lacking.iter().filter_map(|change| change.before.as_ref());
+        [&self.seat.roster, &self.tip_roster].into_iter().chain(earlier).any(|roster| roster.id(key).is_some())
+    }
+
     pub(crate) fn gather_change_seals(&mut self, now: Now) -> Result<(), Halt> {
         if self.change_seals.lacking.is_empty() || !self.is_due(now, self.change_seals.next_asking_ms) {
             return Ok(());
