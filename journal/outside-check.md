@@ -5,9 +5,75 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
-## The runs
+## The latest runs
 
-Each run has 18 faults: the five ways of lying, an empty disk, two old disks, a kill, a pause, a cut, a one-way cut, a lossy link,
+The check now has 24 promises; `try-later`, `submissions`, `paging` and `members` are new. To the 18 faults of the
+[earlier runs](#the-earlier-runs) it adds a rush on one firm with a kill in it, a validator made a watcher, and a replaced key whose old
+node runs on. Old disks from before those changes, empty disks and a fourth loss of power follow. That makes 22 faults, the rush and two
+changes of members; `quick` has no validator to spare, and so only one. Three holes in the checker were closed too: a read route that never answered
+still passed, so did a node that never listed the changes of the map, and a listed change's edit was never verified.
+
+| network | commit | seed | payments sent | applied | exchanges | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `quick`, the specimen | 4006d7d | 1833153171 | 1,296 | 1,125 | 8,181 | 174 | 46 | all held |
+| `quick`, as in CI | 4006d7d | 1974980169 | 4,396 | 3,990 | 19,087 | 158 | 48 | all held |
+| `quick`, the seed that had stalled | 4006d7d | 912017646 | 4,465 | 4,013 | 20,991 | 175 | 46 | all held |
+| `small` | 4006d7d | 2665799607 | 83,401 | 73,022 | 279,682 | 50 | 104 | **`try-later` broken**; the other 23 held |
+| `meridian` | 4006d7d | 2293250897 | 48,709 | 42,329 | 299,604 | 45 | 740 | all held |
+| `quick`, as in CI | 4617c1e | 1120774795 | 4,408 | 4,007 | 19,928 | 175 | 45 | all held |
+
+Each was run once, with the flags of the check's README or of CI, by someone who read none of the code. The load was 30 to 140 on 32 cores.
+On `meridian`, all 137 nodes were back within 6 s of the end of each fault.
+
+| promise | checks on `small` | verdict | checks on `meridian` | verdict |
+| --- | --- | --- | --- | --- |
+| `agreement` | 14,593 | held | 51,651 | held |
+| `durability` | 315,309 | held | 271,401 | held |
+| `on-disk` | 27,937 | held | 2,418 | held |
+| `single-spend` | 50 | held | 45 | held |
+| `order` | 438,886 | held | 408,235 | held |
+| `stall` | 39,736 | held | 30,266 | held |
+| `ledgers` | 51 | held | 46 | held |
+| `rules` | 50 | held | 45 | held |
+| `headers` | 50 | held | 45 | held |
+| `final-answers` | 12,172 | held | 8,701 | held |
+| `reasons` | 12,172 | held | 8,701 | held |
+| `bad-bytes` | 8,368 | held | 8,448 | held |
+| `try-later` | 231,903 | **broken twice** | 181,081 | held |
+| `submissions` | 706 | held | 520 | held |
+| `indexes` | 70,761 | held | 61,676 | held |
+| `reads` | 20,951 | held | 36,798 | held |
+| `paging` | 15,207 | held | 21,632 | held |
+| `streams` | 682 | held | 5,953 | held |
+| `receipts` | 1,354 | held | 1,927 | held |
+| `trust-edits` | 151 | held | 1,232 | held |
+| `members` | 27 | held | 13 | held |
+| `evidence` | 15 | held | 137 | held |
+| `replies` | 535,422 | held | 554,969 | held |
+| `progress` | 83,401 | held | 48,709 | held |
+
+The checker's tests doctor a real record in 72 ways, at least one for each promise, and it notices each under that promise.
+
+### What they found
+
+**At `4006d7d`, a node said `pending` of a payment that the ledger it named had confirmed.** That was 2 of the 5,934 `pending` answers on
+`small`, from two honest validators, and none of 4,051 on `meridian`. Both times a `wait_ms` of 5,000 ran out just as the ledger closed: the node's
+stream gave the ledger within 20 µs of the answer, and the other waiting clients heard `confirmed` from 0.8 and 3.3 ms later. So it seems that
+the answer takes its `as_of` from the new ledger and its status from before. `pending` is not final, and both clients heard `confirmed`
+later. But the answer does not reflect the ledger that it names, as `docs/api.md` promises.
+
+Four things were found before that, on `quick` at `0583d8a`:
+
+| what | seed | since |
+| --- | --- | --- |
+| `progress`: a watcher's dropping of a flooder's far statement never reached its disk. So the flooder had amnesia at each start, and the network stalled after a loss of power with one old disk | 912017646 | Fixed in `d0a8a00` |
+| `members`: a retired key kept a link that a peer had dialled as a seed, and went on reading the ledger | 1496539661 | Fixed in `d0a8a00` |
+| `try-later`: 6 of 124,500 `not_in_sync` answers, over three runs, had an `as_of` | 1496539661 | Fixed in `b9c894b` |
+| `trust propose --put-node` exits with 1 when sent through the node that it replaces | 1263061767 | `docs/trust.md` says to use another node |
+
+## The earlier runs
+
+Each had 18 faults: the five ways of lying, an empty disk, two old disks, a kill, a pause, a cut, a one-way cut, a lossy link,
 half the firms cut off, half killed, and three losses of power everywhere. Every kill loses unsynced writes. Two trust edits come
 first, one harmless and one unsafe. The machine was busy throughout, with a load of 60 to 120 on 32 cores.
 
@@ -22,40 +88,13 @@ first, one harmless and one unsafe. The machine was busy throughout, with a load
 | `meridian` | e067a1e | 18,920 | 13,114 | 170,057 | 25 | 578 | all held |
 | `small` | e067a1e | 34,866 | 26,006 | 173,474 | 33 | 83 | all held |
 
-The two at `e067a1e`, the last change to the code, were run once each after the fix below, `meridian` with the same seed.
+The two at `e067a1e` were run once each after the fix below, `meridian` with the same seed.
 The two at `fc3bfd9` were run once each, by someone who wrote none of the code, at a load of 40 to 245. `meridian` had
 `-at-once 4 -hold 6s -outputs 30000 -rate 200 -reads 500` and seed 1638418025; `small` had seed 1617557091.
 
 Payments that were not applied were invalid, rivals, or expired in a stall. Each got a final answer.
 
-Each promise, with how often the second `small` run put it to the test:
-
-| promise | checks | verdict |
-| --- | --- | --- |
-| `agreement` | 9,222 | held |
-| `durability` | 164,477 | held |
-| `on-disk` | 25,457 | held |
-| `single-spend` | 32 | held |
-| `order` | 248,944 | held |
-| `stall` | 22,472 | held |
-| `ledgers` | 33 | held |
-| `rules` | 32 | held |
-| `headers` | 32 | held |
-| `final-answers` | 10,715 | held |
-| `reasons` | 10,715 | held |
-| `bad-bytes` | 5,393 | held |
-| `indexes` | 47,689 | held |
-| `reads` | 13,353 | held |
-| `streams` | 407 | held |
-| `receipts` | 800 | held |
-| `trust-edits` | 41 | held |
-| `evidence` | 15 | held |
-| `replies` | 315,686 | held |
-| `progress` | 36,661 | held |
-
-The checker's tests doctor a real record in 51 ways, at least one for each promise, and it notices each.
-
-## What was found
+### What they found
 
 **On `meridian`, one firm could not prove a change of the map.** Ledger 3 changed it. The four nodes of `m05` were backed up just
 then, and came back with those disks, which held the ledger but hardly any of its seals. At ledger 28, `/v1/trust/changes` on each
@@ -64,7 +103,7 @@ not for this route, nor by itself. Seals go to the log once a second, so by the 
 No reader is misled, but none can follow the map through such a node. Since `e067a1e` the route gathers seals as a receipt does, and
 otherwise says `try_later`. Nodes now also [gather them unasked](membership-under-faults.md), and take the seals of keys that have been retired since.
 
-**No other broken promise.** Headers, state hashes (of one page of spent bits and of two, with pending and enacted edits), seals and receipts
+**No other promise broke in those runs.** Headers, state hashes (of one page of spent bits and of two, with pending and enacted edits), seals and receipts
 came out byte for byte from `docs/protocol.md`, at the first try.
 
 **One run ended with the whole network silent.** On `quick`, `east-1` had lied by flooding, which signs
@@ -85,8 +124,9 @@ losses of power, which made the check less strict. It is back before them, and t
 
 ## What is weak
 
-- Runs take about two minutes, so checkpoints, packed outputs and long catch-ups are hardly reached. No file is damaged.
+- Runs take about three minutes, so checkpoints, packed outputs and long catch-ups are hardly reached. No file is damaged.
 - Nodes are `trellis-lab node`, and the cuts and lies are the lab's. That they happen shows in the record: ledgers stop, the liars' bad
   payments are passed over, and evidence names a liar. A cut drops messages and leaves the connections up.
+- A seed repeats the choice of firms, but not the timing. A race as narrow as that of `pending` shows in one run and not in the next.
 - `on-disk` takes the word of `trellis audit` for what a dead node's folder holds.
 - Whether the limit of 262,144 bytes on a batch includes the two counts is not clear from the text; no batch came near it.
