@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use trellis_client::api::{self, ApiError, Delay, ErrorCode, PaymentStatus};
 use trellis_ledger::{Hash, Malformed, Payment};
-use trellis_replica::{Answer, Try, TryLater};
+use trellis_replica::{Answer, Replica, Try, TryLater};
 use trellis_store::index::{Place, Reader};
 
 use super::admission::{FULL_GROUP, Submission};
@@ -42,6 +42,8 @@ pub(crate) struct Inquiry {
     deadline: Option<Instant>,
     /// When a submission is [`OVERDUE`], until then.
     overdue: Option<Instant>,
+    /// The tip when it began. Every word of the replica's reflects at least that ledger.
+    began_at: u64,
 }
 
 impl Inquiry {
@@ -93,8 +95,17 @@ impl Inquiry {
         let (sender, words) = mpsc::unbounded_channel();
         let deadline = (!wait.is_zero()).then(|| Instant::now() + wait);
         let payments = vec![(Hash::default(), Progress::Unheard); count];
-        let inquiry =
-            Inquiry { api: api.clone(), payments, unreplied: count, ready: Vec::new(), words, deadline, overdue: None };
+        let began_at = api.handle.view().borrow().tip.sequence;
+        let inquiry = Inquiry {
+            api: api.clone(),
+            payments,
+            unreplied: count,
+            ready: Vec::new(),
+            words,
+            deadline,
+            overdue: None,
+            began_at,
+        };
         (inquiry, Asker { words: sender, index: 0, waits_until: deadline })
     }
 
@@ -167,11 +178,20 @@ impl Inquiry {
                 self.api.show(*as_of);
             }
         }
-        let view = self.api.served().await.ok();
+        let (mut view, mut asked_at) = (self.api.served().await.ok(), None);
+        let has_moved = view.as_ref().is_some_and(|view| view.tip.sequence > self.began_at);
+        if has_moved && words.iter().any(|(_, word)| word.can_go_stale()) {
+            asked_at = self.ask_again(&mut words).await;
+            view = self.api.served().await.ok().filter(|_| asked_at.is_some());
+        }
         let is_searched = match &view {
             Some(view) => self.search_indexes(view, &mut words).await,
             None => Ok(false),
         };
+        if asked_at.is_some() {
+            // So that no reply names an earlier ledger than the one before it.
+            words.sort_by_key(|(_, word)| !word.can_go_stale());
+        }
         for (index, word) in words {
             let status = match (word, &view, &is_searched) {
                 (Word::BadSignature, ..) => {
@@ -191,10 +211,27 @@ impl Inquiry {
             };
             // The node may have come into sync since it refused, but the refusal reflects no ledger.
             let is_in_sync = !matches!(status, PaymentStatus::TryLater { reason: Delay::NotInSync, .. });
-            let as_of = view.as_ref().filter(|_| is_in_sync).map(|view| view.tip.sequence);
+            let tip = view.as_ref().filter(|_| is_in_sync).map(|view| view.tip.sequence);
+            let as_of = tip.map(|tip| asked_at.filter(|_| word.can_go_stale()).unwrap_or(tip));
             let id = self.payments[index as usize].0;
             self.reply(index, Ok(api::Answer { id, as_of, status }));
         }
+    }
+
+    /// A ledger may have taken a payment since it was called pending or unknown, and a reply that names that ledger must
+    /// say so. Returns the ledger that the words then reflect.
+    async fn ask_again(&self, words: &mut [(u32, Word)]) -> Option<u64> {
+        let stale = words.iter().filter(|(_, word)| word.can_go_stale());
+        let ids: Vec<Hash> = stale.map(|(index, _)| self.payments[*index as usize].0).collect();
+        let ask = move |replica: &mut Replica, _| Ok(Vec::from_iter(ids.iter().map(|id| replica.payment(id))));
+        // Boxed because it is rare, and would otherwise be part of every waiting request.
+        let (as_of, answers) = Box::pin(self.api.ask(ask)).await.ok()?;
+        for ((_, word), answer) in words.iter_mut().filter(|(_, word)| word.can_go_stale()).zip(answers) {
+            if matches!(answer, Answer::Confirmed { .. }) {
+                *word = Word::Answer(answer);
+            }
+        }
+        Some(as_of)
     }
 
     /// Settles what the replica could not, where the indexes can. Says whether they were searched.

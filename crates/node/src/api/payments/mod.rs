@@ -83,6 +83,10 @@ impl Word {
     fn is_pending(&self) -> bool {
         matches!(self, Word::Answer(Answer::Pending))
     }
+
+    fn can_go_stale(&self) -> bool {
+        matches!(self, Word::Answer(Answer::Pending | Answer::Unknown))
+    }
 }
 
 struct Item {
