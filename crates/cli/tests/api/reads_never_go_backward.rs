@@ -4,7 +4,7 @@ use trellis_client::api::{Answer, Delay, ErrorCode, PaymentStatus};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::Hash;
 
-use crate::network::{Network, OTHER, PATIENCE, VALIDATOR, WATCHER, bob, eventually};
+use crate::network::{FIRST_OUTPUTS, Network, OTHER, PATIENCE, VALIDATOR, WATCHER, bob, eventually};
 
 fn paths(id: &Hash) -> Vec<String> {
     let address = |route| format!("addresses/{}/{route}", bob().public().address());
@@ -97,29 +97,34 @@ async fn a_stream_resumes_at_any_node_without_a_gap() {
     assert_eq!(network.client(OTHER).genesis().await.unwrap(), network.genesis);
 }
 
-/// Many short waits run out all the time, so some do just as the payment's ledger closes.
-#[tokio::test]
+/// Long requests keep the API busy, so that a ledger closes between the replica's word and the reply.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn an_answer_that_names_the_ledger_of_a_payment_says_that_it_is_confirmed() {
     let network = Network::running().await;
-    for input in 0..30 {
-        let payment = network.pay(input, 100, network.expiry_ms().await, "");
+    for first in (0..FIRST_OUTPUTS).step_by(200) {
+        let expiry_ms = network.expiry_ms().await;
+        let payments = Vec::from_iter((first..first + 200).map(|input| network.pay(input, 100, expiry_ms, "")));
         let mut askers = tokio::task::JoinSet::new();
-        for _ in 0..24 {
-            let (client, payment) = (network.client(VALIDATOR), payment.clone());
+        for asker in 0..16 {
+            let (client, payments) = (network.client(VALIDATOR), payments.clone());
             askers.spawn(async move {
-                let mut open_at = None;
-                loop {
-                    let Answer { as_of, status, .. } = client.submit(&payment, Duration::from_millis(1)).await.unwrap();
-                    match status {
-                        PaymentStatus::Confirmed { ledger, .. } => return (open_at, ledger),
-                        PaymentStatus::Pending => open_at = as_of,
-                        _ => {}
+                let (mut open_at, mut confirmed) = (vec![None; payments.len()], 0);
+                while confirmed < payments.len() {
+                    let mut answers = client.submit_many(&payments, Duration::from_millis(asker)).await.unwrap();
+                    confirmed = 0;
+                    while let Some((index, answer)) = answers.next().await.unwrap() {
+                        match answer.unwrap() {
+                            Answer { status: PaymentStatus::Confirmed { ledger, .. }, .. } => {
+                                assert!(open_at[index] < Some(ledger), "pending as of {:?}", open_at[index]);
+                                confirmed += 1;
+                            }
+                            Answer { status: PaymentStatus::Pending, as_of, .. } => open_at[index] = as_of,
+                            _ => {}
+                        }
                     }
                 }
             });
         }
-        for (open_at, ledger) in tokio::time::timeout(PATIENCE, askers.join_all()).await.unwrap() {
-            assert!(open_at < Some(ledger), "pending as of {open_at:?}, and confirmed in {ledger}");
-        }
+        tokio::time::timeout(PATIENCE, askers.join_all()).await.unwrap();
     }
 }
