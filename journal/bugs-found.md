@@ -44,3 +44,7 @@ Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only
   could tell it of the second. That is the old disk that `docs/safety.md` counts as a liar.
 - One liar added to the close time of a proposal that it relayed, which another liar had set to the largest number (seed 8003272 at
   `09121d3`, a panic in the liar's own code).
+- Once an edit had left nobody intertwined, its books stood still, so it never saw the run reach its planned height. Healthy nodes closed 1,143
+  ledgers, and a flooder's own messages, 77% of all, passed the limit (seed 20059413 at `0583d8a`). Such a run now ends at its planned height
+  too. Someone else read the trace and the change: as strict for every promise, though those runs had drawn faults for longer by accident.
+  One stuck machine can still keep such a run going.

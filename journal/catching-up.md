@@ -52,3 +52,13 @@ a request late after 750 ms, once twelve later ones have been answered, brought 
 That rule was too harsh on real nodes. In the first run above it passed over seven honest peers at once, for 30 s each, and the node
 replayed about 20 ledgers a second until they were back, and about 40 afterwards. Now a first offence costs 1 s, and each further one four times as much.
 In the second run nobody was passed over.
+
+## On separate machines
+
+`small.toml` on 15 machines of two cores and seven for the load, with the lab's link delay, at `b9c37f8`: the latecomer kept its disk, **voted after 45.5 s**
+and was complete after 45.1 s. The others' p99 was 3.67 s both before and meanwhile. Its replica thread was the limit, at 1.8 µs a payment, and
+half of that was in the kernel: those machines took 1.8 s of processor to write a gigabyte. Working out ids on the thread that decodes history
+is the next thing to try.
+
+Each host makes the history itself, which took up to 340 s. A load host does so again when `host` starts, so choose a start 90 s ahead; with 50 s
+our first attempt lost its load.

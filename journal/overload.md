@@ -91,6 +91,9 @@ offered. Every payment of every run was confirmed, the last within 62 s.
 | 102 | 28,050 | 12,381 | 88% | 0.75 | 4.70 s | 3.60 s | 197 MB | 35 | fails: the rate |
 | 103 | 28,050 | 11,312 | 81% | 0.61 | 4.85 s | 3.72 s | 193 MB | 33 | fails: the rate, and two firms' shares |
 
+With the default 32 MiB, alone on the machine at `caf0d2d`, 102,000 a second offered gave 51,663 and 53,213 confirmed, least shares of 0.95 and 0.96,
+3.96 and 3.77 s from 10 s, and 505 and 501 MB. Both passed. The load itself was up to 5.7 s late in the rush.
+
 The best rate is 12,700 under that ceiling. On two cores it is taken as 14,000: the highest step of 1,000 with no refusal and a p99 within 5 s, in
 the best of several ramps. Another gave 13,000, and the cores' speed varied with the machine's other work. The runs were `--rate 0.25` with
 `max_ledger_bytes = 8388608` and `max_firm_bytes = 3145728` in the charter, and `--cores 2 --rate 0.275`, both with `--wallets 0.05`.

@@ -82,6 +82,13 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `fc3bfd9` | 201,080 from 1000000 | no safety violation; four stalls; since fixed | |
 | `3dac057` | 2000..2030 on `meridian.toml`, at 23 core-seconds each | none | 9 s |
 | `09121d3` | 8000000..8014000 | 8007611, a stall, and 8003272, a false alarm; since fixed | 28 s |
+| `0583d8a` | 200,000 from 20000000 | 20059413, a false alarm; since fixed | 47 s |
+| `0583d8a` | 210 from 30000000 on `meridian.toml` | none | 28 s |
+| `4006d7d` | **200,000** from 40000000: 3.2 million ledgers, 3.7 million payments, 4.3 million faults | **none** | 75 s |
+MERIDIANROW
+
+The replica changed once after `4006d7d`, for keys that leave the map, which drawn runs do not have. The first 20,000 of those seeds gave the same digest
+afterwards. 200,000 seeds take about 17 minutes on 32 cores.
 
 **Bent draws.** All four stalls at `fc3bfd9` came in runs with trust edits. So about 100,000 more runs were made with a throwaway
 patch that bent the draws toward edits, changes of role, ledgers back to back, the lopsided graph and links that stay cut. They found
