@@ -41,6 +41,15 @@ Slowest slot in ms, and in brackets the p99, of 768 slots unless said:
 What is left under `withhold` is three silent leaders in a row. First rounds of 350 and 300 ms took its p99 to 1,348 and 1,318, and left the
 slowest where it was. We kept 400: the farthest leader is 163 ms away, and a busy machine needs the rest.
 
+On real processes (`meridian.toml` on one EPYC, 3 million wallets, 6,000 a second, 45 s a lie), turn about, p99 in seconds:
+
+| | equivocate | withhold |
+| --- | --- | --- |
+| before (`9b9b3d3`) | 5.42, 4.27, 4.92 | 5.31, 4.74, 4.41 |
+| after (`99cc234`) | 3.96, 4.06, 3.91 | 4.91, 4.40, 4.32 |
+
+The gain under `withhold` is within the spread of the old runs. There the worst firm still has 8 to 9.5 s, before and after.
+
 ## What went wrong on the way
 
 - **Catching up spoiled the ballot.** Four lying firms and one honest one are a blocking set, and they pulled nodes to a led counter before

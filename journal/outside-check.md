@@ -21,8 +21,11 @@ still passed, so did a node that never listed the changes of the map, and a list
 | `small` | 4006d7d | 2665799607 | 83,401 | 73,022 | 279,682 | 50 | 104 | **`try-later` broken**; the other 23 held |
 | `meridian` | 4006d7d | 2293250897 | 48,709 | 42,329 | 299,604 | 45 | 740 | all held |
 | `quick`, as in CI | 4617c1e | 1120774795 | 4,408 | 4,007 | 19,928 | 175 | 45 | all held |
+| `small` | 18e45fd | 2840917401 | 83,603 | 73,150 | 277,711 | 51 | 104 | **all held** |
+| `meridian` | 18e45fd | 3908061741 | 46,124 | 40,023 | 275,619 | 42 | 731 | **all held** |
 
-Each was run once, with the flags of the check's README or of CI, by someone who read none of the code. The load was 30 to 140 on 32 cores.
+Each was run once, with the flags of the check's README or of CI, by someone who read none of the code, except that the last two were started by the author
+of the last fix, with the checker unchanged. The load was 30 to 140 on 32 cores.
 On `meridian`, all 137 nodes were back within 6 s of the end of each fault.
 
 | promise | checks on `small` | verdict | checks on `meridian` | verdict |
@@ -60,7 +63,8 @@ The checker's tests doctor a real record in 72 ways, at least one for each promi
 `small`, from two honest validators, and none of 4,051 on `meridian`. Both times a `wait_ms` of 5,000 ran out just as the ledger closed: the node's
 stream gave the ledger within 20 µs of the answer, and the other waiting clients heard `confirmed` from 0.8 and 3.3 ms later. So it seems that
 the answer takes its `as_of` from the new ledger and its status from before. `pending` is not final, and both clients heard `confirmed`
-later. But the answer does not reflect the ledger that it names, as `docs/api.md` promises.
+later. But the answer does not reflect the ledger that it names, as `docs/api.md` promises. Since `18e45fd` the node asks its replica again when a ledger has
+closed meanwhile (`an_answer_that_names_the_ledger_of_a_payment_says_that_it_is_confirmed`, which fails without that).
 
 Four things were found before that, on `quick` at `0583d8a`:
 

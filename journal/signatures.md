@@ -106,3 +106,6 @@ Xeon's cores, AVX-512 path turned off, turn about) the median checker took 13.4 
 
 **Tests.** Both fields are now driven at their stated bounds against big integers, and so is the division by the order. Removing the middle
 column's extra carry went unnoticed at first, even with extreme limbs, so one test builds the ties that need it.
+
+**On the EPYC,** with 137 nodes at peak, turn about, the checker went from 20.9, 19.7 and 21.9 µs a payment (`9446f3d`) to 10.0, 9.8 and 10.2 (`622c073`), and
+p99 from 6.60, 3.98 and 4.27 s to 3.87, 3.82 and 3.85.

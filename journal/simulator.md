@@ -85,7 +85,7 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `0583d8a` | 200,000 from 20000000 | 20059413, a false alarm; since fixed | 47 s |
 | `0583d8a` | 210 from 30000000 on `meridian.toml` | none | 28 s |
 | `4006d7d` | **200,000** from 40000000: 3.2 million ledgers, 3.7 million payments, 4.3 million faults | **none** | 75 s |
-MERIDIANROW
+| `99cc234` | **200** from 50000000 on `meridian.toml`: 2,738 ledgers, 3,327 faults | **none** | 15 s |
 
 The replica changed once after `4006d7d`, for keys that leave the map, which drawn runs do not have. The first 20,000 of those seeds gave the same digest
 afterwards. 200,000 seeds take about 17 minutes on 32 cores.
