@@ -62,3 +62,9 @@ is the next thing to try.
 
 Each host makes the history itself, which took up to 340 s. A load host does so again when `host` starts, so choose a start 90 s ahead; with 50 s
 our first attempt lost its load.
+
+## At full size on one machine
+
+One run of `meridian.toml` at `99cc234` **failed**: the latecomer voted after 60.0 s, just as the load ended, and the others' p99 went from 3.87 to 5.17 s,
+with 161 refusals. No promise broke. We have not found the cause. All 137 nodes share one disk there, which the latecomer also writes 5.7 GB to, and
+that is our first guess; only separate machines can tell.
