@@ -23,9 +23,11 @@ still passed, so did a node that never listed the changes of the map, and a list
 | `quick`, as in CI | 4617c1e | 1120774795 | 4,408 | 4,007 | 19,928 | 175 | 45 | all held |
 | `small` | 18e45fd | 2840917401 | 83,603 | 73,150 | 277,711 | 51 | 104 | **all held** |
 | `meridian` | 18e45fd | 3908061741 | 46,124 | 40,023 | 275,619 | 42 | 731 | **all held** |
+| `small`, retries unmarked | 18e45fd | 4061045239 | 82,436 | 72,484 | 272,769 | 50 | 101 | **all held** |
+| `meridian`, retries unmarked | 18e45fd | 2259088180 | 46,605 | 42,091 | 267,741 | 44 | 728 | **all held** |
 
-Each was run once, with the flags of the check's README or of CI, by someone who read none of the code, except that the last two were started by the author
-of the last fix, with the checker unchanged. The load was 30 to 140 on 32 cores.
+Each was run once, with the flags of the check's README or of CI, by someone who read none of the code, except that the last four were started by the author
+of the last fix. The load was 30 to 140 on 32 cores.
 On `meridian`, all 137 nodes were back within 6 s of the end of each fault.
 
 | promise | checks on `small` | verdict | checks on `meridian` | verdict |
@@ -74,6 +76,10 @@ Four things were found before that, on `quick` at `0583d8a`:
 | `members`: a retired key kept a link that a peer had dialled as a seed, and went on reading the ledger | 1496539661 | Fixed in `d0a8a00` |
 | `try-later`: 6 of 124,500 `not_in_sync` answers, over three runs, had an `as_of` | 1496539661 | Fixed in `b9c894b` |
 | `trust propose --put-node` exits with 1 when sent through the node that it replaces | 1263061767 | `docs/trust.md` says to use another node |
+
+**The larger check was milder in places,** as someone who wrote none of it found. Every retry had come to be marked, and both trust edits entered
+at one node. Both are as they were again, and the last two runs above have them so. Two differences stay: the charter gives a firm 1 MiB, which
+the rush needs, and the new routes take 12 to 17% of the reads from the old ones.
 
 ## The earlier runs
 

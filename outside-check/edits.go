@@ -25,8 +25,10 @@ func (s *storm) editTrust() error {
 	reversed := slices.Clone(careful.Trusts)
 	slices.Reverse(reversed)
 	// The ledgers show what became of it.
-	defer inBackground(func() { s.network.Propose(reckless, 5*time.Second, relyOn(1, reckless.Name), "--unchecked") })()
-	return s.network.Propose(careful, patience, relyOn(careful.Need, reversed...))
+	defer inBackground(func() {
+		s.network.Propose(reckless, reckless.Nodes[0], 5*time.Second, relyOn(1, reckless.Name), "--unchecked")
+	})()
+	return s.network.Propose(careful, careful.Nodes[0], patience, relyOn(careful.Need, reversed...))
 }
 
 // changeMembers makes a validator a watcher, where a firm has one to spare, and replaces another's key. When the old key is
@@ -62,7 +64,7 @@ func (s *storm) put(firm *testnet.Firm, node *testnet.Node) error {
 	if err != nil {
 		return err
 	}
-	return s.network.Propose(firm, patience, "--put-node", entry)
+	return s.network.Propose(firm, s.network.Nodes[0], patience, "--put-node", entry)
 }
 
 func (s *storm) demote(firm *testnet.Firm, node *testnet.Node) error {

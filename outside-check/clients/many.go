@@ -50,7 +50,7 @@ func (c *Clients) payMany(ctx context.Context, coins []coin) {
 	c.submitMany(ctx, c.anyNode(false), slices.Concat([][]byte{damaged(sent[0])}, sent, sent[:1]), 0)
 	var rest []func()
 	for _, p := range payments {
-		rest = append(rest, func() { c.persist(ctx, p, nil, retryQuery) })
+		rest = append(rest, func() { c.persist(ctx, p, nil, waitQuery) })
 	}
 	together(rest...)
 }

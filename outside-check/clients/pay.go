@@ -156,7 +156,6 @@ func (c *Clients) persist(ctx context.Context, p *protocol.Payment, coins []coin
 			c.actOn(node, reply, p, coins)
 			return
 		}
-		query = retryQuery
 		time.Sleep(pause/2 + rand.N(pause))
 	}
 }

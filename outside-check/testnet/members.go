@@ -11,9 +11,9 @@ import (
 
 // Propose sends an edit of the firm's, and returns when it is in force. It asks the first node, whose key is never replaced:
 // one whose key is stops answering.
-func (n *Network) Propose(firm *Firm, wait time.Duration, edit ...string) error {
+func (n *Network) Propose(firm *Firm, through *Node, wait time.Duration, edit ...string) error {
 	out, err := n.Run("trellis", append([]string{"trust", "propose", "--firm", firm.Name, "--key", firm.Name + "/admin.key",
-		"--node", "http://" + n.Nodes[0].API, "--wait-s", fmt.Sprint(int(wait.Seconds()))}, edit...)...)
+		"--node", "http://" + through.API, "--wait-s", fmt.Sprint(int(wait.Seconds()))}, edit...)...)
 	if err != nil {
 		return errors.Join(err, errors.New(out))
 	}
