@@ -7,7 +7,6 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +20,7 @@ use super::switchboard::{Link, Origin, Switchboard};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const SLOWEST_RETRY: Duration = Duration::from_secs(3);
-/// A key that has left the map gets no new link, but keeps one that it has for this long. Its seal on the ledger that
+/// A key that has left the map is told nothing on a new link, but keeps one that it has for this long. Its seal on the ledger that
 /// retired it comes after that ledger, and the proof of the change may need it.
 const FAREWELL: Duration = Duration::from_secs(5);
 
@@ -32,8 +31,6 @@ pub(super) struct Keeper {
     pub switchboard: Arc<Switchboard>,
     pub handshaker: Handshaker,
     pub rosters: Rosters,
-    /// Every key of every map since this node started. It grows by a few keys with each edit.
-    pub known: Mutex<BTreeSet<PublicKey>>,
     /// The thread of each channel.
     pub carriers: [tokio::runtime::Handle; 3],
 }
@@ -41,11 +38,6 @@ pub(super) struct Keeper {
 impl Keeper {
     pub fn is_member(&self, key: &PublicKey) -> bool {
         *key != self.switchboard.me && self.rosters.borrow().as_ref().is_some_and(|roster| roster.id(key).is_some())
-    }
-
-    /// A seed may have joined under a later map than ours. One that we have seen leave is not such a seed.
-    fn is_welcome(&self, key: &PublicKey, is_seed: bool) -> bool {
-        self.is_member(key) || is_seed && !self.known.lock().contains(key)
     }
 
     fn name(&self, key: &PublicKey) -> String {
@@ -74,17 +66,22 @@ impl Keeper {
                 let dial = || tokio::spawn(self.clone().keep_dialling(address.clone(), seeds.contains(address)));
                 diallers.entry(address.clone()).or_insert_with(|| dial().abort_handle());
             }
-            let links = self.switchboard.links().into_iter();
-            self.known.lock().extend(nodes(&roster).map(|node| node.key));
-            for link in links.filter(|link| !self.is_welcome(&link.peer, link.origin == Origin::Seed)) {
-                tokio::spawn(async move {
-                    sleep(FAREWELL).await;
-                    link.end();
-                });
-            }
+            self.switchboard.links().into_iter().for_each(|link| self.review(link));
             if rosters.changed().await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// Fits a link to the map in force.
+    fn review(&self, link: Arc<Link>) {
+        if self.is_member(&link.peer) {
+            link.confide();
+        } else if link.is_confided_in() || link.origin == Origin::Accepted {
+            tokio::spawn(async move {
+                sleep(FAREWELL).await;
+                link.end();
+            });
         }
     }
 
@@ -125,16 +122,18 @@ impl Keeper {
         if connections.iter().any(|connection| connection.peer != peer) {
             return Err(LinkError::Protocol("several nodes answer at one address"));
         }
-        if !self.is_welcome(&peer, is_seed) {
+        // We may be behind, and a later map may have added the seed's key, or put it back.
+        if !is_seed && !self.is_member(&peer) {
             return Err(LinkError::Stranger(peer));
         }
-        self.open(connections, if is_seed { Origin::Seed } else { Origin::Dialled });
+        self.open(connections, Origin::Dialled);
         Ok(peer)
     }
 
     /// Makes a link of one peer's three connections, which lasts until any of them fails.
     pub fn open(self: &Arc<Self>, connections: [Connection; 3], origin: Origin) {
         let link = Arc::new(Link::new(connections[0].peer, origin));
+        self.review(link.clone());
         if !self.switchboard.plug(&link) {
             return;
         }

@@ -61,13 +61,7 @@ impl Links {
         let switchboard = Switchboard::start(key.public(), hooks, inbox.clone(), metrics.clone(), &carriers);
         let (roster, rosters) = watch::channel(roster);
         let handshaker = Handshaker::new(config.network, key)?;
-        let keeper = Arc::new(Keeper {
-            switchboard: switchboard.clone(),
-            handshaker,
-            rosters,
-            known: Default::default(),
-            carriers,
-        });
+        let keeper = Arc::new(Keeper { switchboard: switchboard.clone(), handshaker, rosters, carriers });
 
         let thread = TaskThread::spawn("links", Priority::Votes, || ())?;
         thread.handle.spawn(keeper.clone().follow_rosters(config.links.seeds.clone()));

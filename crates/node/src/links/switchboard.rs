@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -31,14 +31,14 @@ type Posted = (Vec<PublicKey>, Message, Instant);
 pub(super) enum Origin {
     Accepted,
     Dialled,
-    /// Dialled because the operator said so, and so kept whatever the trust map says.
-    Seed,
 }
 
 pub(super) struct Link {
     pub peer: PublicKey,
     pub origin: Origin,
     since: Instant,
+    /// Whether the peer has been in our map while this link was up. A seed that has not is asked, and never told.
+    confided_in: AtomicBool,
     outboxes: [Outbox; 3],
     /// Replies are large, so one is read into memory only for each request sent.
     history_requests: AtomicUsize,
@@ -48,7 +48,16 @@ pub(super) struct Link {
 impl Link {
     pub fn new(peer: PublicKey, origin: Origin) -> Link {
         let (since, outboxes, ended) = (Instant::now(), Channel::ALL.map(Outbox::new), watch::Sender::new(false));
-        Link { peer, origin, since, outboxes, history_requests: AtomicUsize::new(0), ended }
+        let (confided_in, history_requests) = Default::default();
+        Link { peer, origin, since, confided_in, outboxes, history_requests, ended }
+    }
+
+    pub fn confide(&self) {
+        self.confided_in.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_confided_in(&self) -> bool {
+        self.confided_in.load(Ordering::Relaxed)
     }
 
     pub fn outbox(&self, channel: Channel) -> &Outbox {
@@ -127,6 +136,9 @@ impl Switchboard {
         let (channel, frame) = (message.channel(), Frame::new(message, &self.me));
         let links = self.links.read();
         for link in to.iter().filter_map(|peer| links.get(peer)) {
+            if !link.is_confided_in() && !only_asks(message) {
+                continue;
+            }
             if let Message::HistoryRequest(_) = message {
                 link.history_requests.fetch_add(1, Ordering::Relaxed);
             }
@@ -168,7 +180,7 @@ impl Switchboard {
     /// A peer dials only when it has no link, so a new one means that the old is dead. The exception is two nodes
     /// that dial each other at once: both then keep the link that the lower key dialled.
     pub(super) fn plug(&self, link: &Arc<Link>) -> bool {
-        let by_lower_key = |link: &Link| (link.origin != Origin::Accepted) == (self.me < link.peer);
+        let by_lower_key = |link: &Link| (link.origin == Origin::Dialled) == (self.me < link.peer);
         let mut links = self.links.write();
         if let Some(old) = links.get(&link.peer) {
             if old.since.elapsed() < CROSSING && by_lower_key(old) && !by_lower_key(link) {
@@ -198,4 +210,13 @@ impl Switchboard {
     fn tell(&self, input: Input) {
         self.inbox.push(Item::Input(input), None, Haste::Now);
     }
+}
+
+/// All that a node needs to say in order to catch up. None of it holds a payment, a header or a vote.
+fn only_asks(message: &Message) -> bool {
+    use Message::*;
+    matches!(
+        message,
+        HistoryRequest(_) | WantSeals(_) | WantProposal(_) | WantBatches(_) | Waiting { .. } | Ask { .. } | Ping(_)
+    )
 }

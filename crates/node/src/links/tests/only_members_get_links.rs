@@ -1,10 +1,11 @@
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trellis_ledger::Hash;
-use trellis_replica::{Channel, Input, Message};
+use trellis_ledger::trust::Roster;
+use trellis_replica::{Channel, HistoryReply, HistoryRequest, Input, Message};
 
-use super::peer::{NETWORK, NOWHERE, Peer, free_address, key, linked_pair, roster};
-use crate::NodeConfig;
+use super::peer::{NETWORK, NOWHERE, PATIENCE, Peer, free_address, key, linked_pair, roster};
 use crate::links::handshake::{Handshaker, LinkError};
 
 #[test]
@@ -55,9 +56,7 @@ fn a_key_that_has_just_left_the_map_is_still_heard() {
 fn a_node_with_no_map_gets_a_link_through_a_seed_and_keeps_it_under_an_old_map() {
     let address = free_address();
     let mut seed = Peer::start(1, &roster(&[(1, &address), (2, NOWHERE)]));
-    let mut config = NodeConfig::new(NETWORK);
-    config.links.seeds = vec![address];
-    let mut newcomer = Peer::configured(2, None, &config);
+    let mut newcomer = Peer::seeded(2, None, address);
     newcomer.until_linked(seed.key);
     seed.until_linked(newcomer.key);
 
@@ -82,10 +81,53 @@ fn a_seed_that_leaves_the_map_loses_its_link_like_any_other() {
     let address = free_address();
     let both = roster(&[(1, &address), (2, NOWHERE)]);
     let seed = Peer::start(1, &both);
-    let mut config = NodeConfig::new(NETWORK);
-    config.links.seeds = vec![address];
-    let mut node = Peer::configured(2, Some(both), &config);
+    let mut node = Peer::seeded(2, Some(both), address);
     node.until_linked(seed.key);
     node.links.follow(roster(&[(2, NOWHERE)]));
     node.until_unlinked(seed.key);
+}
+
+/// A node that is behind has come as far as the map that retired its only seed, which a later map has put back.
+fn node_that_saw_its_seed_retired() -> (Peer, Peer, Arc<Roster>) {
+    let address = free_address();
+    let both = roster(&[(1, &address), (2, NOWHERE)]);
+    let mut seed = Peer::start(1, &both);
+    let mut node = Peer::seeded(2, Some(both.clone()), address);
+    node.until_linked(seed.key);
+    node.links.follow(roster(&[(2, NOWHERE)]));
+    seed.until_unlinked(node.key);
+    node.until_linked(seed.key);
+    seed.until_linked(node.key);
+    (node, seed, both)
+}
+
+#[test]
+fn a_seed_that_was_retired_and_put_back_can_be_asked_for_the_ledgers_that_say_so() {
+    let (mut node, mut seed, both) = node_that_saw_its_seed_retired();
+    let request = HistoryRequest::Headers { from: 1 };
+    let reply = Message::HistoryReply(Box::new(HistoryReply::Unavailable(request)));
+    node.send(&seed, Message::HistoryRequest(request));
+    assert_eq!(seed.next_message(), (node.key, Message::HistoryRequest(request)));
+    seed.send(&node, reply.clone());
+    assert_eq!(node.next_message(), (seed.key, reply));
+
+    node.links.follow(both);
+    let began = Instant::now();
+    loop {
+        node.send(&seed, Message::LeavingOut);
+        node.send(&seed, Message::Ping(1));
+        if seed.next_message().1 == Message::LeavingOut {
+            break;
+        }
+        assert!(began.elapsed() < PATIENCE, "it is a member again, and still told nothing");
+    }
+}
+
+#[test]
+fn a_seed_outside_the_map_is_asked_and_never_told() {
+    let (node, mut seed, _) = node_that_saw_its_seed_retired();
+    // These share a channel, so the first would arrive first.
+    node.send(&seed, Message::Holding { slot: 1, batches: Vec::new() });
+    node.send(&seed, Message::Ping(1));
+    assert_eq!(seed.next_message(), (node.key, Message::Ping(1)));
 }

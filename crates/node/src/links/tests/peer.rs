@@ -18,7 +18,7 @@ pub const NETWORK: Hash = Hash([7; 32]);
 /// Nothing listens here.
 pub const NOWHERE: &str = "127.0.0.1:1";
 /// Only a failing test waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn key(number: u8) -> SecretKey {
     SecretKey::from_seed([number; 32])
@@ -46,6 +46,13 @@ pub struct Peer {
 impl Peer {
     pub fn start(number: u8, roster: &Arc<Roster>) -> Peer {
         Peer::configured(number, Some(roster.clone()), &NodeConfig::new(NETWORK))
+    }
+
+    /// It dials `seed`, and nobody can dial it.
+    pub fn seeded(number: u8, roster: Option<Arc<Roster>>, seed: String) -> Peer {
+        let mut config = NodeConfig::new(NETWORK);
+        (config.links.seeds, config.links.listen) = (vec![seed], Some("127.0.0.1:0".parse().unwrap()));
+        Peer::configured(number, roster, &config)
     }
 
     pub fn configured(number: u8, roster: Option<Arc<Roster>>, config: &NodeConfig) -> Peer {
