@@ -107,7 +107,7 @@ impl Replica {
         if self.is_overdue(now, BLAMELESS_AFTER) {
             return Vec::new();
         }
-        let (timing, leaders, fit) = (self.config.tuning.timing, &self.open.leaders, self.fit_leaders());
+        let (timing, leaders, fit) = (self.config.tuning.timing, &self.open.leaders, self.fit_leaders(self.present()));
         let place = leaders.iter().take(timing.led_rounds as usize).position(|node| self.key_of(*node) == *winner);
         // If the winner was on time and had the first ballot, it was first for the others, and our own view is at fault.
         let late = arrived_ms >= self.open.due_ms + timing.first_round_ms / 2;

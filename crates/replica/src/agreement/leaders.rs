@@ -41,32 +41,36 @@ impl Replica {
         self.seat.me.map_or(others, |me| others.with(me)) & self.seat.roster.validators()
     }
 
-    pub(super) fn fit_leaders(&self) -> NodeSet {
+    pub(super) fn fit_leaders(&self, present: NodeSet) -> NodeSet {
         let mut willing = self.peers.willing_to_lead();
         if let Some(me) = self.seat.me.filter(|_| self.can_lead) {
             willing.insert(me);
         }
         let benched = self.bench.benched(self.open.sequence).filter_map(|(key, _)| self.seat.roster.id(key));
-        (willing & self.present()) - benched.collect()
+        (willing & present) - benched.collect()
     }
 
     /// Each led round has its own share of the schedule, and goes to the first fit leader there. If the unfit simply
     /// dropped out of one line, nodes that differ about a single validator would differ about every round after it.
-    fn order_of(&self, schedule: &[NodeId]) -> Vec<NodeId> {
-        let (fit, present) = (self.fit_leaders(), self.present());
+    /// The rest are put in order only if the caller comes that far.
+    fn order_of(&self, schedule: &[NodeId], present: NodeSet) -> impl Iterator<Item = NodeId> {
+        let fit = self.fit_leaders(present);
         let rounds = self.config.tuning.timing.led_rounds.max(1) as usize;
         let first_fit = |round| schedule.iter().copied().skip(round).step_by(rounds).find(|node| fit.contains(*node));
-        let mut leaders: Vec<NodeId> = (0..rounds).filter_map(first_fit).collect();
-        let mut others: Vec<NodeId> = schedule.iter().copied().filter(|node| !leaders.contains(node)).collect();
-        others.sort_by_key(|node| (!fit.contains(*node), !present.contains(*node)));
-        leaders.append(&mut others);
-        leaders
+        let leaders: Vec<NodeId> = (0..rounds).filter_map(first_fit).collect();
+        let placed: NodeSet = leaders.iter().copied().collect();
+        let rest = move || {
+            let mut rest: Vec<NodeId> = schedule.iter().copied().filter(|node| !placed.contains(*node)).collect();
+            rest.sort_by_key(|node| (!fit.contains(*node), !present.contains(*node)));
+            rest
+        };
+        leaders.into_iter().chain(std::iter::once_with(rest).flatten())
     }
 
     pub(super) fn update_leaders(&mut self, now: Now) {
         // Once we have a ballot the order has done its work, unless the slot is in trouble.
         if (self.open.scp.counter() == 0 || self.open.is_troubled()) && std::mem::take(&mut self.open.leaders_stale) {
-            let leaders = self.order_of(&self.open.schedule);
+            let leaders: Vec<NodeId> = self.order_of(&self.open.schedule, self.present()).collect();
             self.open.leaders_untold |= leaders != self.open.leaders;
             self.open.leaders = leaders;
         }
@@ -80,10 +84,10 @@ impl Replica {
     }
 
     /// The few validators most likely to propose a batch that is cut now.
-    pub(crate) fn coming_leaders(&self) -> NodeSet {
-        let next = self.order_of(&schedule(&self.network, self.open.sequence + 1, &self.seat));
+    pub(crate) fn coming_leaders(&self, present: NodeSet) -> NodeSet {
+        let next = self.open.next_schedule.get_or_init(|| schedule(&self.network, self.open.sequence + 1, &self.seat));
         let this = self.open.leaders.iter().copied().take(if self.open.has_valid_body() { 0 } else { 2 });
-        this.chain(next.into_iter().take(2)).take(3).collect()
+        this.chain(self.order_of(next, present).take(2)).take(3).collect()
     }
 
     /// Measures the way to the leader, for [`Replica::step_lane`], at a quiet moment shortly before it proposes.

@@ -1,5 +1,6 @@
 //! The slot after the tip, which is the only one that a node ever votes in.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Hash, State};
@@ -21,7 +22,9 @@ pub(crate) struct OpenSlot {
     pub due_ms: u64,
     /// The order that every node draws for this slot.
     pub(super) schedule: Vec<NodeId>,
-    /// That order, with those who seem unable to lead moved to the back.
+    /// The same for the next slot, unless this one changes the map. Only a busy lane needs it.
+    pub(super) next_schedule: OnceCell<Vec<NodeId>>,
+    /// This slot's order, with those who seem unable to lead moved to the back.
     pub leaders: Vec<NodeId>,
     pub(super) leaders_stale: bool,
     /// Whether SCP has yet to hear of `leaders`.
@@ -56,6 +59,7 @@ impl OpenSlot {
             due_ms,
             leaders: schedule.clone(),
             schedule,
+            next_schedule: OnceCell::new(),
             leaders_stale: true,
             leaders_untold: true,
             bodies: BTreeMap::new(),

@@ -70,7 +70,7 @@ impl Replica {
         let (roster, tip, present) = (&self.seat.roster, self.tip(), self.present());
         let owed = self.spreading.owed.iter().filter(|(_, until)| **until > tip).filter_map(|(key, _)| roster.id(key));
         // A leader that lacks one batch and lists the next passes the first by, so no go-between stands before one.
-        let direct = self.seat.colleagues | self.coming_leaders() | owed.collect();
+        let direct = self.seat.colleagues | self.coming_leaders(present) | owed.collect();
         let (mut go_betweens, mut served) = (NodeSet::EMPTY, NodeSet::EMPTY);
         for firm in 0..roster.map().firms.len() {
             let nodes = roster.nodes_of(firm);
