@@ -16,6 +16,7 @@ mod answer;
 mod clients;
 mod coming_back;
 mod config;
+mod credit;
 mod dice;
 mod envelope;
 mod evidence;

@@ -6,13 +6,16 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{Header, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
+use crate::credit::Credit;
 use crate::{Message, Now};
 
 /// The way to a peer until it is measured, and the most that it is believed to be.
 const UNMEASURED_MS: u64 = 150;
 const LONGEST_WAY_MS: u64 = 600;
 const CREDIT_A_SECOND: u64 = 500;
-const MOST_CREDIT: u64 = 2_000;
+const CREDIT_SAVED_MS: u64 = 4_000;
+/// What work for others leaves a peer for its own messages.
+const OWN_RESERVE: u64 = 500;
 
 /// Work that a peer makes us do, in signature checks or the like. No peer gets more than a few percent of a core.
 #[derive(Clone, Copy)]
@@ -64,9 +67,8 @@ struct Peer {
     heard_ms: u64,
     /// By its clock when a message arrives, less ours when it was sent.
     way_ms: u64,
-    /// In thousandths of a [`Cost`].
-    credit: u64,
-    credited_ms: u64,
+    /// In units of [`Cost`].
+    credit: Credit,
 }
 
 #[derive(Default)]
@@ -87,8 +89,7 @@ impl Peers {
             leaves_us_out_until: 0,
             heard_ms: now.steady_ms,
             way_ms: UNMEASURED_MS,
-            credit: MOST_CREDIT * 1_000,
-            credited_ms: now.steady_ms,
+            credit: Credit::full(now),
         });
         if let Some(id) = peer.id {
             self.linked.insert(id);
@@ -147,21 +148,15 @@ impl Peers {
         self.charge_down_to(now, key, cost, 0)
     }
 
-    /// For work that others asked for. It leaves the peer enough for its own messages.
+    /// For work that others asked for.
     pub fn charge_if_spare(&mut self, now: Now, key: &PublicKey, cost: Cost) -> bool {
-        self.charge_down_to(now, key, cost, MOST_CREDIT / 4)
+        self.charge_down_to(now, key, cost, OWN_RESERVE)
     }
 
     fn charge_down_to(&mut self, now: Now, key: &PublicKey, Cost(cost): Cost, reserve: u64) -> bool {
         let Some(peer) = self.by_key.get_mut(key) else { return true };
-        let earned = now.steady_ms.saturating_sub(peer.credited_ms).saturating_mul(CREDIT_A_SECOND);
-        peer.credited_ms = now.steady_ms;
-        peer.credit = peer.credit.saturating_add(earned).min(MOST_CREDIT * 1_000);
-        peer.credit
-            .checked_sub(cost * 1_000)
-            .filter(|left| *left >= reserve * 1_000)
-            .map(|left| peer.credit = left)
-            .is_some()
+        peer.credit.earn(now, CREDIT_A_SECOND, CREDIT_SAVED_MS);
+        peer.credit.spend(cost, reserve)
     }
 
     pub fn linked(&self) -> NodeSet {

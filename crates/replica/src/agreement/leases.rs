@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use trellis_ledger::PublicKey;
 
 use crate::Now;
+use crate::credit::Credit;
 
 const LEASE_MS: u64 = 20_000;
 /// Enough to carry all of one validator's traffic, both ways, among 130.
@@ -34,18 +35,15 @@ struct Shares(BTreeMap<PublicKey, Share>);
 
 struct Share {
     asked_ms: u64,
-    /// In thousandths of a copy.
-    credit: u64,
-    credited_ms: u64,
+    copies: Credit,
 }
 
 impl Shares {
     fn pay(&mut self, now: Now, asker: &PublicKey) -> bool {
         let rate = COPIES_A_SECOND.div_ceil(self.0.len().max(1) as u64);
         let Some(share) = self.0.get_mut(asker) else { return false };
-        let earned = rate * (now.steady_ms - std::mem::replace(&mut share.credited_ms, now.steady_ms));
-        share.credit = share.credit.saturating_add(earned).min(rate * SAVED_MS);
-        share.credit.checked_sub(1_000).map(|left| share.credit = left).is_some()
+        share.copies.earn(now, rate, SAVED_MS);
+        share.copies.spend(1, 0)
     }
 }
 
@@ -53,7 +51,7 @@ impl Leases {
     /// `asker` cannot hear `node`. If we can, its words go there too: that end may have a quorum without the asker, and
     /// so never ask for itself.
     pub fn grant(&mut self, now: Now, asker: PublicKey, node: PublicKey, both_ways: bool) {
-        let fresh = Share { asked_ms: 0, credit: u64::MAX, credited_ms: now.steady_ms };
+        let fresh = Share { asked_ms: 0, copies: Credit::full(now) };
         self.shares.0.entry(asker).or_insert(fresh).asked_ms = now.steady_ms;
         let until_ms = now.steady_ms + LEASE_MS;
         self.by_speaker.entry(node).or_default().entry(asker).or_default().listener_ms = until_ms;
