@@ -32,6 +32,11 @@ impl Rounds {
         self.round
     }
 
+    /// How many rounds have a leader who names a ballot.
+    pub fn led(&self) -> u32 {
+        self.timing.led_rounds
+    }
+
     pub fn leaders(&self) -> &[NodeId] {
         &self.leaders
     }

@@ -26,7 +26,6 @@ pub struct Saved {
 #[derive(Clone, Debug)]
 pub struct Slot {
     trust: Trust,
-    led_rounds: u32,
     validated: BTreeSet<Value>,
     nominating: Nominating,
     balloting: Balloting,
@@ -43,7 +42,6 @@ impl Slot {
     pub fn restore(config: Config, saved: Saved, now_ms: u64) -> Slot {
         let trust = Trust::new(&config);
         Slot {
-            led_rounds: config.timing.led_rounds,
             validated: BTreeSet::new(),
             nominating: Nominating::new(&trust, config.timing, saved.statement.nomination.clone().unwrap_or_default()),
             balloting: Balloting::new(&trust, config.timing, &saved, now_ms),
@@ -121,10 +119,10 @@ impl Slot {
             composite.into_iter().for_each(|value| self.balloting.set_composite(value));
             self.balloting.set_round(rounds.round(), rounds.schedule());
             // A later leader's ballot goes before opening the first.
-            if rounds.round() > 1 && self.led_rounds > 1 {
+            if rounds.round() > 1 && rounds.led() > 1 {
                 self.balloting.run(&self.trust, &self.validated, now_ms);
             }
-            if let Some(value) = composite.or(self.nominating.own().favourite().filter(|_| self.led_rounds > 0)) {
+            if let Some(value) = composite.or(self.nominating.own().favourite().filter(|_| rounds.led() > 0)) {
                 self.balloting.open(&self.trust, value);
             }
             self.balloting.run(&self.trust, &self.validated, now_ms);
@@ -138,7 +136,8 @@ impl Slot {
     }
 
     fn has_led_round_left(&self) -> bool {
-        self.round() < self.led_rounds && self.nominating.rounds().next_leader().is_some()
+        let rounds = self.nominating.rounds();
+        rounds.round() < rounds.led() && rounds.next_leader().is_some()
     }
 
     /// Rounds go on while nomination could use another leader, or our ballot may yet need one.
