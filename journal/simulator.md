@@ -13,7 +13,9 @@ five seconds after that.
 **Signatures are real, and each is checked once.** At first only wallets' were remembered, to keep a hook out of the shipped code.
 Then 14 seeds on `meridian.toml` gave no verdict in 210 s. They were neither storms nor stalls: in an overdue slot 137 nodes each
 check the same relayed statements, and in two of three profiles that was about 80% of the time. Now a thread can ask to remember
-the signatures that held (`remember_claims`). It changes no verdict, and no node turns it on. At `e06df61` five of the 14 passed
+the signatures that held (`remember_claims`). It changes no verdict, and no node turns it on. It is behind a feature that only
+the lab asks for, so `cargo build --release` leaves it out; a build of the whole workspace shares it with `trellis`, switched off.
+At `e06df61` five of the 14 passed
 when run again. With the memo added, the other nine passed in 31 to 86 core-seconds, with 3 to 14 million messages, and each
 recovered within 8.3 s.
 

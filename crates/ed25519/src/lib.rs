@@ -7,6 +7,7 @@
 //!
 //! Nothing here touches a secret, so nothing here needs to run in constant time.
 
+#[cfg(feature = "memo")]
 mod memo;
 #[cfg(test)]
 mod weights_tests;
@@ -18,6 +19,7 @@ use ed25519_zebra::batch::Verifier;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 
+#[cfg(feature = "memo")]
 pub use memo::remember_claims;
 
 /// Below this many signatures a combined check saves nothing.
@@ -38,9 +40,14 @@ pub struct Claim {
 
 impl Claim {
     pub fn holds(&self) -> bool {
-        memo::holds(self, || {
-            VerificationKey::try_from(self.key).and_then(|key| key.verify(&self.signature.into(), &self.digest)).is_ok()
-        })
+        #[cfg(feature = "memo")]
+        return memo::holds(self);
+        #[cfg(not(feature = "memo"))]
+        self.verifies()
+    }
+
+    fn verifies(&self) -> bool {
+        VerificationKey::try_from(self.key).and_then(|key| key.verify(&self.signature.into(), &self.digest)).is_ok()
     }
 }
 

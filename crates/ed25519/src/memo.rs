@@ -16,12 +16,12 @@ pub fn remember_claims() {
     HELD.set(Some(HashSet::new()));
 }
 
-pub(crate) fn holds(claim: &Claim, check: impl FnOnce() -> bool) -> bool {
+pub(crate) fn holds(claim: &Claim) -> bool {
     HELD.with_borrow_mut(|held| {
-        let Some(held) = held else { return check() };
+        let Some(held) = held else { return claim.verifies() };
         if held.len() >= MOST_REMEMBERED {
             held.clear();
         }
-        held.contains(claim) || check() && held.insert(*claim)
+        held.contains(claim) || claim.verifies() && held.insert(*claim)
     })
 }
