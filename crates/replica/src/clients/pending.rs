@@ -143,7 +143,7 @@ impl Replica {
             }
         }
         if !crowded {
-            self.lane.rest_packers(failed_packers, tip);
+            self.lane.packers.rest(failed_packers, tip);
         }
         self.finish(answers);
         Ok(())

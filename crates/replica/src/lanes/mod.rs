@@ -2,6 +2,7 @@
 
 mod fair_share;
 mod funding;
+mod handing_off;
 mod holdings;
 mod own_lane;
 mod pool;

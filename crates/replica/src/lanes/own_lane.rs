@@ -1,26 +1,18 @@
-//! Our own lane: when to cut a batch, and for a watcher, handing payments to a validator.
+//! Our own lane: when to cut a batch.
 //!
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
 //! proposal waits a whole ledger. So a lane cuts at leisure, and once more just in time to reach the leader.
 
-use std::collections::BTreeMap;
-
 use trellis_ledger::trust::Notice;
-use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment, PublicKey, check_payments};
-use trellis_quorum::NodeSet;
+use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment, PublicKey};
 
+use super::handing_off::Packers;
 use super::pool::Held;
 use crate::clients::Place;
-use crate::{Answer, Halt, Message, Now, Replica, TryLater};
+use crate::{Halt, Message, Now, Replica};
 
 /// How long a watcher gathers payments for one handoff.
 const HANDOFF_MS: u64 = 5;
-/// How much a watcher hands to one validator before it turns to the next. A quiet watcher so keeps one lane cutting
-/// batches, not all of its firm's, and a busy one shares out the upload.
-const STINT_BYTES: usize = 16 << 10;
-/// If none of its validators is level, a watcher makes do with one this far behind, which may be many short ledgers.
-const PACKER_LAG_MS: u64 = 2_000;
-const PACKER_REST_LEDGERS: u64 = 6;
 /// With ledgers closer than this, a slot ends about when the next is due, and nobody can tell when that will be
 /// proposed. A lane then cuts often instead.
 const HURRIED_LEDGER_MS: u64 = 1_000;
@@ -44,10 +36,7 @@ pub(crate) struct Lane {
     bytes: usize,
     oldest_ms: u64,
     last_number: u64,
-    /// All that a watcher has handed off.
-    handed_bytes: usize,
-    /// Validators that lost what a watcher handed them, each with the tip until which it hands them no more.
-    resting: BTreeMap<PublicKey, u64>,
+    pub packers: Packers,
     /// Leaders leave this lane out while the tip is below this.
     pub(super) left_out_until: u64,
 }
@@ -59,11 +48,6 @@ impl Lane {
         }
         self.queue.push(id);
         self.bytes += payment.bytes().len();
-    }
-
-    pub fn rest_packers(&mut self, failed: impl IntoIterator<Item = PublicKey>, tip: u64) {
-        self.resting.retain(|_, until| *until > tip);
-        self.resting.extend(failed.into_iter().map(|packer| (packer, tip + PACKER_REST_LEDGERS)));
     }
 
     pub(super) fn numbered_up_to(&mut self, number: u64) {
@@ -114,7 +98,7 @@ impl Replica {
     }
 
     /// Empties the queue into runs of payments that each fit a batch, leaving out any that were answered meanwhile.
-    fn take_runs(&mut self) -> Vec<Vec<(Hash, Payment)>> {
+    pub(super) fn take_runs(&mut self) -> Vec<Vec<(Hash, Payment)>> {
         let (mut runs, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
         self.lane.bytes = 0;
         for id in std::mem::take(&mut self.lane.queue) {
@@ -169,53 +153,5 @@ impl Replica {
         for batch in batches {
             self.send(to, Message::Batch(batch));
         }
-    }
-
-    /// The validators of our firm that a watcher could hand payments to.
-    pub(crate) fn fit_packers(&self) -> NodeSet {
-        let unfit = self.lane.resting.keys().chain(self.pool.passed_over()).filter_map(|key| self.seat.roster.id(key));
-        let mut packers = self.present() & self.seat.colleagues;
-        if packers.is_empty() {
-            let since_ms = self.state.tip().close_time_ms.saturating_sub(PACKER_LAG_MS);
-            packers = self.peers.closed_since(since_ms) & self.seat.colleagues & self.seat.roster.validators();
-        }
-        packers - unfit.collect()
-    }
-
-    /// The one that they go to for now.
-    pub(crate) fn packer(&self) -> Option<PublicKey> {
-        let present = self.fit_packers();
-        let in_step = present & self.peers.willing_to_lead();
-        let able = if in_step.is_empty() { present } else { in_step };
-        let turn = (self.lane.handed_bytes / STINT_BYTES).checked_rem(able.len())?;
-        able.iter().nth(turn).map(|validator| self.key_of(validator))
-    }
-
-    fn hand_off(&mut self, now: Now) {
-        let Some(packer) = self.packer() else { return self.give_up_queued(TryLater::NoValidator) };
-        for run in self.take_runs() {
-            for (id, payment) in &run {
-                self.lane.handed_bytes = self.lane.handed_bytes.wrapping_add(payment.bytes().len());
-                self.pending.place(id, Place::HandedTo(packer), self.state.tip().sequence, now);
-            }
-            self.send(packer, Message::Handoff(run.into_iter().map(|(_, payment)| payment).collect()));
-        }
-    }
-
-    fn give_up_queued(&mut self, why: TryLater) {
-        let ids: Vec<Hash> = self.take_runs().into_iter().flatten().map(|(id, _)| id).collect();
-        self.finish(ids.into_iter().map(|id| (id, Answer::TryLater(why))).collect());
-    }
-
-    pub(crate) fn on_handoff(&mut self, now: Now, from: &PublicKey, payments: Vec<Payment>) -> Result<(), Halt> {
-        let from_colleague = self.seat.roster.id(from).is_some_and(|node| self.seat.colleagues.contains(node));
-        if !from_colleague || self.seat.validator().is_none() {
-            return Ok(());
-        }
-        let checked = check_payments(&self.network, &payments.iter().map(Payment::view).collect::<Vec<_>>());
-        for (payment, checked) in payments.into_iter().zip(checked).filter(|(_, checked)| checked.signed) {
-            self.take_over(now, payment, checked.id)?;
-        }
-        Ok(())
     }
 }
