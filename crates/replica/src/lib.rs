@@ -20,6 +20,7 @@ mod credit;
 mod dice;
 mod envelope;
 mod evidence;
+mod hearing;
 mod history;
 mod io;
 mod joining;
