@@ -23,6 +23,7 @@ mod machine;
 mod members;
 mod oracle;
 mod plan;
+mod readings;
 mod stopwatch;
 mod story;
 mod tally;

@@ -1,0 +1,62 @@
+//! What a scenario or a campaign can read off a world.
+
+use std::fmt::Write;
+
+use trellis_ledger::Hash;
+use trellis_replica::{Replica, Status};
+
+use super::tally::Tally;
+use super::world::World;
+
+impl World {
+    pub fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    /// The last ledger that any intertwined node has closed.
+    pub fn height(&self) -> u64 {
+        self.books.tip().sequence
+    }
+
+    pub fn machine_count(&self) -> usize {
+        self.machines.len()
+    }
+
+    /// `None` while the machine is down.
+    pub fn replica(&self, machine: usize) -> Option<&Replica> {
+        self.machines[machine].process.as_ref().map(|process| &process.replica)
+    }
+
+    pub fn status(&self, machine: usize) -> Option<Status> {
+        let (machine, process) = (&self.machines[machine], self.machines[machine].process.as_ref()?);
+        Some(process.replica.status(machine.clock(self.now_ms, process.steady_offset_ms)))
+    }
+
+    /// How many different statements have left the machine, if it is held to the promises.
+    pub fn statements_of(&self, machine: usize) -> u64 {
+        self.machines[machine].record.votes.count()
+    }
+
+    pub fn tally(&mut self) -> &Tally {
+        (0..self.machines.len()).for_each(|machine| self.count_paths(machine));
+        (self.tally.ledgers, self.tally.payments_confirmed) = (self.height(), self.books.confirmed.len() as u64);
+        &self.tally
+    }
+
+    pub fn digest(&self) -> Hash {
+        trellis_ledger::Domain::new("trellis-lab/run").hash_of(&(self.fingerprint, self.books.tip()))
+    }
+
+    /// The plan, the last events and where each node stands.
+    pub fn account(&self) -> String {
+        let mut text = format!("{}\nintertwined: {:?}\n{}", self.plan, self.intertwined, self.story);
+        for (at, machine) in self.machines.iter().enumerate().take(20) {
+            let standing =
+                self.status(at).map_or("down".into(), |Status { stage, serving, tip, slot, fence, .. }| {
+                    format!("{stage:?}, serving: {serving}, at ledger {}, fence {fence}, {slot:?}", tip.sequence)
+                });
+            let _ = writeln!(text, "node {at} ({} {:?}): {standing}", machine.name, machine.public);
+        }
+        text
+    }
+}
