@@ -1,7 +1,6 @@
 //! `trellis trust check` beside other tools' answers. Witnesses are checked on the raw JSON, by no code of the program's.
 
 use std::collections::BTreeSet;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -19,8 +18,8 @@ fn check(file: &Path, options: &[&str]) -> (Option<i32>, Value) {
     (output.status.code(), serde_json::from_slice(&output.stdout).unwrap_or_default())
 }
 
-fn read(path: &Path) -> Option<Value> {
-    Some(serde_json::from_slice(&std::fs::read(path).ok()?).unwrap())
+fn read(path: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
 fn items(list: &Value) -> impl Iterator<Item = &Value> {
@@ -63,12 +62,9 @@ fn assert_witness_holds(nodes: &Value, field: &str, witness: &Value) {
 
 #[test]
 fn every_published_answer_matches_and_every_witness_holds() {
-    let folder = repository().join("../shared/fbas");
-    let Some(Value::Object(expected)) = read(&folder.join("expected.json")) else {
-        // The test harness hides what `eprintln!` says.
-        return writeln!(std::io::stderr(), "SKIPPED: no known answers in {}", folder.display()).unwrap();
-    };
-    for (name, answers) in &expected {
+    let folder = repository().join("crates/cli/tests/known_answers");
+    let expected = read(&folder.join("expected.json"));
+    for (name, answers) in expected.as_object().unwrap() {
         let limit = if answers["min_splitting_nodes"].is_null() { "2" } else { "60" };
         let (code, report) = check(&folder.join(name), &["--limit-s", limit]);
         assert_eq!(code, Some(if answers["intersection"] == true { 0 } else { 1 }), "{name}");
@@ -79,7 +75,7 @@ fn every_published_answer_matches_and_every_witness_holds() {
                 report[field]
             );
         }
-        let nodes = read(&folder.join(name)).unwrap();
+        let nodes = read(&folder.join(name));
         for (field, witness) in report["witnesses"].as_object().unwrap().iter().filter(|(_, found)| !found.is_null()) {
             assert_eq!(report["bounds"][field]["at_most"], items(&witness["set"]).count(), "{name}: {field}");
             assert_witness_holds(&nodes, field, witness);
