@@ -17,10 +17,19 @@ pub struct Confirmation {
 
 impl Confirmation {
     pub(crate) fn leaf(&self) -> Hash {
+        LEAF.hash(&self.to_bytes())
+    }
+
+    pub(crate) fn leaves(confirmations: &[Confirmation]) -> Vec<Hash> {
+        let leaves: Vec<[u8; 40]> = confirmations.iter().copied().map(Confirmation::to_bytes).collect();
+        LEAF.hash_each(&[], leaves.iter().map(|leaf| &leaf[..]))
+    }
+
+    fn to_bytes(self) -> [u8; 40] {
         let mut bytes = [0; 40];
         bytes[..32].copy_from_slice(&self.id.0);
         bytes[32..].copy_from_slice(&self.first_output.to_le_bytes());
-        LEAF.hash(&bytes)
+        bytes
     }
 }
 
@@ -70,8 +79,9 @@ impl State {
     pub fn replay(&mut self, ledger: &Ledger) -> Result<Applied, Diverged> {
         let diverged = Diverged { sequence: ledger.header.sequence };
         let mut applied = Applied::with_room_for(ledger.batches.iter().map(Batch::payment_count).sum());
-        for (payment, _) in ledger.payments().filter(|(_, applied)| *applied) {
-            self.take(payment, payment.id(&self.network), &mut applied).ok_or(diverged.clone())?;
+        let payments: Vec<_> = ledger.payments().filter_map(|(payment, applied)| applied.then_some(payment)).collect();
+        for (payment, id) in payments.iter().zip(PaymentView::ids(&self.network, payments.iter().copied())) {
+            self.take(*payment, id, &mut applied).ok_or(diverged.clone())?;
         }
         self.advance(&ledger.proposal, &ledger.batches, &ledger.results, &applied);
         if self.tip == ledger.header { Ok(applied) } else { Err(diverged) }
@@ -106,7 +116,7 @@ impl State {
             close_time_ms: proposal.value.close_time_ms,
             results: results.hash(),
             confirmed_count: applied.confirmations.len() as u32,
-            confirmed: merkle::root(applied.confirmations.iter().map(Confirmation::leaf).collect()),
+            confirmed: merkle::root(Confirmation::leaves(&applied.confirmations)),
             created: OUTPUTS.hash(&applied.created),
             output_count,
             state: books.commit(output_count),

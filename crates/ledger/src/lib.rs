@@ -22,6 +22,8 @@ mod payment_builder;
 mod proposal;
 mod receipt;
 mod rules;
+#[cfg(target_arch = "x86_64")]
+mod short_hashes;
 mod signatures;
 mod spent;
 mod state;
