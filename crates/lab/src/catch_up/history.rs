@@ -97,6 +97,8 @@ impl Authors<'_> {
     fn append(&self, store: &mut Store, state: &mut State, body: Body) -> anyhow::Result<()> {
         let (Body { close_time_ms, batches, checked }, sequence) = (body, state.tip().sequence + 1);
         state.check_manifest(self.genesis, &batches).context("too many payments a ledger").context(BadInput)?;
+        // As a node would that took part, and so still has them in its cache.
+        batches.iter().try_for_each(|batch| store.keep_batch(batch))?;
         let manifest = batches.iter().map(Batch::hash).collect();
         let proposal = Proposal::sign(self.validator(sequence), state.tip(), close_time_ms, manifest);
         let (ledger, applied) = state.close(self.genesis, proposal, batches, &checked, |input| store.output(input))?;

@@ -83,4 +83,9 @@ impl File for fs::File {
         // Without a flag to wait it consumes no write error, so the next sync still reports any.
         unsafe { libc::sync_file_range(self.as_raw_fd(), offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE) };
     }
+
+    #[cfg(target_os = "linux")]
+    fn drop_from_cache(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    }
 }

@@ -48,4 +48,7 @@ pub trait File: Send + Sync {
 
     /// A hint that these bytes are final and may as well go to the disk now. It promises nothing.
     fn start_write_back(&self, _offset: u64, _length: u64) {}
+
+    /// A hint that the file is synced and will not be read soon, so that its memory is better used for something else.
+    fn drop_from_cache(&self) {}
 }

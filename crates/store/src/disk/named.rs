@@ -156,6 +156,10 @@ impl Handle {
         }
     }
 
+    pub fn drop_from_cache(&self) {
+        self.file.drop_from_cache();
+    }
+
     pub fn sync(&self) -> Result<(), StorageError> {
         self.file.sync().map_err(|error| explain(self.name, error))
     }

@@ -10,6 +10,8 @@ use crate::{Name, Options};
 
 /// Records gather in memory up to this size, and are then sent on to the disk, so that a sync finds little to do.
 const FLUSH_BYTES: usize = 128 << 10;
+/// The same for fetched history, which comes a hundred times as fast. Longer writes cost the kernel less for each byte.
+const FETCHED_FLUSH_BYTES: usize = 1 << 20;
 /// Write-back stops short of a page that is still filling: appending to it would have to wait for the disk.
 const PAGE_BYTES: u64 = 4096;
 
@@ -26,8 +28,15 @@ pub(crate) struct Writer {
     unsynced: bool,
     unsynced_name: bool,
     /// Finished segments that are not yet synced.
-    finished: Vec<Handle>,
+    finished: Vec<Finished>,
     appended_bytes: u64,
+    /// How much of the present segment is fetched history.
+    fetched_bytes: u32,
+}
+
+struct Finished {
+    file: Handle,
+    is_mostly_fetched: bool,
 }
 
 impl Writer {
@@ -45,6 +54,7 @@ impl Writer {
             unsynced_name: false,
             finished: Vec::new(),
             appended_bytes: 0,
+            fetched_bytes: 0,
         }
     }
 
@@ -59,31 +69,52 @@ impl Writer {
     }
 
     pub fn append(&mut self, kind: Kind, body: &impl BorshSerialize) -> Result<Place, StorageError> {
-        let start = self.end();
-        frame::encode(&self.salt, start, kind, body, &mut self.buffer);
-        let length = self.end().offset - start.offset;
-        self.appended_bytes += u64::from(length);
-        if self.end().offset >= self.segment_bytes {
-            self.flush_early()?;
-            self.finished.extend(self.segment.take());
-            self.flushed = Position { segment: start.segment + 1, offset: 0 };
-            (self.written_back, self.unsynced) = (0, false);
-        } else if self.buffer.len() >= FLUSH_BYTES {
-            self.flush_early()?;
-        }
-        Ok(Place { start, length })
+        let place = self.buffer_record(kind, body);
+        self.flush_if_past(FLUSH_BYTES)?;
+        Ok(place)
+    }
+
+    /// For a part of a ledger that the others closed without us.
+    pub fn append_fetched(&mut self, kind: Kind, body: &impl BorshSerialize) -> Result<Place, StorageError> {
+        let place = self.buffer_record(kind, body);
+        self.fetched_bytes += place.length;
+        self.flush_if_past(FETCHED_FLUSH_BYTES)?;
+        Ok(place)
     }
 
     pub fn sync(&mut self) -> Result<(), StorageError> {
         self.flush()?;
-        for segment in self.finished.iter().chain(self.segment.iter().filter(|_| self.unsynced)) {
-            segment.sync()?;
-        }
+        let finished = self.finished.iter().map(|finished| &finished.file);
+        finished.chain(self.segment.iter().filter(|_| self.unsynced)).try_for_each(Handle::sync)?;
         if self.unsynced_name {
             self.files.sync_names()?;
         }
-        self.finished.clear();
+        // Gigabytes of old ledgers would push the outputs out of the cache. And memory that was just given back is
+        // much quicker to fill than memory that a virtual machine has yet to get from its host.
+        self.finished.drain(..).filter(|it| it.is_mostly_fetched).for_each(|it| it.file.drop_from_cache());
         (self.unsynced, self.unsynced_name) = (false, false);
+        Ok(())
+    }
+
+    fn buffer_record(&mut self, kind: Kind, body: &impl BorshSerialize) -> Place {
+        let start = self.end();
+        frame::encode(&self.salt, start, kind, body, &mut self.buffer);
+        let length = self.end().offset - start.offset;
+        self.appended_bytes += u64::from(length);
+        Place { start, length }
+    }
+
+    fn flush_if_past(&mut self, buffer_bytes: usize) -> Result<(), StorageError> {
+        let end = self.end();
+        if end.offset >= self.segment_bytes {
+            self.flush_early()?;
+            let is_mostly_fetched = self.fetched_bytes > end.offset / 2;
+            self.finished.extend(self.segment.take().map(|file| Finished { file, is_mostly_fetched }));
+            self.flushed = Position { segment: end.segment + 1, offset: 0 };
+            (self.written_back, self.fetched_bytes, self.unsynced) = (0, 0, false);
+        } else if self.buffer.len() >= buffer_bytes {
+            self.flush_early()?;
+        }
         Ok(())
     }
 

@@ -74,7 +74,7 @@ impl Store {
         for batch in &ledger.batches {
             batches.push(match self.loose.remove(&batch.hash()) {
                 Some(loose) => loose.place,
-                None => self.log.append(Kind::Batch, &(self.tip.sequence, batch))?,
+                None => self.log.append_fetched(Kind::Batch, &(self.tip.sequence, batch))?,
             });
         }
         let (header, proposal, results) = (ledger.header.clone(), ledger.proposal.clone(), ledger.results.clone());
