@@ -2,8 +2,8 @@
 
 use crate::genesis::OUTPUTS;
 use crate::{
-    Batch, Checked, Domain, Genesis, Hash, Header, Ledger, OUTPUT_BYTES, Output, PaymentView, Proposal, Results, State,
-    merkle,
+    Batch, Checked, Domain, Genesis, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results, State,
+    SupplyChange, merkle,
 };
 
 const LEAF: Domain = Domain::new("trellis/merkle-leaf");
@@ -41,11 +41,11 @@ pub struct Applied {
     pub confirmations: Vec<Confirmation>,
 }
 
-/// Replaying a ledger did not lead to its header. The state is unusable afterwards.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("ledger {sequence} does not follow from this node's state")]
-pub struct Diverged {
-    pub sequence: u64,
+/// What a header says of an [`Applied`].
+#[derive(Debug)]
+pub(crate) struct Commitments {
+    confirmed: Hash,
+    created: Hash,
 }
 
 impl State {
@@ -66,45 +66,44 @@ impl State {
         for (position, (payment, checked)) in batches.iter().flat_map(Batch::payments).zip(checked).enumerate() {
             let funding = || if checked.funded { Ok(Ok(())) } else { payment.check_funding(&mut read) };
             if checked.signed && self.judge_with(genesis, payment, proposal.value.close_time_ms, funding)?.is_ok() {
-                self.take(payment, checked.id, &mut applied).expect("the rules allowed this payment");
+                self.take(payment.inputs(), payment.supply_changes()).expect("the rules allowed this payment");
+                let first_output = self.tip.output_count + applied.output_count();
+                applied.confirmations.push(Confirmation { id: checked.id, first_output });
+                applied.created.extend_from_slice(payment.output_bytes());
                 results.set_applied(position);
             }
         }
-        self.advance(&proposal, &batches, &results, &applied);
+        self.advance(&proposal, &batches, &results, &applied, applied.commitments());
         Ok((Ledger { header: self.tip.clone(), proposal, batches, results }, applied))
     }
 
-    /// Applies a ledger whose header is already trusted and whose body matches it. Its results say which payments
-    /// count, so this needs neither signatures nor the outputs being spent.
-    pub fn replay(&mut self, ledger: &Ledger) -> Result<Applied, Diverged> {
-        let diverged = Diverged { sequence: ledger.header.sequence };
-        let mut applied = Applied::with_room_for(ledger.batches.iter().map(Batch::payment_count).sum());
-        let payments: Vec<_> = ledger.payments().filter_map(|(payment, applied)| applied.then_some(payment)).collect();
-        for (payment, id) in payments.iter().zip(PaymentView::ids(&self.network, payments.iter().copied())) {
-            self.take(*payment, id, &mut applied).ok_or(diverged.clone())?;
-        }
-        self.advance(&ledger.proposal, &ledger.batches, &ledger.results, &applied);
-        if self.tip == ledger.header { Ok(applied) } else { Err(diverged) }
-    }
-
     /// Moves the money. Even when replaying, it refuses to spend an output twice.
-    fn take(&mut self, payment: PaymentView, id: Hash, applied: &mut Applied) -> Option<()> {
-        for input in payment.inputs() {
+    pub(crate) fn take(
+        &mut self,
+        inputs: impl IntoIterator<Item = u64>,
+        supply_changes: impl IntoIterator<Item = SupplyChange>,
+    ) -> Option<()> {
+        for input in inputs {
             if input >= self.tip.output_count || self.books.spent.is_spent(input) {
                 return None;
             }
             self.books.spent.spend(input);
         }
-        for change in payment.supply_changes() {
+        for change in supply_changes {
             let supply = self.books.supply.get_mut(usize::from(change.asset))?;
             *supply = supply.checked_add(change.issued)?.checked_sub(change.redeemed)?;
         }
-        applied.confirmations.push(Confirmation { id, first_output: self.tip.output_count + applied.output_count() });
-        applied.created.extend_from_slice(payment.output_bytes());
         Some(())
     }
 
-    fn advance(&mut self, proposal: &Proposal, batches: &[Batch], results: &Results, applied: &Applied) {
+    pub(crate) fn advance(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        results: &Results,
+        applied: &Applied,
+        Commitments { confirmed, created }: Commitments,
+    ) {
         let books = &mut self.books;
         books.lanes.extend(batches.iter().map(|batch| (batch.lane(), batch.number())));
         books.governance.apply(&self.network, self.tip.sequence + 1, proposal.value.close_time_ms, batches);
@@ -116,8 +115,8 @@ impl State {
             close_time_ms: proposal.value.close_time_ms,
             results: results.hash(),
             confirmed_count: applied.confirmations.len() as u32,
-            confirmed: merkle::root(Confirmation::leaves(&applied.confirmations)),
-            created: OUTPUTS.hash(&applied.created),
+            confirmed,
+            created,
             output_count,
             state: books.commit(output_count),
             trust_map: books.governance.roster().hash(),
@@ -132,6 +131,11 @@ impl Applied {
             created: Vec::with_capacity(payments * 5 / 2 * OUTPUT_BYTES),
             confirmations: Vec::with_capacity(payments),
         }
+    }
+
+    pub(crate) fn commitments(&self) -> Commitments {
+        let confirmed = merkle::root(Confirmation::leaves(&self.confirmations));
+        Commitments { confirmed, created: OUTPUTS.hash(&self.created) }
     }
 
     pub fn output_count(&self) -> u64 {

@@ -21,6 +21,7 @@ mod payment;
 mod payment_builder;
 mod proposal;
 mod receipt;
+mod replay;
 mod rules;
 #[cfg(target_arch = "x86_64")]
 mod short_hashes;
@@ -30,7 +31,7 @@ mod state;
 pub mod trust;
 
 pub use address::AddressError;
-pub use apply::{Applied, Confirmation, Diverged};
+pub use apply::{Applied, Confirmation};
 pub use batch::{Batch, BatchError, MAX_BATCH_BYTES, MAX_NOTICES};
 pub use genesis::{Asset, Charter, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
 pub use hash::{Domain, Hash};
@@ -43,6 +44,7 @@ pub use payment::{MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed
 pub use payment_builder::PaymentBuilder;
 pub use proposal::{InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, Value};
 pub use receipt::{Receipt, ReceiptError};
+pub use replay::{Diverged, Summary};
 pub use rules::Rejection;
 pub use signatures::{Checked, check_authors, check_batches, check_payments};
 pub use spent::SpentBits;

@@ -25,6 +25,7 @@ pub mod key_file;
 mod links;
 mod logging;
 mod metrics;
+mod preparer;
 mod run;
 mod threads;
 mod turns;

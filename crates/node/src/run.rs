@@ -18,6 +18,7 @@ use crate::inbox::Inbox;
 use crate::inquirer::Inquirer;
 use crate::links::Links;
 use crate::metrics::Metrics;
+use crate::preparer::Preparer;
 use crate::threads::{Priority, Thread};
 use crate::turns::Turns;
 use crate::{
@@ -129,12 +130,13 @@ impl Node {
         let replica = Replica::start(settings, Box::new(store), recovered, clock.now())?;
         let links = Links::start(config, key, Some(replica.state().roster().clone()), hooks, &inbox, &metrics)?;
         let checker = Checker::start(config.network, &history, &inbox)?;
+        let preparer = Preparer::start(config.network)?;
         let inquirer = Inquirer::start(&inbox)?;
         let history_server = HistoryServer::start(history.clone(), links.switchboard.clone())?;
         let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
         let handle = Handle::new(inbox.clone(), viewed, history, metrics.clone(), clock);
         // Binds its port, spawns its tasks on the current runtime, and returns.
         let observer: Box<dyn crate::Observer> = api::start(&config.api, &folder.index(), key.public(), handle)?;
-        Ok(Turns { replica, clock, inbox, links, checker, inquirer, history_server, observer, view, metrics })
+        Ok(Turns { replica, clock, inbox, links, checker, preparer, inquirer, history_server, observer, view, metrics })
     }
 }

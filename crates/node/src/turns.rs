@@ -15,6 +15,7 @@ use crate::inbox::{Entry, Inbox, Item};
 use crate::inquirer::Inquirer;
 use crate::links::Links;
 use crate::metrics::Metrics;
+use crate::preparer::Preparer;
 
 /// A node that is catching up reports its progress this often.
 const PROGRESS_GAP_MS: u64 = 2_000;
@@ -26,6 +27,7 @@ pub(crate) struct Turns {
     pub inbox: Arc<Inbox>,
     pub links: Links,
     pub checker: Checker,
+    pub preparer: Preparer,
     pub inquirer: Inquirer,
     pub history_server: HistoryServer,
     pub observer: Box<dyn Observer>,
@@ -83,6 +85,7 @@ impl Turns {
                 Effect::Send { to, message } => self.links.switchboard.send(to, message),
                 Effect::Check(batch) => self.checker.check(batch),
                 Effect::HurryChecks => self.checker.hurry(),
+                Effect::Prepare(fetched) => self.preparer.prepare(fetched),
                 Effect::Inquire(inquiry) => self.inquirer.inquire(inquiry),
                 Effect::Serve { to, request } => self.history_server.serve(to, request),
                 Effect::Answers(answers) => self.observer.answers(answers),

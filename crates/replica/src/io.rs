@@ -1,11 +1,11 @@
 //! What goes into a replica, and what comes out.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Batch, Checked, Diverged, Hash, Ledger, PublicKey};
 
-use crate::{Answer, Finding, HistoryRequest, Inquiry, Message, StorageError};
+use crate::{Answer, Fetched, Finding, HistoryRequest, Inquiry, Message, StorageError};
 
 /// The time, by two clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,6 +47,8 @@ pub enum Effect {
     Check(Batch),
     /// A ledger is about to need every batch that is still unchecked.
     HurryChecks,
+    /// Call [`Fetched::prepare`] if a core is free. It needs no answer, and may be left undone.
+    Prepare(Weak<Fetched>),
     /// Run this on its desk's own worker, below live work in priority. Each must be answered by an [`Input::Found`].
     Inquire(Inquiry),
     /// Send `to` what [`crate::serve`] gives, below live work in priority.

@@ -38,6 +38,7 @@ mod trust;
 
 pub use answer::{Answer, TryLater};
 pub use clients::{OutputState, Try};
+pub use coming_back::Fetched;
 pub use config::{Config, Tuning};
 pub use envelope::Envelope;
 pub use evidence::Evidence;

@@ -143,6 +143,8 @@ impl World {
                 // A node waits for more to check together, unless it is hurried.
                 self.agenda.add(done_ms + self.dice.one_of([0, 50, 400]), Event::Check(life));
             }
+            // Ledgers that arrive just in time are never offered, so both ways are taken.
+            Effect::Prepare(fetched) => fetched.upgrade().iter().for_each(|it| it.prepare(&self.books.network)),
             Effect::HurryChecks => self.agenda.add(done_ms, Event::Check(life)),
             Effect::Serve { to, request } => self.agenda.add(done_ms, Event::Serve { life, to, request }),
             Effect::Answers(answers) => answers.iter().for_each(|(id, _)| _ = self.running(at).owed.remove(id)),

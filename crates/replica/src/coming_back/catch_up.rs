@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 use std::mem::take;
 
-use trellis_ledger::{Batch, Header, Ledger, PublicKey, Seal};
+use trellis_ledger::{Batch, Header, Ledger, PublicKey, Seal, Summary};
 
 use trellis_quorum::NodeSet;
 
 use super::downloads::Downloads;
 use super::lockstep::Lockstep;
 use crate::history::MAX_HEADERS;
-use crate::{CatchUpStatus, Halt, HistoryReply, HistoryRequest, Message, Now, Replica};
+use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, Message, Now, Replica};
 
 /// Nearer than this, peers still have the bodies in memory, and the open slot finishes by their seals.
 const FAR: u64 = 3;
@@ -25,6 +25,8 @@ const STARVED_MS: u64 = 3_000;
 const FALLBACK_MS: u64 = 60_000;
 /// A turn replays no more than this, so that the node goes on hearing its peers.
 const REPLAY_BYTES_A_TURN: usize = 16 << 20;
+/// Enough for the next turn, and for the time until the one after can offer more.
+const PREPARED_BYTES: usize = 3 * REPLAY_BYTES_A_TURN;
 
 /// A peer that we have asked for headers.
 pub(super) struct Source {
@@ -262,14 +264,16 @@ impl Replica {
 
     fn replay(&mut self, now: Now) -> Result<(), Halt> {
         let mut bytes = 0;
-        while let Some(ledger) = self.catch_up.downloads.take(self.tip() + 1) {
-            bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
-            self.replay_one(now, ledger)?;
+        while let Some(fetched) = self.catch_up.downloads.take(self.tip() + 1) {
+            bytes += fetched.ledger.batches.iter().map(Batch::size).sum::<usize>();
+            self.replay_one(now, fetched.ledger.clone(), fetched.take_summary(&self.network))?;
             if bytes >= REPLAY_BYTES_A_TURN {
                 self.wake_at(now.steady_ms);
                 break;
             }
         }
+        let offers = self.catch_up.downloads.offer(self.tip(), PREPARED_BYTES);
+        self.effects.extend(offers.into_iter().map(Effect::Prepare));
         if !self.catch_up.is_replaying() {
             // These seals may be the only proof of a change of map that a later node will get from us.
             self.save_seals_on(&self.state.tip().clone())?;
@@ -291,7 +295,8 @@ impl Replica {
             && ledger.header.parent == self.state.tip().hash()
         {
             bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
-            self.replay_one(now, ledger)?;
+            let summary = ledger.summary(&self.network);
+            self.replay_one(now, ledger, summary)?;
         }
         if self.tip() > began {
             self.wake_at(now.steady_ms);
@@ -300,8 +305,8 @@ impl Replica {
         Ok(())
     }
 
-    fn replay_one(&mut self, now: Now, ledger: Ledger) -> Result<(), Halt> {
-        let applied = self.state.replay(&ledger)?;
+    fn replay_one(&mut self, now: Now, ledger: Ledger, summary: Summary) -> Result<(), Halt> {
+        let applied = self.state.replay_with(&ledger, summary)?;
         self.counters.ledgers_fetched += 1;
         self.append(now, ledger, applied, None)
     }

@@ -1,9 +1,11 @@
 //! Fetching the bodies of proved headers. Each is checked alone against its header, so a bad one names its sender.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 
 use trellis_ledger::{Batch, Header, Ledger, PublicKey};
 
+use super::Fetched;
 use super::sources::{REST_MS, Sources};
 use crate::dice::Dice;
 use crate::history::MAX_LEDGERS;
@@ -39,7 +41,9 @@ impl Request {
 pub(super) struct Downloads {
     /// By their first sequence.
     asked: BTreeMap<u64, Request>,
-    ready: BTreeMap<u64, Ledger>,
+    ready: BTreeMap<u64, Arc<Fetched>>,
+    /// Those up to this one have been offered for preparing.
+    offered: u64,
 }
 
 impl Downloads {
@@ -56,7 +60,7 @@ impl Downloads {
             sources.timed_out(now, late.peer);
         }
         // Guesses leave out the payments that a ledger passed over, so what has really come is bounded too.
-        let held_bytes: usize = self.ready.values().flat_map(|ledger| &ledger.batches).map(Batch::size).sum();
+        let held_bytes: usize = self.ready.values().flat_map(|fetched| &fetched.ledger.batches).map(Batch::size).sum();
         let most_spans = if held_bytes as u64 >= WINDOW_BYTES { 1 } else { WINDOW_REQUESTS };
         let (mut requests, mut window_bytes, mut spans, mut index) = (Vec::new(), 0, 0, 0);
         while let Some(first) = proved.get(index).filter(|_| window_bytes < WINDOW_BYTES && spans < most_spans) {
@@ -113,7 +117,8 @@ impl Downloads {
                 self.forget_requests_to(&from);
                 return sources.pass_over(now, from, "it sent a ledger that its seals do not prove");
             }
-            useful |= self.ready.insert(sequence, ledger).is_none();
+            useful |= !self.ready.contains_key(&sequence);
+            self.ready.entry(sequence).or_insert_with(|| Arc::new(Fetched::new(ledger)));
             self.asked.remove(&sequence);
         }
         if let Some(sent_ms) = sent_ms.filter(|_| useful) {
@@ -123,7 +128,19 @@ impl Downloads {
     }
 
     pub fn ready(&self, sequence: u64) -> Option<&Ledger> {
-        self.ready.get(&sequence)
+        self.ready.get(&sequence).map(|fetched| &fetched.ledger)
+    }
+
+    /// Those that come next after `tip`, up to about so many bytes, and were not offered before.
+    pub fn offer(&mut self, tip: u64, mut bytes: usize) -> Vec<Weak<Fetched>> {
+        let mut offers = Vec::new();
+        for sequence in tip + 1.. {
+            let Some(fetched) = self.ready.get(&sequence).filter(|_| bytes > 0) else { break };
+            bytes = bytes.saturating_sub(fetched.ledger.batches.iter().map(Batch::size).sum());
+            offers.extend((sequence > self.offered).then(|| Arc::downgrade(fetched)));
+            self.offered = self.offered.max(sequence);
+        }
+        offers
     }
 
     /// The tip has reached this ledger, perhaps by another way.
@@ -134,7 +151,7 @@ impl Downloads {
         }
     }
 
-    pub fn take(&mut self, sequence: u64) -> Option<Ledger> {
+    pub fn take(&mut self, sequence: u64) -> Option<Arc<Fetched>> {
         self.ready.remove(&sequence)
     }
 

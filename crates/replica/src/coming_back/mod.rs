@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod downloads;
+mod fetched;
 mod handshake;
 mod lockstep;
 mod memory;
@@ -10,6 +11,7 @@ mod repair;
 mod sources;
 
 pub(crate) use catch_up::CatchUp;
+pub use fetched::Fetched;
 pub(crate) use handshake::Handshake;
 pub(crate) use memory::Memory;
 pub(crate) use repair::Repair;

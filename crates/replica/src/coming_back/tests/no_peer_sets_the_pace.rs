@@ -69,7 +69,7 @@ fn fetch(odd_ms: u64, alter: impl Fn(&mut Ledger)) -> (u64, BTreeSet<PublicKey>)
         }
         named.extend(sources.passed_over(now).map(|(peer, _)| *peer));
         while let Some(taken) = proved.front().and_then(|next| downloads.take(next.sequence)) {
-            assert_eq!(Some(taken), proved.pop_front().map(|header| ledger(header.sequence)));
+            assert_eq!(Some(taken.ledger.clone()), proved.pop_front().map(|header| ledger(header.sequence)));
         }
     }
     (now.steady_ms, named)
