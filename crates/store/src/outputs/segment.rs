@@ -31,7 +31,7 @@ pub(super) fn pack(start: u64, outputs: &[(u64, Output)]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(outputs.len() * (ENTRY_BYTES + 1));
     for (number, output) in outputs {
         bytes.extend(position(*number));
-        record::encode(*number, &output.to_bytes(), &mut bytes);
+        record::encode_one(*number, &output.to_bytes(), &mut bytes);
     }
     bytes.extend(outputs.iter().step_by(BLOCK_ENTRIES).flat_map(|(number, _)| position(*number)));
     bytes
