@@ -15,13 +15,17 @@ use crate::{HistoryRequest, Now};
 /// A header does not give its body's size, so that is guessed from how many payments it confirmed.
 const BYTES_A_PAYMENT: u64 = 220;
 const REQUEST_BYTES: u64 = 1 << 20;
-/// How far past the tip bodies are asked for or held.
+/// How far past the tip bodies are asked for or held, with one request at each peer. At full size that is 60 ledgers a
+/// second from another continent, half of what two cores replay. So all three double while answers come promptly.
 const WINDOW_BYTES: u64 = 96 << 20;
 const WINDOW_REQUESTS: usize = 24;
+/// A slower answer may have queued on our own link, where more requests would only run out of time.
+const PROMPT_MS: u64 = 500;
+/// The window is wide while prompt answers lead slow ones by this many. The lead counts up to twice that.
+const PROMPT_LEAD: usize = 4;
 /// Ledgers apply in order, so one peer that dawdles within its time would set the pace for all. It is late already
-/// after this long, if this many requests that were sent after its own have been answered.
-const DAWDLE_MS: u64 = 750;
-const DAWDLE_OVERTAKERS: usize = WINDOW_REQUESTS / 2;
+/// after so many milliseconds, if so many requests that were sent after its own have been answered.
+const DAWDLING: [(u64, usize); 2] = [(750, WINDOW_REQUESTS / 2), (PROMPT_MS, WINDOW_REQUESTS)];
 
 struct Request {
     peer: PublicKey,
@@ -33,7 +37,8 @@ struct Request {
 
 impl Request {
     fn late_ms(&self) -> u64 {
-        if self.overtakers >= DAWDLE_OVERTAKERS { self.until_ms.min(self.sent_ms + DAWDLE_MS) } else { self.until_ms }
+        let overtaken = DAWDLING.iter().filter(|(_, overtakers)| self.overtakers >= *overtakers);
+        overtaken.map(|(after_ms, _)| self.sent_ms + after_ms).fold(self.until_ms, u64::min)
     }
 }
 
@@ -44,6 +49,7 @@ pub(super) struct Downloads {
     ready: BTreeMap<u64, Arc<Fetched>>,
     /// Those up to this one have been offered for preparing.
     offered: u64,
+    prompt_lead: usize,
 }
 
 impl Downloads {
@@ -58,16 +64,21 @@ impl Downloads {
     ) -> Vec<(PublicKey, HistoryRequest)> {
         for (_, late) in self.asked.extract_if(.., |_, request| request.late_ms() <= now.steady_ms) {
             sources.timed_out(now, late.peer);
+            self.prompt_lead = self.prompt_lead.saturating_sub(1);
         }
         // Guesses leave out the payments that a ledger passed over, so what has really come is bounded too.
         let held_bytes: usize = self.ready.values().flat_map(|fetched| &fetched.ledger.batches).map(Batch::size).sum();
-        let most_spans = if held_bytes as u64 >= WINDOW_BYTES { 1 } else { WINDOW_REQUESTS };
+        let width = if self.prompt_lead >= PROMPT_LEAD { 2 } else { 1 };
+        let most_spans = if held_bytes as u64 >= WINDOW_BYTES { 1 } else { width * WINDOW_REQUESTS };
+        let most_bytes = width as u64 * WINDOW_BYTES;
         let (mut requests, mut window_bytes, mut spans, mut index) = (Vec::new(), 0, 0, 0);
-        while let Some(first) = proved.get(index).filter(|_| window_bytes < WINDOW_BYTES && spans < most_spans) {
+        while let Some(first) = proved.get(index).filter(|_| window_bytes < most_bytes && spans < most_spans) {
             let from = first.sequence;
             let (count, bytes) = self.span(proved, index);
             let is_wanted = !self.ready.contains_key(&from) && !self.asked.contains_key(&from);
-            if is_wanted && let Some(peer) = dice.pick(&self.idle(sources.candidates(now, peers, from + count - 1))) {
+            if is_wanted
+                && let Some(peer) = dice.pick(&self.least_busy(sources.candidates(now, peers, from + count - 1), width))
+            {
                 let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, bytes));
                 self.asked.insert(from, Request { peer, count, sent_ms, until_ms, overtakers: 0 });
                 requests.push((peer, HistoryRequest::Ledgers { from, count: count as u32 }));
@@ -93,8 +104,11 @@ impl Downloads {
         (count, bytes)
     }
 
-    fn idle(&self, mut peers: Vec<PublicKey>) -> Vec<PublicKey> {
-        peers.retain(|peer| self.asked.values().all(|request| request.peer != *peer));
+    /// Those of `peers` that have the fewest requests open, if that is below `width`.
+    fn least_busy(&self, mut peers: Vec<PublicKey>, width: usize) -> Vec<PublicKey> {
+        let open = |peer: &PublicKey| self.asked.values().filter(|request| request.peer == *peer).count();
+        let fewest = peers.iter().map(open).min().filter(|fewest| *fewest < width);
+        peers.retain(|peer| Some(open(peer)) == fewest);
         peers
     }
 
@@ -107,7 +121,8 @@ impl Downloads {
         sources: &mut Sources,
     ) {
         let Some(first) = proved.front().map(|header| header.sequence) else { return };
-        let sent_ms = self.asked.values().find(|request| request.peer == from).map(|request| request.sent_ms);
+        // A peer answers in the order in which it was asked.
+        let sent_ms = self.asked.values().filter(|request| request.peer == from).map(|request| request.sent_ms).min();
         // A late answer is as good as any, but nobody can make us hold more than we asked for.
         let wanted_below = self.asked.last_key_value().map_or(first, |(from, request)| from + request.count);
         let mut useful = false;
@@ -123,6 +138,10 @@ impl Downloads {
         }
         if let Some(sent_ms) = sent_ms.filter(|_| useful) {
             sources.answered();
+            self.prompt_lead = match now.steady_ms.saturating_sub(sent_ms) {
+                ..=PROMPT_MS => (self.prompt_lead + 1).min(2 * PROMPT_LEAD),
+                _ => self.prompt_lead.saturating_sub(1),
+            };
             self.asked.values_mut().filter(|other| other.sent_ms <= sent_ms).for_each(|other| other.overtakers += 1);
         }
     }

@@ -93,3 +93,27 @@ fn one_that_was_slow_once_is_soon_asked_again() {
     let is_asked_at = |steady_ms| sources.candidates(Now { steady_ms, wall_ms: 0 }, &peers, 0).contains(&ODD_ONE);
     assert!(!is_asked_at(900) && is_asked_at(1_000));
 }
+
+#[test]
+fn distance_does_not_hold_us_to_one_ledger_a_peer() {
+    let (took_ms, _) = fetch(PROMPT_MS, |_| ());
+    assert!(took_ms < LEDGERS / 13 * PROMPT_MS * 2 / 3, "{took_ms} ms");
+}
+
+#[test]
+fn a_slow_link_of_our_own_is_not_given_more_to_carry() {
+    const CARRYING_MS: u64 = 150;
+    let (peers, mut dice) = (thirteen_peers(), Dice::new([0; 32]));
+    let (mut downloads, mut sources) = (Downloads::default(), Sources::default());
+    let mut proved: VecDeque<Header> = (1..=LEDGERS).map(|sequence| ledger(sequence).header).collect();
+    let (mut now, mut on_the_link) = (Now::default(), VecDeque::new());
+    while !proved.is_empty() {
+        on_the_link.extend(downloads.requests(now, &proved, &peers, &mut sources, &mut dice));
+        // The last of the first thirteen looks like a dawdler, so its ledger is asked for twice.
+        assert!(on_the_link.len() <= 13 + 1, "{} requests at {} ms", on_the_link.len(), now.steady_ms);
+        let Some((peer, HistoryRequest::Ledgers { from, .. })) = on_the_link.pop_front() else { panic!("idle") };
+        now.steady_ms += CARRYING_MS;
+        downloads.receive(now, peer, vec![ledger(from)], &proved, &mut sources);
+        while proved.pop_front_if(|next| downloads.take(next.sequence).is_some()).is_some() {}
+    }
+}
