@@ -77,7 +77,8 @@ impl Downloads {
             let (count, bytes) = self.span(proved, index);
             let is_wanted = !self.ready.contains_key(&from) && !self.asked.contains_key(&from);
             if is_wanted
-                && let Some(peer) = dice.pick(&self.least_busy(sources.candidates(now, peers, from + count - 1), width))
+                && let Some(peer) =
+                    sources.quickest(now, &self.free(sources.candidates(now, peers, from + count - 1), width), dice)
             {
                 let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, bytes));
                 self.asked.insert(from, Request { peer, count, sent_ms, until_ms, overtakers: 0 });
@@ -104,12 +105,10 @@ impl Downloads {
         (count, bytes)
     }
 
-    /// Those of `peers` that have the fewest requests open, if that is below `width`.
-    fn least_busy(&self, mut peers: Vec<PublicKey>, width: usize) -> Vec<PublicKey> {
-        let open = |peer: &PublicKey| self.asked.values().filter(|request| request.peer == *peer).count();
-        let fewest = peers.iter().map(open).min().filter(|fewest| *fewest < width);
-        peers.retain(|peer| Some(open(peer)) == fewest);
-        peers
+    /// Those of `peers` that have fewer than `width` requests open, and how many they have.
+    fn free(&self, peers: Vec<PublicKey>, width: usize) -> Vec<(PublicKey, usize)> {
+        let open = |peer: PublicKey| self.asked.values().filter(|request| request.peer == peer).count();
+        peers.into_iter().map(|peer| (peer, open(peer))).filter(|(_, open)| *open < width).collect()
     }
 
     pub fn receive(
@@ -122,7 +121,11 @@ impl Downloads {
     ) {
         let Some(first) = proved.front().map(|header| header.sequence) else { return };
         // A peer answers in the order in which it was asked.
-        let sent_ms = self.asked.values().filter(|request| request.peer == from).map(|request| request.sent_ms).min();
+        let open = self.asked.iter().filter(|(_, request)| request.peer == from);
+        let sent_ms = open.clone().map(|(_, request)| request.sent_ms).min();
+        let is_whole = { open }.any(|(first, request)| {
+            ledgers.iter().map(|ledger| ledger.header.sequence).eq(*first..first + request.count)
+        });
         // A late answer is as good as any, but nobody can make us hold more than we asked for.
         let wanted_below = self.asked.last_key_value().map_or(first, |(from, request)| from + request.count);
         let mut useful = false;
@@ -137,8 +140,9 @@ impl Downloads {
             self.asked.remove(&sequence);
         }
         if let Some(sent_ms) = sent_ms.filter(|_| useful) {
-            sources.answered();
-            self.prompt_lead = match now.steady_ms.saturating_sub(sent_ms) {
+            let took_ms = now.steady_ms.saturating_sub(sent_ms);
+            sources.answered(now, from, is_whole.then_some(took_ms));
+            self.prompt_lead = match took_ms {
                 ..=PROMPT_MS => (self.prompt_lead + 1).min(2 * PROMPT_LEAD),
                 _ => self.prompt_lead.saturating_sub(1),
             };

@@ -22,6 +22,7 @@ const LEDGER_WEIGHT: usize = 12;
 
 struct Request {
     peer: PublicKey,
+    sent_ms: u64,
     until_ms: u64,
 }
 
@@ -104,10 +105,12 @@ impl Replica {
             Missing::Chunk(_) => (0, CHUNK_BYTES * MOST_ASKED_OF_ONE as u64),
             Missing::Ledger { sequence, .. } => (sequence, self.genesis.charter.max_ledger_bytes),
         };
-        let mut free = self.sources.candidates(now, &self.peers, sequence);
-        free.retain(|peer| self.repair.load(|request| request.peer == *peer) < MOST_ASKED_OF_ONE);
-        let Some(peer) = self.dice.pick(&free) else { return false };
-        self.repair.asked.insert(piece, Request { peer, until_ms: self.sources.deadline_ms(now, bytes) });
+        let candidates = self.sources.candidates(now, &self.peers, sequence).into_iter();
+        let loads = candidates.map(|peer| (peer, self.repair.load(|request| request.peer == peer)));
+        let free: Vec<_> = loads.filter(|(_, load)| *load < MOST_ASKED_OF_ONE).collect();
+        let Some(peer) = self.sources.quickest(now, &free, &mut self.dice) else { return false };
+        let (sent_ms, until_ms) = (now.steady_ms, self.sources.deadline_ms(now, bytes));
+        self.repair.asked.insert(piece, Request { peer, sent_ms, until_ms });
         self.send(peer, Message::HistoryRequest(request_for(piece)));
         true
     }
@@ -137,8 +140,9 @@ impl Replica {
 
     fn judge_piece(&mut self, now: Now, from: PublicKey, piece: Missing, is_sound: bool) -> bool {
         if is_sound {
+            let request = self.repair.asked.get(&piece).filter(|request| request.peer == from);
+            self.sources.answered(now, from, request.map(|request| now.steady_ms.saturating_sub(request.sent_ms)));
             self.repair.got(piece);
-            self.sources.answered();
         } else {
             self.repair.forget_requests_to(&from);
             self.sources.pass_over(now, from, "it sent a piece of history that differs from its hash");

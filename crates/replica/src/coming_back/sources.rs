@@ -1,10 +1,14 @@
 //! Which peers to ask for history. One that has failed us is named, and passed over for a while.
+//!
+//! Those that have just answered are asked again, the quickest first. TCP needs several round trips to open a
+//! connection's window, so from another continent the first ledger takes seconds, and those after it a fraction of one.
 
 use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 
 use crate::Now;
+use crate::dice::Dice;
 use crate::peers::Peers;
 
 /// A peer gets this long, and a second for every so many bytes.
@@ -16,6 +20,10 @@ const PASS_OVER_MS: u64 = 30_000;
 /// this long, and each time that follows within [`PASS_OVER_MS`] four times as long as the last.
 const FIRST_SLOW_MS: u64 = 1_000;
 pub(super) const REST_MS: u64 = 500;
+/// After this long an answer says nothing more about its connection.
+const WARM_MS: u64 = 5_000;
+/// All who are this quick share the work, so that it does not fall on our two or three nearest neighbours.
+const QUICK_ENOUGH_MS: u64 = 300;
 
 struct Absence {
     since_ms: u64,
@@ -24,8 +32,15 @@ struct Absence {
     why: Option<&'static str>,
 }
 
+struct Answer {
+    at_ms: u64,
+    took_ms: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Sources {
+    /// Each peer's last answer, unless it has disappointed us since.
+    warm: BTreeMap<PublicKey, Answer>,
     absent: BTreeMap<PublicKey, Absence>,
     /// When each peer was last slow, and how long it was passed over for that.
     slow: BTreeMap<PublicKey, (u64, u64)>,
@@ -53,8 +68,22 @@ impl Sources {
         now.steady_ms + (TIMEOUT_MS + bytes * 1_000 / BYTES_A_SECOND) * (4 + self.timeouts) / 4
     }
 
-    pub fn answered(&mut self) {
+    /// Whom to ask of `free`, each given with the number of our requests that it has open.
+    pub fn quickest(&self, now: Now, free: &[(PublicKey, usize)], dice: &mut Dice) -> Option<PublicKey> {
+        let rank = |(peer, open): &(PublicKey, usize)| {
+            let last = self.warm.get(peer).filter(|answer| now.steady_ms < answer.at_ms + WARM_MS);
+            (last.map_or(u64::MAX, |answer| QUICK_ENOUGH_MS.max(answer.took_ms * (*open as u64 + 1))), *open)
+        };
+        let best = free.iter().map(rank).min()?;
+        dice.pick(&free.iter().filter(|it| rank(it) == best).map(|(peer, _)| *peer).collect::<Vec<_>>())
+    }
+
+    /// `took_ms` is `None` if the answer was late or only a part. Otherwise one who sent a little at a time, and
+    /// quickly, would be asked for all the rest.
+    pub fn answered(&mut self, now: Now, peer: PublicKey, took_ms: Option<u64>) {
         self.timeouts = self.timeouts.saturating_sub(1);
+        self.warm.retain(|other, answer| *other != peer && now.steady_ms < answer.at_ms + WARM_MS);
+        self.warm.extend(took_ms.map(|took_ms| (peer, Answer { at_ms: now.steady_ms, took_ms })));
     }
 
     pub fn timed_out(&mut self, now: Now, peer: PublicKey) {
@@ -74,6 +103,7 @@ impl Sources {
     }
 
     fn keep_away(&mut self, now: Now, peer: PublicKey, for_ms: u64, why: &'static str) {
+        self.warm.remove(&peer);
         self.absent.retain(|_, absence| absence.until_ms > now.steady_ms);
         let until_ms = self.absent.get(&peer).map_or(0, |before| before.until_ms).max(now.steady_ms + for_ms);
         let absence = Absence { since_ms: now.steady_ms, until_ms, why: Some(why) };
@@ -84,6 +114,7 @@ impl Sources {
 
     /// Leaves a peer alone for a moment, and holds nothing against it.
     pub fn rest(&mut self, now: Now, peer: PublicKey) {
+        self.warm.remove(&peer);
         self.absent.retain(|_, absence| absence.until_ms > now.steady_ms);
         self.absent.entry(peer).or_insert(Absence {
             since_ms: now.steady_ms,

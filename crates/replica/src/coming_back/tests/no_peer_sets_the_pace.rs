@@ -1,4 +1,4 @@
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use trellis_ledger::trust::{NetworkFile, Roster};
 use trellis_ledger::{Hash, Header, Ledger, Proposal, PublicKey, Results, SecretKey};
@@ -37,11 +37,15 @@ fn ledger(sequence: u64) -> Ledger {
 }
 
 fn thirteen_peers() -> Peers {
+    so_many_peers(13)
+}
+
+fn so_many_peers(count: u8) -> Peers {
     let network =
         NetworkFile::parse("[charter]\n[[firm]]\nname = 'a'\nvalidators = 1\ntrusts = ['a']\nneed = 1").unwrap();
     let map = network.to_map(|name| SecretKey::from_seed([name.len() as u8; 32]), |_| "127.0.0.1:1".into());
     let (roster, mut peers) = (Roster::new(map.unwrap()), Peers::default());
-    for key in (0..13).map(|number| PublicKey([number; 32])) {
+    for key in (0..count).map(|number| PublicKey([number; 32])) {
         peers.link_up(Now::default(), key, &roster);
         peers.reached(&key, LEDGERS);
     }
@@ -116,4 +120,52 @@ fn a_slow_link_of_our_own_is_not_given_more_to_carry() {
         downloads.receive(now, peer, vec![ledger(from)], &proved, &mut sources);
         while proved.pop_front_if(|next| downloads.take(next.sequence).is_some()).is_some() {}
     }
+}
+
+/// Round trips are 20 to 320 ms. A connection that has been idle for a second needs eight for a ledger, and else one.
+#[test]
+fn cold_connections_to_many_distant_peers_do_not_set_the_pace() {
+    const REPLAY_MS: u64 = 20;
+    let (peers, mut dice) = (so_many_peers(129), Dice::new([0; 32]));
+    let (mut downloads, mut sources) = (Downloads::default(), Sources::default());
+    let mut proved: VecDeque<Header> = (1..=LEDGERS).map(|sequence| ledger(sequence).header).collect();
+    let (mut now, mut replies, mut busy_until_ms) = (Now::default(), Vec::new(), BTreeMap::new());
+    while !proved.is_empty() {
+        for (peer, request) in downloads.requests(now, &proved, &peers, &mut sources, &mut dice) {
+            let HistoryRequest::Ledgers { from, count: 1 } = request else { panic!("{request:?}") };
+            let round_trip_ms = 20 + 50 * u64::from(peer.0[0] % 7);
+            let last_ms = busy_until_ms.get(&peer).copied().filter(|last_ms| now.steady_ms < last_ms + 1_000);
+            let at_ms = last_ms.map_or(now.steady_ms + 8 * round_trip_ms, |last_ms: u64| {
+                last_ms.max(now.steady_ms + round_trip_ms) + 60
+            });
+            busy_until_ms.insert(peer, at_ms);
+            replies.push((at_ms, peer, from));
+        }
+        now.steady_ms += REPLAY_MS;
+        for (_, peer, from) in replies.extract_if(.., |(at_ms, ..)| *at_ms <= now.steady_ms) {
+            downloads.receive(now, peer, vec![ledger(from)], &proved, &mut sources);
+        }
+        proved.pop_front_if(|next| downloads.take(next.sequence).is_some());
+    }
+    assert!(now.steady_ms < LEDGERS * REPLAY_MS * 5 / 4, "{} ms", now.steady_ms);
+}
+
+#[test]
+fn one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest() {
+    let (peers, mut dice) = (so_many_peers(2), Dice::new([0; 32]));
+    let (mut downloads, mut sources) = (Downloads::default(), Sources::default());
+    let (honest, now) = (PublicKey([1; 32]), Now::default());
+    let small = |sequence| {
+        let mut small = ledger(sequence);
+        small.header.confirmed_count = 1;
+        small
+    };
+    let proved: VecDeque<Header> = (1..=8).map(|sequence| small(sequence).header).collect();
+    sources.answered(now, ODD_ONE, Some(10));
+    sources.answered(now, honest, Some(1_000));
+    let mut ask =
+        |downloads: &mut Downloads, sources: &mut Sources| downloads.requests(now, &proved, &peers, sources, &mut dice);
+    assert_eq!(ask(&mut downloads, &mut sources), [(ODD_ONE, HistoryRequest::Ledgers { from: 1, count: 8 })]);
+    downloads.receive(now, ODD_ONE, vec![small(1)], &proved, &mut sources);
+    assert_eq!(ask(&mut downloads, &mut sources), [(honest, HistoryRequest::Ledgers { from: 2, count: 7 })]);
 }
