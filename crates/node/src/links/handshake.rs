@@ -55,14 +55,14 @@ impl LinkError {
 struct Hello {
     network: Hash,
     /// The same on the three connections of one link.
-    session: u64,
+    link_id: u64,
     channel: u8,
     welcome: bool,
 }
 
 pub(super) struct Connection {
     pub peer: PublicKey,
-    pub session: u64,
+    pub link_id: u64,
     pub channel: Channel,
     pub stream: Stream,
 }
@@ -80,7 +80,7 @@ impl Handshaker {
         Ok(Handshaker { network, me: key.public(), connector, acceptor })
     }
 
-    pub async fn dial(&self, address: &str, session: u64, channel: Channel) -> Result<Connection, LinkError> {
+    pub async fn dial(&self, address: &str, link_id: u64, channel: Channel) -> Result<Connection, LinkError> {
         let socket = TcpStream::connect(address).await?;
         let name = socket.peer_addr()?.ip().into();
         let mut stream = Stream::from(self.connector.connect(name, prepare(socket)?).await?);
@@ -88,11 +88,11 @@ impl Handshaker {
         if peer == self.me {
             return Err(LinkError::Itself);
         }
-        say(&mut stream, Hello { network: self.network, session, channel: channel as u8, welcome: true }).await?;
+        say(&mut stream, Hello { network: self.network, link_id, channel: channel as u8, welcome: true }).await?;
         if !self.hear(&mut stream).await?.welcome {
             return Err(LinkError::Unwelcome);
         }
-        Ok(Connection { peer, session, channel, stream })
+        Ok(Connection { peer, link_id, channel, stream })
     }
 
     pub async fn accept(
@@ -104,10 +104,10 @@ impl Handshaker {
         let peer = proven_key(&stream)?;
         // Even a peer that will be refused gets a hello, from which it can tell its operator why.
         let (heard, welcome) = (self.hear(&mut stream).await, is_welcome(&peer));
-        say(&mut stream, Hello { network: self.network, session: 0, channel: 0, welcome }).await?;
-        let Hello { session, channel, .. } = heard?;
+        say(&mut stream, Hello { network: self.network, link_id: 0, channel: 0, welcome }).await?;
+        let Hello { link_id, channel, .. } = heard?;
         let channel = *Channel::ALL.get(usize::from(channel)).ok_or(LinkError::Protocol("an unknown channel"))?;
-        if welcome { Ok(Connection { peer, session, channel, stream }) } else { Err(LinkError::Stranger(peer)) }
+        if welcome { Ok(Connection { peer, link_id, channel, stream }) } else { Err(LinkError::Stranger(peer)) }
     }
 
     async fn hear(&self, stream: &mut Stream) -> Result<Hello, LinkError> {

@@ -114,8 +114,8 @@ impl Keeper {
     }
 
     async fn dial(self: &Arc<Self>, address: &str, is_seed: bool) -> Result<PublicKey, LinkError> {
-        let session = rand::random();
-        let [votes, lanes, history] = Channel::ALL.map(|channel| self.handshaker.dial(address, session, channel));
+        let link_id = rand::random();
+        let [votes, lanes, history] = Channel::ALL.map(|channel| self.handshaker.dial(address, link_id, channel));
         let connections: [Connection; 3] =
             timeout(HANDSHAKE_TIMEOUT, async { tokio::try_join!(votes, lanes, history) }).await??.into();
         let peer = connections[0].peer;

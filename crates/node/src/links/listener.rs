@@ -125,7 +125,7 @@ impl Porch<'_> {
     fn admit(&mut self, connection: Connection) {
         let peer = connection.peer;
         let mut met = self.met.remove(&peer).unwrap_or_default();
-        met.retain(|earlier| earlier.session == connection.session && earlier.channel != connection.channel);
+        met.retain(|earlier| earlier.link_id == connection.link_id && earlier.channel != connection.channel);
         met.push(connection);
         match <[Connection; 3]>::try_from(met) {
             Ok(connections) if self.may_link(peer) => self.keeper.open(connections, Origin::Accepted),

@@ -24,8 +24,8 @@ fn a_member_that_dials_over_and_over_gets_a_few_links() {
     let (address, began) = (free_address(), Instant::now());
     let member = Peer::start(1, &roster(&[(1, &address), (2, NOWHERE)]));
     let (runtime, handshaker) = (tokio::runtime::Runtime::new().unwrap(), Handshaker::new(NETWORK, &key(2)).unwrap());
-    for session in 0..100 {
-        let _held = Channel::ALL.map(|channel| runtime.block_on(handshaker.dial(&address, session, channel)));
+    for link_id in 0..100 {
+        let _held = Channel::ALL.map(|channel| runtime.block_on(handshaker.dial(&address, link_id, channel)));
     }
     let mut inputs = Vec::new();
     member.inbox.take(Instant::now(), &mut inputs);
