@@ -57,8 +57,7 @@ In the second run nobody was passed over.
 
 `small.toml` on 15 machines of two cores and seven for the load, with the lab's link delay, at `b9c37f8`: the latecomer kept its disk, **voted after 45.5 s**
 and was complete after 45.1 s. The others' p99 was 3.67 s both before and meanwhile. Its replica thread was the limit, at 1.8 µs a payment, and
-half of that was in the kernel: those machines took 1.8 s of processor to write a gigabyte. Working out ids on the thread that decodes history
-is the next thing to try.
+half of that was in the kernel: those machines took 1.8 s of processor to write a gigabyte.
 
 Each host makes the history itself, which took up to 340 s. A load host does so again when `host` starts, so choose a start 90 s ahead; with 50 s
 our first attempt lost its load.
@@ -66,5 +65,51 @@ our first attempt lost its load.
 ## At full size on one machine
 
 One run of `meridian.toml` at `99cc234` **failed**: the latecomer voted after 60.0 s, just as the load ended, and the others' p99 went from 3.87 to 5.17 s,
-with 161 refusals. No promise broke. We have not found the cause. All 137 nodes share one disk there, which the latecomer also writes 5.7 GB to, and
-that is our first guess; only separate machines can tell.
+with 161 refusals. No promise broke. Its logs show two slots whose leader missed its turn. The first leader was held up for 1.0 s in one turn, and thirteen
+other nodes for 0.8 to 1.2 s soon after. The latecomer had turns of 2.1 and 2.4 s in the same seconds, and was never the leader. So the machine that they share
+stalled, but the logs cannot say whether on its disk, its memory or its cores. With the same network on separate machines, the others' p99 went from 3.74 to 3.75 s.
+
+## Halving the replay
+
+The replica's thread did nearly everything. Each step below was timed on a latecomer alone on two cores, 480 ledgers and 8 million payments behind thirteen idle
+peers, with the lab's link delay. The machine was busy (load 14 to 56), so one run can differ from the next by a fifth.
+
+| | seconds until it votes | replica's thread, seconds of processor |
+| --- | --- | --- |
+| before | 9.6, 10.2, 10.3 | 7.8 to 8.3 |
+| short hashes sixteen at a time; fetched log in longer writes, and not cached | 8.1, 9.6, 10.5 | 5.8 to 7.4 |
+| ids, outputs and tree on a second thread | 8.3, 10.4 | 4.6, 5.9 |
+| twice as many requests | 5.6, 6.2 | 4.2 |
+| checksums in runs; a dawdler given up on sooner | 6.4, 6.7 | 3.6, 3.8 |
+
+**Short hashes.** An id took about 240 ns, and takes 70 to 100 in the lanes of AVX-512. Closing a live ledger and checking signatures use the same code. The library has
+this only behind an unstable interface, and only for whole blocks. We first wrote plain loops for the compiler to vectorize. One form was not vectorized, and
+made the replay slower (12.0 s); another took 170 to 185 ns an id. So the instructions are spelled out, and a test holds both widths to the library at every length.
+
+**The kernel's share is mostly fresh memory.** Appending a gigabyte in writes of 128 KB took 2.3 s of processor the first time, and 0.56 s later, when the page cache
+could reuse what had just been freed. We take that to be a virtual machine getting pages from its host. With writes of 1 MB, dropped from the cache once
+synced, it took 0.34 s. Direct writes took 0.1 s, but block, and need aligned buffers and a thread. So a segment of the log that was mostly fetched leaves the cache when
+it is finished and synced. Outputs stay, since payments will read them. A node that has just caught up serves that history from its disk.
+
+**The second thread gained nothing at first.** The replica only waited more: one request at each of thirteen distant peers brings about 60 ledgers a second.
+A ledger is prepared by whichever thread gets to it first, so the replica never waits for an answer, and its course does not depend on the other.
+
+**More requests made a dawdler dearer.** In the model it took the fetch from 4.8 to 6.1 s, over the test's limit. Calling a request late after 500 ms, once 24 later
+ones are answered, made that 5.6 s. The price is that up to three honest peers were passed over for a moment in a run, where none had been.
+
+**Checksums.** An output's took 20 ns, and takes 9 when 64 outputs are laid out before the first is read back.
+
+At full size on `small.toml`, `c25ccfd` against `30779be`, by turns, on twelve cores of a busy machine. Every run passed the checker.
+
+| disk | | votes after, s | complete after, s | healthy p99 before / meanwhile, s | most memory, MB |
+| --- | --- | --- | --- | --- | --- |
+| kept | before | 33.2, 30.2, 30.1 | 30.7, 27.8, 28.0 | 3.64 / 3.69, 3.67 / 3.67, 3.65 / **4.65** | 273 to 280 |
+| kept | after | 15.1, 18.1, 12.7 | 12.6, 15.4, 12.0 | 3.65 / 3.65, 3.68 / 3.67, 3.67 / 3.65 | 411 to 473 |
+| empty | before | 31.2 | 30.0 | 3.66 / 3.67 | 277 |
+| empty | after | 22.2 | 22.0 | 3.67 / 3.83 | 473 |
+
+The 4.65 s is one late slot, during which the latecomer too had a turn of 0.9 s. With the disk kept, the replica's thread went from 24 to 29 s of processor to 10 to 13, and
+the whole process from 30 to 36 s to 21 to 26. Memory grew, with the wider window and the prepared ledgers. The largest thing left on the replica's thread is hashing the spent
+bits, of which a full ledger touches nearly every page; only another commitment in the header would change that.
+
+Live batches needed nothing: a node that is eight ledgers behind already drops them unchecked.
