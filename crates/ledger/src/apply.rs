@@ -17,19 +17,10 @@ pub struct Confirmation {
 
 impl Confirmation {
     pub(crate) fn leaf(&self) -> Hash {
-        LEAF.hash(&self.to_bytes())
-    }
-
-    pub(crate) fn leaves(confirmations: &[Confirmation]) -> Vec<Hash> {
-        let leaves: Vec<[u8; 40]> = confirmations.iter().copied().map(Confirmation::to_bytes).collect();
-        LEAF.hash_each(&[], leaves.iter().map(|leaf| &leaf[..]))
-    }
-
-    fn to_bytes(self) -> [u8; 40] {
         let mut bytes = [0; 40];
         bytes[..32].copy_from_slice(&self.id.0);
         bytes[32..].copy_from_slice(&self.first_output.to_le_bytes());
-        bytes
+        LEAF.hash(&bytes)
     }
 }
 
@@ -134,7 +125,7 @@ impl Applied {
     }
 
     pub(crate) fn commitments(&self) -> Commitments {
-        let confirmed = merkle::root(Confirmation::leaves(&self.confirmations));
+        let confirmed = merkle::root(self.confirmations.iter().map(Confirmation::leaf).collect());
         Commitments { confirmed, created: OUTPUTS.hash(&self.created) }
     }
 

@@ -21,11 +21,6 @@ impl Domain {
         Domain(key)
     }
 
-    #[cfg(target_arch = "x86_64")]
-    pub(crate) fn key(&self) -> &[u8; 32] {
-        &self.0
-    }
-
     pub fn hash(&self, bytes: &[u8]) -> Hash {
         Hash(blake3::keyed_hash(&self.0, bytes).into())
     }
@@ -37,16 +32,6 @@ impl Domain {
             hasher.update(part);
         }
         Hash(hasher.finalize().into())
-    }
-
-    /// For each input, the hash of `prefix` followed by it. Short ones cost much less this way than one by one.
-    pub(crate) fn hash_each<'a>(&self, prefix: &[u8], inputs: impl IntoIterator<Item = &'a [u8]>) -> Vec<Hash> {
-        let inputs: Vec<&[u8]> = inputs.into_iter().collect();
-        #[cfg(target_arch = "x86_64")]
-        if let Some(hashes) = crate::short_hashes::hash_each(self, prefix, &inputs) {
-            return hashes;
-        }
-        inputs.iter().map(|input| self.hash_parts(&[prefix, input])).collect()
     }
 
     /// The hash of `item`'s canonical bytes.

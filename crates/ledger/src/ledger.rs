@@ -83,8 +83,6 @@ impl Ledger {
     }
 
     pub fn confirmations(&self, network: &Hash) -> Vec<Confirmation> {
-        let (payments, first_outputs): (Vec<_>, Vec<_>) = self.applied().unzip();
-        let ids = PaymentView::ids(network, payments);
-        ids.into_iter().zip(first_outputs).map(|(id, first_output)| Confirmation { id, first_output }).collect()
+        self.applied().map(|(payment, first_output)| Confirmation { id: payment.id(network), first_output }).collect()
     }
 }

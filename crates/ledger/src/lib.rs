@@ -23,8 +23,6 @@ mod proposal;
 mod receipt;
 mod replay;
 mod rules;
-#[cfg(target_arch = "x86_64")]
-mod short_hashes;
 mod signatures;
 mod spent;
 mod state;

@@ -41,11 +41,7 @@ pub fn follow(leaf: Hash, mut index: usize, mut count: usize, path: &[Hash]) -> 
 }
 
 fn level_above(level: &[Hash]) -> Vec<Hash> {
-    let (pairs, single) = level.as_chunks();
-    let pairs: Vec<[[u8; 32]; 2]> = pairs.iter().map(|[left, right]| [left.0, right.0]).collect();
-    let mut above = NODE.hash_each(&[], pairs.iter().map(|pair| pair.as_flattened()));
-    above.extend(single);
-    above
+    level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| join(&pair[0], right))).collect()
 }
 
 fn join(left: &Hash, right: &Hash) -> Hash {

@@ -80,12 +80,7 @@ impl<'a> PaymentView<'a> {
 
     /// What the signers sign. It leaves the signatures out, so damaging those cannot make a different payment.
     pub fn id(self, network: &Hash) -> Hash {
-        ID.hash_parts(&[&network.0, self.body()])
-    }
-
-    /// The id of each, for much less than one by one.
-    pub fn ids(network: &Hash, payments: impl IntoIterator<Item = PaymentView<'a>>) -> Vec<Hash> {
-        ID.hash_each(&network.0, payments.into_iter().map(PaymentView::body))
+        ID.hash_parts(&[&network.0, &self.bytes[..self.signatures_at()]])
     }
 
     /// The last close time at which a ledger can take the payment.
@@ -136,10 +131,6 @@ impl<'a> PaymentView<'a> {
 
     pub fn to_payment(self) -> Payment {
         Payment(Bytes::copy_from_slice(self.bytes))
-    }
-
-    fn body(self) -> &'a [u8] {
-        &self.bytes[..self.signatures_at()]
     }
 
     fn outputs_at(self) -> usize {

@@ -33,7 +33,7 @@ impl Receipt {
         let confirmations = ledger.confirmations(network);
         let index = confirmations.iter().position(|confirmation| confirmation.id == *id)?;
         let (payment, first_output) = ledger.applied().nth(index)?;
-        let path = merkle::path(Confirmation::leaves(&confirmations), index);
+        let path = merkle::path(confirmations.iter().map(Confirmation::leaf).collect(), index);
         let (payment, header) = (payment.to_payment(), ledger.header.clone());
         Some(Receipt { payment, first_output, index: index as u32, path, header, seals })
     }

@@ -2,7 +2,7 @@
 //! so this needs neither signatures nor the outputs being spent.
 
 use crate::apply::Commitments;
-use crate::{Applied, Confirmation, Hash, Ledger, OUTPUT_BYTES, PaymentView, State, SupplyChange};
+use crate::{Applied, Confirmation, Hash, Ledger, OUTPUT_BYTES, State, SupplyChange};
 
 /// Replaying a ledger did not lead to its header. The state is unusable afterwards.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -29,10 +29,11 @@ impl Ledger {
         let (mut inputs, mut supply_changes) = (Vec::with_capacity(2 * payments.len()), Vec::new());
         let mut applied =
             Applied { created: Vec::with_capacity(created_bytes), confirmations: Vec::with_capacity(payments.len()) };
-        for (payment, id) in payments.iter().zip(PaymentView::ids(network, payments.iter().copied())) {
+        for payment in payments {
             inputs.extend(payment.inputs());
             supply_changes.extend(payment.supply_changes());
-            applied.confirmations.push(Confirmation { id, first_output: first + applied.output_count() });
+            let first_output = first + applied.output_count();
+            applied.confirmations.push(Confirmation { id: payment.id(network), first_output });
             applied.created.extend_from_slice(payment.output_bytes());
         }
         Summary { inputs, supply_changes, commitments: applied.commitments(), applied }

@@ -21,7 +21,7 @@ pub fn check_batches(network: &Hash, batches: &[Batch]) -> Vec<Vec<Checked>> {
 }
 
 pub fn check_payments(network: &Hash, payments: &[PaymentView]) -> Vec<Checked> {
-    let ids = PaymentView::ids(network, payments.iter().copied());
+    let ids: Vec<Hash> = payments.iter().map(|payment| payment.id(network)).collect();
     let mut claims = Vec::with_capacity(payments.len());
     for (payment, id) in payments.iter().zip(&ids) {
         claims.extend(
