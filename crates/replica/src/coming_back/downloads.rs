@@ -24,8 +24,9 @@ const PROMPT_MS: u64 = 500;
 /// The window is wide while prompt answers lead slow ones by this many. The lead counts up to twice that.
 const PROMPT_LEAD: usize = 4;
 /// Ledgers apply in order, so one peer that dawdles within its time would set the pace for all. It is late already
-/// after so many milliseconds, if so many requests that were sent after its own have been answered.
-const DAWDLING: [(u64, usize); 2] = [(750, WINDOW_REQUESTS / 2), (PROMPT_MS, WINDOW_REQUESTS)];
+/// after this long, if this many requests that were sent after its own have been answered.
+const DAWDLING_MS: u64 = 750;
+const OVERTAKERS: usize = WINDOW_REQUESTS / 2;
 
 struct Request {
     peer: PublicKey,
@@ -37,8 +38,7 @@ struct Request {
 
 impl Request {
     fn late_ms(&self) -> u64 {
-        let overtaken = DAWDLING.iter().filter(|(_, overtakers)| self.overtakers >= *overtakers);
-        overtaken.map(|(after_ms, _)| self.sent_ms + after_ms).fold(self.until_ms, u64::min)
+        if self.overtakers >= OVERTAKERS { self.until_ms.min(self.sent_ms + DAWDLING_MS) } else { self.until_ms }
     }
 }
 
