@@ -1,14 +1,32 @@
 //! Hashing, with a key for each purpose so that no two kinds of thing can share a hash.
 
+use std::cmp::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encode;
 use crate::hex_text::hex_text;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Hash(pub [u8; 32]);
 
 hex_text!(Hash, 32, "hash");
+
+/// The order of the bytes. The first eight nearly always settle it, with no call to compare memory.
+impl Ord for Hash {
+    #[inline]
+    fn cmp(&self, other: &Hash) -> Ordering {
+        let first_word = |hash: &Hash| u64::from_be_bytes(hash.0.as_chunks().0[0]);
+        first_word(self).cmp(&first_word(other)).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Hash {
+    #[inline]
+    fn partial_cmp(&self, other: &Hash) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// A purpose: keyed BLAKE3, whose key is the purpose's name padded with zeros.
 #[derive(Clone, Copy)]

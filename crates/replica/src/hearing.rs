@@ -51,6 +51,7 @@ impl Replica {
             Message::Batch(batch) => self.on_batch(now, &from, batch)?,
             Message::Spread(batch) => self.on_spread(now, &from, batch)?,
             Message::LeavingOut => self.on_leaving_out(&from),
+            Message::Rationing(alarm) => self.on_alarm(now, from, alarm),
             Message::Holding { slot, batches } => self.on_holding(&from, slot, batches),
             Message::Equivocated(pair) => self.on_equivocated(&pair),
             Message::WantDirect { until } => self.on_want_direct(from, until),

@@ -47,7 +47,7 @@ pub use io::{Effect, Halt, Input, Now};
 pub use joining::Joining;
 pub use journal::{Journal, JournalEntry, Vote};
 pub use lanes::mark_funded;
-pub use message::{Channel, Message, Undecodable, WIRE_VERSION};
+pub use message::{Alarm, Channel, Message, Undecodable, WIRE_VERSION};
 pub use replica::Replica;
 pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status};
 pub use storage::{History, LOOSE_BATCH_LEDGERS, Missing, Recovered, Storage, StorageError};

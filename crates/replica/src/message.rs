@@ -10,7 +10,7 @@ use crate::lanes::ShortHash;
 use crate::{Envelope, HistoryReply, HistoryRequest, Testimony};
 
 /// Changes whenever the encoding or the meaning of a message does.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 
 /// Messages of one channel never wait behind those of a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -91,6 +91,18 @@ pub enum Message {
     },
     /// Two proposals of one leader for one slot.
     Equivocated(Box<[Value; 2]>),
+    Rationing(Alarm),
+}
+
+/// The sender has just found a rush, or is refusing more than it takes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Alarm {
+    /// The bytes of all lanes that it takes the network to get through in a span.
+    pub pace: u64,
+    /// The bytes that it has refused in about the last span.
+    pub refused: u64,
+    /// Whether first tries alone are more than its ration.
+    pub is_swamped: bool,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -31,7 +31,7 @@ impl Cost {
             // Anyone's are checked against headers that we trust, and we asked for them.
             Message::HistoryReply(_) => 0,
             Message::Batch(_) | Message::Handoff(_) | Message::Ping(_) | Message::HistoryRequest(_) => 1,
-            Message::Spread(_) | Message::WantDirect { .. } | Message::LeavingOut => 1,
+            Message::Spread(_) | Message::WantDirect { .. } | Message::LeavingOut | Message::Rationing(_) => 1,
             Message::Edit(signed) => 1 + signed.approvals.len() as u64,
             Message::Proposal(_) | Message::Testimony(_) | Message::Ask { .. } | Message::Equivocated(_) => 2,
             Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,

@@ -5,7 +5,7 @@ use trellis_lab::network::test_key;
 use trellis_lab::sim::{Broken, Graph, Plan, World};
 use trellis_ledger::trust::TrustSet;
 use trellis_ledger::{Batch, Output, Payment, PaymentBuilder};
-use trellis_replica::{Answer, Message, TryLater};
+use trellis_replica::{Alarm, Answer, Message, TryLater};
 
 use crate::stage::{Scene, play, with_liars};
 
@@ -144,6 +144,25 @@ fn one_slow_validator_of_four_does_not_make_the_others_refuse_more_in_a_rush() {
         // Of 1,200 in 24 s, eight ledgers can take 117 each.
         let refused = clients.send(world, 120, 10, 0)?;
         assert!(refused < 360, "{refused}");
+        Ok(())
+    });
+}
+
+#[test]
+fn word_of_a_rush_takes_a_blocking_set_and_does_not_keep_itself_up() {
+    let mut plan = with_liars(0, Graph::flat(5, 7), &[]);
+    plan.charter.ledger_ms = 3_000;
+    play(plan, |world| {
+        let alarm = Message::Rationing(Alarm { pace: 0, refused: u64::MAX, is_swamped: true });
+        let rationing = |world: &World| (0..7).filter(|it| world.replica(*it).unwrap().is_rationing()).count();
+        world.close_ledgers(2)?;
+        for (sender, expected) in [(4, 0), (5, 0), (6, 4)] {
+            world.forge(sender, &[0, 1, 2, 3], alarm.clone());
+            world.run_for(500)?;
+            assert_eq!(rationing(world), expected);
+        }
+        world.close_ledgers(8)?;
+        assert_eq!(rationing(world), 0);
         Ok(())
     });
 }

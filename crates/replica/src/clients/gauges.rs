@@ -21,6 +21,8 @@ const SURGE_PART: u64 = 2;
 const LEAST_SURGE_PART: u64 = 6;
 /// A slow ledger is put down to a surge for this many spans after it.
 const SURGE_SPANS: u64 = 2;
+/// Checks go this part faster once the API no longer wakes for each request, nor takes on all that comes.
+const RELIEF_PART: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Gauges {
@@ -77,7 +79,7 @@ impl Gauges {
     pub fn rush(&self, charter: &Charter) -> Option<u64> {
         let per_span = |rate| scaled(rate, span_ms(charter), 1_000);
         let checked = self.checks.rate_if_behind().filter(|_| self.against_usual.is_over_limit());
-        let checked = checked.map(|rate| per_span(rate.max(self.against_usual.usual())));
+        let checked = checked.map(|rate| per_span((rate + rate / RELIEF_PART).max(self.against_usual.usual())));
         let overflows = self.against_ceiling.is_over_limit() || self.against_firm_ceiling.is_over_limit();
         checked.or(overflows.then(|| room(charter, charter.max_ledger_bytes)))
     }

@@ -1,9 +1,11 @@
 //! What clients are told. `confirmed`, `rejected` and `expired` are final, so each is said only when it is certain.
 
 mod admission;
+mod alarm;
 mod allowance;
 mod gauges;
 mod intake;
+mod pace;
 mod pending;
 mod recent;
 mod shares;

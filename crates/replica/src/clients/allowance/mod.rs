@@ -4,24 +4,26 @@
 //! sends it elsewhere too, so that ledgers fill with copies. Hence nodes together take on one ledger's worth, and no
 //! more. First tries go ahead of retries, so that once the rush is over, new payments do not queue behind its backlog.
 
+mod entry;
+
 use trellis_ledger::{Charter, Ledger};
 
+use super::alarm::Alarms;
 use super::gauges::Gauges;
+use super::pace::{Aim, Trial};
 use super::shares::{room, scaled, span_ms};
-use crate::{Now, Replica, Try};
+use crate::{Alarm, Now, Replica, Try};
 
 /// The pace never falls below this part of the ceiling, since a stalling disk is no faster for less work.
 const SLOWEST_PACE_PART: u64 = 10;
-/// The pace rises while decided ledgers finish with ease, and falls only when they take too long. A pace that swings
-/// makes some payments wait out their clients' patience.
-const EASY_FINISH_MS: u64 = 800;
-const LONGEST_FINISH_MS: u64 = 1_000;
-/// A pace has been tried if ledgers took all but this part of it.
-const UNUSED_PART: u64 = 6;
-/// Where ledgers take this long to finish, processors are the limit, and a payment taken on this close to a proposal
-/// would hold up its ledger, or miss it.
+/// We wait no longer than this for others to finish a ledger.
+const STRAGGLERS_MS: u64 = 1_000;
+/// Where ledgers take this long to finish, or the pace is below the ceiling, processors are the limit.
 const SLOW_FINISH_MS: u64 = 400;
-const LAST_ENTRY_MS: u64 = 400;
+/// This part of what a lane refused counts as if it had used it. Many of those payments came more than once.
+const REFUSED_PART: u64 = 2;
+/// Proposals that are a span apart may be due closer than that, by this part of it.
+const UNEVEN_PART: u64 = 4;
 /// Held back from the first ration of a rush, in which each node overrates its own lane: it sees those batches first.
 const ONSET_PART: u64 = 8;
 /// This long before a proposal, room that lanes have left unused is shared out again, if it is this part of the whole.
@@ -39,6 +41,7 @@ const FIRST_TRIES_MS: u64 = 1_000;
 #[derive(Default)]
 pub(crate) struct Allowance {
     pub(super) gauges: Gauges,
+    pub(super) alarms: Alarms,
     rush: Option<Rush>,
     /// Since when the open slot has needed nothing from the network.
     decided_ms: Option<u64>,
@@ -52,6 +55,12 @@ pub(crate) struct Allowance {
     refused: (u64, u64),
     /// Bytes of first tries that were taken on since the last ledger closed.
     first_tries_taken: u64,
+    /// Bytes that were taken on since the open slot was decided.
+    taken_early: u64,
+    /// Bytes that were refused since peers could last have been told, at this time.
+    unreported: (u64, u64),
+    /// How long the last ledger took to finish.
+    last_finish_ms: u64,
 }
 
 struct Rush {
@@ -59,8 +68,8 @@ struct Rush {
     pace: u64,
     ration: u64,
     is_slow: bool,
-    /// Whether the pace was just set or lowered. The next ledger still suffers from what came before, so its being slow
-    /// says nothing against the pace.
+    /// Whether the pace was just set. The next ledger still suffers from what came before, so its being slow says
+    /// nothing against the pace.
     is_new: bool,
     /// When the ration was last drawn up.
     drawn_ms: u64,
@@ -82,6 +91,7 @@ impl Allowance {
     }
 
     pub(super) fn note_taken(&mut self, which: Try, bytes: u64) {
+        self.taken_early += bytes;
         if which == Try::First {
             self.first_tries += bytes;
             self.first_tries_taken += bytes;
@@ -90,6 +100,7 @@ impl Allowance {
 
     pub(super) fn note_refused(&mut self, now: Now, which: Try, bytes: u64, charter: &Charter) {
         self.first_tries += if which == Try::First { bytes } else { 0 };
+        self.unreported.0 += bytes;
         let (before, since_ms) = self.refused;
         let is_recent = now.steady_ms < since_ms + span_ms(charter);
         self.refused = if is_recent { (before + bytes, since_ms) } else { (bytes, now.steady_ms) };
@@ -101,8 +112,8 @@ impl Allowance {
 
 impl Replica {
     pub(crate) fn step_allowance(&mut self, now: Now) {
-        if self.holds_decided_body() {
-            self.allowance.decided_ms.get_or_insert(now.steady_ms);
+        if self.allowance.decided_ms.is_none() && self.holds_decided_body() {
+            (self.allowance.decided_ms, self.allowance.taken_early) = (Some(now.steady_ms), 0);
         }
         if let Some(over_ms) = self.read_gauges(now) {
             let Allowance { first_tries, first_try_rate, .. } = &mut self.allowance;
@@ -110,12 +121,30 @@ impl Replica {
             *first_try_rate = scaled(bytes, 1_000, FIRST_TRIES_MS + over_ms);
             if let (None, Some(pace)) = (&self.allowance.rush, self.allowance.gauges.rush(&self.genesis.charter)) {
                 self.begin_rush(now, pace);
+                self.raise_alarm(now, Alarm { pace, refused: 0, is_swamped: false });
             }
         }
         if let Some(finish_ms) = self.take_finish(now) {
             self.draw_ration(now, finish_ms);
         }
         self.share_leftovers(now);
+        self.report_refusals(now);
+    }
+
+    /// When a proposal is due, so that all nodes have heard the same by the time that they draw up their rations.
+    fn report_refusals(&mut self, now: Now) {
+        let Some(Rush { pace, ration, .. }) = self.allowance.rush else { return };
+        let (span_ms, due_ms) = (span_ms(&self.genesis.charter), self.open.due_ms);
+        let (refused, since_ms) = self.allowance.unreported;
+        if due_ms < since_ms + span_ms - span_ms / UNEVEN_PART || !self.is_due(now, due_ms) {
+            return;
+        }
+        self.allowance.unreported = (0, due_ms);
+        // Not for as long as we ration, or nodes would keep each other at it for ever.
+        if refused > ration {
+            let is_swamped = scaled(self.allowance.first_try_rate, span_ms, 1_000) > ration;
+            self.raise_alarm(now, Alarm { pace, refused, is_swamped });
+        }
     }
 
     /// How long the last ledger took to finish, once that is known. Most nodes find much the same, so that they agree
@@ -130,7 +159,7 @@ impl Replica {
         let those_at = |sequence| ((self.peers.at_least(sequence) | me) & validators).len();
         let keeping_up = those_at(self.tip().saturating_sub(KEEPING_UP_LEDGERS));
         let most_are_done = those_at(self.tip()) >= keeping_up - keeping_up / STRAGGLERS_PART;
-        let is_done = most_are_done || self.is_due(now, self.allowance.closed_ms + LONGEST_FINISH_MS);
+        let is_done = most_are_done || self.is_due(now, self.allowance.closed_ms + STRAGGLERS_MS);
         let finishing = self.allowance.finishing.as_mut()?;
         let finish_ms = now.steady_ms - finishing.decided_ms;
         if !std::mem::replace(&mut finishing.is_done_here, true) {
@@ -141,10 +170,11 @@ impl Replica {
 
     /// What lanes do now shows in the pool before it shows in a ledger. But just after a close the pool holds little
     /// except the heap that began the rush, whose firm would then get the room that the others were using.
-    fn begin_rush(&mut self, now: Now, pace: u64) {
+    pub(super) fn begin_rush(&mut self, now: Now, pace: u64) {
         let (pace, at_ms) = (self.bounded(pace), now.steady_ms);
         let of_lane = |lane: &_| self.pool.bytes_of(lane).max(self.allowance.gauges.taken_from(lane));
         let Some(uses) = self.uses(of_lane) else { return };
+        self.allowance.unreported.0 = 0;
         let ration = self.own_part(pace - pace / ONSET_PART, uses);
         tracing::warn!(bytes_a_span = pace, "more payments are coming than ledgers can take, so some will be refused");
         self.allowance.rush =
@@ -153,28 +183,31 @@ impl Replica {
 
     fn draw_ration(&mut self, now: Now, finish_ms: u64) {
         let (span_ms, taken) = (span_ms(&self.genesis.charter), self.allowance.gauges.taken());
-        // What would have finished with ease.
-        let fitted = |bytes| scaled(bytes, span_ms + EASY_FINISH_MS, span_ms.saturating_add(finish_ms));
-        let (pace, is_new, refused_ms) = match self.allowance.rush.take() {
+        let last_finish_ms = std::mem::replace(&mut self.allowance.last_finish_ms, finish_ms);
+        self.allowance.alarms.lapse(now);
+        let aim = if self.do_alarms_block(|alarm| alarm.is_swamped) { Aim::BUSY } else { Aim::EASY };
+        let next_pace = |pace| Trial { taken, finish_ms, last_finish_ms }.next_pace(pace, span_ms, aim);
+        let (pace, refused_ms, is_new) = match self.allowance.rush.take() {
             None if self.allowance.gauges.is_too_slow(now, finish_ms) => {
                 tracing::warn!(finish_ms, "ledgers are too slow for the payments that come, so some will be refused");
-                (fitted(taken), true, now.steady_ms)
+                (scaled(taken, span_ms + aim.most_ms, span_ms + finish_ms), now.steady_ms, true)
             }
             None => return,
             Some(rush) if now.steady_ms > rush.refused_ms + QUIET_SPANS * span_ms => {
                 return tracing::info!("the rush is over");
             }
-            Some(Rush { pace, refused_ms, is_new, .. }) => {
-                let falls = finish_ms > LONGEST_FINISH_MS && !is_new;
-                // What was taken is the same for all nodes, which draws their paces together. Some of a pace always
-                // goes unused, and that must not keep it from rising.
-                let tried =
-                    if !falls && taken > pace - pace / UNUSED_PART { pace.max(taken) } else { pace.midpoint(taken) };
-                (if falls { fitted(tried).min(pace) } else { fitted(tried).max(pace) }, falls, refused_ms)
+            // Each node made its own first guess, and some are far out.
+            Some(Rush { pace, refused_ms, is_new: true, .. }) => {
+                let pace = self.common_pace().unwrap_or(pace);
+                (next_pace(self.bounded(pace)).max(pace), refused_ms, false)
             }
+            Some(Rush { pace, refused_ms, .. }) => (next_pace(pace), refused_ms, false),
         };
-        let (pace, is_slow) = (self.bounded(pace), finish_ms > SLOW_FINISH_MS);
-        let ration = self.uses(|lane| self.allowance.gauges.taken_from(lane)).map(|uses| self.own_part(pace, uses));
+        let pace = self.bounded(pace);
+        let is_slow = finish_ms > SLOW_FINISH_MS || pace < self.bounded(u64::MAX);
+        let Allowance { gauges, alarms, .. } = &self.allowance;
+        let wanted = |lane: &_| gauges.taken_from(lane) + alarms.refused_by(lane).min(pace) / REFUSED_PART;
+        let ration = self.uses(wanted).map(|uses| self.own_part(pace, uses));
         tracing::info!(pace, ration, finish_ms, taken, "rationed, in bytes");
         self.allowance.rush =
             ration.map(|ration| Rush { pace, ration, is_slow, is_new, drawn_ms: now.steady_ms, refused_ms });
@@ -205,27 +238,5 @@ impl Replica {
     /// Whether payments may be refused for want of room even while [`Replica::refusal`] gives no reason.
     pub fn is_rationing(&self) -> bool {
         self.allowance.rush.is_some()
-    }
-
-    /// The bytes that may still be taken on.
-    pub(super) fn room_for(&self, now: Now, which: Try) -> u64 {
-        let (allowance, charter, due_ms) = (&self.allowance, &self.genesis.charter, self.open.due_ms);
-        let left_of = |most: u64| most.saturating_sub(self.pending.bytes());
-        let Some(rush) = &allowance.rush else { return left_of(room(charter, charter.max_firm_bytes)) };
-        // However soon the next proposal comes, there is some time to take payments on.
-        let is_late = now.steady_ms > due_ms.saturating_sub(LAST_ENTRY_MS).max(rush.drawn_ms + LEFTOVERS_MS);
-        let is_shut = rush.is_slow && (is_late || allowance.finishing.is_some());
-        // Parts follow use, so a lane that clients have shunned has next to none when they come back.
-        let ration = if which == Try::First { rush.ration.max(self.least_part(rush.pace)) } else { rush.ration };
-        let left = if is_shut { 0 } else { left_of(ration) };
-        let first_tries_in = |ms| scaled(allowance.first_try_rate, ms, 1_000);
-        match which {
-            Try::Again => left.saturating_sub(first_tries_in(due_ms.saturating_sub(now.steady_ms))),
-            // While first tries alone fit, it is retries that make way for them, in this ledger or the next.
-            Try::First if first_tries_in(span_ms(charter)) < ration => {
-                left.max(ration.saturating_sub(allowance.first_tries_taken))
-            }
-            Try::First => left,
-        }
     }
 }
