@@ -22,6 +22,7 @@ pub fn setting(workload: &str) -> Setting {
         tune: Vec::new(),
         upload: Vec::new(),
         cores: None,
+        unmarked_retries: false,
     };
     let hosts = vec![Host { name: "127.0.0.1".into(), nodes: (0..15).collect(), firms: (0..10).collect() }];
     let (network, workload) = (SMALL.into(), workload.into());

@@ -34,6 +34,7 @@ struct End {
     clock: Clock,
     entrances: Arc<Entrances>,
     log: Arc<Log>,
+    marks_retries: bool,
 }
 
 #[derive(Default)]
@@ -66,8 +67,15 @@ struct Question {
 
 impl Line {
     /// Must be called on the load's runtime.
-    pub fn open(node: usize, client: Client, clock: Clock, entrances: Arc<Entrances>, log: Arc<Log>) -> Line {
-        let end = Arc::new(End { node, client, clock, entrances, log });
+    pub fn open(
+        node: usize,
+        client: Client,
+        clock: Clock,
+        entrances: Arc<Entrances>,
+        log: Arc<Log>,
+        marks_retries: bool,
+    ) -> Line {
+        let end = Arc::new(End { node, client, clock, entrances, log, marks_retries });
         let (queue, questions) = mpsc::unbounded_channel();
         tokio::spawn(gather(end.clone(), questions));
         Line { end, queue }
@@ -119,8 +127,10 @@ struct Request {
 
 impl Request {
     fn new(end: &Arc<End>, mut questions: Vec<Question>) -> Request {
-        // The API takes retries at the front.
-        questions.sort_by_key(|question| question.ask != Ask::Retry);
+        if end.marks_retries {
+            // The API takes retries at the front.
+            questions.sort_by_key(|question| question.ask != Ask::Retry);
+        }
         Request { end: end.clone(), sent: end.clock.now(), questions: questions.into_iter().map(Some).collect() }
     }
 
@@ -142,7 +152,8 @@ impl Request {
 
     async fn read_answers(&mut self) -> Result<(), ClientError> {
         let payments: Vec<&[u8]> = self.questions.iter().flatten().map(|asked| &asked.signed.bytes[..]).collect();
-        let retried = self.questions.iter().flatten().take_while(|asked| asked.ask == Ask::Retry).count();
+        let is_marked = |asked: &&Question| self.end.marks_retries && asked.ask == Ask::Retry;
+        let retried = self.questions.iter().flatten().take_while(is_marked).count();
         let reply = Box::pin(self.end.client.submit_bytes(payments.concat().into(), payments.len(), retried, WAIT));
         let mut answers = reply.await?;
         while let Some((place, answer)) = answers.next().await? {

@@ -60,6 +60,7 @@ pub struct Load {
     pub spender: Spender,
     pub mint: Mint,
     pub seed: u64,
+    pub marks_retries: bool,
 }
 
 impl Load {
@@ -109,7 +110,7 @@ impl Load {
         let entrances =
             Arc::new(Entrances::new(&self.network, &self.shares, &self.firms, self.schedule.clone(), clock));
         let line = |(node, url): (usize, &String)| {
-            Ok(Line::open(node, Client::new(url)?, clock, entrances.clone(), logs[node].clone()))
+            Ok(Line::open(node, Client::new(url)?, clock, entrances.clone(), logs[node].clone(), self.marks_retries))
         };
         let lines = self.urls.iter().enumerate().map(line).collect::<anyhow::Result<_>>()?;
         let wallets = self.workload.wallets.count;

@@ -35,6 +35,7 @@ pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
         spender,
         mint: Mint::new(setting.wallets.clone(), &site.genesis),
         seed: seed(1),
+        marks_retries: !setting.plan.options.unmarked_retries,
     }
 }
 

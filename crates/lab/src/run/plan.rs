@@ -47,6 +47,9 @@ pub struct Options {
     /// Keeps all the nodes of a machine, together, to this many of its cores, and the load to the rest
     #[arg(long, value_name = "N")]
     pub cores: Option<NonZeroUsize>,
+    /// Keeps clients from saying which payments they have sent before
+    #[arg(long)]
+    pub unmarked_retries: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use sha2::{Digest, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -22,6 +23,7 @@ use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 use super::body::{Budget, holding};
 use super::context::{DOWNLOAD_BYTES, UPLOAD_BYTES};
 use super::failure::Failure;
+use super::payments::Habits;
 use super::{ApiConfig, ApiConfigError};
 use crate::Metrics;
 
@@ -54,11 +56,16 @@ pub(super) struct Line {
     /// Set whenever a client puts it to use. The server closes connections that are not in use.
     pub in_use: AtomicBool,
     side_places: Arc<Semaphore>,
+    habits: Mutex<Habits>,
 }
 
 impl Default for Line {
     fn default() -> Line {
-        Line { in_use: false.into(), side_places: Arc::new(Semaphore::new(MAX_SIDE_REQUESTS)) }
+        Line {
+            in_use: false.into(),
+            side_places: Arc::new(Semaphore::new(MAX_SIDE_REQUESTS)),
+            habits: Mutex::default(),
+        }
     }
 }
 
@@ -92,6 +99,11 @@ impl Pass {
             return Err(Failure::new(ErrorCode::TooLarge, message));
         }
         client.charge(further)
+    }
+
+    /// Of the request's connection.
+    pub fn habits(&self) -> MutexGuard<'_, Habits> {
+        self.0.line.habits.lock()
     }
 
     pub fn uploads(&self) -> Option<&Budget> {

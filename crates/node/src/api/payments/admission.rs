@@ -19,7 +19,7 @@ use crate::api::nap::call_for_naps;
 /// A group takes no further submission once it has this many payments.
 pub(super) const FULL_GROUP: usize = 512;
 /// While the replica refuses payments, it screens up to this many in one call. Most of those go no further.
-const FULL_SCREENING: usize = 8 * FULL_GROUP;
+const FULL_SCREENING: usize = 32 * FULL_GROUP;
 /// Up to about a millisecond of checking costs less on the API's own thread than a trip to another.
 const FEW_SIGNATURES: usize = 48;
 /// Payments that come at least this thickly make a group worth waiting [`GATHERING`] for.
@@ -70,23 +70,27 @@ fn is_refusing(handle: &Handle) -> bool {
 }
 
 /// Only payments that there is room for, and copies of those that the replica knows, are worth a signature check.
-async fn screen(handle: &Handle, mut items: Vec<Item>) -> Vec<Item> {
+async fn screen(handle: &Handle, items: Vec<Item>) -> Vec<Item> {
     let sort_out = |replica: &mut Replica, now| {
         let mut screen = replica.screen(now);
-        items.retain(|item| {
-            let refusal = screen(item.payment.view(), &item.id, item.which);
-            refusal.inspect(|why| item.asker.tell(Word::Answer(Answer::TryLater(*why)))).is_none()
-        });
-        Ok(items)
+        let refusals = Vec::from_iter(items.iter().map(|item| screen(item.payment.view(), &item.id, item.which)));
+        Ok((items, refusals))
     };
-    handle.call(sort_out).await.unwrap_or_default()
+    // Telling and freeing are cheapest on the thread that listens and that allocated.
+    let (items, refusals) = handle.call(sort_out).await.unwrap_or_default();
+    let passed = |(item, refusal): (Item, Option<TryLater>)| {
+        refusal.inspect(|why| item.asker.tell(Word::Answer(Answer::TryLater(*why)))).is_none().then_some(item)
+    };
+    items.into_iter().zip(refusals).filter_map(passed).collect()
 }
 
 async fn keep_signed(network: Hash, items: Vec<Item>) -> Vec<Item> {
     let signatures: usize = items.iter().map(|item| item.payment.view().signers().len()).sum();
     let check = move || {
         let views: Vec<PaymentView> = items.iter().map(|item| item.payment.view()).collect();
-        let checked = check_payments(&network, &views);
+        // One bad signature makes its whole group cost several times as much.
+        let checked: Vec<Checked> =
+            views.chunks(FULL_GROUP).flat_map(|group| check_payments(&network, group)).collect();
         let signed = |(item, Checked { signed, .. }): (Item, Checked)| {
             if !signed {
                 item.asker.tell(Word::BadSignature);

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
-use trellis_client::api::{self, ApiError, Delay, ErrorCode, PaymentStatus};
+use trellis_client::api::{self, Delay, ErrorCode, PaymentStatus};
 use trellis_ledger::{Hash, Malformed, Payment};
 use trellis_replica::{Answer, Replica, Try, TryLater};
 use trellis_store::index::{Place, Reader};
 
 use super::admission::{FULL_GROUP, Submission};
-use super::{Asker, Item, KEPT_FOR_FIRST_TRIES, Word};
+use super::reply::Reply;
+use super::{Asker, Habits, Item, KEPT_FOR_FIRST_TRIES, Word};
 use crate::View;
 use crate::api::context::Api;
 use crate::api::failure::Failure;
@@ -21,8 +22,6 @@ use crate::api::indexes::watchers;
 /// would soon send it elsewhere anyway, but take this node for dead, and so leave its part of the next ledgers empty.
 const OVERDUE: Duration = Duration::from_millis(1_400);
 const USUAL_LEDGER_MS: u64 = 3_000;
-
-pub(crate) type Reply = (u32, Result<api::Answer, ApiError>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
@@ -36,7 +35,7 @@ pub(crate) struct Inquiry {
     payments: Vec<(Hash, Progress)>,
     unreplied: usize,
     /// Replies that needed no word from the replica.
-    ready: Vec<Reply>,
+    ready: Vec<(u32, Reply)>,
     words: mpsc::UnboundedReceiver<(u32, Word)>,
     /// `None` once the wait is over.
     deadline: Option<Instant>,
@@ -47,8 +46,16 @@ pub(crate) struct Inquiry {
 }
 
 impl Inquiry {
-    /// The first `retried` of the payments have been sent before.
-    pub fn submit(api: &Arc<Api>, payments: Vec<Result<Payment, Malformed>>, retried: u32, wait: Duration) -> Inquiry {
+    /// The first `retried` of the payments have been sent before, if the client says.
+    pub fn submit(
+        api: &Arc<Api>,
+        payments: Vec<Result<Payment, Malformed>>,
+        retried: Option<u32>,
+        habits: &mut Habits,
+        wait: Duration,
+    ) -> Inquiry {
+        let (now, is_rush) = (api.handle.now(), api.handle.view().borrow().rationing);
+        let mut which_try = habits.judge(now.steady_ms, retried, is_rush);
         let (mut inquiry, asker) = Inquiry::new(api, payments.len(), wait);
         let overdue = Duration::from_millis(api.genesis.charter.ledger_ms.max(USUAL_LEDGER_MS)) + OVERDUE;
         inquiry.overdue = (overdue < wait).then(|| Instant::now() + overdue);
@@ -58,10 +65,11 @@ impl Inquiry {
                 Ok(payment) => {
                     let id = payment.view().id(&api.network);
                     inquiry.payments[index as usize].0 = id;
-                    let which = if index < retried { Try::Again } else { Try::First };
+                    let life_ms = payment.view().expiry_ms().saturating_sub(now.wall_ms);
+                    let which = which_try(index, life_ms.min(api.genesis.charter.max_lifetime_ms));
                     items.push(Item { asker: Asker { index, ..asker.clone() }, id, payment, which });
                 }
-                Err(malformed) => inquiry.reply(index, Err(ErrorCode::MalformedPayment.because(malformed))),
+                Err(malformed) => inquiry.reply(index, Reply::Error(ErrorCode::MalformedPayment.because(malformed))),
             }
         }
         if api.desk.room.available_permits() < KEPT_FOR_FIRST_TRIES {
@@ -116,11 +124,11 @@ impl Inquiry {
     /// The reply to an inquiry about one payment.
     pub async fn only(mut self) -> Result<api::Answer, Failure> {
         let (_, reply) = self.next().await.pop().ok_or_else(Failure::busy)?;
-        reply.map_err(Failure)
+        reply.into_result().map_err(Failure)
     }
 
     /// Waits for more replies. There is at least one, unless the inquiry is over.
-    pub async fn next(&mut self) -> Vec<Reply> {
+    pub async fn next(&mut self) -> Vec<(u32, Reply)> {
         while self.ready.is_empty() && self.unreplied > 0 {
             let words = self.listen().await;
             if !words.is_empty() {
@@ -192,11 +200,17 @@ impl Inquiry {
             // So that no reply names an earlier ledger than the one before it.
             words.sort_by_key(|(_, word)| !word.can_go_stale());
         }
+        self.ready.reserve(words.len());
         for (index, word) in words {
+            let id = self.payments[index as usize].0;
             let status = match (word, &view, &is_searched) {
                 (Word::BadSignature, ..) => {
                     let message = "a signature fails; sign again for this network. Another copy may be well signed";
-                    self.reply(index, Err(ErrorCode::BadSignature.because(message)));
+                    self.reply(index, Reply::Error(ErrorCode::BadSignature.because(message)));
+                    continue;
+                }
+                (Word::Answer(Answer::TryLater(TryLater::Overloaded)), Some(view), _) => {
+                    self.reply(index, Reply::Overloaded { id, as_of: view.tip.sequence });
                     continue;
                 }
                 (_, None, _) => TryLater::NotInSync.into(),
@@ -213,8 +227,7 @@ impl Inquiry {
             let is_in_sync = !matches!(status, PaymentStatus::TryLater { reason: Delay::NotInSync, .. });
             let tip = view.as_ref().filter(|_| is_in_sync).map(|view| view.tip.sequence);
             let as_of = tip.map(|tip| asked_at.filter(|_| word.can_go_stale()).unwrap_or(tip));
-            let id = self.payments[index as usize].0;
-            self.reply(index, Ok(api::Answer { id, as_of, status }));
+            self.reply(index, Reply::Answer(api::Answer { id, as_of, status }));
         }
     }
 
@@ -256,7 +269,7 @@ impl Inquiry {
     }
 
     /// Only the first reply to each payment counts.
-    fn reply(&mut self, index: u32, reply: Result<api::Answer, ApiError>) {
+    fn reply(&mut self, index: u32, reply: Reply) {
         if std::mem::replace(&mut self.payments[index as usize].1, Progress::Replied) != Progress::Replied {
             self.unreplied -= 1;
             self.ready.push((index, reply));

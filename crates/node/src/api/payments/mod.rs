@@ -6,7 +6,11 @@
 
 mod admission;
 mod door;
+mod habits;
 mod inquiry;
+mod reply;
+#[cfg(test)]
+mod tests;
 mod waiting;
 
 use std::sync::Arc;
@@ -18,6 +22,7 @@ use trellis_ledger::{Hash, Payment};
 use trellis_replica::{Answer, Try};
 
 use self::door::Door;
+pub(crate) use self::habits::Habits;
 pub(crate) use self::inquiry::Inquiry;
 use self::waiting::Waits;
 use crate::{Handle, Observer};

@@ -14,7 +14,7 @@ use trellis_ledger::{Hash, Malformed, Payment, PaymentView};
 use utoipa::IntoParams;
 
 use super::{RawBytes, Shared};
-use crate::api::body::{BYTES, Budget, LINES, Upload, push_line};
+use crate::api::body::{BYTES, Budget, LINES, Upload};
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::gate::Pass;
 use crate::api::payments::Inquiry;
@@ -30,7 +30,7 @@ pub(super) struct Waiting {
 #[into_params(parameter_in = Query)]
 pub(super) struct Retrying {
     /// How many of the payments, from the first on, were sent before, to any node. An overloaded node gives them only
-    /// the room that new payments leave. By default none.
+    /// the room that new payments leave. On a connection that never says, it goes by their expiries.
     retried: Option<u32>,
 }
 
@@ -48,12 +48,14 @@ impl Waiting {
     responses((status = 200, description = "What the node knows of the payment", body = Answer)))]
 pub(super) async fn submit(
     api: Shared,
+    Extension(pass): Extension<Pass>,
     query: InQuery<Waiting>,
     retrying: InQuery<Retrying>,
     upload: Upload,
 ) -> Result<Json<Answer>, Failure> {
     let payment = Payment::from_base64(&upload.json::<SubmitOne>()?.payment);
-    Inquiry::submit(&api, vec![payment], retrying.0.retried.unwrap_or(0), query.0.duration()).only().await.map(Json)
+    let inquiry = Inquiry::submit(&api, vec![payment], retrying.0.retried, &mut pass.habits(), query.0.duration());
+    inquiry.only().await.map(Json)
 }
 
 /// Submit many payments
@@ -72,7 +74,7 @@ pub(super) async fn submit_many(
 ) -> Result<Response, Failure> {
     let payments = unpack(upload, &api.uploads)?;
     pass.charge(payments.len())?;
-    let mut inquiry = Inquiry::submit(&api, payments, retrying.0.retried.unwrap_or(0), query.0.duration());
+    let mut inquiry = Inquiry::submit(&api, payments, retrying.0.retried, &mut pass.habits(), query.0.duration());
     // The headers wait for the first lines, which are often all of them. Then the whole reply is one write.
     let first = next_lines(&mut inquiry).await;
     let body = if inquiry.is_over() {
@@ -115,8 +117,7 @@ async fn next_lines(inquiry: &mut Inquiry) -> Vec<u8> {
     let replies = inquiry.next().await;
     let mut lines = Vec::with_capacity(224 * replies.len());
     for (index, reply) in replies {
-        let (answer, error) = reply.map_or_else(|error| (None, Some(error)), |answer| (Some(answer), None));
-        push_line(&mut lines, &AnswerLine { index, answer, error });
+        reply.push_to(&mut lines, index);
     }
     lines
 }

@@ -1,0 +1,2 @@
+mod a_quick_refusal_reads_like_any_other;
+mod retries_are_known_by_their_age;
