@@ -13,7 +13,7 @@ A client also shuns a silent node for 10 s. So one payment that waits for a seco
 
 ## Rations
 
-`replica/src/clients/allowance.rs`. In a rush, the nodes together take on 95% of one ledger, counting the one being
+`replica/src/clients/allowance/`. In a rush, the nodes together take on 95% of one ledger, counting the one being
 agreed. Each works out its part from what the last ledger took from every lane, so nothing new is sent. Where decided ledgers need over a
 second to finish, they divide less, and work their way back up. At first a rush was any ledger that was half full; see below.
 
@@ -77,7 +77,7 @@ clients which do not say so gain by it. A payment's expiry would tell its age wi
 when it runs dry, and refused payments are not copied. The naps took it from 34% of the two cores to 28%, in one run each. Holding refusals back, to slow
 retries down, was not built: on paper it spares a third of them, and draws out the backlog.
 
-## Results
+## Results at that point
 
 Fresh seeds, 1.5 million wallets. "From 10 s" is the p99 of payments due 10 to 25 s after the rush, while the backlog is still being
 offered. Every payment of every run was confirmed, the last within 62 s.
@@ -98,6 +98,74 @@ The best rate is 12,700 under that ceiling. On two cores it is taken as 14,000: 
 the best of several ramps. Another gave 13,000, and the cores' speed varied with the machine's other work. The runs were `--rate 0.25` with
 `max_ledger_bytes = 8388608` and `max_firm_bytes = 3145728` in the charter, and `--cores 2 --rate 0.275`, both with `--wallets 0.05`.
 
+## Short of processors
+
+The runs from here on had six cores to themselves, two for the nodes, with another run on six more. The machine is virtual, and the two cores'
+speed still varied from minute to minute: the same signature took 14 to 21 µs. Six ramps in steps of 1,000 gave best rates of under 11,000 (twice),
+11,000, 12,000, 13,000 and 14,000. So single runs rank nothing that is within a tenth.
+
+The code above, offered 28,050, confirmed 11,104, and one firm got 0.16 of its share. The two cores were never idle. Checks had 40% of them,
+the API 29% and the replica 19%, against 44, 20 and 23 in a ramp that was just beyond its best rate. No function of the API had over 2% or so:
+with 15 processes on two cores, the cost is cold caches. Refusing before the id is hashed would have spared about 1%, and an answer must name the id.
+
+**Word of a rush** (`alarm.rs`). The starved firm's node had not seen the rush, since the others' rations ended it for that node. It took on what they
+refused, kept its clients waiting, and was shunned. In one ramp a node stayed out for over a minute. Now a node says when it begins, and others
+join in once a blocking set has. When each proposal is due it also says how much it has refused, and half of that counts as used, so a lane that was
+held up once is not taken for idle. First guesses of the pace ran from 3.2 to 7.6 MB in one run; nodes now take the middle of them, and guess a quarter more.
+
+**The pace** (`pace.rs`). Busy processors carry over what they did not get done, so the change in a ledger's finish says how far it was too large.
+But the finish is 300 to 500 ms at any size up to the limit, and 1,500 or more a tenth beyond it. So the pace must creep up to that edge.
+
+**Room that went unused** (`allowance/entry.rs`). Middling firms stayed at 0.76, because retries left room for first tries that would come only after
+the lane had shut. A slow node also had too little time between finishing one ledger and the next proposal, so it now lets in 60% of its ration early.
+
+Each row adds to the one before. All were offered 26,010, in one or two runs.
+
+| | confirmed | least fair share | p99 from 10 s | |
+|---|---|---|---|---|
+| Refusals written by hand, and told from the API's thread; word of a rush | 9,086 | 0.67 | 5.06 s | The API still took 30%. |
+| Naps of 40 ms, not 12 | 10,618 | 0.53 | 4.52 s | It took 23%, and with 80 ms hardly less. |
+| A pace that may rise by a third, aimed at 1.1 s; refusals reported with each ration | 9,820; 10,708 | 0.07; 0.70 | 4.46; 5.13 s | It swung: a ledger of 55,000 took 4.3 s to finish. Each node knew its own refusals first, and rations came to 1.4 times the pace. |
+| By an eighth; refusals reported when a proposal is due | 11,858; 11,928 | 0.76; 0.79 | 5.66; 5.10 s | Once the flood ebbed, the pace overshot. |
+| A shorter finish once only a backlog is left; no room kept in vain; no early entry | 10,947 | 0.74 | 3.90 s | The first ledgers were a quarter too small. |
+| Half let in early | 11,468 | 0.87 | 3.94 s | |
+| A common, higher first guess | 11,905; 11,735; 10,748 | 0.73; 0.84; 0.77 | 3.83 to 4.09 s | Each overshot once, to a finish of 1.7 to 1.9 s. |
+| It rises only toward 650 ms, not 950; 60% early | 13,438; 13,187 | 0.98; 0.84 | 3.92; 3.88 s | Kept. |
+| One aim for rush and backlog alike, beside those two | 13,062; 11,984 | 0.83; 0.89 | 4.09; 3.94 s | Simpler, and a little worse both times. |
+
+The API now takes 22% in a rush, and checks 45%, which is what they get without one.
+
+**Retries that are not marked** (`node/src/api/payments/habits.rs`). Remembering what was refused was not built: a retry goes to a freshly drawn node,
+so after eight tries the smallest has seen only a quarter of them. A payment's expiry does tell its age, and compared within one connection it punishes
+neither a short life nor a wrong clock. It is used only in a rush, and only where a connection has never said `retried`. The price: a client that
+mixes lives on one connection, and never says, has its shorter-lived payments taken for retries.
+
+## Results
+
+Fresh seeds, and every run made since the last change. "Ramp" is the best rate of a ramp that ran beside it, where there was one. The
+workload's floor is 90% of half of what is offered. The p99 from 25 s was 3.63 to 3.75 s in all.
+
+| limit | offered | confirmed | of half the offer | ramp | least fair share | from 10 s | median validator | |
+|---|---|---|---|---|---|---|---|---|
+| two cores, seed 414 | 28,050 | 12,279 | 88% | 12,000 | 0.92 | 4.17 s | 185 MB | fails: the rate |
+| 415 | 28,050 | 13,900 | 99% | | 0.97 | 3.83 s | 203 MB | fails: 5.12 s before the rush |
+| 416 | 28,050 | 15,096 | 108% | | 0.89 | 3.81 s | 195 MB | passes |
+| 402 | 26,010 | 12,526 | 96% | under 11,000 | 0.82 | 3.93 s | 169 MB | passes |
+| 403 | 26,010 | 11,662 | 89.7% | under 11,000 | 0.96 | 3.96 s | 175 MB | fails: the rate |
+| 410 | 26,010 | 14,285 | 110% | | 0.86 | 3.98 s | 187 MB | fails: 5.18 s before the rush |
+| 410, the earlier code, beside it | 26,010 | 12,775 | 98% | | 0.53 | 4.41 s | 192 MB | fails: five firms' shares |
+| two cores, unmarked retries, 411 | 26,010 | 14,716 | 113% | | 0.80 | 3.82 s | 185 MB | passes |
+| 412 | 26,010 | 14,320 | 110% | | 0.82 | 3.86 s | 173 MB | passes |
+| 418 | 26,010 | 14,507 | 112% | | 0.97 | 3.79 s | 190 MB | passes |
+| ledgers of 8 MiB, 406 | 25,500 | 12,891 | 101% | | 0.97 | 3.81 s | 198 MB | passes |
+| 407 | 25,500 | 12,846 | 101% | | 0.98 | 3.81 s | 202 MB | passes |
+| 417 | 25,500 | 12,866 | 101% | | 0.97 | 3.81 s | 206 MB | passes |
+| ledgers of 16 MiB, on 12 cores, 421 | 51,000 | 25,766 | 101% | | 0.96 | 3.81 s | 325 MB | passes |
+
+The two-core runs were `--cores 2` with `--rate 0.275` or `0.255`, and `--unmarked-retries` where it says so. On two cores `stalls.toml` refused nothing, once at 8,200 a second
+and twice at 9,600, with p99s of 5.62, 5.64 and 6.18 s; the earlier code, beside it, had 6.24, 5.68 and 5.80. A minute of `peak.toml` refused nothing, with
+3.75 s, and 3.94 s on two cores. The default 32 MiB was not run again.
+
 ## Costs
 
 Refusing used to look an id up in every ledger of the last 160 s. A confirmed payment has spent inputs, so now one bit says that it is new.
@@ -115,10 +183,11 @@ starved in different ways, broke no connection.
 
 ## Open
 
-- Short of processors, it keeps 76 to 88% of its best rate, where 90% is asked. Once the flood of retries ebbs, the same runs confirm 13,700 to 14,600 a
-  second, so refusing is much of the gap. The rest is the pace: it starts low, and overshoots once, since a ledger's finish says little until it is too late.
-- Some lanes still seem to be shunned then, and need five ledgers to have an equal share again.
-- A rush is noticed after a second or so. Short of processors, its first ledger is slow, also for the payments from just before it.
+- Short of processors, the pace still overshoots now and then. Clients of that ledger then hear "try later" after 4.4 s, and the next is small.
+- An overload that creeps up is noticed late, since it takes five dragging ledgers. In several ramps, ledgers came to take many seconds, and in the worst
+  the rate fell to a quarter. Some firms then got next to nothing.
+- A rush is noticed after a second or so. Short of processors, its first ledger is slow, also for the payments from just before it: their p99 was 4.3 to 5.2 s.
+- Clearing fresh huge pages took 6 to 16% of the two cores. It was not looked into.
 - A shortage of processors within seconds of a steep rise in traffic is taken for a rush, for 15 s at least.
 - While ledgers are rationed, a watcher gets half of what a validator of its firm does, or less.
 - No expectation bounds memory. A node remembers every id for 160 s, so minutes on end at 51,000 a second would take some 300 MB more than the first runs did.
