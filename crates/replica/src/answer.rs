@@ -26,7 +26,7 @@ pub enum TryLater {
     NotInSync,
     #[error("this node is overloaded; try again shortly")]
     Overloaded,
-    #[error("this node has closed no ledger for a while, so it may be cut off from its quorum; try another")]
+    #[error("this node seems to be cut off from its quorum; try another")]
     Stalled,
     #[error("this watcher reaches none of its firm's validators; try another node")]
     NoValidator,

@@ -12,6 +12,7 @@ impl Replica {
             Input::LinkUp(peer) => self.on_link_up(now, peer),
             Input::LinkDown(peer) => {
                 self.peers.link_down(&peer);
+                self.reach.forget(&peer);
                 self.open.reconsider_leaders();
                 self.catch_up.forget_requests_to(&peer);
                 self.repair.forget_requests_to(&peer);
@@ -47,7 +48,10 @@ impl Replica {
             Message::Ask { asker, nonce, unreached } => self.on_ask(now, from, asker, nonce, &unreached),
             Message::Testimony(testimony) => self.on_testimony(now, &from, *testimony),
             Message::Ping(sent_ms) => self.send(from, Message::Pong(now.wall_ms.saturating_sub(sent_ms))),
-            Message::Pong(way_ms) => self.peers.measured(&from, way_ms),
+            Message::Pong(way_ms) => {
+                self.peers.measured(&from, way_ms);
+                self.reach.answered(now, &from);
+            }
             Message::Batch(batch) => self.on_batch(now, &from, batch)?,
             Message::Spread(batch) => self.on_spread(now, &from, batch)?,
             Message::LeavingOut => self.on_leaving_out(&from),

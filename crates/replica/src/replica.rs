@@ -9,7 +9,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::Paths;
 
 use crate::agreement::{Bench, OpenSlot, Relays, SealBook};
-use crate::clients::{Allowance, Pending, Recent};
+use crate::clients::{Allowance, Pending, Reach, Recent};
 use crate::coming_back::{CatchUp, Handshake, Memory, Repair, Sources};
 use crate::dice::Dice;
 use crate::lanes::{Lane, Pool, Spreading};
@@ -54,6 +54,7 @@ pub struct Replica {
     pub(crate) spreading: Spreading,
     pub(crate) pending: Pending,
     pub(crate) allowance: Allowance,
+    pub(crate) reach: Reach,
     pub(crate) recent: Recent,
 
     pub(crate) outbox: Outbox,
@@ -100,6 +101,7 @@ impl Replica {
             spreading: Spreading::default(),
             pending: Pending::default(),
             allowance: Allowance::default(),
+            reach: Reach::default(),
             recent: Recent::load(&*history, &state, dice.roll())?,
             outbox: Outbox::default(),
             endorser: Endorser::default(),
@@ -144,6 +146,7 @@ impl Replica {
             }
         }
         self.step_allowance(now);
+        self.step_reach(now)?;
         self.step_lane(now)?;
         self.step_trust(now)?;
         self.gather_change_seals(now)?;

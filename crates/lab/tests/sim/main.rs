@@ -4,6 +4,7 @@ mod answers_stay_true;
 mod consortium;
 mod controls_must_fork;
 mod crashes_lose_nothing;
+mod cut_off_nodes_send_clients_away;
 mod drawn_runs_hold;
 mod far_statements_are_judged;
 mod go_betweens_fail_only_their_firm;

@@ -119,7 +119,7 @@ impl Replica {
         let is_cut_off = || self.is_overdue(now, 1) && has_listened() && !self.hears_a_quorum();
         if !self.is_serving() || tip_is_old && self.is_behind_by(TOO_FAR_BEHIND) {
             Some(TryLater::NotInSync)
-        } else if self.is_overdue(now, STALLED_AFTER) || is_cut_off() {
+        } else if self.is_overdue(now, STALLED_AFTER) || is_cut_off() || self.reach.is_cut_off() {
             Some(TryLater::Stalled)
         } else if sender != Sender::Watcher && self.is_left_out() {
             Some(TryLater::LeftOut)

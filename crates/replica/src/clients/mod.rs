@@ -7,6 +7,7 @@ mod gauges;
 mod intake;
 mod pace;
 mod pending;
+mod reach;
 mod recent;
 mod shares;
 #[cfg(test)]
@@ -15,4 +16,5 @@ mod tests;
 pub use admission::{OutputState, Try};
 pub(crate) use allowance::Allowance;
 pub(crate) use pending::{Pending, Place};
+pub(crate) use reach::Reach;
 pub(crate) use recent::Recent;

@@ -102,6 +102,7 @@ impl Replica {
     /// Answers what the new tip has settled, and queues again what it has passed over.
     pub(crate) fn settle_pending(&mut self, now: Now, ledger: &Ledger) -> Result<(), Halt> {
         self.allowance.note_ledger(now, ledger, &self.genesis.charter);
+        self.note_reach(ledger);
         let crowded = self.is_crowded(ledger);
         let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
         let on_last_packer = self.seat.validator().is_none() && self.fit_packers().len() == 1;
@@ -142,7 +143,8 @@ impl Replica {
                 }
             }
         }
-        if !crowded {
+        // Where ledgers are full, or the whole firm is cut off, a packer is not to blame.
+        if !crowded && !self.reach.is_cut_off() {
             self.lane.packers.rest(failed_packers, tip);
         }
         self.finish(answers);
@@ -174,6 +176,12 @@ impl Replica {
     /// They may still get into a ledger, which is why the answer is not final.
     pub(crate) fn give_up_pending(&mut self, why: TryLater) {
         self.finish(self.pending.entries.keys().map(|id| (*id, Answer::TryLater(why))).collect());
+    }
+
+    /// Those who wait are told to try elsewhere. We keep their payments all the same, since some clients did not wait.
+    pub(super) fn release_clients(&mut self, why: TryLater) {
+        let answers = self.pending.entries.keys().map(|id| (*id, Answer::TryLater(why))).collect();
+        self.effects.push(Effect::Answers(answers));
     }
 
     fn queue_again(&mut self, now: Now, id: Hash, payment: &Payment) {
