@@ -92,3 +92,38 @@ fn slow_links_are_soon_told_from_cut_ones() {
         assert_serves(world, 0)
     });
 }
+
+/// Their answers come seconds after the first ping, which must not pass for the time that a roll call needs.
+#[test]
+fn a_node_serves_again_as_soon_as_its_peers_answer() {
+    play(plan(), |world| {
+        assert_serves(world, 0)?;
+        let pairs = FIRM.into_iter().flat_map(|ours| OTHERS.map(|other| (ours, other))).collect();
+        let cut = world.begin(Fault::Cut { pairs, noticed: false });
+        let waiting = pay(world, 0);
+        world.close_ledgers(2)?;
+        assert_eq!(world.last_answer(0, &waiting), STALLED);
+        world.end(cut);
+        world.run_for(4 * STEP_MS)?;
+        assert_serves(world, 0)
+    });
+}
+
+#[test]
+fn a_node_that_was_held_up_a_moment_finds_again_that_it_is_unheard() {
+    play(plan(), |world| {
+        assert_serves(world, 0)?;
+        let pairs = FIRM.into_iter().flat_map(|ours| OTHERS.map(|other| (ours, other))).collect();
+        world.begin(Fault::Cut { pairs, noticed: false });
+        pay(world, 0);
+        world.run_for(6 * STEP_MS)?;
+        let pause = world.begin(Fault::Pause(0));
+        world.run_for(4 * STEP_MS)?;
+        world.end(pause);
+        world.run_for(12 * STEP_MS)?;
+        let late = pay(world, 0);
+        world.run_for(STEP_MS)?;
+        assert_eq!(world.last_answer(0, &late), STALLED);
+        Ok(())
+    });
+}

@@ -86,13 +86,16 @@ impl Replica {
     pub(crate) fn step_reach(&mut self, now: Now) -> Result<(), Halt> {
         // In a rush every node is slow, and copies are the last thing that it needs.
         if self.is_rationing() || self.resumed_ms(now).is_some_and(|at_ms| now.steady_ms < at_ms + CALM_MS) {
-            self.reach.settled_ms = now.steady_ms + 1;
+            // Peers that owe are not probed, so after a roll call nobody would be.
+            self.reach.owing.clear();
             self.reach.roll_call = None;
             self.reach.verdict = Verdict::Reached;
             return Ok(());
         }
         if let Some(RollCall { began_ms, asked }) = self.reach.roll_call {
-            if !self.is_due(now, began_ms + self.reach.patience_ms()) {
+            // The answers that end a cut are seconds late, and make us that patient. Clients need not wait it out.
+            let is_mended = self.reach.is_cut_off() && !self.is_unanswered(asked);
+            if !is_mended && !self.is_due(now, began_ms + self.reach.patience_ms()) {
                 return Ok(());
             }
             self.reach.roll_call = None;
@@ -138,14 +141,18 @@ impl Replica {
 
     /// It takes a blocking set, so liars alone cannot make us turn clients away. And it takes most of those asked:
     /// where fewer block us, they probably block everyone, and a client gains nothing by going elsewhere.
-    fn judge_roll_call(&mut self, now: Now, asked: NodeSet) -> Result<(), Halt> {
+    fn is_unanswered(&self, asked: NodeSet) -> bool {
         let silent = asked & self.owing();
-        if 3 * silent.len() <= 2 * asked.len() || !self.seat.is_blocking(&silent) {
+        3 * silent.len() > 2 * asked.len() && self.seat.is_blocking(&silent)
+    }
+
+    fn judge_roll_call(&mut self, now: Now, asked: NodeSet) -> Result<(), Halt> {
+        if !self.is_unanswered(asked) {
             (self.reach.verdict, self.reach.settled_ms) = (Verdict::Reached, now.steady_ms);
             return Ok(());
         }
         if self.reach.verdict == Verdict::Reached {
-            tracing::warn!(silent = silent.len(), "our peers do not answer, so clients are sent to other nodes");
+            tracing::warn!(asked = asked.len(), "our peers do not answer, so clients are sent to other nodes");
             self.reach.verdict = Verdict::CutOff(self.tip());
             self.release_clients(TryLater::Stalled);
         }
