@@ -166,3 +166,20 @@ fn word_of_a_rush_takes_a_blocking_set_and_does_not_keep_itself_up() {
         Ok(())
     });
 }
+
+/// Two of seven are always a ledger behind, and the next closes before the wait for them is over.
+#[test]
+fn a_rush_ends_even_where_short_ledgers_leave_distant_validators_behind() {
+    let mut plan = with_liars(0, Graph::flat(5, 7), &[]);
+    (plan.graph.one_way_ms[5], plan.graph.one_way_ms[6]) = (vec![700; 7], vec![700; 7]);
+    play(plan, |world| {
+        let alarm = Message::Rationing(Alarm { pace: 0, refused: 0, is_swamped: false });
+        world.close_ledgers(10)?;
+        [2, 3, 4].into_iter().for_each(|sender| world.forge(sender, &[0], alarm.clone()));
+        world.run_for(500)?;
+        assert!(world.replica(0).unwrap().is_rationing());
+        world.run_for(20_000)?;
+        assert!(!world.replica(0).unwrap().is_rationing());
+        Ok(())
+    });
+}

@@ -79,6 +79,8 @@ struct Rush {
 
 struct Finishing {
     decided_ms: u64,
+    /// When we stop waiting for others.
+    until_ms: u64,
     is_done_here: bool,
 }
 
@@ -87,7 +89,9 @@ impl Allowance {
         self.gauges.note_ledger(ledger, charter);
         (self.closed_ms, self.first_tries_taken) = (now.steady_ms, 0);
         let decided_ms = self.decided_ms.take().unwrap_or(now.steady_ms);
-        self.finishing = Some(Finishing { decided_ms, is_done_here: false });
+        // If each short ledger began the wait afresh, no ration would be drawn again, and a rush would never end.
+        let until_ms = self.finishing.as_ref().map_or(now.steady_ms + STRAGGLERS_MS, |last| last.until_ms);
+        self.finishing = Some(Finishing { decided_ms, until_ms, is_done_here: false });
     }
 
     pub(super) fn note_taken(&mut self, which: Try, bytes: u64) {
@@ -150,8 +154,9 @@ impl Replica {
     /// How long the last ledger took to finish, once that is known. Most nodes find much the same, so that they agree
     /// on the pace, and none that is quick can keep the others from catching up.
     fn take_finish(&mut self, now: Now) -> Option<u64> {
+        let until_ms = self.allowance.finishing.as_ref()?.until_ms;
         // Time stands still within a turn, so what closing a ledger took shows only in the next.
-        if self.allowance.finishing.is_none() || !self.is_due(now, self.allowance.closed_ms + 1) {
+        if !self.is_due(now, self.allowance.closed_ms + 1) {
             return None;
         }
         // We count too. Otherwise one slow validator of four would be too many to do without.
@@ -159,7 +164,7 @@ impl Replica {
         let those_at = |sequence| ((self.peers.at_least(sequence) | me) & validators).len();
         let keeping_up = those_at(self.tip().saturating_sub(KEEPING_UP_LEDGERS));
         let most_are_done = those_at(self.tip()) >= keeping_up - keeping_up / STRAGGLERS_PART;
-        let is_done = most_are_done || self.is_due(now, self.allowance.closed_ms + STRAGGLERS_MS);
+        let is_done = most_are_done || self.is_due(now, until_ms);
         let finishing = self.allowance.finishing.as_mut()?;
         let finish_ms = now.steady_ms - finishing.decided_ms;
         if !std::mem::replace(&mut finishing.is_done_here, true) {
