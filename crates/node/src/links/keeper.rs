@@ -20,8 +20,8 @@ use super::switchboard::{Link, Origin, Switchboard};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const SLOWEST_RETRY: Duration = Duration::from_secs(3);
-/// A key that has left the map is told nothing on a new link, but keeps one that it has for this long. Its seal on the ledger that
-/// retired it comes after that ledger, and the proof of the change may need it.
+/// A key that has left the map is told nothing on a new link, but keeps one that it has for this long. Its seal on the
+/// ledger that retired it comes after that ledger, and the proof of the change may need it.
 const FAREWELL: Duration = Duration::from_secs(5);
 
 /// `None` while a joining node has no genesis.

@@ -24,6 +24,9 @@ pub(super) const REST_MS: u64 = 500;
 const WARM_MS: u64 = 5_000;
 /// All who are this quick share the work, so that it does not fall on our two or three nearest neighbours.
 const QUICK_ENOUGH_MS: u64 = 300;
+/// While fewer than this are warm, a peer that is slow although it is warm makes way for an untried one. So few
+/// requests are out then that none would be overtaken, and one peer could keep them all for itself.
+const ENOUGH_WARM: usize = 12;
 
 struct Absence {
     since_ms: u64,
@@ -82,7 +85,9 @@ impl Sources {
     /// quickly, would be asked for all the rest.
     pub fn answered(&mut self, now: Now, peer: PublicKey, took_ms: Option<u64>) {
         self.timeouts = self.timeouts.saturating_sub(1);
-        self.warm.retain(|other, answer| *other != peer && now.steady_ms < answer.at_ms + WARM_MS);
+        self.warm.retain(|_, answer| now.steady_ms < answer.at_ms + WARM_MS);
+        let is_on_trial = self.warm.remove(&peer).is_some() && self.warm.len() < ENOUGH_WARM;
+        let took_ms = took_ms.filter(|took_ms| !is_on_trial || *took_ms <= QUICK_ENOUGH_MS);
         self.warm.extend(took_ms.map(|took_ms| (peer, Answer { at_ms: now.steady_ms, took_ms })));
     }
 

@@ -169,3 +169,20 @@ fn one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest() {
     downloads.receive(now, ODD_ONE, vec![small(1)], &proved, &mut sources);
     assert_eq!(ask(&mut downloads, &mut sources), [(honest, HistoryRequest::Ledgers { from: 2, count: 7 })]);
 }
+
+/// Where the trust map changes often, each run of headers is a single request, so no other answer can overtake it.
+#[test]
+fn one_that_answers_just_in_time_is_not_asked_for_every_short_run() {
+    const JUST_IN_TIME_MS: u64 = 1_400;
+    let (peers, mut dice) = (thirteen_peers(), Dice::new([0; 32]));
+    let (mut sources, mut now, mut asked_of_it) = (Sources::default(), Now::default(), 0);
+    sources.answered(now, ODD_ONE, Some(10));
+    for sequence in 1..=40 {
+        let (mut downloads, proved) = (Downloads::default(), VecDeque::from([ledger(sequence).header]));
+        let [(peer, _)] = downloads.requests(now, &proved, &peers, &mut sources, &mut dice)[..] else { panic!() };
+        asked_of_it += u32::from(peer == ODD_ONE);
+        now.steady_ms += if peer == ODD_ONE { JUST_IN_TIME_MS } else { PROMPT_MS };
+        downloads.receive(now, peer, vec![ledger(sequence)], &proved, &mut sources);
+    }
+    assert!(asked_of_it < 8, "{asked_of_it} of 40");
+}
