@@ -82,9 +82,9 @@ peers, with the lab's link delay. The machine was busy (load 14 to 56), so one r
 | twice as many requests | 5.6, 6.2 | 4.2 |
 | checksums in runs; a dawdler given up on sooner | 6.4, 6.7 | 3.6, 3.8 |
 
-**Short hashes.** An id took about 240 ns, and takes 70 to 100 in the lanes of AVX-512. Closing a live ledger and checking signatures use the same code. The library has
+**Short hashes.** An id takes about 240 ns, and took 70 to 100 in the lanes of AVX-512. The library has
 this only behind an unstable interface, and only for whole blocks. We first wrote plain loops for the compiler to vectorize. One form was not vectorized, and
-made the replay slower (12.0 s); another took 170 to 185 ns an id. So the instructions are spelled out, and a test holds both widths to the library at every length.
+made the replay slower (12.0 s); another took 170 to 185 ns an id. So we spelled the instructions out (`d9d0b24`), and later **took them out again** (`0bbe2e8`): see the end.
 
 **The kernel's share is mostly fresh memory.** Appending a gigabyte in writes of 128 KB took 2.3 s of processor the first time, and 0.56 s later, when the page cache
 could reuse what had just been freed. We take that to be a virtual machine getting pages from its host. With writes of 1 MB, dropped from the cache once
@@ -95,7 +95,7 @@ it is finished and synced. Outputs stay, since payments will read them. A node t
 A ledger is prepared by whichever thread gets to it first, so the replica never waits for an answer, and its course does not depend on the other.
 
 **More requests made a dawdler dearer.** In the model it took the fetch from 4.8 to 6.1 s, over the test's limit. Calling a request late after 500 ms, once 24 later
-ones are answered, made that 5.6 s. The price is that up to three honest peers were passed over for a moment in a run, where none had been.
+ones are answered, made that 5.6 s. But up to three honest peers were then passed over in a run, and asking the quickest (below) made the rule needless. It is gone.
 
 **Checksums.** An output's took 20 ns, and takes 9 when 64 outputs are laid out before the first is read back.
 
@@ -113,3 +113,28 @@ the whole process from 30 to 36 s to 21 to 26. Memory grew, with the wider windo
 bits, of which a full ledger touches nearly every page; only another commitment in the header would change that.
 
 Live batches needed nothing: a node that is eight ledgers behind already drops them unchecked.
+
+## Real connections are cold
+
+On 143 machines, with the regions' delays applied outside the lab, `c25ccfd` **missed**: the latecomer of `meridian.toml` voted after 70.0 s. Its log had two
+stretches. From 28 s on it replayed 23 ledgers a second, which was its processor. Before that it got 4 to 15, and passed over 90 honest peers as slow.
+
+The lab's own link delay holds whole messages back, so no run with it could have shown why. TCP opens a connection's window by round trips, and a first ledger of 3.6 MB
+from another continent takes one to two seconds. Thirteen peers soon warm up. But we drew at random from 129, so nearly every request met a cold connection, and
+ledgers apply in order. Now those who have just answered are asked again, the quickest first. All within 300 ms count as equal, or two or three neighbours would carry everything.
+One who sends only a part of what was asked loses its place, since a liar could otherwise be quick a ledger at a time. In a model of 129 peers whose cold connections need eight
+round trips, 600 ledgers took 38.2 s at random and 13.5 s by the quickest, where replaying alone takes 12.
+
+The later rows had the latecomer alone on two cores, and the other 136 nodes on seven machines of eight, one for each region. One run a row.
+
+| code | disk | votes after | complete after | others' p99 before / meanwhile | latecomer's µs a payment |
+| --- | --- | --- | --- | --- | --- |
+| `c25ccfd`, a machine for each node | kept | **70.0 s** | 68.0 s | 3.74 / 3.75 s | 2.6 |
+| `f23a138`: the replay halved, the quickest asked | kept | 34.2 s | 33.2 s | 3.86 / 3.84 s | 1.7 |
+| the same | empty | 43.3 s | 42.0 s | 3.90 / 3.88 s | 1.8 |
+| `daa6292`: hashing by the library again | empty | 53.9 s | 51.9 s | 3.90 / 3.87 s | 2.6 |
+
+**Our own vector hashing is out.** It saved about 0.45 µs a payment, and by the threads' times about half of the gap between the last two rows; the rest was a slower machine.
+But it was a second BLAKE3, in unsafe code, beneath every header, and the bound holds without it. If joining with an empty disk must have more room than 6 s, start there.
+
+Left: the latecomer's memory peaks at 560 MB, and its log still names 100 or more honest peers as slow, mostly while their connections warm up.

@@ -1,0 +1,50 @@
+# A node that is cut off, and does not know
+
+## The problem
+
+Killing the busiest firm cost the p99 nothing, since its clients' connections break and they go elsewhere at once. We then cut it off from its peers instead, and
+left its clients connected. The p99 was 8 s. The node went on taking payments, and each client waited out its own 5 s before it tried another.
+A node did turn new payments away once a slot was 2 s overdue, but that is up to 5 s after the cut, and it said nothing to those who were already waiting.
+One that hears but is not heard never found out at all: its ledgers kept coming.
+
+`peak-faults.toml` has no partition, and our one real partition was of a quiet region in a long phase, so neither had shown this.
+
+## Options
+
+| | finds out after | |
+| --- | --- | --- |
+| Wait for the slot to be overdue, but less long | up to 3.7 s | On paper only. By then the next ledger is missed, and it does not find an unheard node |
+| Notice that nobody has spoken | | On paper only. Between slots, and on a quiet network, silence is usual |
+| Ping everyone who is trusted, all the time | 0.7 s | On paper only. Twice a second, that is half as many messages again |
+| Ping one at a time, and call the roll when one is silent | about 1.2 s | **Built**: `replica/src/clients/reach.rs`. Four pings a second, and only while payments are pending |
+
+A false alarm has clients send three seconds of traffic twice, which a network that is short of processors cannot afford. So the silent must be a blocking set, and over two
+thirds of those asked; patience follows the measured round trip; and a node that is rationing, or whose own turn came late, judges nobody.
+
+A sparse network may work by relays alone, with every node failing its roll call. So a node that thinks itself cut off cuts one empty batch a slot, and takes payments
+again if a ledger carries it. A time limit was the other idea, but then a node that really is cut off would strand another 5 s of clients each time that it ran out.
+
+The first version dropped the payments that it had put off. An existing test of expiry failed, rightly: a client that was told `pending`, and did not wait, would have lost its payment
+where it used to be carried once the cut healed. Now clients are told, and the payments stay. A new test then showed that a watcher blamed its validators for the cut, and refused
+payments for six ledgers after it.
+
+## Results
+
+`meridian.toml` on one machine at 6,000 a second, 3 million wallets, phases of 18 to 20 s with a cut of 12 to 15 s. p99 in seconds.
+
+| | before (`296278b`), two runs | after |
+| --- | --- | --- |
+| Europe cut off | 8.17, 7.87 | 4.30 |
+| The busiest firm cut off | 8.23, 7.99 | 4.47 |
+| Three top-tier firms unheard | 8.10, 8.89 | 4.16 |
+| The busiest firm frozen for 10 s | 8.71, 8.16 | 8.38 |
+| Four top-tier firms lose a fifth of their messages | 4.88, 6.50 | 6.67 |
+
+Only the nodes that were cut off said so. `workloads/peak-cuts.toml` has the first three.
+
+## Not mended
+
+- A frozen node can tell nobody. Only a client can shorten that wait, by sending to a second node before its 5 s are up.
+- The lab's `loss` drops whole messages, and a batch that its leader misses waits for the next ledger. TCP would resend it sooner: with 1% of real packets lost between
+  eight machines, the p99 was 4.09 s, against 3.86 to 3.90 without.
+- The longest waits got longer, from 10 s to 21. A client that draws a cut-off node several times running backs off each time, where it used to shun a silent one.
