@@ -144,6 +144,10 @@ impl Connection {
 /// Every read bypasses a buffer of one byte, so nothing is lost when the connection settles and gets its real one.
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
+    // Lanes send in bursts. The usual CUBIC closes its window between them, and after each loss, so that a batch needs
+    // several round trips and misses its leader. A kernel may lack BBR, or keep it for root, and then we do without.
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(&socket).set_tcp_congestion(b"bbr");
     Ok(BufReader::with_capacity(1, socket))
 }
 
