@@ -36,7 +36,7 @@ func (s *storm) editTrust() error {
 func (s *storm) changeMembers() error {
 	firms := s.network.Firms // The first are the most trusted.
 	stale, empty := firms[2].Nodes, firms[3].Nodes
-	if err := testnet.Each(stale, (*testnet.Node).BackUp); err != nil {
+	if err := s.backUp(stale); err != nil {
 		return err
 	}
 	if nodes := firms[0].Nodes; len(nodes) > 2 && !nodes[2].Watcher {
@@ -93,7 +93,7 @@ func (s *storm) replaceKey(firm *testnet.Firm, node *testnet.Node) error {
 	next.Name += "-next"
 	err = s.await(append(slices.Clone(s.network.Nodes), next), record.NewKey, node)
 	if err == nil {
-		err = s.leaveRunning(node)
+		err = s.leaveRunning(node, next)
 	}
 	if err := errors.Join(err, node.GiveWayTo(next)); err != nil {
 		return err
@@ -102,9 +102,22 @@ func (s *storm) replaceKey(firm *testnet.Firm, node *testnet.Node) error {
 }
 
 // leaveRunning gives a retired key the time to lose its links, and then the chance to hear of ledgers that it should not.
-func (s *storm) leaveRunning(retired *testnet.Node) error {
+// Meanwhile its successor, which dials it as a seed, restarts and is given payments to pass on.
+func (s *storm) leaveRunning(retired, next *testnet.Node) error {
 	defer s.ended(fault{record.RetiredKey, []*testnet.Node{retired}}.note(record.Now()))
 	time.Sleep(record.LinksClosed)
+	s.clients.Get(retired, "/metrics")
+	began := record.Now()
+	if err := next.Kill(); err != nil {
+		return err
+	}
+	s.ended(fault{record.Kill, []*testnet.Node{next}}.note(began))
+	if err := next.Start(); err != nil {
+		return err
+	}
+	if !s.clients.PayThrough(next, 20, patience) {
+		return s.overdue(next.Name + " confirms payments")
+	}
 	// The first new ledger may have been proposed earlier.
 	for range 2 {
 		if err := s.awaitAll(record.RetiredKey, retired); err != nil {
@@ -113,5 +126,6 @@ func (s *storm) leaveRunning(retired *testnet.Node) error {
 	}
 	time.Sleep(3 * time.Second)
 	s.clients.Get(retired, "/v1/node")
+	s.clients.Get(retired, "/metrics")
 	return nil
 }

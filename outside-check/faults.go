@@ -42,7 +42,7 @@ var kinds = []string{record.Lie + "bad_history", record.EmptyDisk, record.Lie + 
 	record.Lie + "flood", record.Kill}
 
 func (s *storm) run() error {
-	for _, act := range []func() error{s.editTrust, s.rounds, s.loseQuorum, s.losePower, s.rush, s.changeMembers} {
+	for _, act := range []func() error{s.editTrust, s.cutOff, s.rounds, s.loseQuorum, s.losePower, s.rush, s.rushSilently, s.changeMembers} {
 		if err := act(); err != nil {
 			return err
 		}
@@ -179,7 +179,7 @@ func doAll(steps []func() error) (err error) {
 // moment drawn by chance; and again at a "confirmed", after which one firm has old disks.
 func (s *storm) losePower() error {
 	all, stale := s.network.Nodes, s.trustedFirms(1)[0].Nodes
-	if err := testnet.Each(stale, (*testnet.Node).BackUp); err != nil {
+	if err := s.backUp(stale); err != nil {
 		return err
 	}
 	meanwhile := []func() error{s.auditDisks, func() error { return nil }, func() error {
@@ -242,6 +242,22 @@ func (s *storm) rush() error {
 	await()
 	s.ended(noted)
 	return err
+}
+
+// rushSilently is a rush whose clients never say that they are trying again, with nothing else amiss.
+func (s *storm) rushSilently() error {
+	nodes := s.network.Firms[s.seed%uint64(len(s.network.Firms))].Nodes
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	noted := fault{record.SilentRush, nodes}.note(record.Now())
+	s.clients.Silent().Rush(ctx, nodes, min(s.outputs/2, mostInARush), 2*time.Duration(s.network.Charter["ledger_ms"])*time.Millisecond)
+	s.ended(noted)
+	return s.awaitAll(record.SilentRush)
+}
+
+func (s *storm) backUp(nodes []*testnet.Node) error {
+	defer s.ended(fault{record.BackUp, nodes}.note(record.Now()))
+	return testnet.Each(nodes, (*testnet.Node).BackUp)
 }
 
 func (s *storm) ended(noted *record.Fault) {

@@ -22,7 +22,7 @@ import (
 type options struct {
 	networkFile, bin, out                  string
 	rate, reads, outputs, atOnce, ledgerMs int
-	hold                                   time.Duration
+	hold, cutOffWithin                     time.Duration
 	seed                                   uint64
 }
 
@@ -37,6 +37,8 @@ func main() {
 	flag.IntVar(&o.atOnce, "at-once", 2, "firms under a fault together; fewer than can split or halt the network")
 	flag.IntVar(&o.ledgerMs, "ledger-ms", 0, "replaces the charter's time between ledgers")
 	flag.DurationVar(&o.hold, "hold", 7*time.Second, "how long a fault lasts")
+	flag.DurationVar(&o.cutOffWithin, "cut-off-within", 4*time.Second,
+		"how long a request may wait at a node that is cut off: the two seconds of docs/api.md, and two for a busy machine")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1<<32), "draws the firms that faults strike")
 	path := flag.String("record", "", "judge this record, and run nothing")
 	flag.Parse()
@@ -108,7 +110,7 @@ func run(o options, dir string, writer *record.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	setup := &record.Setup{Network: network.Hash}
+	setup := &record.Setup{Network: network.Hash, CutOffWithin: o.cutOffWithin}
 	for _, node := range network.Nodes {
 		if node.Indexed {
 			setup.Indexed = append(setup.Indexed, node.Name)

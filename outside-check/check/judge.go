@@ -23,6 +23,8 @@ type judge struct {
 	digests []protocol.Hash
 	// Every payment that a client sent with valid signatures.
 	sent map[protocol.Hash]*protocol.Payment
+	// Every time that each of them was sent, answered or not.
+	tries map[protocol.Hash][]*heard
 }
 
 type heard struct {
@@ -50,12 +52,13 @@ func (h *heard) number() uint64 {
 }
 
 func Judge(r *record.Record) *Report {
-	j := &judge{Report: &Report{map[Promise]int{}, map[Promise][]string{}, map[string]int{}}, record: r, sent: map[protocol.Hash]*protocol.Payment{}}
+	j := &judge{Report: &Report{map[Promise]int{}, map[Promise][]string{}, map[string]int{}}, record: r, sent: map[protocol.Hash]*protocol.Payment{},
+		tries: map[protocol.Hash][]*heard{}}
 	j.listen()
 	if j.replay() {
 		j.leaveOutTheUncollected()
 		for _, check := range []func(){j.ledgersOfEveryNode, j.disks, j.order, j.stalls, j.answers, j.submissions, j.reads, j.streams,
-			j.proofs, j.edits, j.members} {
+			j.proofs, j.edits, j.members, j.cuts, j.falseAlarms, j.retries, j.seeds} {
 			check()
 		}
 	}
@@ -87,7 +90,7 @@ func (j *judge) listen() {
 				signed[string(h.Sent)] = h.payment.WellSigned(h.id)
 			}
 			if h.wellSigned = signed[string(h.Sent)]; h.wellSigned {
-				j.sent[h.id] = h.payment
+				j.sent[h.id], j.tries[h.id] = h.payment, append(j.tries[h.id], h)
 			}
 		}
 		var err error

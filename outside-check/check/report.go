@@ -25,6 +25,11 @@ const (
 	Reasons      Promise = "reasons"
 	BadBytes     Promise = "bad-bytes"
 	TryLater     Promise = "try-later"
+	CutOff       Promise = "cut-off"
+	Kept         Promise = "kept"
+	NotCutOff    Promise = "not-cut-off"
+	Retries      Promise = "retries"
+	Seeds        Promise = "seeds"
 	Submissions  Promise = "submissions"
 	Paging       Promise = "paging"
 	Members      Promise = "members"
@@ -39,7 +44,8 @@ const (
 )
 
 var Promises = []Promise{Agreement, Durability, OnDisk, SingleSpend, Order, Stall, Ledgers, Rules, Headers, FinalAnswers, Reasons,
-	BadBytes, TryLater, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Members, Evidence, Replies, Progress}
+	BadBytes, TryLater, CutOff, Kept, NotCutOff, Retries, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Members, Seeds,
+	Evidence, Replies, Progress}
 
 const examplesShown = 5
 

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -23,17 +24,22 @@ const (
 	// A request outlasts a pause of its node now and then, so that late replies are in the record too.
 	requestLimit = 8 * time.Second
 	waitQuery    = "?wait_ms=5000"
-	retryQuery   = waitQuery + "&retried=1"
 )
 
 type Clients struct {
+	*shared
+	http *http.Client
+	// Its connections never say which payments are retries.
+	silent bool
+}
+
+type shared struct {
 	// Gets a value, if anyone is waiting for one, when a client is the first to hear of a ledger by a "confirmed".
 	FreshConfirmation chan struct{}
 
 	network *testnet.Network
 	wallets *Wallets
 	record  *record.Writer
-	http    *http.Client
 
 	newest, newestConfirmed atomic.Uint64
 	// When each node last failed to answer.
@@ -45,10 +51,24 @@ type Clients struct {
 }
 
 func New(network *testnet.Network, wallets *Wallets, writer *record.Writer) *Clients {
+	return &Clients{shared: &shared{FreshConfirmation: make(chan struct{}), network: network, wallets: wallets, record: writer}, http: connections()}
+}
+
+// Silent gives the same clients on new connections, on which they never mark a retry.
+func (c *Clients) Silent() *Clients { return &Clients{c.shared, connections(), true} }
+
+func connections() *http.Client {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
-	return &Clients{FreshConfirmation: make(chan struct{}), network: network, wallets: wallets, record: writer,
-		http: &http.Client{Transport: &http.Transport{Protocols: protocols, MaxConnsPerHost: 8}}}
+	return &http.Client{Transport: &http.Transport{Protocols: protocols, MaxConnsPerHost: 8}}
+}
+
+// marked is the query of a request whose first payments, this many, are retries.
+func (c *Clients) marked(retried int) string {
+	if c.silent {
+		return waitQuery
+	}
+	return fmt.Sprint(waitQuery, "&retried=", retried)
 }
 
 // Newest is the highest ledger that any reply has reflected.
@@ -82,7 +102,7 @@ func (c *Clients) open(ctx context.Context, node *testnet.Node, path, contentTyp
 	if body != nil {
 		method = http.MethodPost
 	}
-	e := record.Exchange{Node: node.Name, Path: path, Began: record.Now()}
+	e := record.Exchange{Node: node.Name, Path: path, Began: record.Now(), Silent: c.silent}
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+node.API+path, bytes.NewReader(body))
 	if err != nil {
 		return e, nil
@@ -104,6 +124,10 @@ func (c *Clients) open(ctx context.Context, node *testnet.Node, path, contentTyp
 func (c *Clients) exchange(node *testnet.Node, path string, payment []byte) record.Exchange {
 	ctx, cancel := context.WithTimeout(context.Background(), requestLimit)
 	defer cancel()
+	return c.exchangeWithin(ctx, node, path, payment)
+}
+
+func (c *Clients) exchangeWithin(ctx context.Context, node *testnet.Node, path string, payment []byte) record.Exchange {
 	var body []byte
 	if payment != nil {
 		body, _ = json.Marshal(map[string][]byte{"payment": payment})

@@ -3,7 +3,6 @@ package clients
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -17,8 +16,11 @@ import (
 func (c *Clients) submitMany(ctx context.Context, node *testnet.Node, sent [][]byte, retried int) []record.Reply {
 	limited, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
-	path := fmt.Sprint("/v1/submissions", waitQuery, "&retried=", retried)
-	e, response := c.open(limited, node, path, "application/octet-stream", slices.Concat(sent...))
+	return c.submitManyWithin(limited, node, c.marked(retried), sent)
+}
+
+func (c *Clients) submitManyWithin(ctx context.Context, node *testnet.Node, query string, sent [][]byte) []record.Reply {
+	e, response := c.open(ctx, node, "/v1/submissions"+query, "application/octet-stream", slices.Concat(sent...))
 	replies, submission := make([]record.Reply, len(sent)), record.Submission{Node: node.Name, Payments: len(sent)}
 	whole := lines(e, response, func(line record.Exchange) {
 		which := struct{ Index int }{-1}
@@ -82,7 +84,7 @@ func (c *Clients) press(ctx context.Context, node *testnet.Node, coins []coin) {
 			c.actOn(node, reply, payments[i], coins[i:i+1])
 			continue
 		}
-		again, rest = append(again, sent[i]), append(rest, func() { c.persist(ctx, payments[i], coins[i:i+1], retryQuery) })
+		again, rest = append(again, sent[i]), append(rest, func() { c.persist(ctx, payments[i], coins[i:i+1], c.marked(1)) })
 	}
 	c.submitMany(ctx, node, again, len(again))
 	together(rest...)

@@ -147,7 +147,7 @@ func (c *Clients) settle(ctx context.Context, p *protocol.Payment, coins []coin)
 	c.persist(ctx, p, coins, waitQuery)
 }
 
-// persist makes its first try with this query, and says of the others that they are retries.
+// persist makes every try with this query.
 func (c *Clients) persist(ctx context.Context, p *protocol.Payment, coins []coin, query string) {
 	payment, reply := c.sign(p), record.Reply{}
 	for pause := 100 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 3*time.Second) {

@@ -35,6 +35,8 @@ type Exchange struct {
 	Digest *protocol.Hash  `json:",omitempty"`
 	// Made after the load, to collect the chain. Its as_of may lie beyond the last ledger collected.
 	Closing bool `json:",omitempty"`
+	// Made on a connection that never says which payments are retries.
+	Silent bool `json:",omitempty"`
 }
 
 func Digest(raw []byte) protocol.Hash { return protocol.HashBytes("outside-check", raw) }
@@ -44,6 +46,8 @@ type Fault struct {
 	Kind               string
 	Nodes              []string
 	Began, From, Until Micros
+	// A cut at whose nodes clients waited all through, and which lasted until they had been answered.
+	Attended bool `json:",omitempty"`
 }
 
 // The kinds of fault. Every kill loses what the node had not synced.
@@ -51,6 +55,8 @@ const (
 	Kill, Pause, OldDisk, EmptyDisk, PowerLoss = "kill", "pause", "old_disk", "empty_disk", "power_loss"
 	Cut, OneWayCut, Lossy                      = "cut", "one_way_cut", "lossy"
 	NewKey, Demotion, Rush                     = "new_key", "demotion", "rush"
+	// A rush whose clients never mark a retry; and the moment for which a node is frozen while its folder is copied.
+	SilentRush, BackUp = "silent_rush", "back_up"
 	// A node runs on under its old key. By From, every other node had the ledger that retired it.
 	RetiredKey = "retired_key"
 	// Followed by the way of lying.
@@ -82,6 +88,8 @@ type Submission struct {
 type Setup struct {
 	Network protocol.Hash
 	Indexed []string
+	// How long a request may wait at a node that is cut off.
+	CutOffWithin time.Duration
 }
 
 type Record struct {

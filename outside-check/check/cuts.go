@@ -1,0 +1,171 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"trellis/outside-check/protocol"
+	"trellis/outside-check/record"
+)
+
+const millisecond record.Micros = 1000
+
+func (h *heard) stalled() bool { return h.reply.Status == "try_later" && h.reply.Reason == "stalled" }
+
+func (h *heard) waits() bool { return h.query.Has("wait_ms") }
+
+// aboutPayments gives each node's answers about payments, in the order in which the requests began.
+func (j *judge) aboutPayments() map[string][]*heard {
+	byNode := map[string][]*heard{}
+	for _, h := range j.heard {
+		if h.ok() && h.reply.Status != "" && (h.Sent != nil || h.route == "payments/*") {
+			byNode[h.Node] = append(byNode[h.Node], h)
+		}
+	}
+	for _, answers := range byNode {
+		slices.SortStableFunc(answers, func(a, b *heard) int { return int(a.Began - b.Began) })
+	}
+	return byNode
+}
+
+func (j *judge) mapAt(moment record.Micros) *protocol.TrustMap {
+	return j.chain.Maps[max(j.firstProposedAfter(moment), 1)-1]
+}
+
+// cuts judges what clients hear at nodes that are cut off from the rest of the network, while the rest goes on.
+func (j *judge) cuts() {
+	answers := j.aboutPayments()
+	for _, f := range j.record.Faults {
+		if f.Kind != record.Cut && f.Kind != record.OneWayCut {
+			continue
+		}
+		m := j.mapAt(f.From)
+		stranded := j.withoutQuorum(m, f.Nodes)
+		goesOn := slices.ContainsFunc(m.Nodes(), func(n protocol.Placed) bool { return !stranded[n.Name] })
+		for _, node := range f.Nodes {
+			waiting := waitingDuring(f, answers[node])
+			if !goesOn {
+				for _, h := range waiting {
+					j.longest("at a node in a network cut in half", waited(f, h))
+				}
+				continue
+			}
+			watcher := slices.ContainsFunc(m.Nodes(), func(n protocol.Placed) bool { return n.Name == node && n.Role == protocol.Watcher })
+			j.sentAway(f, node, watcher, waiting)
+			j.kept(f, waiting, answers[node])
+			if f.Attended {
+				j.servesAgain(f, node, answers[node])
+			}
+		}
+	}
+}
+
+// waitingDuring leaves out requests that may be asking again, since those are told "pending" and wait as long as they like.
+// A request by id counts if the node had answered a later one well before it sent anyone away.
+func waitingDuring(f record.Fault, answers []*heard) (waiting []*heard) {
+	foundOut := f.Until
+	for _, h := range answers {
+		if h.stalled() && h.Ended > f.Began {
+			foundOut = min(foundOut, h.Ended)
+		}
+	}
+	var unawareUntil record.Micros
+	for _, h := range answers {
+		if h.Ended < foundOut-200*millisecond {
+			unawareUntil = h.Began - 100*millisecond
+		}
+	}
+	sent := map[protocol.Hash]bool{}
+	for _, h := range answers {
+		first := h.Sent != nil && !sent[h.id]
+		sent[h.id] = sent[h.id] || h.wellSigned
+		if h.waits() && h.Began < f.Until && h.Ended > f.From && (first || h.Began < unawareUntil) {
+			waiting = append(waiting, h)
+		}
+	}
+	return waiting
+}
+
+// waited is the part of a request's time that lies within the fault.
+func waited(f record.Fault, h *heard) record.Micros {
+	return min(h.Ended, f.Until) - max(h.Began, f.From)
+}
+
+func (j *judge) longest(where string, wait record.Micros) {
+	name := "longest wait in ms " + where
+	j.Counts[name] = max(j.Counts[name], int(wait/millisecond))
+}
+
+// sentAway lets a watcher say "no_validator" instead, which is as true of it.
+func (j *judge) sentAway(f record.Fault, node string, watcher bool, waiting []*heard) {
+	told, role := false, map[bool]string{false: "validator", true: "watcher"}[watcher]
+	for _, h := range waiting {
+		wait := waited(f, h)
+		j.longest("at a "+role+" behind a "+f.Kind, wait)
+		if wait > 2000*millisecond {
+			j.Counts["waits of over 2 s at a "+role+" behind a "+f.Kind]++
+		}
+		j.require(CutOff, wait <= record.Micros(j.record.Setup.CutOffWithin.Microseconds()), "%d ms behind the %s at %d µs: %v",
+			wait/millisecond, f.Kind, f.From, h)
+		told = told || h.stalled() || watcher && h.reply.Reason == "no_validator"
+	}
+	j.require(CutOff, told || !f.Attended, "%s told no waiting client `stalled` during the %s at %d µs", node, f.Kind, f.From)
+}
+
+// kept follows the payments that a node had called pending before it sent their clients away.
+func (j *judge) kept(f record.Fault, waiting, answers []*heard) {
+	taken, sentAway := map[protocol.Hash]record.Micros{}, map[protocol.Hash]record.Micros{}
+	for _, h := range answers {
+		if h.reply.Status == "pending" && taken[h.id] == 0 {
+			taken[h.id] = h.Ended
+		}
+	}
+	for _, h := range waiting {
+		if h.stalled() && taken[h.id] != 0 && taken[h.id] < h.Ended && h.Ended < f.Until {
+			sentAway[h.id] = max(sentAway[h.id], h.Ended)
+		}
+	}
+	for _, h := range answers {
+		// A node that has fallen behind names no ledger, and shows nothing.
+		if at, ok := sentAway[h.id]; ok && at < h.Began && h.Ended < f.Until && h.reply.AsOf != nil && (h.Sent == nil || h.wellSigned) {
+			j.require(Kept, h.reply.Status == "pending" || h.reply.Final(), "it had taken the payment on before the %s: %v", f.Kind, h)
+		}
+	}
+	if back := j.firstConfirmedAfter(f.Until, answers); back != nil && f.Attended {
+		inTime := j.chain.Headers[min(back.reply.Ledger+1, j.chain.Tip())].CloseTime
+		for id := range sentAway {
+			applied := j.chain.Applied[id] != nil
+			j.Counts[fmt.Sprint("payments kept through a cut, and applied: ", applied)]++
+			j.require(Kept, applied || j.sent[id].Expiry < inTime, "no ledger has %s, although its node was back in time: %v", id, back)
+		}
+	}
+}
+
+// firstConfirmedAfter finds the first "confirmed" of a ledger that was proposed after this moment, to a request made after it.
+func (j *judge) firstConfirmedAfter(moment record.Micros, answers []*heard) (first *heard) {
+	late := j.firstProposedAfter(moment)
+	before := map[protocol.Hash]bool{}
+	for _, h := range answers {
+		before[h.id] = before[h.id] || h.Began < moment
+		if !before[h.id] && h.reply.Status == "confirmed" && late <= h.reply.Ledger && h.reply.Ledger <= j.chain.Tip() &&
+			j.sentOnlyTo(h.id, h.Node, h.Ended) && (first == nil || h.Ended < first.Ended) {
+			first = h
+		}
+	}
+	return first
+}
+
+func (j *judge) sentOnlyTo(id protocol.Hash, node string, until record.Micros) bool {
+	return !slices.ContainsFunc(j.tries[id], func(h *heard) bool { return h.Node != node && h.Began < until })
+}
+
+// servesAgain requires the node to confirm a payment that only it was given, before the next fault.
+func (j *judge) servesAgain(f record.Fault, node string, answers []*heard) {
+	back := j.firstConfirmedAfter(f.Until, answers)
+	inTime := back != nil && !slices.ContainsFunc(j.record.Faults, func(next record.Fault) bool {
+		return f.Until < next.Began && next.Began < back.Ended
+	})
+	if j.require(CutOff, inTime, "%s confirmed no payment of its own after the %s that ended at %d µs", node, f.Kind, f.Until) {
+		j.longest("from the end of a cut to a new confirmation", back.Ended-f.Until)
+	}
+}
