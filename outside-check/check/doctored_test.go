@@ -18,7 +18,16 @@ type specimen struct {
 	t *testing.T
 }
 
+// load leaves out the four replies by which the run broke a promise, so that whatever breaks one is the test's own doing.
 func load(t *testing.T) specimen {
+	s := loadAsMade(t)
+	s.drop(func(e exchange) bool {
+		return e.Node == "north-w1" && 1798799330898877 <= e.Began && e.Ended <= 1798799330939196
+	})
+	return s
+}
+
+func loadAsMade(t *testing.T) specimen {
 	r, err := record.Read("testdata/record.jsonl.gz")
 	if err != nil {
 		t.Fatal(err)
@@ -122,11 +131,13 @@ const confirmed, submission = `"status":"confirmed"`, "/v1/payments?"
 
 var zeros protocol.Hash
 
-var doctorings = []struct {
+type doctoring struct {
 	promise Promise
 	what    string
 	doctor  func(specimen)
-}{
+}
+
+var doctorings = []doctoring{
 	{Agreement, "another header at a poll", change("/latest", "header", "header.state", zeros)},
 	{Agreement, "another tip", change("/v1/node", `"state"`, "tip.value", zeros)},
 	{Agreement, "another body at one node", func(s specimen) {
@@ -229,7 +240,7 @@ var doctorings = []struct {
 	{Reads, "a spent output is called unspent", change("/v1/outputs/", `"spent"`, "status", "unspent")},
 	{Reads, "a wrong supply", change("/v1/network", "charter", "assets.supply", "7")},
 	{Reads, "wrong details", change("/details", "inputs", "payment.outputs.amount", "7")},
-	{Reads, "a wrong page of payments", change("/payments?limit", "inputs", "payments.id", zeros)},
+	{Reads, "a wrong page of payments", func(s specimen) { set(s.last("/payments?limit", "inputs", firstPage), "payments.id", zeros) }},
 	{Streams, "a gap", func(s specimen) { s.last("/stream", `"sequence":2,`).Status = 0 }},
 	{Receipts, "too few seals", change("/receipt", "seals", "receipt.seals", []any{})},
 	{Receipts, "other outputs", change("/receipt", "seals", "receipt.first_output", 1)},
@@ -254,7 +265,13 @@ var doctorings = []struct {
 	}},
 }
 
-func TestTheRecordAsItWasMadePasses(t *testing.T) {
+func TestTheRecordAsItWasMadeShowsAWatcherThatForgot(t *testing.T) {
+	if report := Judge(loadAsMade(t).Record); len(report.Broken) != 1 || len(report.Broken[Kept]) != 4 {
+		t.Fatal(report)
+	}
+}
+
+func TestTheRestOfTheRecordPasses(t *testing.T) {
 	if report := Judge(load(t).Record); !report.Passed() {
 		t.Fatal(report)
 	}
@@ -270,7 +287,7 @@ func TestARecordWithoutFaultsDoesNotPass(t *testing.T) {
 
 func TestEachDoctoredRecordBreaksItsPromise(t *testing.T) {
 	untried := slices.Clone(Promises)
-	for _, d := range doctorings {
+	for _, d := range slices.Concat(doctorings, doctoringsOfCuts) {
 		untried = slices.DeleteFunc(untried, func(p Promise) bool { return p == d.promise })
 		t.Run(fmt.Sprint(d.promise, ": ", d.what), func(t *testing.T) {
 			t.Parallel()

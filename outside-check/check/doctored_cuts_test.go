@@ -1,0 +1,121 @@
+package check
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"trellis/outside-check/protocol"
+	"trellis/outside-check/record"
+)
+
+const stalled = `"reason":"stalled"`
+
+// attended is the last such cut of one validator.
+func (s specimen) attended(kind string) record.Fault {
+	for _, f := range slices.Backward(s.Faults) {
+		if f.Attended && f.Kind == kind && len(f.Nodes) == 1 && !strings.Contains(f.Nodes[0], "-w") {
+			return f
+		}
+	}
+	s.t.Fatalf("the record has no attended %s", kind)
+	return record.Fault{}
+}
+
+func during(f record.Fault) func(*exchange) bool {
+	return func(e *exchange) bool { return e.Node == f.Nodes[0] && f.From < e.Ended && e.Ended < f.Until }
+}
+
+func (s specimen) rewrite(which func(*exchange) bool, old, new string) {
+	for i := range s.Exchanges {
+		if e := &s.Exchanges[i]; which(e) && e.JSON != nil {
+			e.JSON = bytes.ReplaceAll(e.JSON, []byte(old), []byte(new))
+		}
+	}
+}
+
+func neverSaysStalled(kind string) func(specimen) {
+	return func(s specimen) { s.rewrite(during(s.attended(kind)), stalled, `"reason":"overloaded"`) }
+}
+
+// leftWaiting has one request wait until the cut ends, under a bound that all the true answers meet.
+func leftWaiting(path string) func(specimen) {
+	return func(s specimen) {
+		i := slices.IndexFunc(s.Faults, func(f record.Fault) bool { return f.Attended })
+		f := s.Faults[i]
+		s.Faults = slices.DeleteFunc(s.Faults, func(other record.Fault) bool { return other.Attended && other.From != f.From })
+		if s.Setup.CutOffWithin = 1500 * time.Millisecond; len(Judge(s.Record).Broken[CutOff]) > 0 {
+			s.t.Fatal("the bound is too tight for the true record")
+		}
+		s.last(path, stalled, func(e *exchange) bool { return during(f)(e) && e.Began < f.From+300*millisecond }).Ended = f.Until
+	}
+}
+
+func isSilent(e *exchange) bool { return e.Silent }
+
+var doctoringsOfCuts = []doctoring{
+	{CutOff, "a node that is cut off never says so", neverSaysStalled(record.Cut)},
+	{CutOff, "a node that is not heard never says so", neverSaysStalled(record.OneWayCut)},
+	{CutOff, "a payment is left waiting", leftWaiting("/v1/payments?")},
+	{CutOff, "a submission is left waiting", leftWaiting("/v1/submissions?")},
+	{CutOff, "a request by id is left waiting", leftWaiting("/v1/payments/")},
+	{CutOff, "a node does not serve again", func(s specimen) {
+		f := s.attended(record.Cut)
+		s.rewrite(func(e *exchange) bool { return e.Node == f.Nodes[0] && e.Began > f.Until }, confirmed, `"status":"try_later",`+stalled)
+	}},
+	{Kept, "a payment is forgotten", func(s specimen) {
+		set(s.last("/v1/payments/", `"pending"`, askedAgain(s.attended(record.Cut))), "status", "unknown")
+	}},
+	{Kept, "a payment is turned away when it is sent again", func(s specimen) {
+		s.rewrite(askedAgain(s.attended(record.OneWayCut)), `"status":"pending"`, `"status":"try_later",`+stalled)
+	}},
+	{Kept, "a payment that was kept reaches no ledger", func(s specimen) {
+		e := s.last("/v1/payments", `"pending"`, func(e *exchange) bool { return askedAgain(s.attended(record.Cut))(e) && e.Sent != nil })
+		s.replacePayment(e.Sent)
+	}},
+	{NotCutOff, "a node that no fault touches says that it is cut off", func(s specimen) {
+		f := s.attended(record.OneWayCut)
+		s.Faults = slices.DeleteFunc(s.Faults, func(other record.Fault) bool { return other.From == f.From })
+	}},
+	{Retries, "unmarked retries are put off for good", func(s specimen) { s.rewrite(isSilent, confirmed, `"status":"pending"`) }},
+	{Retries, "an unmarked retry is refused", func(s specimen) {
+		for i := range s.Exchanges {
+			if e := &s.Exchanges[i]; e.Silent && e.Ended-e.Began < 20*millisecond {
+				e.Status, e.JSON = 400, []byte(`{"code":"bad_request","retry":false}`)
+			}
+		}
+	}},
+	{Seeds, "a seed outside the map is sent payments", func(s specimen) {
+		e := s.last("/metrics", "trellis_received_bytes")
+		e.Bytes = fmt.Appendf(e.Bytes, "trellis_received_bytes_total{channel=\"lanes\"} 4000\n")
+	}},
+	{Seeds, "a seed outside the map hears votes", func(s specimen) {
+		f := s.retirement()
+		set(s.last("/v1/node", "present", during(*f)), "present", []string{"west-1"})
+	}},
+	{Seeds, "nobody looks", func(s specimen) { s.last("/metrics", "trellis_received_bytes").Status = 0 }},
+}
+
+// askedAgain picks the requests made in a cut after the clients had stopped paying.
+func askedAgain(f record.Fault) func(*exchange) bool {
+	return func(e *exchange) bool {
+		return during(f)(e) && e.Began > f.From+2000*millisecond && !strings.Contains(e.Path, "wait_ms")
+	}
+}
+
+// replacePayment makes every request and reply about a payment be about another, which a key of small order has signed.
+func (s specimen) replacePayment(sent []byte) {
+	p, _ := protocol.ParsePayment(sent)
+	old := p.ID(s.Setup.Network).String()
+	p.Signers, p.Signatures = []protocol.Key{{}}, []protocol.Signature{{1}}
+	new := p.ID(s.Setup.Network).String()
+	s.rewrite(func(*exchange) bool { return true }, old, new)
+	for i := range s.Exchanges {
+		e := &s.Exchanges[i]
+		if e.Path = strings.ReplaceAll(e.Path, old, new); bytes.Equal(e.Sent, sent) {
+			e.Sent = p.Bytes()
+		}
+	}
+}
