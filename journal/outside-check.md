@@ -7,7 +7,43 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 
 ## The latest runs
 
-The check now has 24 promises; `try-later`, `submissions`, `paging` and `members` are new. To the 18 faults of the
+The check now has 29 promises; `cut-off`, `kept`, `not-cut-off`, `retries` and `seeds` are new. To the faults below it adds six cuts at which
+clients wait, a rush whose retries are never marked, and a restart of the node that has the retired key as a seed. The tests doctor a record in 87 ways.
+Each run was made once, on the nodes of `daa6292`, by someone who read none of the code. The load was 15 to 65 on 32 cores.
+
+| network | seed | payments sent | applied | exchanges | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `quick`, with the full runs' bound of 4 s | 2183565817 | 8,000 | 7,366 | 30,480 | 330 | 59 | **`cut-off` broken**; `seeds` was not yet written |
+| `quick`, the specimen | 878465642 | 2,697 | 2,426 | 14,132 | 323 | 57 | **`kept` broken**; the other 28 held |
+| `quick`, as in CI, on two cores | 1115421426 | 7,950 | 7,348 | 31,778 | 309 | 58 | **`kept` broken**; the other 28 held |
+| `small` | 2776354228 | 157,947 | 141,744 | 478,741 | 92 | 116 | all held |
+| `meridian` | 23859103 | 98,576 | 83,907 | 537,918 | 87 | 754 | **`try-later` broken**; the other 28 held |
+
+| the longest wait, in ms | `small` | `meridian` | `quick`, the last two runs |
+| --- | --- | --- | --- |
+| at a validator that is cut off | 1,529 | 1,081 | 3,764 |
+| at a validator that is not heard | 1,222 | 1,300 | 3,096 |
+| at a watcher that is cut off | 921 | 1,127 | 1,568 |
+| at a watcher that is not heard | 1,200 | 1,193 | 4,879 |
+| from the end of a cut until the node confirms a new payment | 8,057 | 9,882 | 2,788 |
+
+### What they found
+
+- **`try-later`: `stalled` of a payment that the ledger it names has confirmed.** That was 4 of 49,856 `stalled` answers on `meridian`, from two
+  honest validators. Three were waiting when ledger 50 closed, the first after the network had been cut in half, and came 1.1 ms after the node's
+  stream gave that ledger. The fourth was at ledger 59, after a loss of power. It looks like the race of `pending` below, by another way.
+- **`kept`: a watcher whose firm is not heard forgets a payment.** It said `pending`, 3 s later `stalled`, and 0.4 s after that `unknown` by id and `stalled`
+  to the same bytes. That was two payments in each of two runs on `quick`. A ledger took them after the cut all the same.
+- **`cut-off`: where ledgers close five times a second, nodes find out late.** Clients waited 4.8 to 4.9 s at a watcher whose firm was not heard, in
+  all three runs, and up to 3.8 s at a validator that had been cut off shortly before.
+
+No final answer was wrong. After the first run, `cut-off` was changed to take `no_validator` from a watcher in place of `stalled`, since the table
+of reasons has it; the bound stayed. In a network cut in half, requests waited out their 5 s, which the check only reports. On `meridian`, nodes
+without a fault said `stalled` 555 times, each time with a ledger over 0.5 s late.
+
+## The runs with 24 promises
+
+The check had 24 promises; `try-later`, `submissions`, `paging` and `members` are new. To the 18 faults of the
 [earlier runs](#the-earlier-runs) it adds a rush on one firm with a kill in it, a validator made a watcher, and a replaced key whose old
 node runs on. Old disks from before those changes, empty disks and a fourth loss of power follow. That makes 22 faults, the rush and two
 changes of members; `quick` has no validator to spare, and so only one. Three holes in the checker were closed too: a read route that never answered
@@ -134,7 +170,7 @@ losses of power, which made the check less strict. It is back before them, and t
 
 ## What is weak
 
-- Runs take about three minutes, so checkpoints, packed outputs and long catch-ups are hardly reached. No file is damaged.
+- Runs take about six minutes, so checkpoints, packed outputs and long catch-ups are hardly reached. No file is damaged.
 - Nodes are `trellis-lab node`, and the cuts and lies are the lab's. That they happen shows in the record: ledgers stop, the liars' bad
   payments are passed over, and evidence names a liar. A cut drops messages and leaves the connections up.
 - A seed repeats the choice of firms, but not the timing. A race as narrow as that of `pending` shows in one run and not in the next.
