@@ -9,7 +9,7 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 
 The check now has 29 promises; `cut-off`, `kept`, `not-cut-off`, `retries` and `seeds` are new. To the faults below it adds six cuts at which
 clients wait, a rush whose retries are never marked, and a restart of the node that has the retired key as a seed. The tests doctor a record in 87 ways.
-Each run was made once, on the nodes of `daa6292`, by someone who read none of the code. The load was 15 to 65 on 32 cores.
+Each run was made once, all but the last on the nodes of `daa6292`, by someone who read none of the code. The load was 15 to 65 on 32 cores.
 
 | network | seed | payments sent | applied | exchanges | ledgers | nodes struck | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -18,8 +18,9 @@ Each run was made once, on the nodes of `daa6292`, by someone who read none of t
 | `quick`, as in CI, on two cores | 1115421426 | 7,950 | 7,348 | 31,778 | 309 | 58 | **`kept` broken**; the other 28 held |
 | `small` | 2776354228 | 157,947 | 141,744 | 478,741 | 92 | 116 | all held |
 | `meridian` | 23859103 | 98,576 | 83,907 | 537,918 | 87 | 754 | **`try-later` broken**; the other 28 held |
+| `quick`, as in CI, at `fd1d507` | 394192635 | 7,843 | 7,252 | 31,248 | 311 | 60 | **`kept` broken**; the other 28 held |
 
-| the longest wait, in ms | `small` | `meridian` | `quick`, the last two runs |
+| the longest wait, in ms | `small` | `meridian` | `quick`, the second and third run |
 | --- | --- | --- | --- |
 | at a validator that is cut off | 1,529 | 1,081 | 3,764 |
 | at a validator that is not heard | 1,222 | 1,300 | 3,096 |
@@ -33,9 +34,9 @@ Each run was made once, on the nodes of `daa6292`, by someone who read none of t
   honest validators. Three were waiting when ledger 50 closed, the first after the network had been cut in half, and came 1.1 ms after the node's
   stream gave that ledger. The fourth was at ledger 59, after a loss of power. It looks like the race of `pending` below, by another way.
 - **`kept`: a watcher whose firm is not heard forgets a payment.** It said `pending`, 3 s later `stalled`, and 0.4 s after that `unknown` by id and `stalled`
-  to the same bytes. That was two payments in each of two runs on `quick`. A ledger took them after the cut all the same.
+  to the same bytes. That was one or two payments in each of three runs on `quick`. A ledger took them after the cut all the same.
 - **`cut-off`: where ledgers close five times a second, nodes find out late.** Clients waited 4.8 to 4.9 s at a watcher whose firm was not heard, in
-  all three runs, and up to 3.8 s at a validator that had been cut off shortly before.
+  all four runs. At a validator they waited up to 3.8 s, when it had been cut off shortly before; at `fd1d507`, 1.9 s.
 
 No final answer was wrong. After the first run, `cut-off` was changed to take `no_validator` from a watcher in place of `stalled`, since the table
 of reasons has it; the bound stayed. In a network cut in half, requests waited out their 5 s, which the check only reports. On `meridian`, nodes
