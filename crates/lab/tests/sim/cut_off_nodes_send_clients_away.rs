@@ -127,3 +127,30 @@ fn a_node_that_was_held_up_a_moment_finds_again_that_it_is_unheard() {
         Ok(())
     });
 }
+
+/// With quick ledgers its validators soon seem absent, or their batches seem to show a way around.
+#[test]
+fn an_unheard_watcher_says_so_promptly_each_time_and_keeps_what_it_took() {
+    for side in [&FIRM[..], &FIRM[2..]] {
+        let mut plan = plan();
+        plan.charter.ledger_ms = 200;
+        play(plan, |world| {
+            for cut_ms in [8_000, 2_000, 8_000] {
+                assert_serves(world, 2)?;
+                let others = || FIRM.into_iter().chain(OTHERS).filter(|other| !side.contains(other));
+                let pairs = side.iter().flat_map(|ours| others().map(|other| (*ours, other))).collect();
+                let (cut, waiting) = (world.begin(Fault::Cut { pairs, noticed: false }), pay(world, 2));
+                world.run_for(2_000)?;
+                assert_eq!(world.last_answer(2, &waiting), STALLED);
+                world.run_for(cut_ms - 2_000)?;
+                let watcher = world.replica(2).unwrap();
+                assert_eq!(watcher.payment(&waiting.view().id(&watcher.state().network())), Answer::Pending);
+                world.end(cut);
+                let is_confirmed =
+                    |world: &World| matches!(world.last_answer(2, &waiting), Some(Answer::Confirmed { .. }));
+                world.wait_for("its confirmation", is_confirmed)?;
+            }
+            Ok(())
+        });
+    }
+}

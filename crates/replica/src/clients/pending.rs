@@ -20,6 +20,8 @@ pub(crate) enum Place {
     /// In our batch of this number.
     Batch(u64),
     HandedTo(PublicKey),
+    /// At a watcher that has nobody to hand it to for now.
+    Aside,
 }
 
 struct Entry {
@@ -29,6 +31,8 @@ struct Entry {
     placed_at: u64,
     placed_ms: u64,
     lost_handoffs: u8,
+    /// Its clients were sent elsewhere, and told that we keep it.
+    is_kept: bool,
 }
 
 #[derive(Default)]
@@ -61,11 +65,17 @@ impl Pending {
     pub(super) fn insert(&mut self, id: Hash, payment: Payment) {
         self.inputs.extend(payment.view().inputs());
         self.bytes += payment.bytes().len() as u64;
-        self.entries.insert(id, Entry { payment, place: Place::Queue, placed_at: 0, placed_ms: 0, lost_handoffs: 0 });
+        let entry =
+            Entry { payment, place: Place::Queue, placed_at: 0, placed_ms: 0, lost_handoffs: 0, is_kept: false };
+        self.entries.insert(id, entry);
     }
 
     pub fn queued(&self, id: &Hash) -> Option<&Payment> {
         self.entries.get(id).filter(|entry| entry.place == Place::Queue).map(|entry| &entry.payment)
+    }
+
+    pub fn is_kept(&self, id: &Hash) -> bool {
+        self.entries.get(id).is_some_and(|entry| entry.is_kept)
     }
 
     pub fn place(&mut self, id: &Hash, place: Place, tip: u64, now: Now) {
@@ -115,7 +125,7 @@ impl Replica {
             let again = match entry.place {
                 Place::Queue => false,
                 Place::Batch(number) => number <= lane_tip || lost,
-                Place::HandedTo(_) => lost,
+                Place::HandedTo(_) | Place::Aside => lost,
             };
             batch_lost |= lost && matches!(entry.place, Place::Batch(number) if number > lane_tip);
             // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
@@ -143,8 +153,7 @@ impl Replica {
                 }
             }
         }
-        // Where ledgers are full, or the whole firm is cut off, a packer is not to blame.
-        if !crowded && !self.reach.is_cut_off() {
+        if !crowded {
             self.lane.packers.rest(failed_packers, tip);
         }
         self.finish(answers);
@@ -180,6 +189,13 @@ impl Replica {
 
     /// Those who wait are told to try elsewhere. We keep their payments all the same, since some clients did not wait.
     pub(super) fn release_clients(&mut self, why: TryLater) {
+        for entry in self.pending.entries.values_mut() {
+            entry.is_kept = true;
+            // Its packer is not to blame for losing it.
+            if let Place::HandedTo(_) = entry.place {
+                entry.place = Place::Aside;
+            }
+        }
         let answers = self.pending.entries.keys().map(|id| (*id, Answer::TryLater(why))).collect();
         self.effects.push(Effect::Answers(answers));
     }

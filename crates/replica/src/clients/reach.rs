@@ -17,6 +17,7 @@ const LEFT_ALONE_MS: u64 = 10_000;
 /// After a turn of our own that came late, silence is more likely slowness that we share.
 const CALM_MS: u64 = 1_000;
 const FIRST_ROUND_TRIP_MS: u64 = 400;
+/// A later answer was held up by a cut, and says nothing of the way.
 const LONGEST_ROUND_TRIP_MS: u64 = 3_000;
 /// What we sent before we were cut off is in a ledger this soon, if ever.
 const IN_FLIGHT_LEDGERS: u64 = 2;
@@ -54,8 +55,12 @@ pub(crate) struct Reach {
 impl Reach {
     pub fn answered(&mut self, now: Now, peer: &PublicKey) {
         let Some(sent_ms) = self.owing.remove(peer) else { return };
-        let took_ms = now.steady_ms.saturating_sub(sent_ms).min(LONGEST_ROUND_TRIP_MS);
-        self.round_trip_ms = Some((7 * self.round_trip_ms() + took_ms) / 8);
+        let (took_ms, mean_ms) = (now.steady_ms.saturating_sub(sent_ms), self.round_trip_ms());
+        // A short cut looks like a slow network. One quick answer shows that it was none.
+        let mean_ms = if took_ms <= FIRST_ROUND_TRIP_MS { mean_ms.min(FIRST_ROUND_TRIP_MS) } else { mean_ms };
+        if took_ms <= LONGEST_ROUND_TRIP_MS {
+            self.round_trip_ms = Some((7 * mean_ms + took_ms) / 8);
+        }
     }
 
     pub fn forget(&mut self, peer: &PublicKey) {
@@ -104,7 +109,7 @@ impl Replica {
         let is_suspicious = self.reach.suspicion_ms().is_some_and(|at_ms| self.is_due(now, at_ms));
         if is_suspicious || self.reach.verdict != Verdict::Reached {
             let asked = self.witnesses();
-            self.ping(now, asked);
+            self.ping(now, asked | self.packers_to_call());
             self.reach.roll_call = Some(RollCall { began_ms: now.steady_ms, asked });
             self.wake_at(now.steady_ms + self.reach.patience_ms());
         } else if self.pending.len() > 0 && self.is_due(now, self.reach.probed_ms + PROBE_GAP_MS) {
@@ -117,6 +122,12 @@ impl Replica {
     fn witnesses(&self) -> NodeSet {
         let trusted = self.seat.me.map_or(NodeSet::EMPTY, |me| self.seat.roster.fbas().quorum_set(me).members());
         (trusted & self.peers.linked()) - self.seat.colleagues
+    }
+
+    /// A watcher's way into ledgers leads through its firm's validators.
+    fn packers_to_call(&self) -> NodeSet {
+        let packers = self.seat.colleagues & self.seat.roster.validators() & self.peers.linked();
+        if self.seat.validator().is_some() { NodeSet::EMPTY } else { packers }
     }
 
     fn probe(&mut self, now: Now) {
@@ -167,7 +178,8 @@ impl Replica {
 
     pub(crate) fn note_reach(&mut self, ledger: &Ledger) {
         let Verdict::CutOff(since) = self.reach.verdict else { return };
-        let carriers = self.seat.validator().map_or(self.seat.colleagues, |me| NodeSet::EMPTY.with(me));
+        let carriers =
+            self.seat.validator().map_or(self.packers_to_call() - self.owing(), |me| NodeSet::EMPTY.with(me));
         let mut lanes = ledger.batches.iter().filter_map(|batch| self.seat.roster.id(&batch.lane()));
         if ledger.header.sequence > since + IN_FLIGHT_LEDGERS && lanes.any(|lane| carriers.contains(lane)) {
             self.reach.verdict = Verdict::Relayed;

@@ -53,7 +53,9 @@ impl Replica {
     }
 
     pub(super) fn hand_off(&mut self, now: Now) {
-        let Some(packer) = self.packer() else { return self.give_up_queued(TryLater::NoValidator) };
+        let Some(packer) = self.packer().filter(|_| !self.reach.is_cut_off()) else {
+            return self.do_without_packer(now);
+        };
         for run in self.take_runs() {
             for (id, payment) in &run {
                 self.lane.packers.handed_bytes = self.lane.packers.handed_bytes.wrapping_add(payment.bytes().len());
@@ -63,9 +65,11 @@ impl Replica {
         }
     }
 
-    fn give_up_queued(&mut self, why: TryLater) {
-        let ids: Vec<Hash> = self.take_runs().into_iter().flatten().map(|(id, _)| id).collect();
-        self.finish(ids.into_iter().map(|id| (id, Answer::TryLater(why))).collect());
+    fn do_without_packer(&mut self, now: Now) {
+        let ids = self.take_runs().into_iter().flatten().map(|(id, _)| id);
+        let (kept, given_up): (Vec<Hash>, Vec<Hash>) = ids.partition(|id| self.pending.is_kept(id));
+        kept.iter().for_each(|id| self.pending.place(id, Place::Aside, self.state.tip().sequence, now));
+        self.finish(given_up.into_iter().map(|id| (id, Answer::TryLater(TryLater::NoValidator))).collect());
     }
 
     pub(crate) fn on_handoff(&mut self, now: Now, from: &PublicKey, payments: Vec<Payment>) -> Result<(), Halt> {

@@ -231,8 +231,8 @@ impl Inquiry {
         }
     }
 
-    /// A ledger may have taken a payment since it was called pending or unknown, and a reply that names that ledger must
-    /// say so. Returns the ledger that the words then reflect.
+    /// A ledger may have taken a payment since it was put off or called pending or unknown, and a reply that names that
+    /// ledger must say so. Returns the ledger that the words then reflect.
     async fn ask_again(&self, words: &mut [(u32, Word)]) -> Option<u64> {
         let stale = words.iter().filter(|(_, word)| word.can_go_stale());
         let ids: Vec<Hash> = stale.map(|(index, _)| self.payments[*index as usize].0).collect();

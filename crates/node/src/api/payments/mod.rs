@@ -90,7 +90,7 @@ impl Word {
     }
 
     fn can_go_stale(&self) -> bool {
-        matches!(self, Word::Answer(Answer::Pending | Answer::Unknown))
+        matches!(self, Word::Answer(Answer::Pending | Answer::Unknown | Answer::TryLater(_)))
     }
 }
 
