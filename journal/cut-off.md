@@ -28,6 +28,10 @@ The first version dropped the payments that it had put off. An existing test of 
 where it used to be carried once the cut healed. Now clients are told, and the payments stay. A new test then showed that a watcher blamed its validators for the cut, and refused
 payments for six ledgers after it.
 
+The [outside check](outside-check.md) found three more, all mended in `68f7fc3`. A `stalled` reply could name the very ledger that had just confirmed its payment. A watcher with no
+validator in sight forgot what it had promised to keep. And with quick ledgers a watcher took up to 4.9 s to say anything. We put that down to two things, and mended both: the late answers
+that end one cut were taken for a slow network, and its validators' batches were taken for a way around though they could not hear it.
+
 ## Results
 
 `meridian.toml` on one machine at 6,000 a second, 3 million wallets, phases of 18 to 20 s with a cut of 12 to 15 s. p99 in seconds.
@@ -40,11 +44,12 @@ payments for six ledgers after it.
 | The busiest firm frozen for 10 s | 8.71, 8.16 | 8.38 |
 | Four top-tier firms lose a fifth of their messages | 4.88, 6.50 | 6.67 |
 
-Only the nodes that were cut off said so. `workloads/peak-cuts.toml` has the first three.
+Only the nodes that were cut off said so. `workloads/peak-cuts.toml` has the first three; with 30 million wallets at `68f7fc3` they gave 4.23, 4.59 and 3.96 s.
 
 ## Not mended
 
 - A frozen node can tell nobody. Only a client can shorten that wait, by sending to a second node before its 5 s are up.
 - The lab's `loss` drops whole messages, and a batch that its leader misses waits for the next ledger. TCP would resend it sooner: with 1% of real packets lost between
   eight machines, the p99 was 4.09 s, against 3.86 to 3.90 without.
-- The longest waits got longer, from 10 s to 21. A client that draws a cut-off node several times running backs off each time, where it used to shun a silent one.
+- A node that gets through by relays does not notice, by pings, a full cut that follows.
+- The longest waits got longer, from 10 s to between 12 and 21. A client that draws a cut-off node several times running backs off each time, where it used to shun a silent one.

@@ -164,7 +164,10 @@ workload's floor is 90% of half of what is offered. The p99 from 25 s was 3.63 t
 
 The two-core runs were `--cores 2` with `--rate 0.275` or `0.255`, and `--unmarked-retries` where it says so. On two cores `stalls.toml` refused nothing, once at 8,200 a second
 and twice at 9,600, with p99s of 5.62, 5.64 and 6.18 s; the earlier code, beside it, had 6.24, 5.68 and 5.80. A minute of `peak.toml` refused nothing, with
-3.75 s, and 3.94 s on two cores. The default 32 MiB was not run again.
+3.75 s, and 3.94 s on two cores.
+
+With the default 32 MiB, alone on the machine at `68f7fc3`, 102,000 a second offered gave 52,110 with retries marked and 51,596 without. The least shares were 0.95 and 0.96,
+the p99 from 10 s was 3.93 and 3.88 s, and the median validator held 488 and 495 MB. Both passed. The load itself was up to 4.1 s late.
 
 ## Costs
 
