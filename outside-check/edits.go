@@ -14,9 +14,6 @@ import (
 // editTrust sends an edit that would let a firm close ledgers alone, and one that only lists a firm's partners in another
 // order. So every node that loses its disk later has to follow a change of the map.
 func (s *storm) editTrust() error {
-	if err := s.awaitAll("the start"); err != nil {
-		return err
-	}
 	relyOn := func(need int, members ...string) string {
 		return fmt.Sprintf("--rely-on=%d of (%s)", need, strings.Join(members, ", "))
 	}

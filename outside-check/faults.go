@@ -41,8 +41,12 @@ var kinds = []string{record.Lie + "bad_history", record.EmptyDisk, record.Lie + 
 	record.Lie + "invalid", record.Cut, record.Lie + "withhold", record.OneWayCut, record.Pause, record.Lossy,
 	record.Lie + "flood", record.Kill}
 
+// run has the rounds follow the edits at once, so that a disk is copied while the ledger that changed the map is still fresh.
 func (s *storm) run() error {
-	for _, act := range []func() error{s.editTrust, s.cutOff, s.rounds, s.loseQuorum, s.losePower, s.rush, s.rushSilently, s.changeMembers} {
+	if err := s.awaitAll("the start"); err != nil {
+		return err
+	}
+	for _, act := range []func() error{s.cutOff, s.editTrust, s.rounds, s.loseQuorum, s.losePower, s.rush, s.rushSilently, s.changeMembers} {
 		if err := act(); err != nil {
 			return err
 		}

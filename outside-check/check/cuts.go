@@ -51,8 +51,9 @@ func (j *judge) cuts() {
 				continue
 			}
 			watcher := slices.ContainsFunc(m.Nodes(), func(n protocol.Placed) bool { return n.Name == node && n.Role == protocol.Watcher })
-			j.sentAway(f, node, watcher, waiting)
-			j.kept(f, waiting, answers[node])
+			taken := takenOn(answers[node])
+			j.sentAway(f, node, watcher, waiting, taken)
+			j.kept(f, waiting, answers[node], taken)
 			if f.Attended {
 				j.servesAgain(f, node, answers[node])
 			}
@@ -96,8 +97,23 @@ func (j *judge) longest(where string, wait record.Micros) {
 	j.Counts[name] = max(j.Counts[name], int(wait/millisecond))
 }
 
-// sentAway lets a watcher say "no_validator" instead, which is as true of it.
-func (j *judge) sentAway(f record.Fault, node string, watcher bool, waiting []*heard) {
+// pendings has the moment at which a node first called each payment pending.
+type pendings map[protocol.Hash]record.Micros
+
+func takenOn(answers []*heard) pendings {
+	taken := pendings{}
+	for _, h := range answers {
+		if h.reply.Status == "pending" && taken[h.id] == 0 {
+			taken[h.id] = h.Ended
+		}
+	}
+	return taken
+}
+
+func (p pendings) before(h *heard) bool { return p[h.id] != 0 && p[h.id] < h.Ended }
+
+// sentAway requires "stalled" of a watcher too. It may say "no_validator" only of a payment that it has not taken on.
+func (j *judge) sentAway(f record.Fault, node string, watcher bool, waiting []*heard, taken pendings) {
 	told, role := false, map[bool]string{false: "validator", true: "watcher"}[watcher]
 	for _, h := range waiting {
 		wait := waited(f, h)
@@ -107,21 +123,19 @@ func (j *judge) sentAway(f record.Fault, node string, watcher bool, waiting []*h
 		}
 		j.require(CutOff, wait <= record.Micros(j.record.Setup.CutOffWithin.Microseconds()), "%d ms behind the %s at %d µs: %v",
 			wait/millisecond, f.Kind, f.From, h)
-		told = told || h.stalled() || watcher && h.reply.Reason == "no_validator"
+		if f.Attended && taken.before(h) && h.Ended < f.Until {
+			j.require(CutOff, h.reply.Reason != "no_validator", "a request that waited behind the %s is not told `stalled`: %v", f.Kind, h)
+		}
+		told = told || h.stalled()
 	}
 	j.require(CutOff, told || !f.Attended, "%s told no waiting client `stalled` during the %s at %d µs", node, f.Kind, f.From)
 }
 
 // kept follows the payments that a node had called pending before it sent their clients away.
-func (j *judge) kept(f record.Fault, waiting, answers []*heard) {
-	taken, sentAway := map[protocol.Hash]record.Micros{}, map[protocol.Hash]record.Micros{}
-	for _, h := range answers {
-		if h.reply.Status == "pending" && taken[h.id] == 0 {
-			taken[h.id] = h.Ended
-		}
-	}
+func (j *judge) kept(f record.Fault, waiting, answers []*heard, taken pendings) {
+	sentAway := map[protocol.Hash]record.Micros{}
 	for _, h := range waiting {
-		if h.stalled() && taken[h.id] != 0 && taken[h.id] < h.Ended && h.Ended < f.Until {
+		if h.stalled() && taken.before(h) && h.Ended < f.Until {
 			sentAway[h.id] = max(sentAway[h.id], h.Ended)
 		}
 	}

@@ -40,6 +40,11 @@ func neverSaysStalled(kind string) func(specimen) {
 	return func(s specimen) { s.rewrite(during(s.attended(kind)), stalled, `"reason":"overloaded"`) }
 }
 
+// atWatcher picks the replies of a watcher that is cut off alone.
+func (s specimen) atWatcher() func(*exchange) bool {
+	return during(s.Faults[slices.IndexFunc(s.Faults, func(f record.Fault) bool { return f.Attended && strings.Contains(f.Nodes[0], "-w") })])
+}
+
 // leftWaiting has one request wait until the cut ends, under a bound that all the true answers meet.
 func leftWaiting(path string) func(specimen) {
 	return func(s specimen) {
@@ -58,6 +63,12 @@ func isSilent(e *exchange) bool { return e.Silent }
 var doctoringsOfCuts = []doctoring{
 	{CutOff, "a node that is cut off never says so", neverSaysStalled(record.Cut)},
 	{CutOff, "a node that is not heard never says so", neverSaysStalled(record.OneWayCut)},
+	{CutOff, "a watcher only ever says that it has no validator", func(s specimen) { s.rewrite(s.atWatcher(), stalled, `"reason":"no_validator"`) }},
+	{CutOff, "a watcher says that to one waiting request", func(s specimen) {
+		atWatcher := s.atWatcher()
+		byID := func(e *exchange) bool { return atWatcher(e) && strings.Contains(e.Path, "wait_ms") && e.Ended-e.Began > 500*millisecond }
+		set(s.last("/v1/payments/", stalled, byID), "reason", "no_validator")
+	}},
 	{CutOff, "a payment is left waiting", leftWaiting("/v1/payments?")},
 	{CutOff, "a submission is left waiting", leftWaiting("/v1/submissions?")},
 	{CutOff, "a request by id is left waiting", leftWaiting("/v1/payments/")},
