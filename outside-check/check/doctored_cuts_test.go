@@ -51,7 +51,7 @@ func leftWaiting(path string) func(specimen) {
 		i := slices.IndexFunc(s.Faults, func(f record.Fault) bool { return f.Attended })
 		f := s.Faults[i]
 		s.Faults = slices.DeleteFunc(s.Faults, func(other record.Fault) bool { return other.Attended && other.From != f.From })
-		if s.Setup.CutOffWithin = 1500 * time.Millisecond; len(Judge(s.Record).Broken[CutOff]) > 0 {
+		if s.Setup.CutOffWithin = 2 * time.Second; len(Judge(s.Record).Broken[CutOff]) > 0 {
 			s.t.Fatal("the bound is too tight for the true record")
 		}
 		s.last(path, stalled, func(e *exchange) bool { return during(f)(e) && e.Began < f.From+300*millisecond }).Ended = f.Until
@@ -65,9 +65,7 @@ var doctoringsOfCuts = []doctoring{
 	{CutOff, "a node that is not heard never says so", neverSaysStalled(record.OneWayCut)},
 	{CutOff, "a watcher only ever says that it has no validator", func(s specimen) { s.rewrite(s.atWatcher(), stalled, `"reason":"no_validator"`) }},
 	{CutOff, "a watcher says that to one waiting request", func(s specimen) {
-		atWatcher := s.atWatcher()
-		byID := func(e *exchange) bool { return atWatcher(e) && strings.Contains(e.Path, "wait_ms") && e.Ended-e.Began > 500*millisecond }
-		set(s.last("/v1/payments/", stalled, byID), "reason", "no_validator")
+		set(s.last("/v1/payments/", stalled, waitedByID(s.atWatcher())), "reason", "no_validator")
 	}},
 	{CutOff, "a payment is left waiting", leftWaiting("/v1/payments?")},
 	{CutOff, "a submission is left waiting", leftWaiting("/v1/submissions?")},
@@ -77,13 +75,14 @@ var doctoringsOfCuts = []doctoring{
 		s.rewrite(func(e *exchange) bool { return e.Node == f.Nodes[0] && e.Began > f.Until }, confirmed, `"status":"try_later",`+stalled)
 	}},
 	{Kept, "a payment is forgotten", func(s specimen) {
-		set(s.last("/v1/payments/", `"pending"`, askedAgain(s.attended(record.Cut))), "status", "unknown")
+		f := s.attended(record.Cut)
+		set(s.last("/v1/payments/"+s.sentAway(f), `"pending"`, askedAgain(f)), "status", "unknown")
 	}},
 	{Kept, "a payment is turned away when it is sent again", func(s specimen) {
 		s.rewrite(askedAgain(s.attended(record.OneWayCut)), `"status":"pending"`, `"status":"try_later",`+stalled)
 	}},
 	{Kept, "a payment that was kept reaches no ledger", func(s specimen) {
-		e := s.last("/v1/payments", `"pending"`, func(e *exchange) bool { return askedAgain(s.attended(record.Cut))(e) && e.Sent != nil })
+		e := s.last("/v1/payments", s.sentAway(s.attended(record.Cut)), func(e *exchange) bool { return e.Sent != nil })
 		s.replacePayment(e.Sent)
 	}},
 	{NotCutOff, "a node that no fault touches says that it is cut off", func(s specimen) {
@@ -107,6 +106,18 @@ var doctoringsOfCuts = []doctoring{
 		set(s.last("/v1/node", "present", during(*f)), "present", []string{"west-1"})
 	}},
 	{Seeds, "nobody looks", func(s specimen) { s.last("/metrics", "trellis_received_bytes").Status = 0 }},
+}
+
+// sentAway is the id of a payment that the node had called pending, and whose client it then sent away.
+func (s specimen) sentAway(f record.Fault) string {
+	reply, _ := s.last("/v1/payments/", stalled, waitedByID(during(f))).Reply()
+	return reply.ID.String()
+}
+
+func waitedByID(also func(*exchange) bool) func(*exchange) bool {
+	return func(e *exchange) bool {
+		return also(e) && strings.Contains(e.Path, "wait_ms") && e.Ended-e.Began > 500*millisecond
+	}
 }
 
 // askedAgain picks the requests made in a cut after the clients had stopped paying.
