@@ -7,6 +7,35 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 
 ## The latest runs
 
+The three findings of the [runs before](#the-first-runs-with-29-promises) were fixed in `68f7fc3`. These runs are on its nodes, once each, with fresh seeds,
+by someone who read none of the code. The first three ran at the same time on 16 cores, and the load was 45 to 270 on 32.
+
+| network | seed | payments sent | applied | exchanges | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `quick`, the specimen | 2071304422 | 2,641 | 2,434 | 13,304 | 276 | 56 | all held |
+| `small` | 1585798118 | 150,071 | 135,482 | 477,204 | 84 | 118 | **`try-later` broken**; the other 28 held |
+| `meridian` | 2151100178 | 98,137 | 79,943 | 531,928 | 84 | 763 | **`cut-off` broken**; the other 28 held |
+| `quick`, as in CI | 2404401741 | 7,581 | 7,041 | 28,664 | 289 | 61 | all held |
+
+| the longest wait, in ms | the specimen | `small` | `meridian` |
+| --- | --- | --- | --- |
+| at a validator that is cut off | 1,589 | 1,321 | **5,507** |
+| at a validator that is not heard | 904 | 1,409 | 1,248 |
+| at a watcher that is cut off | 1,511 | 1,095 | 2,680 |
+| at a watcher that is not heard | 1,462 | 1,098 | 1,191 |
+| from the end of a cut until the node confirms a new payment | 533 | 5,094 | 5,930 |
+
+- **`try-later`: `overloaded` of a payment that the ledger it names has confirmed.** In the rush, 20 payments of one submission had waited 4.5 s at an
+  honest validator. It put them off as of ledger 59, which has them, 3 ms after its stream gave that ledger. It is the race of `pending` and `stalled`, by a third way.
+- **`cut-off`: a validator that had just started took 5.5 s to find out.** Its firm was cut off 0.6 s after ledger 2, when 137 nodes had taken 11 s to start.
+  The firm's other nodes took 0.8, 1.9 and 2.7 s. 36 waits were over 4 s. In that firm's later cuts, none took over 1.2 s.
+
+**The check had become milder in three places,** and was made strict again before these runs. It took `no_validator` from a watcher, although `docs/api.md`
+says `stalled` to every request that is waiting. The short run allowed 15 s, which hid the waits of 4.9 s; it now allows 4 s, as the others do. And the new cuts
+had come between the trust edits and the first old disk, whose nearness had once found missing seals; they now come before the edits. The tests doctor a record in 89 ways.
+
+## The first runs with 29 promises
+
 The check now has 29 promises; `cut-off`, `kept`, `not-cut-off`, `retries` and `seeds` are new. To the faults below it adds six cuts at which
 clients wait, a rush whose retries are never marked, and a restart of the node that has the retired key as a seed. The tests doctor a record in 87 ways.
 Each run was made once, all but the last on the nodes of `daa6292`, by someone who read none of the code. The load was 15 to 65 on 32 cores.
