@@ -32,6 +32,9 @@ The [outside check](outside-check.md) found three more, all mended in `68f7fc3`.
 validator in sight forgot what it had promised to keep. And with quick ledgers a watcher took up to 4.9 s to say anything. We put that down to two things, and mended both: the late answers
 that end one cut were taken for a slow network, and its validators' batches were taken for a way around though they could not hear it.
 
+Repeating that check found the first of these again with `overloaded`, and a node that needed 5.5 s just after a slow start; patience now has a ceiling. And one simulated seed
+in 100,000 (62048992) had a node that got through only by a relay, and whose own turns were often late. Each late turn made it forget that, so it sent its clients away again and again.
+
 ## Results
 
 `meridian.toml` on one machine at 6,000 a second, 3 million wallets, phases of 18 to 20 s with a cut of 12 to 15 s. p99 in seconds.

@@ -154,3 +154,17 @@ fn an_unheard_watcher_says_so_promptly_each_time_and_keeps_what_it_took() {
         });
     }
 }
+
+#[test]
+fn late_turns_do_not_make_a_node_forget_that_relays_carry_its_payments() {
+    play(plan(), |world| {
+        world.begin(apart(3, [0, 1, 4, 5, 6, 7], false));
+        let first = pay(world, 3);
+        world.wait_for("the refusal", |world| world.last_answer(3, &first) == STALLED)?;
+        world.close_ledgers(8)?;
+        let pause = world.begin(Fault::Pause(3));
+        world.run_for(1_500)?;
+        world.end(pause);
+        assert_serves(world, 3)
+    });
+}

@@ -17,6 +17,8 @@ const LEFT_ALONE_MS: u64 = 10_000;
 /// After a turn of our own that came late, silence is more likely slowness that we share.
 const CALM_MS: u64 = 1_000;
 const FIRST_ROUND_TRIP_MS: u64 = 400;
+/// However slow answers have been, a cut is found within three seconds.
+const MOST_MEAN_MS: u64 = 600;
 /// A later answer was held up by a cut, and says nothing of the way.
 const LONGEST_ROUND_TRIP_MS: u64 = 3_000;
 /// What we sent before we were cut off is in a ledger this soon, if ever.
@@ -28,6 +30,8 @@ enum Verdict {
     Reached,
     /// Since this tip.
     CutOff(u64),
+    /// We were, from this tip on, but have been too slow ourselves to tell whether we still are.
+    Unsure(u64),
     /// The roll goes unanswered, but ledgers take our batches. Were we to refuse, so might every node of a sparse network.
     Relayed,
 }
@@ -59,7 +63,7 @@ impl Reach {
         // A short cut looks like a slow network. One quick answer shows that it was none.
         let mean_ms = if took_ms <= FIRST_ROUND_TRIP_MS { mean_ms.min(FIRST_ROUND_TRIP_MS) } else { mean_ms };
         if took_ms <= LONGEST_ROUND_TRIP_MS {
-            self.round_trip_ms = Some((7 * mean_ms + took_ms) / 8);
+            self.round_trip_ms = Some(MOST_MEAN_MS.min((7 * mean_ms + took_ms) / 8));
         }
     }
 
@@ -94,7 +98,9 @@ impl Replica {
             // Peers that owe are not probed, so after a roll call nobody would be.
             self.reach.owing.clear();
             self.reach.roll_call = None;
-            self.reach.verdict = Verdict::Reached;
+            if let Verdict::CutOff(since) = self.reach.verdict {
+                self.reach.verdict = Verdict::Unsure(since);
+            }
             return Ok(());
         }
         if let Some(RollCall { began_ms, asked }) = self.reach.roll_call {
@@ -162,9 +168,14 @@ impl Replica {
             (self.reach.verdict, self.reach.settled_ms) = (Verdict::Reached, now.steady_ms);
             return Ok(());
         }
-        if self.reach.verdict == Verdict::Reached {
+        let since = match self.reach.verdict {
+            Verdict::Reached => Some(self.tip()),
+            Verdict::Unsure(since) => Some(since),
+            Verdict::CutOff(_) | Verdict::Relayed => None,
+        };
+        if let Some(since) = since {
             tracing::warn!(asked = asked.len(), "our peers do not answer, so clients are sent to other nodes");
-            self.reach.verdict = Verdict::CutOff(self.tip());
+            self.reach.verdict = Verdict::CutOff(since);
             self.release_clients(TryLater::Stalled);
         }
         // With no payments to carry, only an empty batch can show that there is a way around.
@@ -177,7 +188,7 @@ impl Replica {
     }
 
     pub(crate) fn note_reach(&mut self, ledger: &Ledger) {
-        let Verdict::CutOff(since) = self.reach.verdict else { return };
+        let (Verdict::CutOff(since) | Verdict::Unsure(since)) = self.reach.verdict else { return };
         let carriers =
             self.seat.validator().map_or(self.packers_to_call() - self.owing(), |me| NodeSet::EMPTY.with(me));
         let mut lanes = ledger.batches.iter().filter_map(|batch| self.seat.roster.id(&batch.lane()));

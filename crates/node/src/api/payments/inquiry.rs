@@ -210,7 +210,7 @@ impl Inquiry {
                     continue;
                 }
                 (Word::Answer(Answer::TryLater(TryLater::Overloaded)), Some(view), _) => {
-                    self.reply(index, Reply::Overloaded { id, as_of: view.tip.sequence });
+                    self.reply(index, Reply::Overloaded { id, as_of: asked_at.unwrap_or(view.tip.sequence) });
                     continue;
                 }
                 (_, None, _) => TryLater::NotInSync.into(),
