@@ -7,6 +7,30 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 
 ## The latest runs
 
+The two findings of the [runs before](#the-second-runs-with-29-promises) were fixed in `88669e3`. These runs are on its nodes, once each, with fresh seeds and the checker
+unchanged, by someone who read none of the nodes' code. They ran at the same time on 22 cores, and the load averaged 45 on 32.
+
+| network | seed | payments sent | applied | exchanges | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `small` | 2948113878 | 150,774 | 135,426 | 448,756 | 86 | 120 | **all 29 held** |
+| `meridian` | 160851164 | 84,383 | 73,344 | 442,598 | 73 | 765 | **all 29 held** |
+
+| the longest wait, in ms | `small` | `meridian` |
+| --- | --- | --- |
+| at a validator that is cut off | 1,456 | 1,211 |
+| at a validator that is not heard | 1,404 | 1,739 |
+| at a watcher that is cut off | 1,212 | 1,086 |
+| at a watcher that is not heard | 1,125 | 1,304 |
+| from the end of a cut until the node confirms a new payment | 4,260 | 4,288 |
+
+The machine was less busy than before, and `meridian` was up in 5 s, not 11. So the slow start that led to the wait of 5.5 s did not recur, and one run says little about a narrow race.
+`docs/api.md` now allows three seconds where links have been slow; the check's bound stays at 4 s.
+
+The changes to the check in `fcfdfde` and `8e9ecf0` were reviewed by someone who wrote none of them. No rule, fault, load or limit of a run became milder. Two things differ: the six cuts at which
+clients wait now come before the map changes, and the test that leaves a request waiting judges its new record with a bound of 2 s, not 1.5.
+
+## The second runs with 29 promises
+
 The three findings of the [runs before](#the-first-runs-with-29-promises) were fixed in `68f7fc3`. These runs are on its nodes, once each, with fresh seeds,
 by someone who read none of the code. The first three ran at the same time on 16 cores, and the load was 45 to 270 on 32.
 
