@@ -88,8 +88,12 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `0583d8a` | 210 from 30000000 on `meridian.toml` | none | 28 s |
 | `4006d7d` | **200,000** from 40000000: 3.2 million ledgers, 3.7 million payments, 4.3 million faults | **none** | 75 s |
 | `99cc234` | **200** from 50000000 on `meridian.toml`: 2,738 ledgers, 3,327 faults | **none** | 15 s |
+| `daa6292` | 80,000 from 61000000 | none | 87 s |
+| `68f7fc3` | 100,000 from 62000000 | 62048992, a node that kept [sending its clients away](cut-off.md); since fixed | 109 s |
+| `88669e3` | **70,000** from 64000000 | **none** | 58 s |
+| `88669e3` | **32** from 65000000 on `meridian.toml` | **none** | 11 s |
 
-The replica changed once after `4006d7d`, for keys that leave the map, which drawn runs do not have. The first 20,000 of those seeds gave the same digest
+Between `4006d7d` and `99cc234` the replica changed once, for keys that leave the map, which drawn runs do not have. The first 20,000 of those seeds gave the same digest
 afterwards. 200,000 seeds take about 17 minutes on 32 cores.
 
 **Bent draws.** All four stalls at `fc3bfd9` came in runs with trust edits. So about 100,000 more runs were made with a throwaway
