@@ -80,3 +80,6 @@ With every fetch lost, such a slot takes under 1.6 s in the simulator, and took 
 If nodes disagree about *every* leader and there is no slack at all, led rounds only delay nomination. Among ten nodes with three dead, and the
 tests' long timeouts, the slowest of 1,000 slots took 7.6 s against plain SCP's 3.3 with two unrelated schedules. That is why so much of the
 above is about keeping schedules alike.
+
+**On separate machines** (`c25ccfd`, one run, 30 million wallets), the p99 under four lying top-tier firms was 3.96 s equivocating, 4.23 s withholding,
+3.88 s with bad payments and 3.98 s flooding. The slowest slot took 1.0 s.

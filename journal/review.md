@@ -191,3 +191,12 @@ Four things cost time. Each test failed before its fix.
 | `rations_are_fair_and_fit` | **Stricter:** an eighth of an equal share, not a twelfth, and five ledgers, not seven. |
 | `workloads/overload.toml` | **Stricter.** The rush and its floor are the same. Every payment must now confirm, no firm may starve, and the bound of 5 s holds from 10 s after the rush, not from 40 s. It ends 10 s sooner. |
 | The load's retries | **The same bytes, at the same times, to the same nodes, timed from when they were due.** But it now says which are retries, which the workload format does not ask of a client. The bound on the backlog rests on that courtesy. With `--cores` it also keeps off the nodes' cores, so such figures do not compare with older ones. |
+
+## A second reading: cuts, rationing and catching up
+
+Someone who wrote none of `c25ccfd..daa6292` read it, and proved four defects with tests. None gave a wrong final answer.
+
+- A node went on refusing after a cut had healed, since the late answers lengthened its roll call (`e85eb43`).
+- One late turn stopped its probing for 10 s (`e85eb43`).
+- With ledgers under a second, and a quarter of the validators a step behind, a rush never ended (`57f5ce5`).
+- A peer that answered just in time was asked for 40 short runs of history out of 40, since any warm peer went before every untried one (`52dcbd1`).
