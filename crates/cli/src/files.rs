@@ -13,7 +13,8 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// `what` the file should be, with its article.
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
-    serde_json::from_str(&read_text(path)?).with_context(|| format!("{} is not {what}", path.display()))
+    serde_json::from_str(&read_text(path)?)
+        .with_context(|| format!("{} is not {what}", path.display()))
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {

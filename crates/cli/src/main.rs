@@ -82,15 +82,27 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 fn end_quietly_on_a_closed_pipe() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
-        Some(text) if text.starts_with("failed printing to stdout: Broken pipe") => std::process::exit(141),
+        Some(text) if text.starts_with("failed printing to stdout: Broken pipe") => {
+            std::process::exit(141)
+        }
         _ => report(panic),
     }));
 }
 
 /// The error and its causes. Many errors quote their cause, so that they make sense in a log, and it is not said again.
 fn explain(error: &anyhow::Error) -> String {
-    let add = |said: String, cause: String| if said.contains(&cause) { said } else { format!("{said}: {cause}") };
-    error.chain().map(ToString::to_string).reduce(add).unwrap_or_default()
+    let add = |said: String, cause: String| {
+        if said.contains(&cause) {
+            said
+        } else {
+            format!("{said}: {cause}")
+        }
+    };
+    error
+        .chain()
+        .map(ToString::to_string)
+        .reduce(add)
+        .unwrap_or_default()
 }
 
 fn main() -> ExitCode {

@@ -19,11 +19,26 @@ pub struct Access {
 
 impl Access {
     pub fn client(&self, url: &str) -> Result<Client> {
-        let roots_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
-        Ok(Client::with_options(url, ClientOptions { token: self.token.clone(), roots_pem, ..Default::default() })?)
+        let roots_pem = self
+            .ca
+            .as_deref()
+            .map(files::read_text)
+            .transpose()?
+            .map(String::into_bytes);
+        Ok(Client::with_options(
+            url,
+            ClientOptions {
+                token: self.token.clone(),
+                roots_pem,
+                ..Default::default()
+            },
+        )?)
     }
 }
 
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(work)
 }

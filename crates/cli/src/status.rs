@@ -50,9 +50,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {
-        report.lines().into_iter().for_each(|(label, text)| println!("{label:<12} {text}"));
+        report
+            .lines()
+            .into_iter()
+            .for_each(|(label, text)| println!("{label:<12} {text}"));
     }
-    Ok(if report.healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.healthy {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 impl Report {
@@ -60,19 +67,48 @@ impl Report {
         let status = client.node_status().await?;
         let peers = Peers::fetch(&client, &status).await;
         let stalled = status.serving && status.slot.open_ms > STALL_MS;
-        Ok(Report { healthy: status.serving && !stalled, stalled, status, peers })
+        Ok(Report {
+            healthy: status.serving && !stalled,
+            stalled,
+            status,
+            peers,
+        })
     }
 
     fn lines(&self) -> Vec<(&'static str, String)> {
-        let NodeStatus { name, firm, network, version, slot, .. } = &self.status;
-        let who = name.as_ref().zip(firm.as_ref()).map(|(name, firm)| format!("{name} of {firm}"));
+        let NodeStatus {
+            name,
+            firm,
+            network,
+            version,
+            slot,
+            ..
+        } = &self.status;
+        let who = name
+            .as_ref()
+            .zip(firm.as_ref())
+            .map(|(name, firm)| format!("{name} of {firm}"));
         let mut lines = vec![
-            ("node", format!("{}, version {version}", who.as_deref().unwrap_or("not in the trust map"))),
+            (
+                "node",
+                format!(
+                    "{}, version {version}",
+                    who.as_deref().unwrap_or("not in the trust map")
+                ),
+            ),
             ("network", network.to_string()),
             ("state", self.state()),
             (
                 "ledger",
-                format!("{}{}", self.status.applied, if self.status.serving { "" } else { " (not served yet)" }),
+                format!(
+                    "{}{}",
+                    self.status.applied,
+                    if self.status.serving {
+                        ""
+                    } else {
+                        " (not served yet)"
+                    }
+                ),
             ),
             (
                 "next",
@@ -88,38 +124,94 @@ impl Report {
         if !self.healthy && !slot.waiting_for.is_empty() {
             lines.push(("waiting for", slot.waiting_for.join(", ")));
         }
-        lines.extend([("linked to", counted(&self.status.linked)), ("hears", counted(&self.status.present))]);
-        if let Some(Peers { absent, outages, liars }) = &self.peers {
-            lines.push(("misses", if absent.is_empty() { "no validator".into() } else { absent.join(", ") }));
+        lines.extend([
+            ("linked to", counted(&self.status.linked)),
+            ("hears", counted(&self.status.present)),
+        ]);
+        if let Some(Peers {
+            absent,
+            outages,
+            liars,
+        }) = &self.peers
+        {
+            lines.push((
+                "misses",
+                if absent.is_empty() {
+                    "no validator".into()
+                } else {
+                    absent.join(", ")
+                },
+            ));
             lines.push((
                 "can take",
-                describe(outages, "more firms down", "could stop it", "no more: it hears no quorum"),
+                describe(
+                    outages,
+                    "more firms down",
+                    "could stop it",
+                    "no more: it hears no quorum",
+                ),
             ));
             lines.push((
                 "and",
-                describe(liars, "firms lying", "could split the network", "no liar, as far as it can prove"),
+                describe(
+                    liars,
+                    "firms lying",
+                    "could split the network",
+                    "no liar, as far as it can prove",
+                ),
             ));
         }
-        lines.extend(self.status.passed_over.iter().map(|(peer, why)| ("passes over", format!("{peer}: {why}"))));
+        lines.extend(
+            self.status
+                .passed_over
+                .iter()
+                .map(|(peer, why)| ("passes over", format!("{peer}: {why}"))),
+        );
         if self.status.missing_pieces > 0 {
-            lines.push(("fetching", format!("{} missing or damaged pieces of history", self.status.missing_pieces)));
+            lines.push((
+                "fetching",
+                format!(
+                    "{} missing or damaged pieces of history",
+                    self.status.missing_pieces
+                ),
+            ));
         }
-        lines.push(("payments", format!("{} pending", self.status.pending_payments)));
+        lines.push((
+            "payments",
+            format!("{} pending", self.status.pending_payments),
+        ));
         lines
     }
 
     fn state(&self) -> String {
-        let NodeStatus { stage, catch_up, fence, slot, .. } = &self.status;
+        let NodeStatus {
+            stage,
+            catch_up,
+            fence,
+            slot,
+            ..
+        } = &self.status;
         match (stage, catch_up) {
             (Stage::Starting, _) => "STARTING: it has not heard from a quorum yet".into(),
             (Stage::CatchingUp, None) => "CATCHING UP".into(),
             (Stage::CatchingUp, Some(progress)) => {
-                let left = progress.left_ms.map(|ms| format!(", about {} s to go", ms / 1_000));
-                format!("CATCHING UP to ledger {}{}", progress.target, left.unwrap_or_default())
+                let left = progress
+                    .left_ms
+                    .map(|ms| format!(", about {} s to go", ms / 1_000));
+                format!(
+                    "CATCHING UP to ledger {}{}",
+                    progress.target,
+                    left.unwrap_or_default()
+                )
             }
-            _ if self.stalled => format!("STALLED: the next ledger is {} s overdue", slot.open_ms / 1_000),
+            _ if self.stalled => format!(
+                "STALLED: the next ledger is {} s overdue",
+                slot.open_ms / 1_000
+            ),
             (Stage::Amnesia, _) => {
-                format!("in sync, but it may have forgotten votes, so it casts none up to ledger {fence}")
+                format!(
+                    "in sync, but it may have forgotten votes, so it casts none up to ledger {fence}"
+                )
             }
             (Stage::Voting, _) => "in sync, voting".into(),
             (Stage::Following, _) => "in sync, following".into(),
@@ -129,26 +221,50 @@ impl Report {
 
 impl Peers {
     async fn fetch(client: &Client, status: &NodeStatus) -> Option<Peers> {
-        let (map, margins) =
-            (client.trust_map().await.ok()?.map, client.get::<Margins>("/v1/trust/margins").await.ok()?);
-        let validators = map.firms.iter().flat_map(Firm::validators).map(|node| node.name.clone());
-        let own = margins.firms.into_iter().find(|margin| Some(&margin.firm) == status.firm.as_ref())?;
-        let absent = validators.filter(|name| !status.present.contains(name)).collect();
-        Some(Peers { absent, outages: own.outages, liars: margins.liars })
+        let (map, margins) = (
+            client.trust_map().await.ok()?.map,
+            client.get::<Margins>("/v1/trust/margins").await.ok()?,
+        );
+        let validators = map
+            .firms
+            .iter()
+            .flat_map(Firm::validators)
+            .map(|node| node.name.clone());
+        let own = margins
+            .firms
+            .into_iter()
+            .find(|margin| Some(&margin.firm) == status.firm.as_ref())?;
+        let absent = validators
+            .filter(|name| !status.present.contains(name))
+            .collect();
+        Some(Peers {
+            absent,
+            outages: own.outages,
+            liars: margins.liars,
+        })
     }
 }
 
 /// `harm` is what one more than the margin would do, and `none` what to say if there is no margin at all.
 fn describe(margin: &Margin, what: &str, harm: &str, none: &str) -> String {
-    let firms = |count| format!("{count} {}", what.replace("firms", if count == 1 { "firm" } else { "firms" }));
+    let firms = |count| {
+        format!(
+            "{count} {}",
+            what.replace("firms", if count == 1 { "firm" } else { "firms" })
+        )
+    };
     match (margin.takes, &margin.broken_by) {
         (None, _) => none.into(),
-        (Some(count), Some(names)) => format!("{}; one more {harm} ({})", firms(count), names.join(", ")),
+        (Some(count), Some(names)) => {
+            format!("{}; one more {harm} ({})", firms(count), names.join(", "))
+        }
         (Some(count), None) => format!("at least {}", firms(count)),
     }
 }
 
 fn counted(names: &[String]) -> String {
-    let listed = (1..=MAX_NAMES).contains(&names.len()).then(|| format!(": {}", names.join(", ")));
+    let listed = (1..=MAX_NAMES)
+        .contains(&names.len())
+        .then(|| format!(": {}", names.join(", ")));
     format!("{}{}", names.len(), listed.unwrap_or_default())
 }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use serde_json::Value;
 use tempfile::TempDir;
 use trellis_ledger::trust::NetworkFile;
-use trellis_ledger::{Asset, Batch, Checked, Genesis, Output, PaymentBuilder, Proposal, Seal, SecretKey};
+use trellis_ledger::{
+    Asset, Batch, Checked, Genesis, Output, PaymentBuilder, Proposal, Seal, SecretKey,
+};
 use trellis_replica::Storage;
 use trellis_store::{Folder, Opened, Options, Store, write_genesis};
 
@@ -40,11 +42,20 @@ fn genesis(cheat: Cheat) -> (Genesis, Vec<u8>, Output) {
         close_time_ms: 0,
         map: network.to_map(key, |_| "127.0.0.1:1".into()).unwrap(),
         charter: network.charter,
-        assets: vec![Asset { code: "USD".into(), decimals: 2, issuer: owner, supply: 0 }],
+        assets: vec![Asset {
+            code: "USD".into(),
+            decimals: 2,
+            issuer: owner,
+            supply: 0,
+        }],
         output_count: 0,
         chunks: Vec::new(),
     };
-    let coin = Output { owner, asset: 0, amount: 500 };
+    let coin = Output {
+        owner,
+        asset: 0,
+        amount: 500,
+    };
     let outputs = genesis.fund(&[coin]).unwrap();
     genesis.assets[0].supply -= u64::from(cheat == Cheat::Supply);
     (genesis, outputs, coin)
@@ -52,30 +63,75 @@ fn genesis(cheat: Cheat) -> (Genesis, Vec<u8>, Output) {
 
 /// Each ledger passes the one coin on to its owner again.
 fn write_history(cheat: Cheat) -> TempDir {
-    let (folder, (genesis, outputs, coin), validator) = (tempfile::tempdir().unwrap(), genesis(cheat), key("a-1"));
-    let (disk, network) = (Arc::new(Folder::new(folder.path().join("store")).unwrap()), genesis.hash());
+    let (folder, (genesis, outputs, coin), validator) =
+        (tempfile::tempdir().unwrap(), genesis(cheat), key("a-1"));
+    let (disk, network) = (
+        Arc::new(Folder::new(folder.path().join("store")).unwrap()),
+        genesis.hash(),
+    );
     write_genesis(disk.clone(), &genesis, &outputs).unwrap();
-    let Opened { mut store, recovered, .. } = Store::open(disk, Options::new(&validator)).unwrap();
+    let Opened {
+        mut store,
+        recovered,
+        ..
+    } = Store::open(disk, Options::new(&validator)).unwrap();
     let mut state = recovered.state;
     for sequence in 1..=LEDGERS {
         let now = |this: Cheat| cheat == this && sequence == CHEAT_AT;
-        let signed_for = |forged: Cheat| if now(forged) { Default::default() } else { network };
-        let signer = key(if now(Cheat::Theft) { "a thief" } else { "owner" });
+        let signed_for = |forged: Cheat| {
+            if now(forged) {
+                Default::default()
+            } else {
+                network
+            }
+        };
+        let signer = key(if now(Cheat::Theft) {
+            "a thief"
+        } else {
+            "owner"
+        });
         let inputs = vec![state.tip().output_count - 1];
-        let payment = PaymentBuilder { expiry_ms: 99, inputs, outputs: vec![coin], ..PaymentBuilder::default() };
-        let payment = payment.sign(&signed_for(Cheat::ForgedPayment), &[&signer]).unwrap();
-        let batch =
-            Batch::sign(&signed_for(Cheat::ForgedBatch), &validator, sequence, vec![], payment.bytes().to_vec());
+        let payment = PaymentBuilder {
+            expiry_ms: 99,
+            inputs,
+            outputs: vec![coin],
+            ..PaymentBuilder::default()
+        };
+        let payment = payment
+            .sign(&signed_for(Cheat::ForgedPayment), &[&signer])
+            .unwrap();
+        let batch = Batch::sign(
+            &signed_for(Cheat::ForgedBatch),
+            &validator,
+            sequence,
+            vec![],
+            payment.bytes().to_vec(),
+        );
         let batches = vec![batch.unwrap()];
-        let mut proposal = Proposal::sign(&validator, state.tip(), sequence, vec![batches[0].hash()]);
+        let mut proposal =
+            Proposal::sign(&validator, state.tip(), sequence, vec![batches[0].hash()]);
         proposal.value.signature.0[0] ^= u8::from(now(Cheat::ForgedValue));
-        let checked = [Checked { id: payment.view().id(&network), signed: !now(Cheat::Censorship), funded: false }];
-        let read = |_| Ok::<_, Infallible>(Output { owner: signer.public(), ..coin });
+        let checked = [Checked {
+            id: payment.view().id(&network),
+            signed: !now(Cheat::Censorship),
+            funded: false,
+        }];
+        let read = |_| {
+            Ok::<_, Infallible>(Output {
+                owner: signer.public(),
+                ..coin
+            })
+        };
         let Ok((mut ledger, applied)) = state.close(&genesis, proposal, batches, &checked, read);
         ledger.header.confirmed_count += u32::from(now(Cheat::Header));
         store.append_ledger(&ledger, &applied, &state).unwrap();
         if cheat != Cheat::NoMoreSeals || sequence < CHEAT_AT {
-            store.append_seals(sequence, &[Seal::sign(&network, &validator, &ledger.header)]).unwrap();
+            store
+                .append_seals(
+                    sequence,
+                    &[Seal::sign(&network, &validator, &ledger.header)],
+                )
+                .unwrap();
         }
     }
     store.sync_log().unwrap();
@@ -84,34 +140,66 @@ fn write_history(cheat: Cheat) -> TempDir {
 
 fn audit(folder: &TempDir, more: &[&str]) -> (Option<i32>, Value) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_trellis"));
-    let output = command.args(["audit", "--json"]).arg(folder.path()).args(more).output().unwrap();
-    (output.status.code(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+    let output = command
+        .args(["audit", "--json"])
+        .arg(folder.path())
+        .args(more)
+        .output()
+        .unwrap();
+    (
+        output.status.code(),
+        serde_json::from_slice(&output.stdout).unwrap_or_default(),
+    )
 }
 
 fn assert_flaw((code, report): (Option<i32>, Value), words: &[&str]) {
     assert_eq!(code, Some(1), "{report}");
-    assert!(words.iter().all(|word| report["flaw"].as_str().unwrap().contains(word)), "{report}");
+    assert!(
+        words
+            .iter()
+            .all(|word| report["flaw"].as_str().unwrap().contains(word)),
+        "{report}"
+    );
 }
 
 #[test]
 fn an_honest_history_is_sound_but_only_for_its_own_network() {
     let folder = write_history(Cheat::None);
-    let (code, report) = audit(&folder, &["--network", &genesis(Cheat::None).0.hash().to_string()]);
+    let (code, report) = audit(
+        &folder,
+        &["--network", &genesis(Cheat::None).0.hash().to_string()],
+    );
     assert_eq!(code, Some(0), "{report}");
-    assert_eq!([&report["payments_applied"], &report["sealed_through"], &report["supplies"]["USD"]], [9, 9, 500]);
-    assert_flaw(audit(&folder, &["--network", &"0".repeat(64)]), &["not that of the network"]);
+    assert_eq!(
+        [
+            &report["payments_applied"],
+            &report["sealed_through"],
+            &report["supplies"]["USD"]
+        ],
+        [9, 9, 500]
+    );
+    assert_flaw(
+        audit(&folder, &["--network", &"0".repeat(64)]),
+        &["not that of the network"],
+    );
     assert_eq!(audit(&tempfile::tempdir().unwrap(), &[]).0, Some(2));
 }
 
 #[test]
 fn each_cheat_is_named_with_its_ledger() {
     for (cheat, words) in [
-        (Cheat::Supply, ["ledger 0", "add up to 500, but its supply is 499"]),
+        (
+            Cheat::Supply,
+            ["ledger 0", "add up to 500, but its supply is 499"],
+        ),
         (Cheat::ForgedPayment, ["ledger 3", "bad signature"]),
         (Cheat::Theft, ["ledger 3", "the rules forbid"]),
         (Cheat::Censorship, ["ledger 3", "passed over"]),
         (Cheat::ForgedBatch, ["ledger 3", "not signed by its author"]),
-        (Cheat::ForgedValue, ["ledger 3", "not signed by its proposer"]),
+        (
+            Cheat::ForgedValue,
+            ["ledger 3", "not signed by its proposer"],
+        ),
         (Cheat::Header, ["ledger 3", "its header is not"]),
         (Cheat::NoMoreSeals, ["ledger 3", "no quorum's seals"]),
     ] {
@@ -121,9 +209,10 @@ fn each_cheat_is_named_with_its_ledger() {
 
 #[test]
 fn a_flipped_bit_is_found() {
-    for (file, at, words) in
-        [("log-00000001", 100, "ledger 1: it is damaged"), ("genesis-outputs-00000000", 3, "chunk 0")]
-    {
+    for (file, at, words) in [
+        ("log-00000001", 100, "ledger 1: it is damaged"),
+        ("genesis-outputs-00000000", 3, "chunk 0"),
+    ] {
         let folder = write_history(Cheat::None);
         let path = folder.path().join("store").join(file);
         let mut bytes = std::fs::read(&path).unwrap();

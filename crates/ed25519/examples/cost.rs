@@ -10,13 +10,23 @@ fn main() {
         .map(|n| {
             let digest: [u8; 32] = blake3::hash(&n.to_le_bytes()).into();
             let key = SigningKey::from(digest);
-            Claim { key: key.verification_key().into(), digest, signature: key.sign(&digest).to_bytes() }
+            Claim {
+                key: key.verification_key().into(),
+                digest,
+                signature: key.sign(&digest).to_bytes(),
+            }
         })
         .collect();
     let sizes = [8, 32, 128, 512, 1_024, 2_048];
     println!("µs a signature, best of 20, in groups of {sizes:?}");
-    for method in Method::FASTEST_FIRST.into_iter().filter(|method| method.all_hold(&[]).is_some()) {
-        println!("{method:?}: {:.1?}", sizes.map(|size| best_us(&claims[..size], method)));
+    for method in Method::FASTEST_FIRST
+        .into_iter()
+        .filter(|method| method.all_hold(&[]).is_some())
+    {
+        println!(
+            "{method:?}: {:.1?}",
+            sizes.map(|size| best_us(&claims[..size], method))
+        );
     }
 }
 

@@ -47,14 +47,19 @@ impl Claim {
     }
 
     fn verifies(&self) -> bool {
-        VerificationKey::try_from(self.key).and_then(|key| key.verify(&self.signature.into(), &self.digest)).is_ok()
+        VerificationKey::try_from(self.key)
+            .and_then(|key| key.verify(&self.signature.into(), &self.digest))
+            .is_ok()
     }
 }
 
 /// For each claim, what [`Claim::holds`] would say.
 pub fn check(claims: &[Claim]) -> Vec<bool> {
     let mut verdicts = Vec::with_capacity(claims.len());
-    let group_size = claims.len().div_ceil(claims.len().div_ceil(LARGEST_GROUP).max(1)).max(1);
+    let group_size = claims
+        .len()
+        .div_ceil(claims.len().div_ceil(LARGEST_GROUP).max(1))
+        .max(1);
     for group in claims.chunks(group_size) {
         search(group, true, &mut verdicts);
     }
@@ -66,7 +71,9 @@ fn search(claims: &[Claim], may_split: bool, verdicts: &mut Vec<bool>) {
     if claims.len() >= SMALLEST_GROUP && all_hold(claims) {
         verdicts.resize(verdicts.len() + claims.len(), true);
     } else if may_split && part < claims.len() {
-        claims.chunks(part).for_each(|part| search(part, false, verdicts));
+        claims
+            .chunks(part)
+            .for_each(|part| search(part, false, verdicts));
     } else {
         verdicts.extend(claims.iter().map(Claim::holds));
     }
@@ -114,7 +121,9 @@ impl Method {
 }
 
 fn all_hold(claims: &[Claim]) -> bool {
-    let mut methods = Method::FASTEST_FIRST.into_iter().filter(|method| claims.len() >= method.smallest_group());
+    let mut methods = Method::FASTEST_FIRST
+        .into_iter()
+        .filter(|method| claims.len() >= method.smallest_group());
     let mut weights = weights(claims);
     methods.find_map(|method| method.weigh(claims, &mut weights)) == Some(true)
 }

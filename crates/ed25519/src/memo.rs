@@ -18,7 +18,9 @@ pub fn remember_claims() {
 
 pub(crate) fn holds(claim: &Claim) -> bool {
     HELD.with_borrow_mut(|held| {
-        let Some(held) = held else { return claim.verifies() };
+        let Some(held) = held else {
+            return claim.verifies();
+        };
         if held.len() >= MOST_REMEMBERED {
             held.clear();
         }

@@ -42,9 +42,14 @@ fn plan(args: &Args, network: &Network, lies: &[Lie], seed: u64) -> anyhow::Resu
     let mut plan = Plan::calm(seed, Graph::of_network(network)?);
     (plan.charter.ledger_ms, plan.payment_gap_ms) = (3_000, Some(60));
     let roster = Roster::new(plan.graph.map.clone());
-    for (firm, lie) in Dice::new(seed).some_of(0..args.among, args.firms).into_iter().zip(lies.iter().cycle()) {
+    for (firm, lie) in Dice::new(seed)
+        .some_of(0..args.among, args.firms)
+        .into_iter()
+        .zip(lies.iter().cycle())
+    {
         let validators = roster.nodes_of(firm) & roster.validators();
-        plan.liars.extend(validators.iter().map(|node| (node, Conduct::Lies(*lie))));
+        plan.liars
+            .extend(validators.iter().map(|node| (node, Conduct::Lies(*lie))));
     }
     plan.tuning = trellis_lab::node::tuned(&args.tune)?;
     // The schedule of leaders is drawn from the genesis.
@@ -55,18 +60,31 @@ fn plan(args: &Args, network: &Network, lies: &[Lie], seed: u64) -> anyhow::Resu
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let network = Network::parse(&std::fs::read_to_string(&args.network)?)?;
-    let lies = args.lie.iter().map(|lie| Lie::deserialize(toml::Value::from(lie.as_str())));
+    let lies = args
+        .lie
+        .iter()
+        .map(|lie| Lie::deserialize(toml::Value::from(lie.as_str())));
     let lies = lies.collect::<Result<Vec<_>, _>>()?;
-    let plans = (args.first_seed..).take(args.runs as usize).map(|seed| plan(&args, &network, &lies, seed));
-    let (plans, slots) = (Mutex::new(plans.collect::<anyhow::Result<Vec<_>>>()?), Mutex::new(Vec::new()));
+    let plans = (args.first_seed..)
+        .take(args.runs as usize)
+        .map(|seed| plan(&args, &network, &lies, seed));
+    let (plans, slots) = (
+        Mutex::new(plans.collect::<anyhow::Result<Vec<_>>>()?),
+        Mutex::new(Vec::new()),
+    );
     let next_plan = || plans.lock().unwrap().pop();
     let work = || {
         while let Some(plan) = next_plan() {
             let (seed, mut world) = (plan.seed, World::new(plan));
             // The first ledgers show how nodes start.
             for ledger in 1..3 + args.ledgers {
-                let took_ms = world.time_a_slot().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
-                slots.lock().unwrap().extend((ledger >= 3).then_some((took_ms, seed, ledger)));
+                let took_ms = world
+                    .time_a_slot()
+                    .unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+                slots
+                    .lock()
+                    .unwrap()
+                    .extend((ledger >= 3).then_some((took_ms, seed, ledger)));
             }
         }
     };
@@ -87,6 +105,9 @@ fn main() -> anyhow::Result<()> {
         at(100)
     );
     println!("over 1,500: {}; over 2,000: {}", over(1_500), over(2_000));
-    println!("worst (ms, seed, ledger): {:?}", slots.iter().rev().take(8).collect::<Vec<_>>());
+    println!(
+        "worst (ms, seed, ledger): {:?}",
+        slots.iter().rev().take(8).collect::<Vec<_>>()
+    );
     Ok(())
 }

@@ -22,7 +22,9 @@ pub fn unix_ms() -> u64 {
 }
 
 fn since_epoch() -> Duration {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
 }
 
 /// It reads the wall clock once, so that a step in that clock cannot bend a measurement.
@@ -35,9 +37,20 @@ pub struct Clock {
 impl Clock {
     /// The start may be in the past.
     pub fn starting_at(start_unix_ms: u64) -> Clock {
-        let (start, wall, now) = (Duration::from_millis(start_unix_ms), since_epoch(), Instant::now());
-        let start = if start >= wall { now + (start - wall) } else { now.checked_sub(wall - start).unwrap_or(now) };
-        Clock { start_unix_ms, start }
+        let (start, wall, now) = (
+            Duration::from_millis(start_unix_ms),
+            since_epoch(),
+            Instant::now(),
+        );
+        let start = if start >= wall {
+            now + (start - wall)
+        } else {
+            now.checked_sub(wall - start).unwrap_or(now)
+        };
+        Clock {
+            start_unix_ms,
+            start,
+        }
     }
 
     /// 0 until the start.

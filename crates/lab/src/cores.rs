@@ -9,14 +9,26 @@ pub fn keep_to_the_nodes(count: usize) -> io::Result<()> {
 
 /// Where the nodes have them all, the load has to share them.
 pub fn keep_off_the_nodes(count: usize) -> io::Result<()> {
-    keep_to(|cores| if count < cores.len() { cores.into_iter().rev().skip(count).collect() } else { cores })
+    keep_to(|cores| {
+        if count < cores.len() {
+            cores.into_iter().rev().skip(count).collect()
+        } else {
+            cores
+        }
+    })
 }
 
 #[cfg(target_os = "linux")]
 fn keep_to(choose: impl FnOnce(Vec<usize>) -> Vec<usize>) -> io::Result<()> {
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
     let (allowed, mut kept) = (sched_getaffinity(None)?, CpuSet::new());
-    choose((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect()).into_iter().for_each(|it| kept.set(it));
+    choose(
+        (0..CpuSet::MAX_CPU)
+            .filter(|core| allowed.is_set(*core))
+            .collect(),
+    )
+    .into_iter()
+    .for_each(|it| kept.set(it));
     Ok(sched_setaffinity(None, &kept)?)
 }
 

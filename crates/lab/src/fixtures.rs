@@ -24,7 +24,11 @@ pub fn setting(workload: &str) -> Setting {
         cores: None,
         unmarked_retries: false,
     };
-    let hosts = vec![Host { name: "127.0.0.1".into(), nodes: (0..15).collect(), firms: (0..10).collect() }];
+    let hosts = vec![Host {
+        name: "127.0.0.1".into(),
+        nodes: (0..15).collect(),
+        firms: (0..10).collect(),
+    }];
     let (network, workload) = (SMALL.into(), workload.into());
     Setting::new(Plan {
         options,

@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{Rng, RngExt};
 use trellis_ledger::trust::{MapChange, NetworkFile, Notice, SignedEdit};
 use trellis_ledger::{
-    Batch, Genesis, Hash, Ledger, Output, Payment, PaymentView, PublicKey, Receipt, State, check_batches, encode,
+    Batch, Genesis, Hash, Ledger, Output, Payment, PaymentView, PublicKey, Receipt, State,
+    check_batches, encode,
 };
 use trellis_replica::{HistoryReply, Journal, JournalEntry, Message};
 
@@ -68,22 +69,37 @@ impl Decoder {
         let (network, roster) = (&state.network(), state.roster());
         match self {
             Decoder::Message => canonical(bytes).map(use_message),
-            Decoder::Payment => Payment::parse(bytes.to_vec()).ok().map(|payment| use_payment(payment.view())),
-            Decoder::PaymentText => Payment::from_base64(&text).ok().map(|it| assert_eq!(it.to_base64(), text)),
-            Decoder::Address => {
-                PublicKey::from_address(&text).ok().map(|key| assert_eq!(key.address(), text.to_ascii_lowercase()))
+            Decoder::Payment => Payment::parse(bytes.to_vec())
+                .ok()
+                .map(|payment| use_payment(payment.view())),
+            Decoder::PaymentText => Payment::from_base64(&text)
+                .ok()
+                .map(|it| assert_eq!(it.to_base64(), text)),
+            Decoder::Address => PublicKey::from_address(&text)
+                .ok()
+                .map(|key| assert_eq!(key.address(), text.to_ascii_lowercase())),
+            Decoder::ReceiptJson => {
+                json(bytes).map(|receipt: Receipt| _ = receipt.verify(network, roster, "f0"))
             }
-            Decoder::ReceiptJson => json(bytes).map(|receipt: Receipt| _ = receipt.verify(network, roster, "f0")),
             Decoder::EditJson => json(bytes).map(|signed| use_edit(&signed)),
-            Decoder::MapChangeJson => json(bytes).map(|it: MapChange| _ = it.edit.leading_to(roster.map(), &it.header)),
+            Decoder::MapChangeJson => {
+                json(bytes).map(|it: MapChange| _ = it.edit.leading_to(roster.map(), &it.header))
+            }
             Decoder::GenesisJson => json(bytes).map(|genesis: Genesis| _ = genesis.check()),
             Decoder::NetworkFile => NetworkFile::parse(&text).ok().map(|file| _ = file.nodes()),
-            Decoder::Checkpoint => borsh::from_slice(bytes).ok().map(|state: State| _ = encode(&state)),
+            Decoder::Checkpoint => borsh::from_slice(bytes)
+                .ok()
+                .map(|state: State| _ = encode(&state)),
             Decoder::Journal => borsh::from_slice(bytes).ok().map(|journal: Journal| {
-                journal.evidence.values().for_each(|evidence| _ = evidence.holds(network));
+                journal
+                    .evidence
+                    .values()
+                    .for_each(|evidence| _ = evidence.holds(network));
             }),
             Decoder::JournalEntries => canonical(bytes).map(|entries: Vec<JournalEntry>| {
-                entries.into_iter().for_each(|entry| Journal::default().apply(entry));
+                entries
+                    .into_iter()
+                    .for_each(|entry| Journal::default().apply(entry));
             }),
         }
         .is_some()
@@ -95,7 +111,9 @@ fn json<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 }
 
 fn canonical<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
-    borsh::from_slice(bytes).ok().inspect(|item| assert_eq!(encode(item), bytes, "two encodings of one thing"))
+    borsh::from_slice(bytes)
+        .ok()
+        .inspect(|item| assert_eq!(encode(item), bytes, "two encodings of one thing"))
 }
 
 fn use_message(message: Message) {
@@ -106,11 +124,15 @@ fn use_message(message: Message) {
             assert!(!said.statement.contradicts(&said.statement));
             _ = said.is_signed(network);
         }
-        Message::Proposal(proposal) => _ = (proposal.is_whole(), state.check_value(&proposal.value)),
+        Message::Proposal(proposal) => {
+            _ = (proposal.is_whole(), state.check_value(&proposal.value))
+        }
         Message::Seals { header, seals } => _ = state.roster().sealers(network, &header, &seals),
         Message::Testimony(testimony) => _ = testimony.is_signed(network),
         Message::Batch(batch) | Message::Spread(batch) => use_batch(batch),
-        Message::Handoff(payments) => payments.iter().for_each(|payment| use_payment(payment.view())),
+        Message::Handoff(payments) => payments
+            .iter()
+            .for_each(|payment| use_payment(payment.view())),
         Message::Edit(signed) => use_edit(&signed),
         Message::HistoryReply(reply) => match *reply {
             HistoryReply::Genesis(genesis) => _ = genesis.check(),
@@ -142,21 +164,40 @@ fn use_batch(batch: Batch) {
     if state.check_manifest(genesis, &batches).is_ok() {
         let mut checked = check_batches(&state.network(), &batches).concat();
         checked.iter_mut().for_each(|payment| payment.signed = true);
-        let (proposer, manifest): (_, Vec<Hash>) = (crate::network::test_key("f0-1"), vec![batches[0].hash()]);
-        let proposal = trellis_ledger::Proposal::sign(&proposer, state.tip(), genesis.close_time_ms + 1, manifest);
-        let Ok((ledger, _)) = state.clone().close(genesis, proposal, batches, &checked, read_output);
-        state.clone().replay(&ledger).expect("a ledger that was closed replays");
+        let (proposer, manifest): (_, Vec<Hash>) =
+            (crate::network::test_key("f0-1"), vec![batches[0].hash()]);
+        let proposal = trellis_ledger::Proposal::sign(
+            &proposer,
+            state.tip(),
+            genesis.close_time_ms + 1,
+            manifest,
+        );
+        let Ok((ledger, _)) =
+            state
+                .clone()
+                .close(genesis, proposal, batches, &checked, read_output);
+        state
+            .clone()
+            .replay(&ledger)
+            .expect("a ledger that was closed replays");
     }
 }
 
 fn use_ledger(ledger: &Ledger) {
     let state = &FOUNDED.2;
-    _ = (ledger.check_body(), ledger.confirmations(&state.network()), state.clone().replay(ledger));
+    _ = (
+        ledger.check_body(),
+        ledger.confirmations(&state.network()),
+        state.clone().replay(ledger),
+    );
 }
 
 fn use_edit(signed: &SignedEdit) {
     let state = &FOUNDED.2;
-    _ = (signed.verify(state.roster()), signed.edit.leading_to(state.roster().map(), state.tip()));
+    _ = (
+        signed.verify(state.roster()),
+        signed.edit.leading_to(state.roster().map(), state.tip()),
+    );
     _ = signed.edit.change.to_string();
 }
 
@@ -166,9 +207,15 @@ pub fn mutate(dice: &mut impl Rng, bytes: &mut Vec<u8>) {
         return bytes.push(dice.random());
     }
     // Tags, counts and sequence numbers crowd at the front.
-    let reach = if dice.random_bool(0.5) { bytes.len() } else { bytes.len().min(64) };
+    let reach = if dice.random_bool(0.5) {
+        bytes.len()
+    } else {
+        bytes.len().min(64)
+    };
     let at = dice.random_range(0..reach);
-    let piece = at..bytes.len().min(at + [1, 4, 8, 8, 32][dice.random_range(0..5)]);
+    let piece = at..bytes
+        .len()
+        .min(at + [1, 4, 8, 8, 32][dice.random_range(0..5)]);
     match dice.random_range(0..8) {
         0 => bytes[at] ^= 1 << dice.random_range(0..8),
         1 => bytes[at] = bytes[at].wrapping_add(1),

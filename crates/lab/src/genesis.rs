@@ -2,7 +2,9 @@
 
 use rayon::prelude::*;
 use trellis_ledger::trust::TrustMap;
-use trellis_ledger::{Asset, Charter, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError, Hash, OUTPUT_BYTES};
+use trellis_ledger::{
+    Asset, Charter, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError, Hash, OUTPUT_BYTES,
+};
 use trellis_store::GenesisWriter;
 
 use crate::network::test_key;
@@ -26,16 +28,32 @@ pub fn make(
             supplies[usize::from(output.asset)] += output.amount;
             bytes.extend_from_slice(&output.to_bytes());
         }
-        let written = writer.as_ref().map(|writer| writer.write_chunk(index, &bytes)).transpose()?;
-        Ok((written.unwrap_or_else(|| Genesis::chunk_hash(&bytes)), supplies))
+        let written = writer
+            .as_ref()
+            .map(|writer| writer.write_chunk(index, &bytes))
+            .transpose()?;
+        Ok((
+            written.unwrap_or_else(|| Genesis::chunk_hash(&bytes)),
+            supplies,
+        ))
     };
-    let chunks: Vec<_> =
-        (0..output_count.div_ceil(GENESIS_CHUNK_OUTPUTS)).into_par_iter().map(chunk).collect::<Result<_, _>>()?;
+    let chunks: Vec<_> = (0..output_count.div_ceil(GENESIS_CHUNK_OUTPUTS))
+        .into_par_iter()
+        .map(chunk)
+        .collect::<Result<_, _>>()?;
 
-    let mut genesis = Genesis { close_time_ms, output_count, ..unfunded(wallets, charter, map) };
+    let mut genesis = Genesis {
+        close_time_ms,
+        output_count,
+        ..unfunded(wallets, charter, map)
+    };
     for (hash, supplies) in chunks {
         genesis.chunks.push(hash);
-        genesis.assets.iter_mut().zip(supplies).for_each(|(asset, supply)| asset.supply += supply);
+        genesis
+            .assets
+            .iter_mut()
+            .zip(supplies)
+            .for_each(|(asset, supply)| asset.supply += supply);
     }
     genesis.check()?;
     writer.map(|writer| writer.finish(&genesis)).transpose()?;
@@ -48,7 +66,20 @@ pub fn check(wallets: &Wallets, charter: Charter, map: TrustMap) -> Result<(), G
 }
 
 fn unfunded(wallets: &Wallets, charter: Charter, map: TrustMap) -> Genesis {
-    let asset = |code: &String| Asset { code: code.clone(), decimals: 2, issuer: test_key(code).public(), supply: 0 };
+    let asset = |code: &String| Asset {
+        code: code.clone(),
+        decimals: 2,
+        issuer: test_key(code).public(),
+        supply: 0,
+    };
     let assets = wallets.asset_codes.iter().map(asset).collect();
-    Genesis { name: "lab".into(), close_time_ms: 0, charter, assets, map, output_count: 0, chunks: Vec::new() }
+    Genesis {
+        name: "lab".into(),
+        close_time_ms: 0,
+        charter,
+        assets,
+        map,
+        output_count: 0,
+        chunks: Vec::new(),
+    }
 }

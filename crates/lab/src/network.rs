@@ -23,7 +23,10 @@ impl Network {
     pub fn parse(text: &str) -> anyhow::Result<Network> {
         let file = NetworkFile::parse(text)?;
         file.to_map(test_key, |_| "localhost:1".into())?;
-        Ok(Network { nodes: file.nodes(), file })
+        Ok(Network {
+            nodes: file.nodes(),
+            file,
+        })
     }
 
     pub fn name(&self, node: usize) -> &str {
@@ -52,6 +55,9 @@ impl Network {
     }
 
     pub fn firms_of(&self, nodes: impl IntoIterator<Item = usize>) -> BTreeSet<usize> {
-        nodes.into_iter().map(|node| self.nodes[node].firm).collect()
+        nodes
+            .into_iter()
+            .map(|node| self.nodes[node].firm)
+            .collect()
     }
 }

@@ -104,7 +104,10 @@ pub struct Served {
 
 impl Word {
     pub fn is_final(self) -> bool {
-        matches!(self, Word::Confirmed { .. } | Word::Rejected(_) | Word::Expired { .. })
+        matches!(
+            self,
+            Word::Confirmed { .. } | Word::Rejected(_) | Word::Expired { .. }
+        )
     }
 }
 

@@ -24,7 +24,11 @@ impl<T: Serialize> Report<T> {
         let text = serde_json::to_string_pretty(self)? + "\n";
         (fs::create_dir_all(out).and_then(|()| fs::write(&path, text)))
             .with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(if self.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if self.passed {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
     }
 }
 
@@ -34,9 +38,16 @@ impl<T: Serialize> Report<T> {
 pub struct BadInput;
 
 /// Reads and parses a file that the user named. Any failure is [`BadInput`].
-pub fn read_input<T>(path: &Path, parse: impl FnOnce(&str) -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let parsed = fs::read_to_string(path).map_err(anyhow::Error::from).and_then(|text| parse(&text));
-    parsed.with_context(|| path.display().to_string()).context(BadInput)
+pub fn read_input<T>(
+    path: &Path,
+    parse: impl FnOnce(&str) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let parsed = fs::read_to_string(path)
+        .map_err(anyhow::Error::from)
+        .and_then(|text| parse(&text));
+    parsed
+        .with_context(|| path.display().to_string())
+        .context(BadInput)
 }
 
 pub fn exit_code(outcome: anyhow::Result<ExitCode>) -> ExitCode {

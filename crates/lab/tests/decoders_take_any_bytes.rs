@@ -24,8 +24,16 @@ fn samples() -> Vec<(Decoder, Vec<u8>)> {
     let mut world = World::new(plan());
     world.overhear();
     world.run_for(4_000).unwrap();
-    let edit = world.sign_edit(0, Change::Trust(TrustSet::of_firms(4, ["f0", "f1", "f2", "f3"])), 60_000);
-    world.begin(Fault::Crash { machines: vec![4], fuse: None, disk: Aftermath::Empty });
+    let edit = world.sign_edit(
+        0,
+        Change::Trust(TrustSet::of_firms(4, ["f0", "f1", "f2", "f3"])),
+        60_000,
+    );
+    world.begin(Fault::Crash {
+        machines: vec![4],
+        fuse: None,
+        disk: Aftermath::Empty,
+    });
     world.run_for(4_000).unwrap();
     world.heal().unwrap();
     world.submit_edit(1, edit.clone());
@@ -36,7 +44,11 @@ fn samples() -> Vec<(Decoder, Vec<u8>)> {
     let mut counts = std::collections::BTreeMap::new();
     for message in &messages {
         let bytes = message.encode();
-        let kind = (bytes[0], matches!(message, Message::HistoryReply(_)).then(|| bytes[1]), bytes.len() / 64);
+        let kind = (
+            bytes[0],
+            matches!(message, Message::HistoryReply(_)).then(|| bytes[1]),
+            bytes.len() / 64,
+        );
         let count = counts.entry(kind).or_insert(0);
         *count += 1;
         if *count <= SAMPLES_A_KIND {
@@ -44,12 +56,22 @@ fn samples() -> Vec<(Decoder, Vec<u8>)> {
             samples.push((Decoder::Message, bytes));
         }
     }
-    let change = MapChange { header: replica.state().tip().clone(), edit: edit.edit.clone(), seals: Vec::new() };
+    let change = MapChange {
+        header: replica.state().tip().clone(),
+        edit: edit.edit.clone(),
+        seals: Vec::new(),
+    };
     samples.extend([
         (Decoder::EditJson, serde_json::to_vec(&edit).unwrap()),
         (Decoder::MapChangeJson, serde_json::to_vec(&change).unwrap()),
-        (Decoder::GenesisJson, serde_json::to_vec(&**replica.genesis()).unwrap()),
-        (Decoder::NetworkFile, include_bytes!("../../../networks/small.toml").to_vec()),
+        (
+            Decoder::GenesisJson,
+            serde_json::to_vec(&**replica.genesis()).unwrap(),
+        ),
+        (
+            Decoder::NetworkFile,
+            include_bytes!("../../../networks/small.toml").to_vec(),
+        ),
         (Decoder::Checkpoint, encode(replica.state())),
     ]);
     samples
@@ -59,22 +81,48 @@ fn samples_within(message: &Message, network: &trellis_ledger::Hash) -> Vec<(Dec
     match message {
         Message::Statement(said) => {
             let evidence = Evidence::Statements(Box::new([said.clone(), said.clone()]));
-            let entries = vec![JournalEntry::Heard(said.clone()), JournalEntry::Evidence(Box::new(evidence))];
+            let entries = vec![
+                JournalEntry::Heard(said.clone()),
+                JournalEntry::Evidence(Box::new(evidence)),
+            ];
             let mut journal = Journal::default();
-            entries.iter().for_each(|entry| journal.apply(entry.clone()));
-            vec![(Decoder::JournalEntries, encode(&entries)), (Decoder::Journal, encode(&journal))]
+            entries
+                .iter()
+                .for_each(|entry| journal.apply(entry.clone()));
+            vec![
+                (Decoder::JournalEntries, encode(&entries)),
+                (Decoder::Journal, encode(&journal)),
+            ]
         }
         Message::Handoff(payments) => vec![
             (Decoder::Payment, payments[0].bytes().to_vec()),
             (Decoder::PaymentText, payments[0].to_base64().into()),
-            (Decoder::Address, payments[0].view().signers().next().unwrap_or_default().address().into()),
+            (
+                Decoder::Address,
+                payments[0]
+                    .view()
+                    .signers()
+                    .next()
+                    .unwrap_or_default()
+                    .address()
+                    .into(),
+            ),
         ],
         Message::HistoryReply(reply) => {
-            let HistoryReply::Ledgers(ledgers) = &**reply else { return Vec::new() };
+            let HistoryReply::Ledgers(ledgers) = &**reply else {
+                return Vec::new();
+            };
             let receipts = ledgers.iter().filter_map(|ledger| {
-                Receipt::make(network, ledger, &ledger.confirmations(network).last()?.id, Vec::new())
+                Receipt::make(
+                    network,
+                    ledger,
+                    &ledger.confirmations(network).last()?.id,
+                    Vec::new(),
+                )
             });
-            receipts.map(|receipt| (Decoder::ReceiptJson, serde_json::to_vec(&receipt).unwrap())).collect()
+            receipts
+                .map(|receipt| (Decoder::ReceiptJson, serde_json::to_vec(&receipt).unwrap()))
+                .collect()
         }
         _ => Vec::new(),
     }
@@ -83,7 +131,10 @@ fn samples_within(message: &Message, network: &trellis_ledger::Hash) -> Vec<(Dec
 #[test]
 fn every_decoder_has_samples_and_takes_them() {
     for decoder in Decoder::ALL {
-        assert!(SAMPLES.iter().any(|(sampled, _)| *sampled == decoder), "no sample for {decoder:?}");
+        assert!(
+            SAMPLES.iter().any(|(sampled, _)| *sampled == decoder),
+            "no sample for {decoder:?}"
+        );
     }
     for (number, (decoder, bytes)) in SAMPLES.iter().enumerate() {
         assert!(decoder.feed(bytes), "{decoder:?} refuses a real encoding");

@@ -21,7 +21,13 @@ fn started(plan: Plan) -> World {
 
 fn run_ledgers(world: &mut World, ledgers: u64) {
     let target = world.height() + ledgers;
-    assert!(world.run_until(LONG_MS, |world| world.height() >= target).unwrap(), "{}", world.account());
+    assert!(
+        world
+            .run_until(LONG_MS, |world| world.height() >= target)
+            .unwrap(),
+        "{}",
+        world.account()
+    );
 }
 
 /// Submits at machine `via` that `firm` should need `need` of `firms`.
@@ -34,7 +40,11 @@ fn propose(world: &mut World, via: usize, firm: usize, need: u32, firms: &[usize
 
 /// As machine 0 sees it.
 fn standing(world: &World, signed: &SignedEdit) -> Option<(Stage, Option<Verdict>)> {
-    let (motion, verdict) = world.replica(0)?.edits().into_iter().find(|(motion, _)| motion.id == signed.edit.id())?;
+    let (motion, verdict) = world
+        .replica(0)?
+        .edits()
+        .into_iter()
+        .find(|(motion, _)| motion.id == signed.edit.id())?;
     Some((motion.stage, verdict))
 }
 
@@ -43,7 +53,11 @@ fn is_in_force(world: &World, signed: &SignedEdit) -> bool {
 }
 
 fn refusal(world: &World, signed: &SignedEdit) -> Option<Refusal> {
-    if let (Stage::Pending, Some(Verdict::Refuse(refusal))) = standing(world, signed)? { Some(refusal) } else { None }
+    if let (Stage::Pending, Some(Verdict::Refuse(refusal))) = standing(world, signed)? {
+        Some(refusal)
+    } else {
+        None
+    }
 }
 
 fn tip(world: &World, machine: usize) -> u64 {
@@ -51,12 +65,25 @@ fn tip(world: &World, machine: usize) -> u64 {
 }
 
 fn crash(machines: &[usize], disk: Aftermath) -> Fault {
-    Fault::Crash { machines: machines.into(), fuse: None, disk }
+    Fault::Crash {
+        machines: machines.into(),
+        fuse: None,
+        disk,
+    }
 }
 
 /// The seven, and an eighth firm that relies on them and that nobody relies on.
 fn with_an_outer_firm() -> Graph {
-    Graph::new("tiers", vec![(1, TrustSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")))); 8])
+    Graph::new(
+        "tiers",
+        vec![
+            (
+                1,
+                TrustSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")))
+            );
+            8
+        ],
+    )
 }
 
 #[test]
@@ -83,13 +110,19 @@ fn of_two_edits_safe_only_alone_one_wins_though_they_come_from_both_sides_of_a_p
     run_ledgers(&mut world, 12);
     let (won, lost): (Vec<_>, Vec<_>) = pair.iter().partition(|signed| is_in_force(&world, signed));
     assert_eq!(won.len(), 1);
-    assert!(matches!(refusal(&world, lost[0]), Some(Refusal::Split { .. })));
+    assert!(matches!(
+        refusal(&world, lost[0]),
+        Some(Refusal::Split { .. })
+    ));
 }
 
 #[test]
 fn a_liar_cannot_pass_its_own_unsafe_edit_nor_replay_or_forge_another() {
     let liars = vec![(NodeId(6), Conduct::Lies(Lie::Meddle))];
-    let mut world = started(Plan { liars, ..plan(Graph::flat(5, 7)) });
+    let mut world = started(Plan {
+        liars,
+        ..plan(Graph::flat(5, 7))
+    });
     let own = propose(&mut world, 6, 6, 1, &[0, 1, 6]);
     propose(&mut world, 0, 5, 6, &[0, 1, 2, 3, 4, 5, 6]);
     run_ledgers(&mut world, 5);
@@ -103,7 +136,10 @@ fn a_liar_cannot_pass_its_own_unsafe_edit_nor_replay_or_forge_another() {
 
 #[test]
 fn firms_that_flood_edits_or_send_hard_ones_delay_only_their_own() {
-    let mut world = started(Plan { hard_edits: vec!["f1".into(), "f2".into()], ..plan(Graph::flat(5, 7)) });
+    let mut world = started(Plan {
+        hard_edits: vec!["f1".into(), "f2".into()],
+        ..plan(Graph::flat(5, 7))
+    });
     let (all, mut honest) = ([0, 1, 2, 3, 4, 5, 6], None);
     let hard = propose(&mut world, 1, 1, 6, &all);
     for round in 0..15 {
@@ -115,10 +151,17 @@ fn firms_that_flood_edits_or_send_hard_ones_delay_only_their_own() {
             honest = Some(propose(&mut world, 2, 6, 6, &all));
         }
         let target = tip(&world, 2).max(tip(&world, 3)) + 1;
-        assert!(world.run_until(700, |world| tip(world, 2).min(tip(world, 3)) >= target).unwrap());
+        assert!(
+            world
+                .run_until(700, |world| tip(world, 2).min(tip(world, 3)) >= target)
+                .unwrap()
+        );
     }
     assert!(is_in_force(&world, &honest.unwrap()), "{}", world.account());
-    assert!(matches!(standing(&world, &hard), Some((Stage::Pending, None | Some(Verdict::Unknown)))));
+    assert!(matches!(
+        standing(&world, &hard),
+        Some((Stage::Pending, None | Some(Verdict::Unknown)))
+    ));
 }
 
 #[test]
@@ -128,9 +171,15 @@ fn an_edit_that_leans_on_an_absent_validator_waits_until_it_is_back() {
     run_ledgers(&mut world, 3);
     let signed = propose(&mut world, 7, 7, 3, &[0, 1, 5, 6]);
     run_ledgers(&mut world, 6);
-    assert!(matches!(refusal(&world, &signed), Some(Refusal::Stranded { absent, .. }) if absent == ["f6-1"]));
+    assert!(
+        matches!(refusal(&world, &signed), Some(Refusal::Stranded { absent, .. }) if absent == ["f6-1"])
+    );
     world.end(outage);
-    assert!(world.run_until(LONG_MS, |world| is_in_force(world, &signed)).unwrap());
+    assert!(
+        world
+            .run_until(LONG_MS, |world| is_in_force(world, &signed))
+            .unwrap()
+    );
 }
 
 #[test]
@@ -138,13 +187,33 @@ fn a_firm_with_no_margin_to_spare_adds_a_validator_by_way_of_a_watcher() {
     let mut world = started(plan(Graph::flat(3, 4).with_watcher(3)));
     let outage = world.begin(crash(&[4], Aftermath::Kept));
     run_ledgers(&mut world, 3);
-    let watcher = world.replica(0).unwrap().state().roster().node(NodeId(4)).clone();
-    let promotion = world.sign_edit(3, Change::PutNode(Node { role: Role::Validator, ..watcher }), LONG_MS);
+    let watcher = world
+        .replica(0)
+        .unwrap()
+        .state()
+        .roster()
+        .node(NodeId(4))
+        .clone();
+    let promotion = world.sign_edit(
+        3,
+        Change::PutNode(Node {
+            role: Role::Validator,
+            ..watcher
+        }),
+        LONG_MS,
+    );
     assert!(world.submit_edit(3, promotion.clone()));
     run_ledgers(&mut world, 5);
-    assert!(matches!(refusal(&world, &promotion), Some(Refusal::Stranded { .. })));
+    assert!(matches!(
+        refusal(&world, &promotion),
+        Some(Refusal::Stranded { .. })
+    ));
     world.end(outage);
-    assert!(world.run_until(LONG_MS, |world| is_in_force(world, &promotion)).unwrap());
+    assert!(
+        world
+            .run_until(LONG_MS, |world| is_in_force(world, &promotion))
+            .unwrap()
+    );
     world.begin(crash(&[1], Aftermath::Kept));
     run_ledgers(&mut world, 3);
 }
@@ -156,10 +225,17 @@ fn a_node_that_was_away_follows_every_edit_with_its_disk_or_without() {
         world.begin(crash(&[7], disk));
         for firm in [0, 7, 3] {
             let signed = propose(&mut world, 1, firm, 6, &[0, 1, 2, 3, 4, 5, 6]);
-            assert!(world.run_until(LONG_MS, |world| is_in_force(world, &signed)).unwrap());
+            assert!(
+                world
+                    .run_until(LONG_MS, |world| is_in_force(world, &signed))
+                    .unwrap()
+            );
         }
         world.heal().unwrap();
-        assert_eq!(world.status(7).unwrap().tip.trust_map, world.status(0).unwrap().tip.trust_map);
+        assert_eq!(
+            world.status(7).unwrap().tip.trust_map,
+            world.status(0).unwrap().tip.trust_map
+        );
     }
 }
 

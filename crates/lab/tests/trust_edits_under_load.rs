@@ -8,40 +8,89 @@ use serde_json::Value;
 static REPORT: LazyLock<Value> = LazyLock::new(|| {
     let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut lab = Command::new(env!("CARGO_BIN_EXE_trellis-lab"));
-    lab.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../..")).args(["run", "--ledger-ms", "1000"]);
-    lab.args(["--network", "networks/small.toml", "--workload", "workloads/trust-small.toml", "--out"]).arg(out.path());
+    lab.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+        .args(["run", "--ledger-ms", "1000"]);
+    lab.args([
+        "--network",
+        "networks/small.toml",
+        "--workload",
+        "workloads/trust-small.toml",
+        "--out",
+    ])
+    .arg(out.path());
     let output = lab.output().unwrap();
-    println!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    println!(
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr)
+    );
     serde_json::from_slice(&std::fs::read(out.path().join("report.json")).unwrap()).unwrap()
 });
 
 fn edit_of(firm: &str) -> &'static Value {
-    REPORT["trust_edits"].as_array().unwrap().iter().find(|edit| edit["firm"] == firm).unwrap()
+    REPORT["trust_edits"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|edit| edit["firm"] == firm)
+        .unwrap()
 }
 
 fn is_refused_with_a_split(edit: &Value) -> bool {
-    edit["in_force_after"].is_null() && edit["refusal"]["kind"] == "split" && edit["witness_holds"] == true
+    edit["in_force_after"].is_null()
+        && edit["refusal"]["kind"] == "split"
+        && edit["witness_holds"] == true
 }
 
 #[test]
 fn a_safe_edit_is_in_force_within_five_ledgers_and_changes_whom_its_firm_waits_for() {
     assert!((1..=5).contains(&edit_of("m10")["in_force_after"].as_u64().unwrap()));
     // Ledgers closed while the firm's new partners were down, and the checker saw it serve none of them.
-    let is_in_outage = |ledger: &&Value| (18.0..22.0).contains(&ledger["close_s"].as_f64().unwrap());
-    assert!(REPORT["by_ledger"].as_array().unwrap().iter().filter(is_in_outage).count() > 0);
-    assert_eq!((&REPORT["faults_done"], &REPORT["violations"]), (&4.into(), &0.into()), "{}", REPORT["broken"]);
+    let is_in_outage =
+        |ledger: &&Value| (18.0..22.0).contains(&ledger["close_s"].as_f64().unwrap());
+    assert!(
+        REPORT["by_ledger"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(is_in_outage)
+            .count()
+            > 0
+    );
+    assert_eq!(
+        (&REPORT["faults_done"], &REPORT["violations"]),
+        (&4.into(), &0.into()),
+        "{}",
+        REPORT["broken"]
+    );
 }
 
 #[test]
 fn an_unsafe_edit_is_refused_with_its_witness() {
-    assert!(is_refused_with_a_split(edit_of("m07")), "{}", edit_of("m07"));
+    assert!(
+        is_refused_with_a_split(edit_of("m07")),
+        "{}",
+        edit_of("m07")
+    );
 }
 
 #[test]
 fn of_two_edits_that_are_safe_only_alone_exactly_one_takes_effect() {
     let pair = ["m08", "m09"].map(edit_of);
-    assert_eq!(pair.iter().filter(|edit| edit["in_force_after"].is_u64()).count(), 1, "{pair:?}");
-    assert_eq!(pair.iter().filter(|edit| is_refused_with_a_split(edit)).count(), 1, "{pair:?}");
+    assert_eq!(
+        pair.iter()
+            .filter(|edit| edit["in_force_after"].is_u64())
+            .count(),
+        1,
+        "{pair:?}"
+    );
+    assert_eq!(
+        pair.iter()
+            .filter(|edit| is_refused_with_a_split(edit))
+            .count(),
+        1,
+        "{pair:?}"
+    );
 }
 
 #[test]

@@ -25,10 +25,15 @@ impl PublicKey {
         if !lower.starts_with("trl1") {
             return Err(AddressError::NotTrellis);
         }
-        let checked = CheckedHrpstring::new::<Bech32m>(address).map_err(|_| AddressError::Checksum)?;
+        let checked =
+            CheckedHrpstring::new::<Bech32m>(address).map_err(|_| AddressError::Checksum)?;
         let bytes: Vec<u8> = checked.byte_iter().collect();
         let key = PublicKey(bytes.try_into().map_err(|_| AddressError::NotTrellis)?);
         // Encoding again rules out stray padding bits, so that each key has exactly one address.
-        if key.address() == lower { Ok(key) } else { Err(AddressError::NotTrellis) }
+        if key.address() == lower {
+            Ok(key)
+        } else {
+            Err(AddressError::NotTrellis)
+        }
     }
 }

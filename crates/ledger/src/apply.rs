@@ -2,8 +2,8 @@
 
 use crate::genesis::OUTPUTS;
 use crate::{
-    Batch, Checked, Domain, Genesis, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results, State,
-    SupplyChange, merkle,
+    Batch, Checked, Domain, Genesis, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results,
+    State, SupplyChange, merkle,
 };
 
 const LEAF: Domain = Domain::new("trellis/merkle-leaf");
@@ -51,21 +51,57 @@ impl State {
         checked: &[Checked],
         mut read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<(Ledger, Applied), E> {
-        assert_eq!(checked.len(), batches.iter().map(Batch::payment_count).sum::<usize>());
+        assert_eq!(
+            checked.len(),
+            batches.iter().map(Batch::payment_count).sum::<usize>()
+        );
         let mut results = Results::none_applied(checked.len());
         let mut applied = Applied::with_room_for(checked.len());
-        for (position, (payment, checked)) in batches.iter().flat_map(Batch::payments).zip(checked).enumerate() {
-            let funding = || if checked.funded { Ok(Ok(())) } else { payment.check_funding(&mut read) };
-            if checked.signed && self.judge_with(genesis, payment, proposal.value.close_time_ms, funding)?.is_ok() {
-                self.take(payment.inputs(), payment.supply_changes()).expect("the rules allowed this payment");
+        for (position, (payment, checked)) in batches
+            .iter()
+            .flat_map(Batch::payments)
+            .zip(checked)
+            .enumerate()
+        {
+            let funding = || {
+                if checked.funded {
+                    Ok(Ok(()))
+                } else {
+                    payment.check_funding(&mut read)
+                }
+            };
+            if checked.signed
+                && self
+                    .judge_with(genesis, payment, proposal.value.close_time_ms, funding)?
+                    .is_ok()
+            {
+                self.take(payment.inputs(), payment.supply_changes())
+                    .expect("the rules allowed this payment");
                 let first_output = self.tip.output_count + applied.output_count();
-                applied.confirmations.push(Confirmation { id: checked.id, first_output });
+                applied.confirmations.push(Confirmation {
+                    id: checked.id,
+                    first_output,
+                });
                 applied.created.extend_from_slice(payment.output_bytes());
                 results.set_applied(position);
             }
         }
-        self.advance(&proposal, &batches, &results, &applied, applied.commitments());
-        Ok((Ledger { header: self.tip.clone(), proposal, batches, results }, applied))
+        self.advance(
+            &proposal,
+            &batches,
+            &results,
+            &applied,
+            applied.commitments(),
+        );
+        Ok((
+            Ledger {
+                header: self.tip.clone(),
+                proposal,
+                batches,
+                results,
+            },
+            applied,
+        ))
     }
 
     /// Moves the money. Even when replaying, it refuses to spend an output twice.
@@ -82,7 +118,9 @@ impl State {
         }
         for change in supply_changes {
             let supply = self.books.supply.get_mut(usize::from(change.asset))?;
-            *supply = supply.checked_add(change.issued)?.checked_sub(change.redeemed)?;
+            *supply = supply
+                .checked_add(change.issued)?
+                .checked_sub(change.redeemed)?;
         }
         Some(())
     }
@@ -96,8 +134,15 @@ impl State {
         Commitments { confirmed, created }: Commitments,
     ) {
         let books = &mut self.books;
-        books.lanes.extend(batches.iter().map(|batch| (batch.lane(), batch.number())));
-        books.governance.apply(&self.network, self.tip.sequence + 1, proposal.value.close_time_ms, batches);
+        books
+            .lanes
+            .extend(batches.iter().map(|batch| (batch.lane(), batch.number())));
+        books.governance.apply(
+            &self.network,
+            self.tip.sequence + 1,
+            proposal.value.close_time_ms,
+            batches,
+        );
         let output_count = self.tip.output_count + applied.output_count();
         self.tip = Header {
             sequence: self.tip.sequence + 1,
@@ -126,7 +171,10 @@ impl Applied {
 
     pub(crate) fn commitments(&self) -> Commitments {
         let confirmed = merkle::root(self.confirmations.iter().map(Confirmation::leaf).collect());
-        Commitments { confirmed, created: OUTPUTS.hash(&self.created) }
+        Commitments {
+            confirmed,
+            created: OUTPUTS.hash(&self.created),
+        }
     }
 
     pub fn output_count(&self) -> u64 {

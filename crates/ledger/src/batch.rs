@@ -50,7 +50,13 @@ struct Fields {
 
 impl Fields {
     fn signed_digest(&self, network: &Hash, payments_hash: &Hash) -> Hash {
-        SIGNED.hash_of(&(network, self.lane, self.number, &self.notices, payments_hash))
+        SIGNED.hash_of(&(
+            network,
+            self.lane,
+            self.number,
+            &self.notices,
+            payments_hash,
+        ))
     }
 }
 
@@ -64,13 +70,24 @@ impl Batch {
         payments: Vec<u8>,
     ) -> Result<Batch, BatchError> {
         let payments_hash = PAYMENTS.hash(&payments);
-        let mut fields = Fields { lane: author.public(), number, notices, payments, signature: Signature([0; 64]) };
+        let mut fields = Fields {
+            lane: author.public(),
+            number,
+            notices,
+            payments,
+            signature: Signature([0; 64]),
+        };
         fields.signature = author.sign(&fields.signed_digest(network, &payments_hash));
         Batch::parse(fields, payments_hash)
     }
 
     fn parse(fields: Fields, payments_hash: Hash) -> Result<Batch, BatchError> {
-        let content = fields.payments.len() + fields.notices.iter().map(|notice| encode(notice).len()).sum::<usize>();
+        let content = fields.payments.len()
+            + fields
+                .notices
+                .iter()
+                .map(|notice| encode(notice).len())
+                .sum::<usize>();
         if content > MAX_BATCH_BYTES || fields.notices.len() > MAX_NOTICES {
             return Err(BatchError::TooLarge);
         }
@@ -80,8 +97,20 @@ impl Batch {
             count += 1;
         }
         // The signature is inside the hash, so that history fetched by hash can be audited in full.
-        let hash = BATCH.hash_of(&(fields.lane, fields.number, &fields.notices, payments_hash, fields.signature));
-        Ok(Batch(Arc::new(Parsed { fields, payments_hash, hash, count, size: content + FRAME_BYTES })))
+        let hash = BATCH.hash_of(&(
+            fields.lane,
+            fields.number,
+            &fields.notices,
+            payments_hash,
+            fields.signature,
+        ));
+        Ok(Batch(Arc::new(Parsed {
+            fields,
+            payments_hash,
+            hash,
+            count,
+            size: content + FRAME_BYTES,
+        })))
     }
 
     /// What manifests call it.
@@ -125,8 +154,15 @@ impl Batch {
     }
 
     pub(crate) fn author_claim(&self, network: &Hash) -> Claim {
-        let Parsed { fields, payments_hash, .. } = &*self.0;
-        fields.lane.claim(&fields.signed_digest(network, payments_hash), &fields.signature)
+        let Parsed {
+            fields,
+            payments_hash,
+            ..
+        } = &*self.0;
+        fields.lane.claim(
+            &fields.signed_digest(network, payments_hash),
+            &fields.signature,
+        )
     }
 }
 
@@ -154,6 +190,13 @@ impl Eq for Batch {}
 
 impl std::fmt::Debug for Batch {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Batch({:?} of {:?} #{}, {} payments)", self.hash(), self.lane(), self.number(), self.0.count)
+        write!(
+            f,
+            "Batch({:?} of {:?} #{}, {} payments)",
+            self.hash(),
+            self.lane(),
+            self.number(),
+            self.0.count
+        )
     }
 }

@@ -19,7 +19,9 @@ const GENESIS: Domain = Domain::new("trellis/genesis");
 pub(crate) const OUTPUTS: Domain = Domain::new("trellis/outputs");
 
 /// The network's fixed rules.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(default, deny_unknown_fields)]
 pub struct Charter {
     /// The time between ledgers; 0 for back to back.
@@ -74,13 +76,21 @@ pub struct Genesis {
 pub enum GenesisError {
     #[error("the genesis trust map is unusable: {0}")]
     Map(#[from] MapError),
-    #[error("the genesis trust map is refused: {0}; change the quorum sets or the charter's margins")]
+    #[error(
+        "the genesis trust map is refused: {0}; change the quorum sets or the charter's margins"
+    )]
     Refused(Refusal),
-    #[error("the genesis trust map could not be shown to be safe in time; simplify the quorum sets")]
+    #[error(
+        "the genesis trust map could not be shown to be safe in time; simplify the quorum sets"
+    )]
     Undecided,
-    #[error("asset {0:?} needs a code of its own, of 1 to 12 capitals or digits, and at most 18 decimals")]
+    #[error(
+        "asset {0:?} needs a code of its own, of 1 to 12 capitals or digits, and at most 18 decimals"
+    )]
     Asset(String),
-    #[error("a first output names asset {0}, which the genesis does not list, or takes its supply past 2^64")]
+    #[error(
+        "a first output names asset {0}, which the genesis does not list, or takes its supply past 2^64"
+    )]
     Output(AssetId),
     #[error("the genesis lists the wrong number of chunks for its outputs; assemble it again")]
     Chunks,
@@ -105,23 +115,40 @@ impl Genesis {
     pub fn fund(&mut self, outputs: &[Output]) -> Result<Vec<u8>, GenesisError> {
         self.assets.iter_mut().for_each(|asset| asset.supply = 0);
         for output in outputs {
-            let asset = self.assets.get_mut(usize::from(output.asset)).ok_or(GenesisError::Output(output.asset))?;
-            asset.supply = asset.supply.checked_add(output.amount).ok_or(GenesisError::Output(output.asset))?;
+            let asset = self
+                .assets
+                .get_mut(usize::from(output.asset))
+                .ok_or(GenesisError::Output(output.asset))?;
+            asset.supply = asset
+                .supply
+                .checked_add(output.amount)
+                .ok_or(GenesisError::Output(output.asset))?;
         }
         let bytes: Vec<u8> = outputs.iter().flat_map(Output::to_bytes).collect();
         self.output_count = outputs.len() as u64;
-        self.chunks = bytes.chunks(GENESIS_CHUNK_OUTPUTS as usize * OUTPUT_BYTES).map(Genesis::chunk_hash).collect();
+        self.chunks = bytes
+            .chunks(GENESIS_CHUNK_OUTPUTS as usize * OUTPUT_BYTES)
+            .map(Genesis::chunk_hash)
+            .collect();
         Ok(bytes)
     }
 
     pub fn asset_id(&self, code: &str) -> Option<AssetId> {
-        self.assets.iter().position(|asset| asset.code == code).and_then(|position| position.try_into().ok())
+        self.assets
+            .iter()
+            .position(|asset| asset.code == code)
+            .and_then(|position| position.try_into().ok())
     }
 
     /// Whether the document is well formed, and its trust map passes the gate that every edit must.
     pub fn check_with_gate(&self, keep_going: KeepGoing<'_>) -> Result<(), GenesisError> {
         self.check()?;
-        match (Gate { charter: &self.charter, keep_going }).judge_genesis(&Roster::new(self.map.clone())) {
+        match (Gate {
+            charter: &self.charter,
+            keep_going,
+        })
+        .judge_genesis(&Roster::new(self.map.clone()))
+        {
             Verdict::Endorse => Ok(()),
             Verdict::Refuse(refusal) => Err(GenesisError::Refused(refusal)),
             Verdict::Unknown => Err(GenesisError::Undecided),
@@ -134,7 +161,9 @@ impl Genesis {
         let mut codes = BTreeSet::new();
         for Asset { code, decimals, .. } in &self.assets {
             let plain = (1..=12).contains(&code.len())
-                && code.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+                && code
+                    .bytes()
+                    .all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
             if !plain || *decimals > 18 || !codes.insert(code) {
                 return Err(GenesisError::Asset(code.clone()));
             }
@@ -142,8 +171,18 @@ impl Genesis {
         if self.chunks.len() as u64 != self.output_count.div_ceil(GENESIS_CHUNK_OUTPUTS) {
             return Err(GenesisError::Chunks);
         }
-        let Charter { max_lifetime_ms, max_ledger_bytes, max_firm_bytes, .. } = self.charter;
-        let sizes = [4 * MAX_BATCH_BYTES as u64, max_firm_bytes, max_ledger_bytes, LARGEST_LEDGER_BYTES];
+        let Charter {
+            max_lifetime_ms,
+            max_ledger_bytes,
+            max_firm_bytes,
+            ..
+        } = self.charter;
+        let sizes = [
+            4 * MAX_BATCH_BYTES as u64,
+            max_firm_bytes,
+            max_ledger_bytes,
+            LARGEST_LEDGER_BYTES,
+        ];
         if max_lifetime_ms < 1_000 || !sizes.is_sorted() {
             return Err(GenesisError::Charter);
         }

@@ -17,7 +17,9 @@ impl Ord for Hash {
     #[inline]
     fn cmp(&self, other: &Hash) -> Ordering {
         let first_word = |hash: &Hash| u64::from_be_bytes(hash.0.as_chunks().0[0]);
-        first_word(self).cmp(&first_word(other)).then_with(|| self.0.cmp(&other.0))
+        first_word(self)
+            .cmp(&first_word(other))
+            .then_with(|| self.0.cmp(&other.0))
     }
 }
 
@@ -35,7 +37,9 @@ pub struct Domain([u8; 32]);
 impl Domain {
     pub const fn new(name: &str) -> Domain {
         let mut key = [0; 32];
-        key.split_at_mut(name.len()).0.copy_from_slice(name.as_bytes());
+        key.split_at_mut(name.len())
+            .0
+            .copy_from_slice(name.as_bytes());
         Domain(key)
     }
 

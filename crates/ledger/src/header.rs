@@ -9,7 +9,9 @@ use crate::{Domain, Hash, PublicKey, SecretKey, Signature};
 const HEADER: Domain = Domain::new("trellis/header");
 const SEAL: Domain = Domain::new("trellis/seal");
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Header {
     pub sequence: u64,
     /// The hash of the header before; for ledger 0, the hash of the genesis.
@@ -45,7 +47,18 @@ impl Header {
 }
 
 /// A validator's word that it has applied a ledger and has it on disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
 pub struct Seal {
     pub signer: PublicKey,
     pub signature: Signature,
@@ -53,10 +66,14 @@ pub struct Seal {
 
 impl Seal {
     pub fn sign(network: &Hash, validator: &SecretKey, header: &Header) -> Seal {
-        Seal { signer: validator.public(), signature: validator.sign(&header.seal_digest(network)) }
+        Seal {
+            signer: validator.public(),
+            signature: validator.sign(&header.seal_digest(network)),
+        }
     }
 
     pub fn is_for(&self, network: &Hash, header: &Header) -> bool {
-        self.signer.verifies(&header.seal_digest(network), &self.signature)
+        self.signer
+            .verifies(&header.seal_digest(network), &self.signature)
     }
 }

@@ -27,8 +27,10 @@ macro_rules! hex_text {
             type Err = $crate::HexError;
             fn from_str(text: &str) -> Result<Self, Self::Err> {
                 let mut bytes = [0; $bytes];
-                hex::decode_to_slice(text, &mut bytes)
-                    .map_err(|_| $crate::HexError { what: $what, digits: 2 * $bytes })?;
+                hex::decode_to_slice(text, &mut bytes).map_err(|_| $crate::HexError {
+                    what: $what,
+                    digits: 2 * $bytes,
+                })?;
                 Ok($name(bytes))
             }
         }
@@ -41,8 +43,10 @@ macro_rules! hex_text {
 
         impl utoipa::PartialSchema for $name {
             fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
-                let text = utoipa::openapi::ObjectBuilder::new().schema_type(utoipa::openapi::Type::String);
-                text.pattern(Some(format!("^[0-9a-fA-F]{{{}}}$", 2 * $bytes))).into()
+                let text = utoipa::openapi::ObjectBuilder::new()
+                    .schema_type(utoipa::openapi::Type::String);
+                text.pattern(Some(format!("^[0-9a-fA-F]{{{}}}$", 2 * $bytes)))
+                    .into()
             }
         }
 
@@ -50,7 +54,9 @@ macro_rules! hex_text {
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                <String as serde::Deserialize>::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                <String as serde::Deserialize>::deserialize(deserializer)?
+                    .parse()
+                    .map_err(serde::de::Error::custom)
             }
         }
     };

@@ -8,7 +8,9 @@ use trellis_ed25519::Claim;
 use crate::Hash;
 use crate::hex_text::hex_text;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct PublicKey(pub [u8; 32]);
 
 hex_text!(PublicKey, 32, "public key");
@@ -24,7 +26,11 @@ impl PublicKey {
     }
 
     pub(crate) fn claim(&self, digest: &Hash, signature: &Signature) -> Claim {
-        Claim { key: self.0, digest: digest.0, signature: signature.0 }
+        Claim {
+            key: self.0,
+            digest: digest.0,
+            signature: signature.0,
+        }
     }
 }
 

@@ -20,7 +20,9 @@ impl Results {
     }
 
     pub fn is_applied(&self, position: usize) -> bool {
-        self.0.get(position / 8).is_some_and(|bits| bits >> (position % 8) & 1 == 1)
+        self.0
+            .get(position / 8)
+            .is_some_and(|bits| bits >> (position % 8) & 1 == 1)
     }
 
     pub fn hash(&self) -> Hash {
@@ -56,7 +58,12 @@ impl Ledger {
             Err(LedgerMismatch::Value)
         } else if !self.proposal.is_whole() {
             Err(LedgerMismatch::Manifest)
-        } else if !self.batches.iter().map(Batch::hash).eq(self.proposal.manifest.iter().copied()) {
+        } else if !self
+            .batches
+            .iter()
+            .map(Batch::hash)
+            .eq(self.proposal.manifest.iter().copied())
+        {
             Err(LedgerMismatch::Batches)
         } else if self.results.hash() != self.header.results {
             Err(LedgerMismatch::Results)
@@ -68,21 +75,36 @@ impl Ledger {
     /// Every payment in ledger order, with whether it was applied.
     pub fn payments(&self) -> impl Iterator<Item = (PaymentView<'_>, bool)> {
         let payments = self.batches.iter().flat_map(Batch::payments);
-        payments.enumerate().map(|(position, payment)| (payment, self.results.is_applied(position)))
+        payments
+            .enumerate()
+            .map(|(position, payment)| (payment, self.results.is_applied(position)))
     }
 
     /// The applied payments, each with the number of its first output.
     pub fn applied(&self) -> impl Iterator<Item = (PaymentView<'_>, u64)> {
-        let applied = || self.payments().filter_map(|(payment, applied)| applied.then_some(payment));
-        let created: u64 = applied().map(|payment| payment.outputs().len() as u64).sum();
-        applied().scan(self.header.output_count.saturating_sub(created), |next, payment| {
-            let first_output = *next;
-            *next += payment.outputs().len() as u64;
-            Some((payment, first_output))
-        })
+        let applied = || {
+            self.payments()
+                .filter_map(|(payment, applied)| applied.then_some(payment))
+        };
+        let created: u64 = applied()
+            .map(|payment| payment.outputs().len() as u64)
+            .sum();
+        applied().scan(
+            self.header.output_count.saturating_sub(created),
+            |next, payment| {
+                let first_output = *next;
+                *next += payment.outputs().len() as u64;
+                Some((payment, first_output))
+            },
+        )
     }
 
     pub fn confirmations(&self, network: &Hash) -> Vec<Confirmation> {
-        self.applied().map(|(payment, first_output)| Confirmation { id: payment.id(network), first_output }).collect()
+        self.applied()
+            .map(|(payment, first_output)| Confirmation {
+                id: payment.id(network),
+                first_output,
+            })
+            .collect()
     }
 }

@@ -38,7 +38,10 @@ pub use hex_text::HexError;
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use ledger::{Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
-pub use payment::{MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment, PaymentView, SupplyChange};
+pub use payment::{
+    MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment, PaymentView,
+    SupplyChange,
+};
 pub use payment_builder::PaymentBuilder;
 pub use proposal::{InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, Value};
 pub use receipt::{Receipt, ReceiptError};

@@ -41,7 +41,10 @@ pub fn follow(leaf: Hash, mut index: usize, mut count: usize, path: &[Hash]) -> 
 }
 
 fn level_above(level: &[Hash]) -> Vec<Hash> {
-    level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| join(&pair[0], right))).collect()
+    level
+        .chunks(2)
+        .map(|pair| pair.get(1).map_or(pair[0], |right| join(&pair[0], right)))
+        .collect()
 }
 
 fn join(left: &Hash, right: &Hash) -> Hash {

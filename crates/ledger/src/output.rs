@@ -37,5 +37,7 @@ impl Output {
 
 /// The `N` bytes at `offset`, which the caller knows to be there.
 pub(crate) fn array_at<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
-    *bytes[offset..].first_chunk().expect("the length was checked when the bytes were parsed")
+    *bytes[offset..]
+        .first_chunk()
+        .expect("the length was checked when the bytes were parsed")
 }

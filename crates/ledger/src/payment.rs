@@ -28,13 +28,17 @@ pub(crate) const ID: Domain = Domain::new("trellis/payment");
 /// The bytes are not a payment at all, so they have no id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
-    #[error("the payment is not valid base64; encode its bytes with the standard alphabet and padding")]
+    #[error(
+        "the payment is not valid base64; encode its bytes with the standard alphabet and padding"
+    )]
     Base64,
     #[error("the payment ends before the fields that its counts announce; send all of its bytes")]
     Truncated,
     #[error("the payment has bytes after its last signature; remove them")]
     TrailingBytes,
-    #[error("the payment has format version {0}, but this node reads version {VERSION}; upgrade the older of the two")]
+    #[error(
+        "the payment has format version {0}, but this node reads version {VERSION}; upgrade the older of the two"
+    )]
     Version(u8),
     #[error("the payment has too many {0}; split it into smaller ones")]
     TooMany(&'static str),
@@ -56,7 +60,9 @@ pub struct PaymentView<'a> {
 impl<'a> PaymentView<'a> {
     /// Takes one payment off the front of `bytes`, and returns it with what follows.
     pub fn split_first(bytes: &'a [u8]) -> Result<(PaymentView<'a>, &'a [u8]), Malformed> {
-        let &[version, _, _, changes, signers, reference, ..] = bytes else { return Err(Malformed::Truncated) };
+        let &[version, _, _, changes, signers, reference, ..] = bytes else {
+            return Err(Malformed::Truncated);
+        };
         if version != VERSION {
             return Err(Malformed::Version(version));
         }
@@ -89,11 +95,19 @@ impl<'a> PaymentView<'a> {
     }
 
     pub fn inputs(self) -> impl ExactSizeIterator<Item = u64> + Clone + 'a {
-        self.bytes[FIXED_BYTES..self.outputs_at()].as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes))
+        self.bytes[FIXED_BYTES..self.outputs_at()]
+            .as_chunks()
+            .0
+            .iter()
+            .map(|bytes| u64::from_le_bytes(*bytes))
     }
 
     pub fn outputs(self) -> impl ExactSizeIterator<Item = Output> + Clone + 'a {
-        self.output_bytes().as_chunks().0.iter().map(Output::from_bytes)
+        self.output_bytes()
+            .as_chunks()
+            .0
+            .iter()
+            .map(Output::from_bytes)
     }
 
     /// The outputs, laid end to end as they are stored.
@@ -102,17 +116,23 @@ impl<'a> PaymentView<'a> {
     }
 
     pub fn supply_changes(self) -> impl ExactSizeIterator<Item = SupplyChange> + Clone + 'a {
-        self.bytes[self.changes_at()..self.signers_at()].as_chunks::<SUPPLY_CHANGE_BYTES>().0.iter().map(|bytes| {
-            SupplyChange {
+        self.bytes[self.changes_at()..self.signers_at()]
+            .as_chunks::<SUPPLY_CHANGE_BYTES>()
+            .0
+            .iter()
+            .map(|bytes| SupplyChange {
                 asset: u16::from_le_bytes(array_at(bytes, 0)),
                 issued: u64::from_le_bytes(array_at(bytes, 2)),
                 redeemed: u64::from_le_bytes(array_at(bytes, 10)),
-            }
-        })
+            })
     }
 
     pub fn signers(self) -> impl ExactSizeIterator<Item = PublicKey> + Clone + 'a {
-        self.bytes[self.signers_at()..self.reference_at()].as_chunks().0.iter().map(|bytes| PublicKey(*bytes))
+        self.bytes[self.signers_at()..self.reference_at()]
+            .as_chunks()
+            .0
+            .iter()
+            .map(|bytes| PublicKey(*bytes))
     }
 
     /// Means something to the parties, and nothing to the ledger.
@@ -121,12 +141,18 @@ impl<'a> PaymentView<'a> {
     }
 
     pub fn signatures(self) -> impl ExactSizeIterator<Item = Signature> + Clone + 'a {
-        self.bytes[self.signatures_at()..].as_chunks().0.iter().map(|bytes| Signature(*bytes))
+        self.bytes[self.signatures_at()..]
+            .as_chunks()
+            .0
+            .iter()
+            .map(|bytes| Signature(*bytes))
     }
 
     /// Whether every signer signed `id`. For more than a few payments, [`crate::check_payments`] is cheaper.
     pub fn is_signed(self, id: &Hash) -> bool {
-        self.signers().zip(self.signatures()).all(|(signer, signature)| signer.verifies(id, &signature))
+        self.signers()
+            .zip(self.signatures())
+            .all(|(signer, signature)| signer.verifies(id, &signature))
     }
 
     pub fn to_payment(self) -> Payment {
@@ -169,7 +195,11 @@ impl Payment {
     }
 
     pub fn from_base64(text: &str) -> Result<Payment, Malformed> {
-        Payment::parse(BASE64_STANDARD.decode(text).map_err(|_| Malformed::Base64)?)
+        Payment::parse(
+            BASE64_STANDARD
+                .decode(text)
+                .map_err(|_| Malformed::Base64)?,
+        )
     }
 
     pub fn to_base64(&self) -> String {

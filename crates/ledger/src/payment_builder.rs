@@ -1,7 +1,9 @@
 //! Writing a payment. It checks only that the fields fit; whether a ledger would take it is the rules' business.
 
 use crate::payment::{ID, VERSION};
-use crate::{Hash, Malformed, Output, Payment, PublicKey, SecretKey, Signature, SupplyChange, encode};
+use crate::{
+    Hash, Malformed, Output, Payment, PublicKey, SecretKey, Signature, SupplyChange, encode,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PaymentBuilder {

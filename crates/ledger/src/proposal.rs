@@ -28,11 +28,18 @@ impl Value {
     }
 
     pub fn is_signed(&self) -> bool {
-        self.proposer.verifies(&self.signed_digest(), &self.signature)
+        self.proposer
+            .verifies(&self.signed_digest(), &self.signature)
     }
 
     fn signed_digest(&self) -> Hash {
-        SIGNED.hash_of(&(self.sequence, self.parent, self.close_time_ms, self.manifest, self.proposer))
+        SIGNED.hash_of(&(
+            self.sequence,
+            self.parent,
+            self.close_time_ms,
+            self.manifest,
+            self.proposer,
+        ))
     }
 }
 
@@ -44,7 +51,12 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    pub fn sign(proposer: &SecretKey, parent: &Header, close_time_ms: u64, manifest: Vec<Hash>) -> Proposal {
+    pub fn sign(
+        proposer: &SecretKey,
+        parent: &Header,
+        close_time_ms: u64,
+        manifest: Vec<Hash>,
+    ) -> Proposal {
         let mut value = Value {
             sequence: parent.sequence + 1,
             parent: parent.hash(),
@@ -59,7 +71,8 @@ impl Proposal {
 
     /// Whether the manifest is the one that the value names.
     pub fn is_whole(&self) -> bool {
-        self.manifest.len() <= MAX_MANIFEST_BATCHES && MANIFEST.hash_of(&self.manifest) == self.value.manifest
+        self.manifest.len() <= MAX_MANIFEST_BATCHES
+            && MANIFEST.hash_of(&self.manifest) == self.value.manifest
     }
 }
 
@@ -95,12 +108,18 @@ impl State {
     }
 
     /// Whether `batches`, in this order, can be the next ledger's. Their authors' signatures are the caller's to check.
-    pub fn check_manifest(&self, genesis: &Genesis, batches: &[Batch]) -> Result<(), InvalidProposal> {
+    pub fn check_manifest(
+        &self,
+        genesis: &Genesis,
+        batches: &[Batch],
+    ) -> Result<(), InvalidProposal> {
         let roster = self.roster();
         let mut numbers = vec![None; roster.node_count()];
         let mut firm_bytes = vec![0; roster.map().firms.len()];
         for batch in batches {
-            let author = roster.validator(&batch.lane()).ok_or(InvalidProposal::UnknownLane)?;
+            let author = roster
+                .validator(&batch.lane())
+                .ok_or(InvalidProposal::UnknownLane)?;
             let last = numbers[author.index()].replace(batch.number());
             if batch.number() <= last.unwrap_or_else(|| self.lane_tip(&batch.lane())) {
                 return Err(InvalidProposal::LaneOrder);
@@ -108,8 +127,14 @@ impl State {
             firm_bytes[roster.firm_index(author)] += batch.size() as u64;
         }
         let charter = &genesis.charter;
-        let over = firm_bytes.iter().any(|bytes| *bytes > charter.max_firm_bytes)
+        let over = firm_bytes
+            .iter()
+            .any(|bytes| *bytes > charter.max_firm_bytes)
             || firm_bytes.iter().sum::<u64>() > charter.max_ledger_bytes;
-        if over { Err(InvalidProposal::TooLarge) } else { Ok(()) }
+        if over {
+            Err(InvalidProposal::TooLarge)
+        } else {
+            Ok(())
+        }
     }
 }

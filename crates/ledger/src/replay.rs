@@ -23,20 +23,39 @@ pub struct Summary {
 impl Ledger {
     /// It numbers the outputs by the header's count, which the replay then checks.
     pub fn summary(&self, network: &Hash) -> Summary {
-        let payments: Vec<_> = self.payments().filter_map(|(payment, applied)| applied.then_some(payment)).collect();
-        let created_bytes: usize = payments.iter().map(|payment| payment.output_bytes().len()).sum();
-        let first = self.header.output_count.saturating_sub((created_bytes / OUTPUT_BYTES) as u64);
+        let payments: Vec<_> = self
+            .payments()
+            .filter_map(|(payment, applied)| applied.then_some(payment))
+            .collect();
+        let created_bytes: usize = payments
+            .iter()
+            .map(|payment| payment.output_bytes().len())
+            .sum();
+        let first = self
+            .header
+            .output_count
+            .saturating_sub((created_bytes / OUTPUT_BYTES) as u64);
         let (mut inputs, mut supply_changes) = (Vec::with_capacity(2 * payments.len()), Vec::new());
-        let mut applied =
-            Applied { created: Vec::with_capacity(created_bytes), confirmations: Vec::with_capacity(payments.len()) };
+        let mut applied = Applied {
+            created: Vec::with_capacity(created_bytes),
+            confirmations: Vec::with_capacity(payments.len()),
+        };
         for payment in payments {
             inputs.extend(payment.inputs());
             supply_changes.extend(payment.supply_changes());
             let first_output = first + applied.output_count();
-            applied.confirmations.push(Confirmation { id: payment.id(network), first_output });
+            applied.confirmations.push(Confirmation {
+                id: payment.id(network),
+                first_output,
+            });
             applied.created.extend_from_slice(payment.output_bytes());
         }
-        Summary { inputs, supply_changes, commitments: applied.commitments(), applied }
+        Summary {
+            inputs,
+            supply_changes,
+            commitments: applied.commitments(),
+            applied,
+        }
     }
 }
 
@@ -47,10 +66,27 @@ impl State {
 
     /// `summary` is the ledger's own.
     pub fn replay_with(&mut self, ledger: &Ledger, summary: Summary) -> Result<Applied, Diverged> {
-        let Summary { inputs, supply_changes, applied, commitments } = summary;
-        let diverged = Diverged { sequence: ledger.header.sequence };
+        let Summary {
+            inputs,
+            supply_changes,
+            applied,
+            commitments,
+        } = summary;
+        let diverged = Diverged {
+            sequence: ledger.header.sequence,
+        };
         self.take(inputs, supply_changes).ok_or(diverged.clone())?;
-        self.advance(&ledger.proposal, &ledger.batches, &ledger.results, &applied, commitments);
-        if self.tip == ledger.header { Ok(applied) } else { Err(diverged) }
+        self.advance(
+            &ledger.proposal,
+            &ledger.batches,
+            &ledger.results,
+            &applied,
+            commitments,
+        );
+        if self.tip == ledger.header {
+            Ok(applied)
+        } else {
+            Err(diverged)
+        }
     }
 }

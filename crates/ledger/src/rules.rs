@@ -25,13 +25,17 @@ pub enum Rejection {
     Expired,
     #[error("the payment's expiry is further ahead than the charter's lifetime; send it later")]
     TooEarly,
-    #[error("output {input} does not exist yet, as far as this node knows; send the payment again shortly")]
+    #[error(
+        "output {input} does not exist yet, as far as this node knows; send the payment again shortly"
+    )]
     UnknownInput { input: u64 },
     #[error("output {input} is already spent by another payment; choose other inputs")]
     SpentInput { input: u64 },
     #[error("the owner of output {input} is not among the signers")]
     WrongOwner { input: u64 },
-    #[error("the inputs and outputs of asset {asset} do not balance; there are no fees, so return the change")]
+    #[error(
+        "the inputs and outputs of asset {asset} do not balance; there are no fees, so return the change"
+    )]
     Unbalanced { asset: AssetId },
     #[error("issuing this would take the supply of asset {asset} past 2^64; redeem some first")]
     SupplyOverflow { asset: AssetId },
@@ -40,7 +44,10 @@ pub enum Rejection {
 impl Rejection {
     /// Whether no later ledger can take the payment either.
     pub fn is_for_good(self) -> bool {
-        !matches!(self, Rejection::TooEarly | Rejection::UnknownInput { .. } | Rejection::SupplyOverflow { .. })
+        !matches!(
+            self,
+            Rejection::TooEarly | Rejection::UnknownInput { .. } | Rejection::SupplyOverflow { .. }
+        )
     }
 }
 
@@ -55,7 +62,9 @@ impl State {
         close_time_ms: u64,
         read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
-        self.judge_with(genesis, payment, close_time_ms, || payment.check_funding(read))
+        self.judge_with(genesis, payment, close_time_ms, || {
+            payment.check_funding(read)
+        })
     }
 
     /// The same, for a caller that may know what `funding` comes to without reading.
@@ -80,20 +89,32 @@ impl State {
         if let Some(input) = payment.inputs().find(|input| self.spent().is_spent(*input)) {
             return Err(Rejection::SpentInput { input });
         }
-        let unknown = payment.inputs().find(|input| *input >= self.tip.output_count);
+        let unknown = payment
+            .inputs()
+            .find(|input| *input >= self.tip.output_count);
         unknown.map_or(Ok(()), |input| Err(Rejection::UnknownInput { input }))
     }
 
     fn check_supply(&self, payment: PaymentView) -> Result<(), Rejection> {
-        let overflow =
-            payment.supply_changes().find(|change| self.supply(change.asset).checked_add(change.issued).is_none());
-        overflow.map_or(Ok(()), |change| Err(Rejection::SupplyOverflow { asset: change.asset }))
+        let overflow = payment.supply_changes().find(|change| {
+            self.supply(change.asset)
+                .checked_add(change.issued)
+                .is_none()
+        });
+        overflow.map_or(Ok(()), |change| {
+            Err(Rejection::SupplyOverflow {
+                asset: change.asset,
+            })
+        })
     }
 }
 
 impl PaymentView<'_> {
     /// Whether the signers own the inputs, and each asset balances. Outputs never change, so neither does the answer.
-    pub fn check_funding<E>(self, mut read: impl FnMut(u64) -> Result<Output, E>) -> Result<Result<(), Rejection>, E> {
+    pub fn check_funding<E>(
+        self,
+        mut read: impl FnMut(u64) -> Result<Output, E>,
+    ) -> Result<Result<(), Rejection>, E> {
         let mut balance = Balance::default();
         for input in self.inputs() {
             let output = read(input)?;
@@ -113,7 +134,12 @@ fn check_shape(genesis: &Genesis, payment: PaymentView) -> Result<(), Rejection>
     if let Some(input) = first_repeat(payment.inputs()) {
         return Err(Rejection::RepeatedInput { input });
     }
-    let known = |asset: AssetId| genesis.assets.get(usize::from(asset)).ok_or(Rejection::UnknownAsset { asset });
+    let known = |asset: AssetId| {
+        genesis
+            .assets
+            .get(usize::from(asset))
+            .ok_or(Rejection::UnknownAsset { asset })
+    };
     for output in payment.outputs() {
         known(output.asset)?;
         if output.amount == 0 {
@@ -123,14 +149,22 @@ fn check_shape(genesis: &Genesis, payment: PaymentView) -> Result<(), Rejection>
     for change in payment.supply_changes() {
         let issuer = known(change.asset)?.issuer;
         if !payment.signers().any(|signer| signer == issuer) {
-            return Err(Rejection::MissingIssuer { asset: change.asset });
+            return Err(Rejection::MissingIssuer {
+                asset: change.asset,
+            });
         }
     }
     let repeated = first_repeat(payment.supply_changes().map(|change| change.asset));
-    repeated.map_or(Ok(()), |asset| Err(Rejection::RepeatedSupplyChange { asset }))
+    repeated.map_or(Ok(()), |asset| {
+        Err(Rejection::RepeatedSupplyChange { asset })
+    })
 }
 
-fn check_time(genesis: &Genesis, payment: PaymentView, close_time_ms: u64) -> Result<(), Rejection> {
+fn check_time(
+    genesis: &Genesis,
+    payment: PaymentView,
+    close_time_ms: u64,
+) -> Result<(), Rejection> {
     match payment.expiry_ms().checked_sub(close_time_ms) {
         None => Err(Rejection::Expired),
         Some(left) if left > genesis.charter.max_lifetime_ms => Err(Rejection::TooEarly),
@@ -165,7 +199,10 @@ impl Balance {
             self.add(output.asset, -i128::from(output.amount));
         }
         for change in payment.supply_changes() {
-            self.add(change.asset, i128::from(change.issued) - i128::from(change.redeemed));
+            self.add(
+                change.asset,
+                i128::from(change.issued) - i128::from(change.redeemed),
+            );
         }
         let left = self.0.into_iter().find(|(_, total)| *total != 0);
         left.map_or(Ok(()), |(asset, _)| Err(Rejection::Unbalanced { asset }))

@@ -48,8 +48,18 @@ impl SpentBits {
     pub fn unspent_in(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
         let pages = range.start / PAGE_BITS..range.end.div_ceil(PAGE_BITS);
         pages
-            .filter(|page| !matches!(self.pages.get(*page as usize), Some(Page { bits: Bits::Spent, .. })))
-            .flat_map(move |page| range.start.max(page * PAGE_BITS)..range.end.min((page + 1) * PAGE_BITS))
+            .filter(|page| {
+                !matches!(
+                    self.pages.get(*page as usize),
+                    Some(Page {
+                        bits: Bits::Spent,
+                        ..
+                    })
+                )
+            })
+            .flat_map(move |page| {
+                range.start.max(page * PAGE_BITS)..range.end.min((page + 1) * PAGE_BITS)
+            })
             .filter(|number| !self.is_spent(*number))
     }
 
@@ -57,12 +67,16 @@ impl SpentBits {
     pub fn count_unspent(&self, range: Range<u64>) -> u64 {
         let first_word = range.start.next_multiple_of(64).min(range.end);
         let last_word = (range.end / 64 * 64).max(first_word);
-        let edges = self.unspent_in(range.start..first_word).chain(self.unspent_in(last_word..range.end));
+        let edges = self
+            .unspent_in(range.start..first_word)
+            .chain(self.unspent_in(last_word..range.end));
         let words = (first_word..last_word).step_by(64).map(|number| {
             let (page, byte, _) = locate(number);
             match self.pages.get(page).map(|page| &page.bits) {
                 None | Some(Bits::Unspent) => 64,
-                Some(Bits::Mixed(bytes)) => u64::from_le_bytes(array_at(&bytes[..], byte)).count_zeros(),
+                Some(Bits::Mixed(bytes)) => {
+                    u64::from_le_bytes(array_at(&bytes[..], byte)).count_zeros()
+                }
                 Some(Bits::Spent) => 0,
             }
         });
@@ -84,7 +98,13 @@ impl SpentBits {
 
     /// Makes room for `output_count` bits, and hashes them all.
     pub(crate) fn commit(&mut self, output_count: u64) -> Hash {
-        self.pages.resize(output_count.div_ceil(PAGE_BITS) as usize, Page { bits: Bits::Unspent, hash: None });
+        self.pages.resize(
+            output_count.div_ceil(PAGE_BITS) as usize,
+            Page {
+                bits: Bits::Unspent,
+                hash: None,
+            },
+        );
         let hashes: Vec<[u8; 32]> = self.pages.iter_mut().map(|page| page.hash().0).collect();
         PAGES.hash(hashes.as_flattened())
     }
@@ -110,18 +130,31 @@ impl Page {
 }
 
 fn locate(number: u64) -> (usize, usize, u8) {
-    ((number / PAGE_BITS) as usize, (number % PAGE_BITS / 8) as usize, 1 << (number % 8))
+    (
+        (number / PAGE_BITS) as usize,
+        (number % PAGE_BITS / 8) as usize,
+        1 << (number % 8),
+    )
 }
 
 impl BorshSerialize for SpentBits {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.pages.iter().map(|page| &page.bits).collect::<Vec<_>>().serialize(writer)
+        self.pages
+            .iter()
+            .map(|page| &page.bits)
+            .collect::<Vec<_>>()
+            .serialize(writer)
     }
 }
 
 impl BorshDeserialize for SpentBits {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<SpentBits> {
         let pages = Vec::<Bits>::deserialize_reader(reader)?;
-        Ok(SpentBits { pages: pages.into_iter().map(|bits| Page { bits, hash: None }).collect() })
+        Ok(SpentBits {
+            pages: pages
+                .into_iter()
+                .map(|bits| Page { bits, hash: None })
+                .collect(),
+        })
     }
 }

@@ -33,7 +33,12 @@ pub(crate) struct Books {
 impl Books {
     pub fn commit(&mut self, output_count: u64) -> Hash {
         let spent = self.spent.commit(output_count);
-        STATE.hash_of(&(spent, &self.supply, &self.lanes, self.governance.pending_hash()))
+        STATE.hash_of(&(
+            spent,
+            &self.supply,
+            &self.lanes,
+            self.governance.pending_hash(),
+        ))
     }
 }
 
@@ -60,7 +65,11 @@ impl State {
             state: books.commit(genesis.output_count),
             trust_map: books.governance.roster().hash(),
         };
-        State { network, tip, books }
+        State {
+            network,
+            tip,
+            books,
+        }
     }
 
     /// The hash of the genesis.
@@ -107,6 +116,14 @@ impl BorshDeserialize for State {
         let sound = books.spent.covers(tip.output_count)
             && books.commit(tip.output_count) == tip.state
             && books.governance.roster().hash() == tip.trust_map;
-        if sound { Ok(State { network, tip, books }) } else { Err(io::Error::other("state differs from its header")) }
+        if sound {
+            Ok(State {
+                network,
+                tip,
+                books,
+            })
+        } else {
+            Err(io::Error::other("state differs from its header"))
+        }
     }
 }

@@ -33,25 +33,40 @@ pub struct ArchiveConfig {
 
 impl Default for ArchiveConfig {
     fn default() -> ArchiveConfig {
-        ArchiveConfig { location: None, keep_mb: 16 * LEAST_KEPT_MB }
+        ArchiveConfig {
+            location: None,
+            keep_mb: 16 * LEAST_KEPT_MB,
+        }
     }
 }
 
 impl ArchiveConfig {
     pub(crate) fn start_from(&mut self, folder: &Path) {
-        if let Some(location) = self.location.as_mut().filter(|location| !location.starts_with(S3)) {
+        if let Some(location) = self
+            .location
+            .as_mut()
+            .filter(|location| !location.starts_with(S3))
+        {
             *location = folder.join(&location).to_string_lossy().into();
         }
     }
 
     /// Nothing is sent to S3 yet, so a node starts also while its archive is down.
     pub fn open(&self) -> Result<Option<Archiving>, NodeError> {
-        let Some(location) = &self.location else { return Ok(None) };
-        let refuse = |problem: String| NodeError::Archive { location: location.clone(), problem };
+        let Some(location) = &self.location else {
+            return Ok(None);
+        };
+        let refuse = |problem: String| NodeError::Archive {
+            location: location.clone(),
+            problem,
+        };
         if self.keep_mb < LEAST_KEPT_MB {
-            return Err(refuse(format!("`keep_mb` must be at least {LEAST_KEPT_MB}")));
+            return Err(refuse(format!(
+                "`keep_mb` must be at least {LEAST_KEPT_MB}"
+            )));
         }
-        let store = connect(location, AmazonS3Builder::from_env()).map_err(|error| refuse(error.to_string()))?;
+        let store = connect(location, AmazonS3Builder::from_env())
+            .map_err(|error| refuse(error.to_string()))?;
         Ok(Some(Archiving {
             archive: Arc::new(Objects::new(store)?),
             keep_bytes: self.keep_mb.saturating_mul(1 << 20),
@@ -61,16 +76,27 @@ impl ArchiveConfig {
 
 fn connect(location: &str, s3: AmazonS3Builder) -> object_store::Result<Arc<dyn ObjectStore>> {
     let Some(path) = location.strip_prefix(S3) else {
-        return Ok(Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true)));
+        return Ok(Arc::new(
+            LocalFileSystem::new_with_prefix(location)?.with_fsync(true),
+        ));
     };
     // It fails only if a provider is installed already.
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
+    )]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
     let s3 = s3
         .with_bucket_name(bucket)
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT)
-        .with_retry(RetryConfig { retry_timeout: RETRY_TIME, ..RetryConfig::default() });
+        .with_config(
+            AmazonS3ConfigKey::Client(ClientConfigKey::Timeout),
+            REQUEST_TIMEOUT,
+        )
+        .with_retry(RetryConfig {
+            retry_timeout: RETRY_TIME,
+            ..RetryConfig::default()
+        });
     Ok(Arc::new(PrefixStore::new(s3.build()?, prefix)))
 }
 
@@ -81,13 +107,21 @@ struct Objects {
 
 impl Objects {
     fn new(store: Arc<dyn ObjectStore>) -> io::Result<Objects> {
-        Ok(Objects { store, thread: TaskThread::spawn("archive", Priority::Background, || ())? })
+        Ok(Objects {
+            store,
+            thread: TaskThread::spawn("archive", Priority::Background, || ())?,
+        })
     }
 
     /// The caller may be on any thread, so the work runs on ours.
-    fn wait_for<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> io::Result<T> {
+    fn wait_for<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> io::Result<T> {
         let (done, outcome) = mpsc::channel();
-        self.thread.handle.spawn(async move { done.send(work.await) });
+        self.thread
+            .handle
+            .spawn(async move { done.send(work.await) });
         outcome.recv().map_err(io::Error::other)
     }
 }
@@ -95,12 +129,16 @@ impl Objects {
 impl Archive for Objects {
     fn put(&self, object: &str, bytes: Vec<u8>) -> io::Result<()> {
         let (store, path) = (self.store.clone(), object.into());
-        self.wait_for(async move { store.put(&path, bytes.into()).await })?.map(drop).map_err(io::Error::other)
+        self.wait_for(async move { store.put(&path, bytes.into()).await })?
+            .map(drop)
+            .map_err(io::Error::other)
     }
 
     fn read(&self, object: &str, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
         let (store, path) = (self.store.clone(), object.into());
-        match self.wait_for(async move { store.get_range(&path, offset..offset + length as u64).await })? {
+        match self
+            .wait_for(async move { store.get_range(&path, offset..offset + length as u64).await })?
+        {
             Ok(bytes) => Ok(Some(bytes.into())),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(io::Error::other(error)),

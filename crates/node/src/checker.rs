@@ -48,7 +48,11 @@ impl Queue {
 
     /// A group, which is never so long that it keeps work from another core, and leaves no remnant in a hurry.
     fn take_group(&mut self) -> Vec<Batch> {
-        let wanted = if self.payments < 2 * GROUP_PAYMENTS { usize::MAX } else { GROUP_PAYMENTS };
+        let wanted = if self.payments < 2 * GROUP_PAYMENTS {
+            usize::MAX
+        } else {
+            GROUP_PAYMENTS
+        };
         let (mut group, mut payments) = (Vec::new(), 0);
         while payments < wanted
             && let Some(batch) = self.batches.pop_front()
@@ -65,13 +69,22 @@ impl Queue {
 }
 
 impl Checker {
-    pub fn start(network: Hash, history: &Arc<dyn History>, inbox: &Arc<Inbox>) -> io::Result<Checker> {
+    pub fn start(
+        network: Hash,
+        history: &Arc<dyn History>,
+        inbox: &Arc<Inbox>,
+    ) -> io::Result<Checker> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut checker = Checker { shared: Arc::default(), _workers: Vec::new() };
+        let mut checker = Checker {
+            shared: Arc::default(),
+            _workers: Vec::new(),
+        };
         for _ in 0..cores.min(MAX_WORKERS) {
             let (shared, history, inbox) = (checker.shared.clone(), history.clone(), inbox.clone());
             let work = move || shared.work(&network, &*history, &inbox);
-            checker._workers.push(Thread::spawn("checker", Priority::Checks, work)?);
+            checker
+                ._workers
+                .push(Thread::spawn("checker", Priority::Checks, work)?);
         }
         Ok(checker)
     }
@@ -108,7 +121,14 @@ impl Shared {
         while let Some(group) = self.next_group() {
             for (batch, mut checked) in group.iter().zip(check_batches(network, &group)) {
                 mark_funded(history, batch, &mut checked);
-                inbox.push_quietly(Item::Input(Input::Checked { batch: batch.hash(), checked }), None, Haste::Now);
+                inbox.push_quietly(
+                    Item::Input(Input::Checked {
+                        batch: batch.hash(),
+                        checked,
+                    }),
+                    None,
+                    Haste::Now,
+                );
             }
             inbox.nudge();
         }
@@ -116,7 +136,8 @@ impl Shared {
 
     fn next_group(&self) -> Option<Vec<Batch>> {
         let mut queue = self.queue.lock();
-        self.woken.wait_while(&mut queue, |queue| !queue.stopped && !queue.is_ready());
+        self.woken
+            .wait_while(&mut queue, |queue| !queue.stopped && !queue.is_ready());
         let group = (!queue.stopped).then(|| queue.take_group());
         if queue.is_ready() {
             self.woken.notify_one();

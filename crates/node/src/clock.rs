@@ -14,12 +14,19 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn start() -> Clock {
-        Clock { start: Instant::now() }
+        Clock {
+            start: Instant::now(),
+        }
     }
 
     pub fn now(&self) -> Now {
-        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        Now { steady_ms: self.start.elapsed().as_millis() as u64, wall_ms: wall.as_millis() as u64 }
+        let wall = SystemTime::now()
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default();
+        Now {
+            steady_ms: self.start.elapsed().as_millis() as u64,
+            wall_ms: wall.as_millis() as u64,
+        }
     }
 
     pub fn instant(&self, steady_ms: u64) -> Instant {

@@ -67,9 +67,24 @@ pub enum ConfigError {
 
 /// What a written file says of each setting: its table, its key, a comment, and an example for when it is unset.
 const NOTES: &[(&str, &str, &str, &str)] = &[
-    ("", "network", "The hash of the genesis. Data folders and peers of any other network are refused.", ""),
-    ("", "key_file", "This node's private key. Relative paths start from the folder of this file.", ""),
-    ("", "data", "The ledgers, the outputs and the vote journal. One node uses it at a time.", ""),
+    (
+        "",
+        "network",
+        "The hash of the genesis. Data folders and peers of any other network are refused.",
+        "",
+    ),
+    (
+        "",
+        "key_file",
+        "This node's private key. Relative paths start from the folder of this file.",
+        "",
+    ),
+    (
+        "",
+        "data",
+        "The ledgers, the outputs and the vote journal. One node uses it at a time.",
+        "",
+    ),
     (
         "",
         "override_amnesia_from",
@@ -77,8 +92,18 @@ const NOTES: &[(&str, &str, &str, &str)] = &[
          slot on regardless. It may contradict its earlier votes, and so counts as a liar. Remove it afterwards.",
         "1000",
     ),
-    ("links", "listen", "Where peers connect. By default, this node's address in the trust map.", "\"0.0.0.0:7400\""),
-    ("links", "seeds", "Nodes to dial besides the trust map's, for a node that is new or has been away for long.", ""),
+    (
+        "links",
+        "listen",
+        "Where peers connect. By default, this node's address in the trust map.",
+        "\"0.0.0.0:7400\"",
+    ),
+    (
+        "links",
+        "seeds",
+        "Nodes to dial besides the trust map's, for a node that is new or has been away for long.",
+        "",
+    ),
     (
         "api",
         "listen",
@@ -87,11 +112,36 @@ const NOTES: &[(&str, &str, &str, &str)] = &[
          [[api.clients]]\n  name = \"wallets\"\n  token_sha256 = \"...\"\n  requests_per_s = 2000",
         "",
     ),
-    ("api", "certificate_file", "The API's TLS certificate, followed by the rest of its chain, in PEM.", "\"api.crt\""),
-    ("api", "certificate_key_file", "That certificate's private key, in PEM.", "\"api.key\""),
-    ("api", "open_test_network", "Listen beyond loopback without TLS or tokens. Only for a private test network.", ""),
-    ("api", "allow_origins", "Web pages that may call the API, such as \"https://wallet.example\".", ""),
-    ("api", "indexes", "Keep indexes, to answer for addresses and old payments. By default only watchers do.", "true"),
+    (
+        "api",
+        "certificate_file",
+        "The API's TLS certificate, followed by the rest of its chain, in PEM.",
+        "\"api.crt\"",
+    ),
+    (
+        "api",
+        "certificate_key_file",
+        "That certificate's private key, in PEM.",
+        "\"api.key\"",
+    ),
+    (
+        "api",
+        "open_test_network",
+        "Listen beyond loopback without TLS or tokens. Only for a private test network.",
+        "",
+    ),
+    (
+        "api",
+        "allow_origins",
+        "Web pages that may call the API, such as \"https://wallet.example\".",
+        "",
+    ),
+    (
+        "api",
+        "indexes",
+        "Keep indexes, to answer for addresses and old payments. By default only watchers do.",
+        "true",
+    ),
     (
         "archive",
         "location",
@@ -99,7 +149,12 @@ const NOTES: &[(&str, &str, &str, &str)] = &[
          usual AWS_ variables. The node goes on serving it from there. By default all history stays in `data`.",
         "\"s3://ledger-history/this-node\"",
     ),
-    ("archive", "keep_mb", "How much of the newest history stays in `data` all the same.", ""),
+    (
+        "archive",
+        "keep_mb",
+        "How much of the newest history stays in `data` all the same.",
+        "",
+    ),
     ("log", "level", "One of error, warn, info and debug.", ""),
     ("log", "json", "Write each line as a JSON object.", ""),
 ];
@@ -121,15 +176,27 @@ impl NodeConfig {
 
     /// Relative paths in the file are taken from its folder.
     pub fn load(path: &Path) -> Result<NodeConfig, ConfigError> {
-        let text = std::fs::read_to_string(path).map_err(|error| ConfigError::File(path.into(), error))?;
-        let mut config: NodeConfig = toml::from_str(&text).map_err(|error| ConfigError::Syntax(path.into(), error))?;
-        let has_port = |seed: &str| seed.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let text =
+            std::fs::read_to_string(path).map_err(|error| ConfigError::File(path.into(), error))?;
+        let mut config: NodeConfig =
+            toml::from_str(&text).map_err(|error| ConfigError::Syntax(path.into(), error))?;
+        let has_port = |seed: &str| {
+            seed.rsplit_once(':')
+                .is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
         if let Some(seed) = config.links.seeds.iter().find(|seed| !has_port(seed)) {
             return Err(ConfigError::Seed(seed.clone()));
         }
         let folder = path.parent().unwrap_or(Path::new(""));
-        let tls_files = config.api.certificate_file.iter_mut().chain(&mut config.api.certificate_key_file);
-        for path in [&mut config.key_file, &mut config.data].into_iter().chain(tls_files) {
+        let tls_files = config
+            .api
+            .certificate_file
+            .iter_mut()
+            .chain(&mut config.api.certificate_key_file);
+        for path in [&mut config.key_file, &mut config.data]
+            .into_iter()
+            .chain(tls_files)
+        {
             *path = folder.join(&path);
         }
         config.archive.start_from(folder);
@@ -154,8 +221,13 @@ fn annotate(table: &str, settings: &str) -> String {
     let mut lines: Vec<&str> = settings.lines().filter(|line| !line.is_empty()).collect();
     let mut text = String::new();
     for (_, key, comment, example) in NOTES.iter().filter(|(of, ..)| *of == table) {
-        let set = lines.iter().position(|line| line.starts_with(&format!("{key} = ")));
-        let line = set.map_or_else(|| format!("# {key} = {example}"), |at| lines.remove(at).into());
+        let set = lines
+            .iter()
+            .position(|line| line.starts_with(&format!("{key} = ")));
+        let line = set.map_or_else(
+            || format!("# {key} = {example}"),
+            |at| lines.remove(at).into(),
+        );
         text += &format!("\n# {}\n{line}\n", comment.replace('\n', "\n# "));
     }
     text.extend(lines.iter().map(|line| format!("{line}\n")));

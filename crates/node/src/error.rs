@@ -15,14 +15,18 @@ pub enum NodeError {
     Key(#[from] KeyFileError),
     #[error(transparent)]
     Folder(#[from] FolderError),
-    #[error("cannot listen on {address}: {error}; stop whatever uses it, or change `listen` in the configuration")]
+    #[error(
+        "cannot listen on {address}: {error}; stop whatever uses it, or change `listen` in the configuration"
+    )]
     Listen { address: String, error: io::Error },
     #[error(
         "the data folder holds no readable genesis, and there is nobody to fetch it from; \
          list some of the network's nodes under `seeds` in the configuration"
     )]
     NoSeeds,
-    #[error("the archive {location} cannot be used: {problem}; correct [archive] in the configuration")]
+    #[error(
+        "the archive {location} cannot be used: {problem}; correct [archive] in the configuration"
+    )]
     Archive { location: String, problem: String },
     #[error(transparent)]
     Api(#[from] ApiConfigError),

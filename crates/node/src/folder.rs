@@ -37,13 +37,19 @@ pub enum FolderProblem {
     Store(#[from] OpenError),
     #[error("is in use by another process; stop that one, or give this node a folder of its own")]
     InUse,
-    #[error("has format {0}, and this program reads format {FORMAT}; use a matching version, or an empty folder")]
+    #[error(
+        "has format {0}, and this program reads format {FORMAT}; use a matching version, or an empty folder"
+    )]
     Format(u32),
-    #[error("belongs to the network {found}, not to {wanted}; correct `network` or `data` in the configuration")]
+    #[error(
+        "belongs to the network {found}, not to {wanted}; correct `network` or `data` in the configuration"
+    )]
     Network { found: Hash, wanted: Hash },
     #[error("has an unreadable `label` file; if this is the right folder, delete that file")]
     Label,
-    #[error("has been used before, and `init` is only for a network's founding; just start the node")]
+    #[error(
+        "has been used before, and `init` is only for a network's founding; just start the node"
+    )]
     Used,
     #[error("cannot be founded from {}, which lacks the genesis of the network {}", .0.display(), .1)]
     Genesis(PathBuf, Hash),
@@ -66,8 +72,12 @@ pub struct DataFolder {
 impl DataFolder {
     /// Makes the folder if it is not there. A node that starts in an empty one joins, with amnesia.
     pub fn open(path: &Path, network: Hash) -> Result<DataFolder, FolderError> {
-        let opened = DataFolder::lock(path).and_then(|folder| folder.check_label(network).map(|()| folder));
-        opened.map_err(|problem| FolderError { path: path.into(), problem })
+        let opened =
+            DataFolder::lock(path).and_then(|folder| folder.check_label(network).map(|()| folder));
+        opened.map_err(|problem| FolderError {
+            path: path.into(),
+            problem,
+        })
     }
 
     /// Founds a node, once: it takes the genesis that was written to the folder `genesis`, and a first vote journal.
@@ -91,7 +101,12 @@ impl DataFolder {
             Store::init(folder.disk()?)?;
             folder.check_label(network)
         };
-        DataFolder::lock(path).and_then(found).map_err(|problem| FolderError { path: path.into(), problem })
+        DataFolder::lock(path)
+            .and_then(found)
+            .map_err(|problem| FolderError {
+                path: path.into(),
+                problem,
+            })
     }
 
     /// Where the data folder `path` keeps its store.
@@ -111,7 +126,10 @@ impl DataFolder {
         Folder::new(path)?;
         let lock = File::create(path.join("lock"))?;
         match lock.try_lock() {
-            Ok(()) => Ok(DataFolder { path: path.into(), _lock: lock }),
+            Ok(()) => Ok(DataFolder {
+                path: path.into(),
+                _lock: lock,
+            }),
             Err(TryLockError::WouldBlock) => Err(FolderProblem::InUse),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
@@ -119,12 +137,16 @@ impl DataFolder {
 
     fn check_label(&self, wanted: Hash) -> Result<(), FolderProblem> {
         let label = match fs::read(self.path.join(LABEL)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(self.write_label(wanted)?),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok(self.write_label(wanted)?);
+            }
             read => toml::from_slice(&read?).map_err(|_| FolderProblem::Label)?,
         };
         match label {
             Label { format, .. } if format != FORMAT => Err(FolderProblem::Format(format)),
-            Label { network: found, .. } if found != wanted => Err(FolderProblem::Network { found, wanted }),
+            Label { network: found, .. } if found != wanted => {
+                Err(FolderProblem::Network { found, wanted })
+            }
             _ => Ok(()),
         }
     }

@@ -30,7 +30,10 @@ pub struct View {
 
 impl View {
     pub(crate) fn of(replica: &Replica, now: Now) -> View {
-        let (tip, roster) = (replica.state().tip().clone(), replica.state().roster().clone());
+        let (tip, roster) = (
+            replica.state().tip().clone(),
+            replica.state().roster().clone(),
+        );
         View {
             serving: replica.is_serving(),
             tip,
@@ -41,7 +44,8 @@ impl View {
     }
 
     pub(crate) fn differs(&self, other: &View) -> bool {
-        (self.serving, self.tip.sequence, self.refusal) != (other.serving, other.tip.sequence, other.refusal)
+        (self.serving, self.tip.sequence, self.refusal)
+            != (other.serving, other.tip.sequence, other.refusal)
     }
 }
 
@@ -74,7 +78,14 @@ impl Handle {
         metrics: Arc<Metrics>,
         clock: Clock,
     ) -> Handle {
-        Handle { inbox, calls: Arc::new(Semaphore::new(MAX_CALLS)), view, history, metrics, clock }
+        Handle {
+            inbox,
+            calls: Arc::new(Semaphore::new(MAX_CALLS)),
+            view,
+            history,
+            metrics,
+            clock,
+        }
     }
 
     /// Runs `work` on the replica's thread, which on a busy node may take some milliseconds to begin, so that many
@@ -84,14 +95,19 @@ impl Handle {
         work: impl FnOnce(&mut Replica, Now) -> Result<T, Halt> + Send + 'static,
     ) -> Result<T, Stopped> {
         let (reply, replied) = oneshot::channel();
-        self.post(move |replica, now| work(replica, now).map(|outcome| drop(reply.send(outcome)))).await;
+        self.post(move |replica, now| work(replica, now).map(|outcome| drop(reply.send(outcome))))
+            .await;
         replied.await.map_err(|_| Stopped)
     }
 
     /// Like [`Handle::call`], but the caller is not woken afterwards. If the replica stops first, `work` is dropped.
-    pub async fn post(&self, work: impl FnOnce(&mut Replica, Now) -> Result<(), Halt> + Send + 'static) {
+    pub async fn post(
+        &self,
+        work: impl FnOnce(&mut Replica, Now) -> Result<(), Halt> + Send + 'static,
+    ) {
         let place = self.calls.clone().acquire_owned().await.ok();
-        self.inbox.push(Item::Call(Box::new(work)), place, Haste::Soon);
+        self.inbox
+            .push(Item::Call(Box::new(work)), place, Haste::Soon);
     }
 
     /// Changes after each turn that changed it, and closes when the replica stops.

@@ -31,12 +31,23 @@ struct Shared {
 }
 
 impl HistoryServer {
-    pub fn start(history: Arc<dyn History>, switchboard: Arc<Switchboard>) -> io::Result<HistoryServer> {
-        let shared =
-            Arc::new(Shared { switchboard, requests: Mutex::new(Some(VecDeque::new())), woken: Condvar::new() });
+    pub fn start(
+        history: Arc<dyn History>,
+        switchboard: Arc<Switchboard>,
+    ) -> io::Result<HistoryServer> {
+        let shared = Arc::new(Shared {
+            switchboard,
+            requests: Mutex::new(Some(VecDeque::new())),
+            woken: Condvar::new(),
+        });
         let server = shared.clone();
-        let thread = Thread::spawn("history-server", Priority::Background, move || server.work(&*history))?;
-        Ok(HistoryServer { shared, _thread: thread })
+        let thread = Thread::spawn("history-server", Priority::Background, move || {
+            server.work(&*history)
+        })?;
+        Ok(HistoryServer {
+            shared,
+            _thread: thread,
+        })
     }
 
     pub fn serve(&self, to: PublicKey, request: HistoryRequest) {
@@ -75,10 +86,15 @@ impl Shared {
         let mut requests = self.requests.lock();
         loop {
             let waiting = requests.as_mut()?;
-            match waiting.iter().position(|(peer, _)| self.switchboard.has_room_for_history(peer)) {
+            match waiting
+                .iter()
+                .position(|(peer, _)| self.switchboard.has_room_for_history(peer))
+            {
                 Some(place) => {
                     let (served, request) = waiting.remove(place)?;
-                    waiting.make_contiguous().sort_by_key(|(peer, _)| *peer == served);
+                    waiting
+                        .make_contiguous()
+                        .sort_by_key(|(peer, _)| *peer == served);
                     return Some((served, request));
                 }
                 None if waiting.is_empty() => self.woken.wait(&mut requests),
@@ -88,7 +104,8 @@ impl Shared {
     }
 
     fn reply(&self, to: PublicKey, reply: HistoryReply) {
-        self.switchboard.send(vec![to], Message::HistoryReply(Box::new(reply)));
+        self.switchboard
+            .send(vec![to], Message::HistoryReply(Box::new(reply)));
     }
 }
 

@@ -33,7 +33,11 @@ pub(crate) enum Haste {
 
 impl Haste {
     pub fn of(channel: Channel) -> Haste {
-        if channel == Channel::Lanes { Haste::Soon } else { Haste::Now }
+        if channel == Channel::Lanes {
+            Haste::Soon
+        } else {
+            Haste::Now
+        }
     }
 }
 
@@ -57,7 +61,9 @@ impl State {
     }
 
     fn is_ready(&self) -> bool {
-        !self.hasty.is_empty() || self.is_crowded() || (!self.patient.is_empty() && self.nap_until.is_none())
+        !self.hasty.is_empty()
+            || self.is_crowded()
+            || (!self.patient.is_empty() && self.nap_until.is_none())
     }
 }
 
@@ -96,7 +102,9 @@ impl Inbox {
             if state.closed || state.is_ready() || now >= deadline {
                 break now;
             }
-            let until = state.nap_until.map_or(deadline, |until| until.min(deadline));
+            let until = state
+                .nap_until
+                .map_or(deadline, |until| until.min(deadline));
             self.woken.wait_until(&mut state, until);
         };
         if !state.patient.is_empty() {
@@ -109,7 +117,10 @@ impl Inbox {
 
     /// Drops all that waits, and all that comes later.
     pub fn close(&self) {
-        *self.state.lock() = State { closed: true, ..State::default() };
+        *self.state.lock() = State {
+            closed: true,
+            ..State::default()
+        };
         self.woken.notify_one();
     }
 }

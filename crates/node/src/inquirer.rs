@@ -20,21 +20,33 @@ impl Inquirer {
         let desk = |name, priority| -> io::Result<_> {
             // The replica has at most one inquiry open at a desk.
             let ((ask, asked), inbox) = (mpsc::sync_channel(1), inbox.clone());
-            Ok((ask, Thread::spawn(name, priority, move || work(&asked, &inbox))?))
+            Ok((
+                ask,
+                Thread::spawn(name, priority, move || work(&asked, &inbox))?,
+            ))
         };
-        Ok(Inquirer { desks: [desk("gate-quick", Priority::Checks)?, desk("gate-thorough", Priority::Background)?] })
+        Ok(Inquirer {
+            desks: [
+                desk("gate-quick", Priority::Checks)?,
+                desk("gate-thorough", Priority::Background)?,
+            ],
+        })
     }
 
     pub fn inquire(&self, inquiry: Inquiry) {
-        self.desks[inquiry.desk as usize].0.send(inquiry).expect("a desk's thread outlives its sender");
+        self.desks[inquiry.desk as usize]
+            .0
+            .send(inquiry)
+            .expect("a desk's thread outlives its sender");
     }
 }
 
 fn work(asked: &Receiver<Inquiry>, inbox: &Inbox) {
     for inquiry in asked {
         let deadline = Instant::now() + Duration::from_millis(inquiry.allowance_ms);
-        let finding =
-            inquiry.run(&|| Instant::now() < deadline && matches!(asked.try_recv(), Err(TryRecvError::Empty)));
+        let finding = inquiry.run(&|| {
+            Instant::now() < deadline && matches!(asked.try_recv(), Err(TryRecvError::Empty))
+        });
         inbox.push(Item::Input(Input::Found(finding)), None, Haste::Soon);
     }
 }

@@ -16,7 +16,10 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 pub(crate) fn fetch_genesis(network: Hash, links: Links, inbox: Arc<Inbox>) -> Option<Genesis> {
     let (mut joining, clock, mut entries) = (Joining::new(network), Clock::start(), Vec::new());
     let mut complain_at = Instant::now() + COMPLAINT_GAP;
-    while inbox.take(clock.instant(joining.deadline()).min(complain_at), &mut entries) {
+    while inbox.take(
+        clock.instant(joining.deadline()).min(complain_at),
+        &mut entries,
+    ) {
         for (item, _place) in entries.drain(..) {
             if let Item::Input(input) = item
                 && let Some(genesis) = joining.handle(input)
@@ -29,7 +32,9 @@ pub(crate) fn fetch_genesis(network: Hash, links: Links, inbox: Arc<Inbox>) -> O
         }
         if complain_at <= Instant::now() {
             complain_at += COMPLAINT_GAP;
-            tracing::warn!("no seed has sent the genesis yet; check that one is up, and has this key in its trust map");
+            tracing::warn!(
+                "no seed has sent the genesis yet; check that one is up, and has this key in its trust map"
+            );
         }
     }
     None

@@ -27,11 +27,16 @@ pub fn generate() -> SecretKey {
 }
 
 pub fn write(path: &Path, key: &SecretKey) -> Result<(), KeyFileError> {
-    let written = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path).and_then(|mut file| {
-        writeln!(file, "{}", hex::encode(key.seed()))?;
-        file.sync_all()?;
-        File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
-    });
+    let written = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path)
+        .and_then(|mut file| {
+            writeln!(file, "{}", hex::encode(key.seed()))?;
+            file.sync_all()?;
+            File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+        });
     written.map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => KeyFileError::Exists(path.into()),
         _ => KeyFileError::File(path.into(), error),
@@ -45,7 +50,10 @@ pub fn read(path: &Path) -> Result<SecretKey, KeyFileError> {
         return Err(KeyFileError::Exposed(path.display().to_string()));
     }
     let (mut digits, mut seed) = (Vec::new(), [0; 32]);
-    file.take(MAX_FILE_BYTES).read_to_end(&mut digits).map_err(failed)?;
-    hex::decode_to_slice(digits.trim_ascii(), &mut seed).map_err(|_| KeyFileError::Malformed(path.into()))?;
+    file.take(MAX_FILE_BYTES)
+        .read_to_end(&mut digits)
+        .map_err(failed)?;
+    hex::decode_to_slice(digits.trim_ascii(), &mut seed)
+        .map_err(|_| KeyFileError::Malformed(path.into()))?;
     Ok(SecretKey::from_seed(seed))
 }

@@ -16,9 +16,20 @@ pub(crate) fn start(config: &LogConfig) {
         LogLevel::Info => Level::INFO,
         LogLevel::Debug => Level::DEBUG,
     };
-    let lines =
-        tracing_subscriber::fmt::layer().with_writer(stderr).with_ansi(stderr().is_terminal()).with_target(false);
-    let lines = if config.json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
-    let filter = Targets::new().with_default(level.min(Level::WARN)).with_target("trellis", level);
-    let _ = tracing_subscriber::registry().with(lines).with(filter).try_init();
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(stderr)
+        .with_ansi(stderr().is_terminal())
+        .with_target(false);
+    let lines = if config.json {
+        lines.json().flatten_event(true).boxed()
+    } else {
+        lines.boxed()
+    };
+    let filter = Targets::new()
+        .with_default(level.min(Level::WARN))
+        .with_target("trellis", level);
+    let _ = tracing_subscriber::registry()
+        .with(lines)
+        .with(filter)
+        .try_init();
 }

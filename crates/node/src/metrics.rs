@@ -26,7 +26,8 @@ pub(crate) struct ByChannel([Counter; 3]);
 impl ByChannel {
     fn register(registry: &mut Registry, name: &str, help: &str) -> ByChannel {
         let family = Family::<Label, Counter>::default();
-        let counters = ["votes", "lanes", "history"].map(|channel| family.get_or_create_owned(&[("channel", channel)]));
+        let counters = ["votes", "lanes", "history"]
+            .map(|channel| family.get_or_create_owned(&[("channel", channel)]));
         registry.register(name, help, family);
         ByChannel(counters)
     }
@@ -53,18 +54,32 @@ impl Metrics {
         let mut registry = Registry::with_prefix(PREFIX);
         let mut by_channel = |name, help| ByChannel::register(&mut registry, name, help);
         let metrics = Metrics {
-            received_bytes: by_channel("received_bytes", "Bytes from peers, without those of TLS and TCP"),
+            received_bytes: by_channel(
+                "received_bytes",
+                "Bytes from peers, without those of TLS and TCP",
+            ),
             received_messages: by_channel("received_messages", "Messages from peers"),
             sent_bytes: by_channel("sent_bytes", "Bytes to peers, without those of TLS and TCP"),
             sent_messages: by_channel("sent_messages", "Messages to peers, each receiver counted"),
-            dropped_messages: by_channel("dropped_messages", "Messages not sent because a queue was full"),
+            dropped_messages: by_channel(
+                "dropped_messages",
+                "Messages not sent because a queue was full",
+            ),
             links_opened: Counter::default(),
             links_refused: Counter::default(),
             turn_seconds: Histogram::new(exponential_buckets(0.000_1, 4.0, 9)),
             registry: Mutex::new(registry),
         };
-        metrics.register("links_opened", "Links that came up", metrics.links_opened.clone());
-        metrics.register("links_refused", "Inbound connections that became no link", metrics.links_refused.clone());
+        metrics.register(
+            "links_opened",
+            "Links that came up",
+            metrics.links_opened.clone(),
+        );
+        metrics.register(
+            "links_refused",
+            "Inbound connections that became no link",
+            metrics.links_refused.clone(),
+        );
         metrics.register(
             "turn_seconds",
             "How long the replica's turns take, syncs included",
@@ -90,36 +105,114 @@ impl Metrics {
 
 fn of_status(status: &Status) -> Registry {
     let mut registry = Registry::with_prefix(PREFIX);
-    let Status { tip, slot, counters, .. } = status;
-    let behind = status.catch_up.as_ref().map_or(0, |catch_up| catch_up.target.saturating_sub(tip.sequence));
+    let Status {
+        tip,
+        slot,
+        counters,
+        ..
+    } = status;
+    let behind = status
+        .catch_up
+        .as_ref()
+        .map_or(0, |catch_up| catch_up.target.saturating_sub(tip.sequence));
     for (name, help, value) in [
-        ("serving", "Whether the node answers clients", f64::from(u8::from(status.serving))),
-        ("ledger_sequence", "The last ledger applied", tip.sequence as f64),
-        ("ledger_close_time_seconds", "That ledger's close time", tip.close_time_ms as f64 / 1e3),
-        ("ledgers_behind", "Ledgers still to fetch while catching up", behind as f64),
-        ("slot_open_seconds", "How long ago the next ledger's proposal was due", slot.open_ms as f64 / 1e3),
-        ("linked_peers", "Nodes that it has a link with", status.linked.len() as f64),
-        ("present_validators", "Validators that keep up with the ledgers", status.present.len() as f64),
-        ("passed_over_peers", "Peers that it passes over for now", status.passed_over.len() as f64),
-        ("missing_pieces", "Chunks of the genesis and damaged ledgers being fetched", status.missing_pieces as f64),
-        ("pending_payments", "Payments taken on and not yet answered for good", status.pending_payments as f64),
+        (
+            "serving",
+            "Whether the node answers clients",
+            f64::from(u8::from(status.serving)),
+        ),
+        (
+            "ledger_sequence",
+            "The last ledger applied",
+            tip.sequence as f64,
+        ),
+        (
+            "ledger_close_time_seconds",
+            "That ledger's close time",
+            tip.close_time_ms as f64 / 1e3,
+        ),
+        (
+            "ledgers_behind",
+            "Ledgers still to fetch while catching up",
+            behind as f64,
+        ),
+        (
+            "slot_open_seconds",
+            "How long ago the next ledger's proposal was due",
+            slot.open_ms as f64 / 1e3,
+        ),
+        (
+            "linked_peers",
+            "Nodes that it has a link with",
+            status.linked.len() as f64,
+        ),
+        (
+            "present_validators",
+            "Validators that keep up with the ledgers",
+            status.present.len() as f64,
+        ),
+        (
+            "passed_over_peers",
+            "Peers that it passes over for now",
+            status.passed_over.len() as f64,
+        ),
+        (
+            "missing_pieces",
+            "Chunks of the genesis and damaged ledgers being fetched",
+            status.missing_pieces as f64,
+        ),
+        (
+            "pending_payments",
+            "Payments taken on and not yet answered for good",
+            status.pending_payments as f64,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
     for (name, help, value) in [
-        ("ledgers_agreed", "Ledgers that it saw agreed", counters.ledgers_agreed),
-        ("first_ballot_ledgers", "Agreed ledgers that took one ballot", counters.first_ballot_ledgers),
-        ("ledgers_fetched", "Ledgers fetched as history", counters.ledgers_fetched),
-        ("payments_confirmed", "Payments in the ledgers that it applied", counters.payments_confirmed),
-        ("statements_signed", "Statements that it signed", counters.statements_signed),
-        ("batches_cut", "Batches of its own lane", counters.batches_cut),
-        ("batches_fetched", "Batches that it had to ask for", counters.batches_fetched),
+        (
+            "ledgers_agreed",
+            "Ledgers that it saw agreed",
+            counters.ledgers_agreed,
+        ),
+        (
+            "first_ballot_ledgers",
+            "Agreed ledgers that took one ballot",
+            counters.first_ballot_ledgers,
+        ),
+        (
+            "ledgers_fetched",
+            "Ledgers fetched as history",
+            counters.ledgers_fetched,
+        ),
+        (
+            "payments_confirmed",
+            "Payments in the ledgers that it applied",
+            counters.payments_confirmed,
+        ),
+        (
+            "statements_signed",
+            "Statements that it signed",
+            counters.statements_signed,
+        ),
+        (
+            "batches_cut",
+            "Batches of its own lane",
+            counters.batches_cut,
+        ),
+        (
+            "batches_fetched",
+            "Batches that it had to ask for",
+            counters.batches_fetched,
+        ),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
     let stages = Family::<Label, Gauge>::default();
     for (stage, name) in STAGES {
-        stages.get_or_create(&[("stage", name)]).set(i64::from(stage == status.stage));
+        stages
+            .get_or_create(&[("stage", name)])
+            .set(i64::from(stage == status.stage));
     }
     registry.register("stage", "1 for the stage that the node is in", stages);
     registry

@@ -21,8 +21,16 @@ pub(crate) struct Preparer {
 impl Preparer {
     pub fn start(network: Hash) -> io::Result<Preparer> {
         let (waiting, queue) = mpsc::sync_channel::<Weak<Fetched>>(MAX_WAITING);
-        let work = move || queue.iter().filter_map(|it| it.upgrade()).for_each(|fetched| fetched.prepare(&network));
-        Ok(Preparer { waiting, _thread: Thread::spawn("preparer", Priority::Checks, work)? })
+        let work = move || {
+            queue
+                .iter()
+                .filter_map(|it| it.upgrade())
+                .for_each(|fetched| fetched.prepare(&network))
+        };
+        Ok(Preparer {
+            waiting,
+            _thread: Thread::spawn("preparer", Priority::Checks, work)?,
+        })
     }
 
     pub fn prepare(&self, fetched: Weak<Fetched>) {

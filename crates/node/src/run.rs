@@ -22,7 +22,8 @@ use crate::preparer::Preparer;
 use crate::threads::{Priority, Thread};
 use crate::turns::Turns;
 use crate::{
-    DataFolder, FolderError, FolderProblem, Handle, Hooks, NodeConfig, NodeError, View, api, join, key_file, logging,
+    DataFolder, FolderError, FolderProblem, Handle, Hooks, NodeConfig, NodeError, View, api, join,
+    key_file, logging,
 };
 
 /// Damage that reopening does not cure must not become a busy loop.
@@ -33,18 +34,32 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     logging::start(&config.log);
     // Three connections a peer and a file for each segment soon pass the usual soft limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
 
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
-    let node = Node { config, hooks, key, folder };
+    let node = Node {
+        config,
+        hooks,
+        key,
+        folder,
+    };
     loop {
         let began = Instant::now();
         // Dropping the runtime ends the API's tasks, which hold on to the store and the port.
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.on_thread_park(api::nap_if_called_for);
-        let runtime =
-            runtime.enable_all().thread_name("api-work").on_thread_start(|| Priority::Checks.assume()).build()?;
+        let runtime = runtime
+            .enable_all()
+            .thread_name("api-work")
+            .on_thread_start(|| Priority::Checks.assume())
+            .build()?;
         match runtime.block_on(node.live()) {
             Err(NodeError::Halt(Halt::Storage(StorageError::Damaged(what)))) => {
                 tracing::error!("{what} is damaged; reopening the store to repair it");
@@ -66,30 +81,52 @@ struct Node {
 impl Node {
     /// From opening the store to closing it. The API runs on the calling thread.
     async fn live(&self) -> Result<(), NodeError> {
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (mut terminate, mut interrupt) = (
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        );
         let mut stopped = pin!(async {
             tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () }
         });
-        let disk = self.hooks.disk.clone().map_or_else(|| self.folder.disk(), Ok)?;
+        let disk = self
+            .hooks
+            .disk
+            .clone()
+            .map_or_else(|| self.folder.disk(), Ok)?;
         if read_genesis(disk.clone())?.is_none() {
-            let Some(genesis) = self.fetch_genesis(&mut stopped).await? else { return Ok(()) };
+            let Some(genesis) = self.fetch_genesis(&mut stopped).await? else {
+                return Ok(());
+            };
             write_genesis(disk.clone(), &genesis, &[])?;
         }
-        let options = Options { archiving: self.config.archive.open()?, ..Options::new(&self.key) };
-        let Opened { store, recovered, chores } = Store::open(disk, options)?;
+        let options = Options {
+            archiving: self.config.archive.open()?,
+            ..Options::new(&self.key)
+        };
+        let Opened {
+            store,
+            recovered,
+            chores,
+        } = Store::open(disk, options)?;
         let (found, wanted) = (recovered.state.network(), self.config.network);
         if found != wanted {
             let problem = FolderProblem::Network { found, wanted };
-            return Err(FolderError { path: self.config.data.clone(), problem }.into());
+            return Err(FolderError {
+                path: self.config.data.clone(),
+                problem,
+            }
+            .into());
         }
         tracing::info!(key = %self.key.public(), ledger = recovered.state.tip().sequence, "starting");
 
         let turns = self.assemble(store, recovered)?;
         let inbox = turns.inbox.clone();
         let (end, mut ended) = oneshot::channel();
-        let _replica = Thread::spawn("replica", Priority::Votes, move || drop(end.send(turns.run())))?;
-        let _chores =
-            Thread::spawn("chores", Priority::Background, move || chores.run()).inspect_err(|_| inbox.close())?;
+        let _replica = Thread::spawn("replica", Priority::Votes, move || {
+            drop(end.send(turns.run()))
+        })?;
+        let _chores = Thread::spawn("chores", Priority::Background, move || chores.run())
+            .inspect_err(|_| inbox.close())?;
         let ended = tokio::select! {
             ended = &mut ended => ended.unwrap_or(Ok(())),
             () = stopped => Ok(()),
@@ -99,13 +136,23 @@ impl Node {
     }
 
     /// `None` if the node is stopped first.
-    async fn fetch_genesis(&self, stopped: impl Future<Output = ()>) -> Result<Option<Genesis>, NodeError> {
+    async fn fetch_genesis(
+        &self,
+        stopped: impl Future<Output = ()>,
+    ) -> Result<Option<Genesis>, NodeError> {
         if self.config.links.seeds.is_empty() {
             return Err(NodeError::NoSeeds);
         }
         let (network, inbox) = (self.config.network, Arc::new(Inbox::default()));
         tracing::info!(%network, "joining: fetching the genesis from the seeds");
-        let links = Links::start(&self.config, &self.key, None, &self.hooks, &inbox, &Arc::new(Metrics::new()))?;
+        let links = Links::start(
+            &self.config,
+            &self.key,
+            None,
+            &self.hooks,
+            &inbox,
+            &Arc::new(Metrics::new()),
+        )?;
         let ((end, ended), inputs) = (oneshot::channel(), inbox.clone());
         let fetch = move || drop(end.send(join::fetch_genesis(network, links, inputs)));
         let _joining = Thread::spawn("joining", Priority::Votes, fetch)?;
@@ -117,9 +164,22 @@ impl Node {
         Ok(genesis)
     }
 
-    fn assemble(&self, store: Store, recovered: trellis_replica::Recovered) -> Result<Turns, NodeError> {
-        let Node { config, hooks, key, folder } = self;
-        let (clock, inbox, metrics) = (Clock::start(), Arc::new(Inbox::default()), Arc::new(Metrics::new()));
+    fn assemble(
+        &self,
+        store: Store,
+        recovered: trellis_replica::Recovered,
+    ) -> Result<Turns, NodeError> {
+        let Node {
+            config,
+            hooks,
+            key,
+            folder,
+        } = self;
+        let (clock, inbox, metrics) = (
+            Clock::start(),
+            Arc::new(Inbox::default()),
+            Arc::new(Metrics::new()),
+        );
         let history = store.history();
         let settings = Config {
             key: key.clone(),
@@ -128,7 +188,14 @@ impl Node {
             tuning: hooks.tuning,
         };
         let replica = Replica::start(settings, Box::new(store), recovered, clock.now())?;
-        let links = Links::start(config, key, Some(replica.state().roster().clone()), hooks, &inbox, &metrics)?;
+        let links = Links::start(
+            config,
+            key,
+            Some(replica.state().roster().clone()),
+            hooks,
+            &inbox,
+            &metrics,
+        )?;
         let checker = Checker::start(config.network, &history, &inbox)?;
         let preparer = Preparer::start(config.network)?;
         let inquirer = Inquirer::start(&inbox)?;
@@ -136,7 +203,20 @@ impl Node {
         let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
         let handle = Handle::new(inbox.clone(), viewed, history, metrics.clone(), clock);
         // Binds its port, spawns its tasks on the current runtime, and returns.
-        let observer: Box<dyn crate::Observer> = api::start(&config.api, &folder.index(), key.public(), handle)?;
-        Ok(Turns { replica, clock, inbox, links, checker, preparer, inquirer, history_server, observer, view, metrics })
+        let observer: Box<dyn crate::Observer> =
+            api::start(&config.api, &folder.index(), key.public(), handle)?;
+        Ok(Turns {
+            replica,
+            clock,
+            inbox,
+            links,
+            checker,
+            preparer,
+            inquirer,
+            history_server,
+            observer,
+            view,
+            metrics,
+        })
     }
 }

@@ -28,7 +28,11 @@ impl Priority {
 pub(crate) struct Thread(Option<JoinHandle<()>>);
 
 impl Thread {
-    pub fn spawn(name: &str, priority: Priority, work: impl FnOnce() + Send + 'static) -> io::Result<Thread> {
+    pub fn spawn(
+        name: &str,
+        priority: Priority,
+        work: impl FnOnce() + Send + 'static,
+    ) -> io::Result<Thread> {
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             priority.assume();
             // A node that lost a thread would look alive and do nothing, so it is better off restarted.
@@ -60,7 +64,10 @@ impl TaskThread {
         priority: Priority,
         when_idle: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<TaskThread> {
-        let runtime = runtime::Builder::new_current_thread().enable_all().on_thread_park(when_idle).build()?;
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(when_idle)
+            .build()?;
         let handle = runtime.handle().clone();
         let (stop, stopped) = oneshot::channel();
         let thread = Thread::spawn(name, priority, move || {
@@ -68,6 +75,10 @@ impl TaskThread {
             // A name look-up cannot be cancelled, and is not worth waiting for.
             runtime.shutdown_background();
         })?;
-        Ok(TaskThread { handle, _stop: stop, _thread: thread })
+        Ok(TaskThread {
+            handle,
+            _stop: stop,
+            _thread: thread,
+        })
     }
 }

@@ -50,7 +50,10 @@ impl Turns {
 
             let checks_due = self.checker.deadline();
             let deadline = self.clock.instant(self.replica.deadline());
-            if !self.inbox.take(checks_due.map_or(deadline, |due| due.min(deadline)), &mut entries) {
+            if !self.inbox.take(
+                checks_due.map_or(deadline, |due| due.min(deadline)),
+                &mut entries,
+            ) {
                 return Ok(());
             }
             if checks_due.is_some_and(|due| due <= Instant::now()) {
@@ -63,7 +66,10 @@ impl Turns {
     fn note_length(&self, turn: Duration) {
         self.metrics.turn_seconds.observe(turn.as_secs_f64());
         if turn >= SLOW_TURN {
-            tracing::warn!(took_ms = turn.as_millis(), "a turn was slow; the disk or the processors are overloaded");
+            tracing::warn!(
+                took_ms = turn.as_millis(),
+                "a turn was slow; the disk or the processors are overloaded"
+            );
         }
     }
 
@@ -78,7 +84,8 @@ impl Turns {
     /// Returns the last ledger that closed.
     fn carry_out(&mut self, effects: Vec<Effect>, now: Now) -> Option<Arc<Ledger>> {
         let view = View::of(&self.replica, now);
-        self.view.send_if_modified(|shown| view.differs(&std::mem::replace(shown, view.clone())));
+        self.view
+            .send_if_modified(|shown| view.differs(&std::mem::replace(shown, view.clone())));
         let mut closed = None;
         for effect in effects {
             match effect {
@@ -109,7 +116,11 @@ impl Reporter {
     fn report(&mut self, replica: &Replica, now: Now, closed: Option<&Ledger>) {
         let quiet_ms = now.steady_ms - self.last_ms;
         let overdue = quiet_ms >= PROGRESS_GAP_MS + replica.genesis().charter.ledger_ms;
-        let wanted = if self.stage == Some(Stage::CatchingUp) { quiet_ms >= PROGRESS_GAP_MS } else { closed.is_some() };
+        let wanted = if self.stage == Some(Stage::CatchingUp) {
+            quiet_ms >= PROGRESS_GAP_MS
+        } else {
+            closed.is_some()
+        };
         if !wanted && !overdue {
             return;
         }
@@ -127,12 +138,20 @@ impl Reporter {
         } else if status.stage == Stage::CatchingUp {
             tracing::info!(pieces_left = status.missing_pieces, passed_over = ?status.passed_over, "fetching outputs");
         } else if stuck {
-            let (phase, leader, waiting_for) =
-                (status.slot.phase, status.slot.leader, status.slot.waiting_for.join(" "));
+            let (phase, leader, waiting_for) = (
+                status.slot.phase,
+                status.slot.leader,
+                status.slot.waiting_for.join(" "),
+            );
             tracing::warn!(after = ledger, phase, leader, waiting_for, "no new ledger");
         } else {
             let lag_ms = now.wall_ms.saturating_sub(status.tip.close_time_ms);
-            tracing::info!(ledger, payments = status.tip.confirmed_count, lag_ms, "closed");
+            tracing::info!(
+                ledger,
+                payments = status.tip.confirmed_count,
+                lag_ms,
+                "closed"
+            );
         }
     }
 }

@@ -50,12 +50,29 @@ impl Circuit {
     pub fn new(quorum_sets: &[QuorumSet]) -> Circuit {
         let mut interner = Interner::default();
         let roots = quorum_sets.iter().map(|set| interner.intern(set)).collect();
-        let named = interner.gates.iter().fold(NodeSet::EMPTY, |all, gate| all | gate.nodes);
-        let width = named.iter().last().map_or(0, |node| node.index() + 1).max(quorum_sets.len());
+        let named = interner
+            .gates
+            .iter()
+            .fold(NodeSet::EMPTY, |all, gate| all | gate.nodes);
+        let width = named
+            .iter()
+            .last()
+            .map_or(0, |node| node.index() + 1)
+            .max(quorum_sets.len());
         let node_words = width.div_ceil(64);
         let mut terms = Vec::new();
-        let wiring = interner.gates.iter().map(|gate| wire(gate, node_words, &mut terms)).collect();
-        Circuit { gates: interner.gates, roots, wiring, terms, node_words }
+        let wiring = interner
+            .gates
+            .iter()
+            .map(|gate| wire(gate, node_words, &mut terms))
+            .collect();
+        Circuit {
+            gates: interner.gates,
+            roots,
+            wiring,
+            terms,
+            node_words,
+        }
     }
 
     /// `gates` and all that they read at any depth, in the order of evaluation.
@@ -82,7 +99,10 @@ impl Circuit {
             &mut heap[..]
         };
         words[..self.node_words].copy_from_slice(&set.words()[..self.node_words]);
-        read(Signals { circuit: self, words })
+        read(Signals {
+            circuit: self,
+            words,
+        })
     }
 }
 
@@ -97,7 +117,9 @@ impl Signals<'_> {
     pub fn evaluate(&mut self, gate: GateId) -> bool {
         let wiring = &self.circuit.wiring[gate];
         let terms = &self.circuit.terms[wiring.terms.clone()];
-        let on = terms.iter().fold(0u32, |on, term| on.wrapping_add((self.words[term.word] & term.mask).count_ones()));
+        let on = terms.iter().fold(0u32, |on, term| {
+            on.wrapping_add((self.words[term.word] & term.mask).count_ones())
+        });
         let satisfied = on as usize >= wiring.threshold;
         let word = &mut self.words[self.circuit.node_words + gate / 64];
         *word = *word & !(1 << (gate % 64)) | u64::from(satisfied) << (gate % 64);
@@ -131,23 +153,41 @@ impl Interner {
     fn intern(&mut self, set: &QuorumSet) -> GateId {
         let mut inner: Vec<GateId> = set.inner.iter().map(|inner| self.intern(inner)).collect();
         inner.sort_unstable();
-        *self.ids.entry(Gate { threshold: set.threshold, nodes: set.nodes, inner }).or_insert_with_key(|gate| {
-            self.gates.push(gate.clone());
-            self.gates.len() - 1
-        })
+        *self
+            .ids
+            .entry(Gate {
+                threshold: set.threshold,
+                nodes: set.nodes,
+                inner,
+            })
+            .or_insert_with_key(|gate| {
+                self.gates.push(gate.clone());
+                self.gates.len() - 1
+            })
     }
 }
 
 fn wire(gate: &Gate, node_words: usize, terms: &mut Vec<Term>) -> Wiring {
     let first = terms.len();
     let gate_signals = gate.inner.iter().map(|inner| node_words * 64 + inner);
-    for signal in gate.nodes.iter().map(|node| node.index()).chain(gate_signals) {
+    for signal in gate
+        .nodes
+        .iter()
+        .map(|node| node.index())
+        .chain(gate_signals)
+    {
         let (word, bit) = (signal / 64, 1 << (signal % 64));
         // A repeated input starts a new term, so that it counts again.
-        match terms[first..].last_mut().filter(|term| term.word == word && term.mask & bit == 0) {
+        match terms[first..]
+            .last_mut()
+            .filter(|term| term.word == word && term.mask & bit == 0)
+        {
             Some(term) => term.mask |= bit,
             None => terms.push(Term { word, mask: bit }),
         }
     }
-    Wiring { threshold: gate.threshold, terms: first..terms.len() }
+    Wiring {
+        threshold: gate.threshold,
+        terms: first..terms.len(),
+    }
 }

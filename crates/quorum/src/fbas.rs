@@ -30,10 +30,20 @@ impl Fbas {
         let nodes: NodeSet = (0..quorum_sets.len() as u16).map(NodeId).collect();
         let mut holders = vec![None; circuit.gates.len()];
         for (node, &root) in nodes.iter().zip(&circuit.roots) {
-            let first = || Box::new(Holders { nodes: NodeSet::EMPTY, cone: circuit.cone([root]) });
+            let first = || {
+                Box::new(Holders {
+                    nodes: NodeSet::EMPTY,
+                    cone: circuit.cone([root]),
+                })
+            };
             holders[root].get_or_insert_with(first).nodes.insert(node);
         }
-        Fbas { quorum_sets, circuit, nodes, holders }
+        Fbas {
+            quorum_sets,
+            circuit,
+            nodes,
+            holders,
+        }
     }
 
     pub fn node_count(&self) -> usize {
@@ -50,8 +60,12 @@ impl Fbas {
 
     /// Whether `set` holds one of `node`'s slices.
     pub fn satisfies(&self, node: NodeId, set: &NodeSet) -> bool {
-        let cone = self.holders[self.circuit.roots[node.index()]].as_ref().map_or(&[][..], |holders| &holders.cone);
-        self.circuit.with_signals(set, |mut signals| cone.iter().fold(false, |_, gate| signals.evaluate(*gate)))
+        let cone = self.holders[self.circuit.roots[node.index()]]
+            .as_ref()
+            .map_or(&[][..], |holders| &holders.cone);
+        self.circuit.with_signals(set, |mut signals| {
+            cone.iter().fold(false, |_, gate| signals.evaluate(*gate))
+        })
     }
 
     /// Whether `set` is v-blocking for `node`.
@@ -63,19 +77,20 @@ impl Fbas {
     ///
     /// The members of `settled` have already seen a quorum of their own, and so need nobody.
     pub fn greatest_quorum(&self, set: &NodeSet, settled: &NodeSet) -> NodeSet {
-        self.circuit.with_signals(&(*set & self.nodes), |mut signals| {
-            loop {
-                let mut shrank = false;
-                for (gate, holders) in self.holders.iter().enumerate() {
-                    if let (false, Some(holders)) = (signals.evaluate(gate), holders) {
-                        shrank |= signals.turn_off(&holders.nodes, settled);
+        self.circuit
+            .with_signals(&(*set & self.nodes), |mut signals| {
+                loop {
+                    let mut shrank = false;
+                    for (gate, holders) in self.holders.iter().enumerate() {
+                        if let (false, Some(holders)) = (signals.evaluate(gate), holders) {
+                            shrank |= signals.turn_off(&holders.nodes, settled);
+                        }
+                    }
+                    if !shrank {
+                        return signals.nodes();
                     }
                 }
-                if !shrank {
-                    return signals.nodes();
-                }
-            }
-        })
+            })
     }
 
     /// Whether `set` contains a quorum that satisfies `node`, which need not be in it.
@@ -100,7 +115,10 @@ impl Fbas {
 
     /// The gate of each distinct quorum set, with the nodes that have it.
     pub(crate) fn distinct_quorum_sets(&self) -> impl Iterator<Item = (GateId, NodeSet)> {
-        self.holders.iter().enumerate().filter_map(|(gate, holders)| Some((gate, holders.as_ref()?.nodes)))
+        self.holders
+            .iter()
+            .enumerate()
+            .filter_map(|(gate, holders)| Some((gate, holders.as_ref()?.nodes)))
     }
 }
 

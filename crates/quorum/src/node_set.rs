@@ -97,7 +97,9 @@ impl NodeSet {
 
     #[inline]
     fn combine(self, other: NodeSet, words: impl Fn(u64, u64) -> u64) -> NodeSet {
-        NodeSet(std::array::from_fn(|index| words(self.0[index], other.0[index])))
+        NodeSet(std::array::from_fn(|index| {
+            words(self.0[index], other.0[index])
+        }))
     }
 }
 
@@ -133,6 +135,8 @@ impl FromIterator<NodeId> for NodeSet {
 
 impl fmt::Debug for NodeSet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_set().entries(self.iter().map(|node| node.0)).finish()
+        f.debug_set()
+            .entries(self.iter().map(|node| node.0))
+            .finish()
     }
 }

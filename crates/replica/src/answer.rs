@@ -32,7 +32,9 @@ pub enum TryLater {
     NoValidator,
     #[error("leaders are leaving this node's payments out of ledgers for now; try another")]
     LeftOut,
-    #[error("another payment that spends output {input} is pending here; try again after the next ledger")]
+    #[error(
+        "another payment that spends output {input} is pending here; try again after the next ledger"
+    )]
     InputPending { input: u64 },
     /// The rules refuse it now, but may not later.
     #[error(transparent)]
@@ -41,6 +43,9 @@ pub enum TryLater {
 
 impl Answer {
     pub fn is_final(&self) -> bool {
-        matches!(self, Answer::Confirmed { .. } | Answer::Rejected(_) | Answer::Expired)
+        matches!(
+            self,
+            Answer::Confirmed { .. } | Answer::Rejected(_) | Answer::Expired
+        )
     }
 }

@@ -24,7 +24,9 @@ impl Dice {
     }
 
     pub fn pick<T: Copy>(&mut self, items: &[T]) -> Option<T> {
-        self.roll().checked_rem(items.len() as u64).map(|index| items[index as usize])
+        self.roll()
+            .checked_rem(items.len() as u64)
+            .map(|index| items[index as usize])
     }
 }
 

@@ -17,14 +17,27 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    pub fn sign(network: &Hash, key: &SecretKey, slot: u64, serial: u32, statement: Statement) -> Envelope {
-        let mut envelope = Envelope { node: key.public(), slot, serial, statement, signature: Signature([0; 64]) };
+    pub fn sign(
+        network: &Hash,
+        key: &SecretKey,
+        slot: u64,
+        serial: u32,
+        statement: Statement,
+    ) -> Envelope {
+        let mut envelope = Envelope {
+            node: key.public(),
+            slot,
+            serial,
+            statement,
+            signature: Signature([0; 64]),
+        };
         envelope.signature = key.sign(&envelope.signed_digest(network));
         envelope
     }
 
     pub fn is_signed(&self, network: &Hash) -> bool {
-        self.node.verifies(&self.signed_digest(network), &self.signature)
+        self.node
+            .verifies(&self.signed_digest(network), &self.signature)
     }
 
     /// Its place among all the statements of its node.

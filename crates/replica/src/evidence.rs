@@ -34,7 +34,9 @@ impl Evidence {
             Evidence::Statements(pair) => {
                 let [a, b] = &**pair;
                 let reused_serial = a.serial == b.serial && a.statement != b.statement;
-                a.node == b.node && a.slot == b.slot && (reused_serial || a.statement.contradicts(&b.statement))
+                a.node == b.node
+                    && a.slot == b.slot
+                    && (reused_serial || a.statement.contradicts(&b.statement))
             }
             Evidence::Seals(pair) => {
                 let [(a, seal_a), (b, seal_b)] = &**pair;
@@ -46,8 +48,12 @@ impl Evidence {
     pub fn holds(&self, network: &Hash) -> bool {
         self.is_contradiction()
             && match self {
-                Evidence::Statements(pair) => pair.iter().all(|envelope| envelope.is_signed(network)),
-                Evidence::Seals(pair) => pair.iter().all(|(header, seal)| seal.is_for(network, header)),
+                Evidence::Statements(pair) => {
+                    pair.iter().all(|envelope| envelope.is_signed(network))
+                }
+                Evidence::Seals(pair) => pair
+                    .iter()
+                    .all(|(header, seal)| seal.is_for(network, header)),
             }
     }
 }

@@ -26,7 +26,11 @@ impl Replica {
 
     fn on_message(&mut self, now: Now, from: PublicKey, message: Message) -> Result<(), Halt> {
         self.peers.heard_from(now, &from);
-        let charge = if self.is_for_others(&from, &message) { Peers::charge_if_spare } else { Peers::charge };
+        let charge = if self.is_for_others(&from, &message) {
+            Peers::charge_if_spare
+        } else {
+            Peers::charge
+        };
         if !charge(&mut self.peers, now, &from, Cost::of(&message)) {
             return Ok(());
         }
@@ -35,7 +39,11 @@ impl Replica {
                 if !self.may_read(&from) => {}
             Message::Statement(envelope) => self.on_statement(now, &from, envelope),
             Message::Proposal(proposal) => self.on_proposal(now, &from, proposal),
-            Message::Closed { header, seal, can_lead } => {
+            Message::Closed {
+                header,
+                seal,
+                can_lead,
+            } => {
                 self.peers.closed(&from, &header, can_lead);
                 self.open.reconsider_leaders();
                 self.on_seals(now, &from, &header, seal.as_slice())?;
@@ -45,9 +53,15 @@ impl Replica {
             Message::WantProposal(value) => self.serve_proposal(from, &value),
             Message::WantBatches(hashes) => self.serve_batches(now, from, &hashes),
             Message::WantSeals(sequence) => self.serve_seals(from, sequence)?,
-            Message::Ask { asker, nonce, unreached } => self.on_ask(now, from, asker, nonce, &unreached),
+            Message::Ask {
+                asker,
+                nonce,
+                unreached,
+            } => self.on_ask(now, from, asker, nonce, &unreached),
             Message::Testimony(testimony) => self.on_testimony(now, &from, *testimony),
-            Message::Ping(sent_ms) => self.send(from, Message::Pong(now.wall_ms.saturating_sub(sent_ms))),
+            Message::Ping(sent_ms) => {
+                self.send(from, Message::Pong(now.wall_ms.saturating_sub(sent_ms)))
+            }
             Message::Pong(way_ms) => {
                 self.peers.measured(&from, way_ms);
                 self.reach.answered(now, &from);
@@ -61,7 +75,9 @@ impl Replica {
             Message::WantDirect { until } => self.on_want_direct(from, until),
             Message::Handoff(payments) => self.on_handoff(now, &from, payments)?,
             Message::Edit(signed) => self.on_edit(&from, *signed),
-            Message::HistoryRequest(request) => self.effects.push(Effect::Serve { to: from, request }),
+            Message::HistoryRequest(request) => {
+                self.effects.push(Effect::Serve { to: from, request })
+            }
             Message::HistoryReply(reply) => self.on_history(now, from, *reply)?,
         }
         Ok(())
@@ -72,9 +88,15 @@ impl Replica {
     fn is_for_others(&self, from: &PublicKey, message: &Message) -> bool {
         match message {
             Message::Ask { asker, .. } => asker != from,
-            Message::Testimony(testimony) => testimony.witness != *from || testimony.asker != self.key,
-            Message::Proposal(Proposal { value, .. }) => value.proposer != *from && !self.open.is_fetching(value),
-            Message::Batch(batch) => batch.lane() != *from && !self.open.missing.contains(&batch.hash()),
+            Message::Testimony(testimony) => {
+                testimony.witness != *from || testimony.asker != self.key
+            }
+            Message::Proposal(Proposal { value, .. }) => {
+                value.proposer != *from && !self.open.is_fetching(value)
+            }
+            Message::Batch(batch) => {
+                batch.lane() != *from && !self.open.missing.contains(&batch.hash())
+            }
             Message::WantSeals(_) => true,
             Message::Waiting { slot, .. } => self.peers.has_reached(from, *slot),
             _ => false,

@@ -38,9 +38,9 @@ pub enum HistoryReply {
 pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryReply, StorageError> {
     let reply = match request {
         HistoryRequest::Genesis => Some(HistoryReply::Genesis(Genesis::clone(&history.genesis()))),
-        HistoryRequest::GenesisChunk(index) => {
-            history.genesis_chunk(index)?.map(|bytes| HistoryReply::GenesisChunk(index, bytes))
-        }
+        HistoryRequest::GenesisChunk(index) => history
+            .genesis_chunk(index)?
+            .map(|bytes| HistoryReply::GenesisChunk(index, bytes)),
         HistoryRequest::Headers { from } => headers(history, from)?,
         HistoryRequest::Ledgers { from, count } => ledgers(history, from, count.min(MAX_LEDGERS))?,
     };
@@ -48,21 +48,37 @@ pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryRe
 }
 
 fn headers(history: &dyn History, from: u64) -> Result<Option<HistoryReply>, StorageError> {
-    let Some(parent) = history.header(from.saturating_sub(1))? else { return Ok(None) };
+    let Some(parent) = history.header(from.saturating_sub(1))? else {
+        return Ok(None);
+    };
     let mut headers: Vec<Header> = Vec::new();
-    while headers.len() < MAX_HEADERS && headers.last().is_none_or(|last| last.trust_map == parent.trust_map) {
-        let Some(header) = history.header(from + headers.len() as u64)? else { break };
+    while headers.len() < MAX_HEADERS
+        && headers
+            .last()
+            .is_none_or(|last| last.trust_map == parent.trust_map)
+    {
+        let Some(header) = history.header(from + headers.len() as u64)? else {
+            break;
+        };
         headers.push(header);
     }
-    let Some(last) = headers.last() else { return Ok(None) };
+    let Some(last) = headers.last() else {
+        return Ok(None);
+    };
     let seals = history.seals(last.sequence)?;
     Ok(Some(HistoryReply::Headers { headers, seals }))
 }
 
-fn ledgers(history: &dyn History, from: u64, count: u32) -> Result<Option<HistoryReply>, StorageError> {
+fn ledgers(
+    history: &dyn History,
+    from: u64,
+    count: u32,
+) -> Result<Option<HistoryReply>, StorageError> {
     let (mut ledgers, mut bytes) = (Vec::new(), 0);
     while ledgers.len() < count as usize && bytes < FULL_REPLY_BYTES {
-        let Some(ledger) = history.ledger(from + ledgers.len() as u64)? else { break };
+        let Some(ledger) = history.ledger(from + ledgers.len() as u64)? else {
+            break;
+        };
         bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
         ledgers.push(ledger);
     }

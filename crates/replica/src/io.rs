@@ -69,11 +69,17 @@ pub enum Effect {
 pub enum Halt {
     #[error(transparent)]
     Storage(#[from] StorageError),
-    #[error("{0}, though this node's quorum sealed it; audit the data folder, and start again from an empty one")]
+    #[error(
+        "{0}, though this node's quorum sealed it; audit the data folder, and start again from an empty one"
+    )]
     Diverged(#[from] Diverged),
     #[error(
         "this node closed ledger {sequence} as {ours}, but its quorum sealed {theirs}; \
          audit the data folder, and start again from an empty one"
     )]
-    Outsealed { sequence: u64, ours: Hash, theirs: Hash },
+    Outsealed {
+        sequence: u64,
+        ours: Hash,
+        theirs: Hash,
+    },
 }

@@ -21,18 +21,29 @@ pub struct Joining {
 
 impl Joining {
     pub fn new(network: Hash) -> Joining {
-        Joining { network, peers: VecDeque::new(), next_ms: 0 }
+        Joining {
+            network,
+            peers: VecDeque::new(),
+            next_ms: 0,
+        }
     }
 
     pub fn handle(&mut self, input: Input) -> Option<Genesis> {
         match input {
             Input::LinkUp(peer) if !self.peers.contains(&peer) => self.peers.push_back(peer),
             Input::LinkDown(peer) => self.peers.retain(|linked| *linked != peer),
-            Input::Message { from, message: Message::HistoryReply(reply) } => match *reply {
-                HistoryReply::Genesis(genesis) if genesis.hash() == self.network && genesis.check().is_ok() => {
+            Input::Message {
+                from,
+                message: Message::HistoryReply(reply),
+            } => match *reply {
+                HistoryReply::Genesis(genesis)
+                    if genesis.hash() == self.network && genesis.check().is_ok() =>
+                {
                     return Some(genesis);
                 }
-                HistoryReply::Genesis(_) => tracing::warn!(peer = %from, "a peer sent a genesis with another hash"),
+                HistoryReply::Genesis(_) => {
+                    tracing::warn!(peer = %from, "a peer sent a genesis with another hash")
+                }
                 _ => {}
             },
             _ => {}
@@ -44,11 +55,18 @@ impl Joining {
         let peer = self.peers.pop_front_if(|_| self.next_ms <= now.steady_ms)?;
         self.peers.push_back(peer);
         self.next_ms = now.steady_ms + TURN_MS;
-        Some(Effect::Send { to: vec![peer], message: Message::HistoryRequest(HistoryRequest::Genesis) })
+        Some(Effect::Send {
+            to: vec![peer],
+            message: Message::HistoryRequest(HistoryRequest::Genesis),
+        })
     }
 
     /// When `advance` must be called again, on the steady clock, if no input comes first.
     pub fn deadline(&self) -> u64 {
-        if self.peers.is_empty() { u64::MAX } else { self.next_ms }
+        if self.peers.is_empty() {
+            u64::MAX
+        } else {
+            self.next_ms
+        }
     }
 }

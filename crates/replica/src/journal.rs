@@ -49,8 +49,12 @@ impl Journal {
             JournalEntry::Heard(envelope) => drop(self.heard.insert(envelope.node, envelope)),
             JournalEntry::Amnesia => self.amnesia = true,
             JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, slot),
-            JournalEntry::Evidence(evidence) => drop(self.evidence.insert(evidence.liar(), *evidence)),
-            JournalEntry::Retired(key) => drop((self.heard.remove(&key), self.evidence.remove(&key))),
+            JournalEntry::Evidence(evidence) => {
+                drop(self.evidence.insert(evidence.liar(), *evidence))
+            }
+            JournalEntry::Retired(key) => {
+                drop((self.heard.remove(&key), self.evidence.remove(&key)))
+            }
             JournalEntry::Forged(key) => drop(self.heard.remove(&key)),
         }
     }

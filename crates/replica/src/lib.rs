@@ -9,7 +9,10 @@
 //!
 //! Between calls, everything that the replica can be asked about is durable.
 
-#![expect(clippy::large_enum_variant, reason = "the large variant is a statement, and most messages are")]
+#![expect(
+    clippy::large_enum_variant,
+    reason = "the large variant is a statement, and most messages are"
+)]
 
 mod agreement;
 mod answer;

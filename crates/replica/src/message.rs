@@ -112,7 +112,9 @@ pub struct Undecodable(#[from] std::io::Error);
 impl Message {
     pub fn channel(&self) -> Channel {
         match self {
-            Message::Batch(_) | Message::Spread(_) | Message::Handoff(_) | Message::Edit(_) => Channel::Lanes,
+            Message::Batch(_) | Message::Spread(_) | Message::Handoff(_) | Message::Edit(_) => {
+                Channel::Lanes
+            }
             Message::HistoryReply(_) => Channel::History,
             _ => Channel::Votes,
         }

@@ -27,15 +27,30 @@ impl Cost {
     pub fn of(message: &Message) -> Cost {
         Cost(match message {
             // These are charged for only where they turn out to need a signature check.
-            Message::Statement(_) | Message::Closed { .. } | Message::Seals { .. } | Message::Pong(_) => 0,
+            Message::Statement(_)
+            | Message::Closed { .. }
+            | Message::Seals { .. }
+            | Message::Pong(_) => 0,
             // Anyone's are checked against headers that we trust, and we asked for them.
             Message::HistoryReply(_) => 0,
-            Message::Batch(_) | Message::Handoff(_) | Message::Ping(_) | Message::HistoryRequest(_) => 1,
-            Message::Spread(_) | Message::WantDirect { .. } | Message::LeavingOut | Message::Rationing(_) => 1,
+            Message::Batch(_)
+            | Message::Handoff(_)
+            | Message::Ping(_)
+            | Message::HistoryRequest(_) => 1,
+            Message::Spread(_)
+            | Message::WantDirect { .. }
+            | Message::LeavingOut
+            | Message::Rationing(_) => 1,
             Message::Edit(signed) => 1 + signed.approvals.len() as u64,
-            Message::Proposal(_) | Message::Testimony(_) | Message::Ask { .. } | Message::Equivocated(_) => 2,
+            Message::Proposal(_)
+            | Message::Testimony(_)
+            | Message::Ask { .. }
+            | Message::Equivocated(_) => 2,
             Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
-            Message::WantProposal(_) | Message::WantBatches(_) | Message::WantSeals(_) | Message::Waiting { .. } => 5,
+            Message::WantProposal(_)
+            | Message::WantBatches(_)
+            | Message::WantSeals(_)
+            | Message::Waiting { .. } => 5,
         })
     }
 
@@ -99,11 +114,18 @@ impl Peers {
     pub fn link_down(&mut self, key: &PublicKey) {
         self.by_key.remove(key);
         self.linked = self.those(|_| true);
-        self.highest = self.by_key.values().map(|peer| peer.closed).max().unwrap_or(0);
+        self.highest = self
+            .by_key
+            .values()
+            .map(|peer| peer.closed)
+            .max()
+            .unwrap_or(0);
     }
 
     pub fn renumber(&mut self, roster: &Roster) {
-        self.by_key.iter_mut().for_each(|(key, peer)| peer.id = roster.id(key));
+        self.by_key
+            .iter_mut()
+            .for_each(|(key, peer)| peer.id = roster.id(key));
         self.linked = self.those(|_| true);
     }
 
@@ -125,7 +147,8 @@ impl Peers {
     pub fn closed(&mut self, key: &PublicKey, header: &Header, can_lead: bool) {
         self.reached(key, header.sequence);
         if let Some(peer) = self.by_key.get_mut(key) {
-            (peer.can_lead, peer.close_time_ms) = (can_lead, peer.close_time_ms.max(header.close_time_ms));
+            (peer.can_lead, peer.close_time_ms) =
+                (can_lead, peer.close_time_ms.max(header.close_time_ms));
         }
     }
 
@@ -153,8 +176,16 @@ impl Peers {
         self.charge_down_to(now, key, cost, OWN_RESERVE)
     }
 
-    fn charge_down_to(&mut self, now: Now, key: &PublicKey, Cost(cost): Cost, reserve: u64) -> bool {
-        let Some(peer) = self.by_key.get_mut(key) else { return true };
+    fn charge_down_to(
+        &mut self,
+        now: Now,
+        key: &PublicKey,
+        Cost(cost): Cost,
+        reserve: u64,
+    ) -> bool {
+        let Some(peer) = self.by_key.get_mut(key) else {
+            return true;
+        };
         peer.credit.earn(now, CREDIT_A_SECOND, CREDIT_SAVED_MS);
         peer.credit.spend(cost, reserve)
     }
@@ -168,7 +199,9 @@ impl Peers {
     }
 
     pub fn has_reached(&self, key: &PublicKey, sequence: u64) -> bool {
-        self.by_key.get(key).is_some_and(|peer| peer.closed >= sequence)
+        self.by_key
+            .get(key)
+            .is_some_and(|peer| peer.closed >= sequence)
     }
 
     /// The furthest ledger that any peer claims, truly or not.
@@ -177,12 +210,19 @@ impl Peers {
     }
 
     pub fn at_least(&self, sequence: u64) -> NodeSet {
-        if self.highest < sequence { NodeSet::EMPTY } else { self.those(|peer| peer.closed >= sequence) }
+        if self.highest < sequence {
+            NodeSet::EMPTY
+        } else {
+            self.those(|peer| peer.closed >= sequence)
+        }
     }
 
     /// Like [`Peers::at_least`], but with peers of a later map than ours too.
     pub fn keys_at_least(&self, sequence: u64) -> impl Iterator<Item = PublicKey> {
-        self.by_key.iter().filter(move |(_, peer)| peer.closed >= sequence).map(|(key, _)| *key)
+        self.by_key
+            .iter()
+            .filter(move |(_, peer)| peer.closed >= sequence)
+            .map(|(key, _)| *key)
     }
 
     /// Those who are short of `sequence`, and have closed a ledger since `since_ms`.
@@ -203,10 +243,16 @@ impl Peers {
     }
 
     pub fn one_way_ms(&self, key: &PublicKey) -> u64 {
-        self.by_key.get(key).map_or(UNMEASURED_MS, |peer| peer.way_ms)
+        self.by_key
+            .get(key)
+            .map_or(UNMEASURED_MS, |peer| peer.way_ms)
     }
 
     fn those(&self, test: impl Fn(&Peer) -> bool) -> NodeSet {
-        self.by_key.values().filter(|peer| test(peer)).filter_map(|peer| peer.id).collect()
+        self.by_key
+            .values()
+            .filter(|peer| test(peer))
+            .filter_map(|peer| peer.id)
+            .collect()
     }
 }

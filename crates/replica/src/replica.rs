@@ -78,8 +78,18 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn start(config: Config, storage: Box<dyn Storage>, recovered: Recovered, now: Now) -> Result<Replica, Halt> {
-        let Recovered { state, batches, proposals, journal } = recovered;
+    pub fn start(
+        config: Config,
+        storage: Box<dyn Storage>,
+        recovered: Recovered,
+        now: Now,
+    ) -> Result<Replica, Halt> {
+        let Recovered {
+            state,
+            batches,
+            proposals,
+            journal,
+        } = recovered;
         let (key, history) = (config.key.public(), storage.history());
         let genesis = history.genesis();
         let seat = Seat::new(state.roster().clone(), &key);
@@ -183,7 +193,11 @@ impl Replica {
     }
 
     pub(crate) fn resumed_ms(&self, now: Now) -> Option<u64> {
-        if now.steady_ms > self.wake_ms.saturating_add(STOPPED_MS) { Some(now.steady_ms) } else { self.resumed_ms }
+        if now.steady_ms > self.wake_ms.saturating_add(STOPPED_MS) {
+            Some(now.steady_ms)
+        } else {
+            self.resumed_ms
+        }
     }
 
     pub(crate) fn wake_at(&mut self, at_ms: u64) {
@@ -199,12 +213,18 @@ impl Replica {
     }
 
     pub(crate) fn send(&mut self, to: PublicKey, message: Message) {
-        self.effects.push(Effect::Send { to: vec![to], message });
+        self.effects.push(Effect::Send {
+            to: vec![to],
+            message,
+        });
     }
 
     /// Sends to those of `nodes` that we have a link with.
     pub(crate) fn send_to(&mut self, nodes: NodeSet, message: Message) {
-        let to: Vec<PublicKey> = (nodes & self.peers.linked()).iter().map(|node| self.key_of(node)).collect();
+        let to: Vec<PublicKey> = (nodes & self.peers.linked())
+            .iter()
+            .map(|node| self.key_of(node))
+            .collect();
         if !to.is_empty() {
             self.effects.push(Effect::Send { to, message });
         }

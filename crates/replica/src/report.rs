@@ -47,13 +47,19 @@ impl Replica {
 
     fn slot_status(&self, now: Now) -> SlotStatus {
         let (open, roster) = (&self.open, &self.seat.roster);
-        let waiting_for =
-            if self.is_starting() { self.unheard_witnesses() & self.seat.closure } else { open.scp.waiting_for() };
+        let waiting_for = if self.is_starting() {
+            self.unheard_witnesses() & self.seat.closure
+        } else {
+            open.scp.waiting_for()
+        };
         SlotStatus {
             phase: open.scp.phase().to_string(),
             round: open.scp.round(),
             ballot_counter: open.scp.counter(),
-            leader: open.leaders.first().map(|leader| roster.node(*leader).name.clone()),
+            leader: open
+                .leaders
+                .first()
+                .map(|leader| roster.node(*leader).name.clone()),
             open_ms: now.steady_ms.saturating_sub(open.due_ms),
             waiting_for: roster.names(&waiting_for),
         }
@@ -61,10 +67,22 @@ impl Replica {
 
     fn passed_over(&self, now: Now) -> Vec<(String, String)> {
         let roster = &self.seat.roster;
-        let name = |key: &PublicKey| roster.id(key).map_or_else(|| key.to_string(), |id| roster.node(id).name.clone());
-        let lanes =
-            self.pool.passed_over().map(|lane| (lane, "its lane carries bad signatures, or keeps batches from us"));
-        let all = self.bench.benched(self.open.sequence).chain(lanes).chain(self.sources.passed_over(now));
+        let name = |key: &PublicKey| {
+            roster
+                .id(key)
+                .map_or_else(|| key.to_string(), |id| roster.node(id).name.clone())
+        };
+        let lanes = self.pool.passed_over().map(|lane| {
+            (
+                lane,
+                "its lane carries bad signatures, or keeps batches from us",
+            )
+        });
+        let all = self
+            .bench
+            .benched(self.open.sequence)
+            .chain(lanes)
+            .chain(self.sources.passed_over(now));
         all.map(|(key, why)| (name(key), why.into())).collect()
     }
 }

@@ -24,11 +24,17 @@ pub(crate) struct Seat {
 impl Seat {
     pub fn new(roster: Arc<Roster>, key: &PublicKey) -> Seat {
         let (fbas, me) = (roster.fbas(), roster.id(key));
-        let firms: Vec<NodeSet> = (0..roster.map().firms.len()).map(|firm| roster.nodes_of(firm)).collect();
-        let (mut colleagues, mut closure, mut audience) = (NodeSet::EMPTY, NodeSet::EMPTY, NodeSet::EMPTY);
+        let firms: Vec<NodeSet> = (0..roster.map().firms.len())
+            .map(|firm| roster.nodes_of(firm))
+            .collect();
+        let (mut colleagues, mut closure, mut audience) =
+            (NodeSet::EMPTY, NodeSet::EMPTY, NodeSet::EMPTY);
         let mut trusted_by = vec![0; firms.len()];
         // A firm's nodes share a quorum set, so its first node speaks for them all.
-        for (nodes, first) in firms.iter().filter_map(|nodes| Some((*nodes, nodes.iter().next()?))) {
+        for (nodes, first) in firms
+            .iter()
+            .filter_map(|nodes| Some((*nodes, nodes.iter().next()?)))
+        {
             let (trusted, reached) = (fbas.quorum_set(first).members(), fbas.closure(first));
             for (count, firm) in trusted_by.iter_mut().zip(&firms) {
                 *count += u64::from(!(trusted & *firm).is_empty());
@@ -40,7 +46,14 @@ impl Seat {
                 (colleagues, closure, audience) = (nodes, reached, audience | trusted);
             }
         }
-        Seat { roster, me, colleagues, closure, audience, trusted_by }
+        Seat {
+            roster,
+            me,
+            colleagues,
+            closure,
+            audience,
+            trusted_by,
+        }
     }
 
     /// Our number, if we are a validator.
@@ -49,11 +62,16 @@ impl Seat {
     }
 
     pub fn is_quorum(&self, nodes: &NodeSet) -> bool {
-        self.me.is_some_and(|me| self.roster.fbas().has_quorum_for(me, nodes, &NodeSet::EMPTY))
+        self.me.is_some_and(|me| {
+            self.roster
+                .fbas()
+                .has_quorum_for(me, nodes, &NodeSet::EMPTY)
+        })
     }
 
     pub fn is_blocking(&self, nodes: &NodeSet) -> bool {
-        self.me.is_some_and(|me| self.roster.fbas().blocks(me, nodes))
+        self.me
+            .is_some_and(|me| self.roster.fbas().blocks(me, nodes))
     }
 
     /// Whether seals by `sealers` prove a ledger to us. Under a map that we are not in we have no quorum set, and any

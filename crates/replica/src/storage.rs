@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::{Applied, Batch, Genesis, Hash, Header, Ledger, Output, Proposal, Seal, State};
+use trellis_ledger::{
+    Applied, Batch, Genesis, Hash, Header, Ledger, Output, Proposal, Seal, State,
+};
 
 use crate::{Journal, JournalEntry};
 
@@ -15,7 +17,9 @@ pub const LOOSE_BATCH_LEDGERS: u64 = 8;
 /// Any of these stops the replica. Reopening the store repairs what can be repaired.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
-    #[error("the disk is full ({0}); nothing confirmed is lost: make room, then start the node again")]
+    #[error(
+        "the disk is full ({0}); nothing confirmed is lost: make room, then start the node again"
+    )]
     Full(String),
     #[error("{0} is damaged; it is repaired from the log or from peers when the node starts again")]
     Damaged(String),
@@ -38,7 +42,12 @@ pub trait Storage: Send {
 
     /// Appends the next ledger, with those of its batches that were not kept before, and the outputs that it created.
     /// `state` is the state that it leaves, for checkpoints and compaction.
-    fn append_ledger(&mut self, ledger: &Ledger, applied: &Applied, state: &State) -> Result<(), StorageError>;
+    fn append_ledger(
+        &mut self,
+        ledger: &Ledger,
+        applied: &Applied,
+        state: &State,
+    ) -> Result<(), StorageError>;
 
     /// Adds to the seals of a ledger that was appended earlier. A signer's later seal replaces its earlier one.
     fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError>;

@@ -30,10 +30,19 @@ impl Testimony {
     }
 
     pub fn is_signed(&self, network: &Hash) -> bool {
-        self.witness.verifies(&self.signed_digest(network), &self.signature)
+        self.witness
+            .verifies(&self.signed_digest(network), &self.signature)
     }
 
     fn signed_digest(&self, network: &Hash) -> Hash {
-        SIGNED.hash_of(&(network, self.witness, self.asker, self.nonce, self.height, self.starting, &self.heard))
+        SIGNED.hash_of(&(
+            network,
+            self.witness,
+            self.asker,
+            self.nonce,
+            self.height,
+            self.starting,
+            &self.heard,
+        ))
     }
 }

@@ -22,8 +22,18 @@ const TIMING: Timing = Timing {
 };
 
 fn start(fbas: &Arc<Fbas>, node: NodeId, led_rounds: u32) -> Slot {
-    let mut slot =
-        Slot::new(Config { fbas: fbas.clone(), node, voting: true, timing: Timing { led_rounds, ..TIMING } }, 0);
+    let mut slot = Slot::new(
+        Config {
+            fbas: fbas.clone(),
+            node,
+            voting: true,
+            timing: Timing {
+                led_rounds,
+                ..TIMING
+            },
+        },
+        0,
+    );
     slot.set_leaders(fbas.nodes().iter().collect(), 0);
     slot.propose(VALUE);
     slot
@@ -31,13 +41,19 @@ fn start(fbas: &Arc<Fbas>, node: NodeId, led_rounds: u32) -> Slot {
 
 /// All that the network says in a good slot, step by step, each step in a random order.
 fn transcript(fbas: &Arc<Fbas>, led_rounds: u32, rng: &mut ChaCha8Rng) -> Vec<(NodeId, Statement)> {
-    let mut slots: Vec<_> = fbas.nodes().iter().map(|node| (node, start(fbas, node, led_rounds))).collect();
+    let mut slots: Vec<_> = fbas
+        .nodes()
+        .iter()
+        .map(|node| (node, start(fbas, node, led_rounds)))
+        .collect();
     let mut transcript = Vec::new();
     while slots.iter().any(|(_, slot)| slot.externalized().is_none()) {
         slots.shuffle(rng);
         let heard = transcript.len();
         for (node, slot) in &mut slots {
-            transcript[..heard].iter().for_each(|(from, statement)| slot.receive(*from, statement).unwrap());
+            transcript[..heard]
+                .iter()
+                .for_each(|(from, statement)| slot.receive(*from, statement).unwrap());
             slot.advance(0);
             transcript.extend(slot.take_statement().map(|saved| (*node, saved.statement)));
         }
@@ -50,8 +66,10 @@ fn main() {
     let voice = |firm: u16| QuorumSet::flat(2, (3 * firm..3 * firm + 3).map(NodeId));
     // Each firm also names the next, so that every node's statements count.
     let firms = (0..45).flat_map(|own| {
-        let trusted: Vec<_> =
-            (0..45).filter(|firm| *firm < 13 || *firm == own + 1 || rng.random_bool(0.1)).map(voice).collect();
+        let trusted: Vec<_> = (0..45)
+            .filter(|firm| *firm < 13 || *firm == own + 1 || rng.random_bool(0.1))
+            .map(voice)
+            .collect();
         vec![QuorumSet::nested((trusted.len() * 7).div_ceil(10), trusted); 3]
     });
     let fbas = Arc::new(Fbas::new(firms.collect()));
@@ -63,11 +81,19 @@ fn main() {
             for (from, statement) in &transcript {
                 slot.receive(*from, statement).unwrap();
                 slot.advance(0);
-                black_box((slot.take_statement(), slot.wanted(), slot.wants_proposal(), slot.next_deadline()));
+                black_box((
+                    slot.take_statement(),
+                    slot.wanted(),
+                    slot.wants_proposal(),
+                    slot.next_deadline(),
+                ));
             }
             assert!(slot.decided_on_first_ballot());
         }
         let each = started.elapsed() / fbas.node_count() as u32;
-        println!("{led_rounds} led rounds: {} statements, {each:.2?} a slot", transcript.len());
+        println!(
+            "{led_rounds} led rounds: {} statements, {each:.2?} a slot",
+            transcript.len()
+        );
     }
 }

@@ -36,6 +36,8 @@ impl Timing {
     }
 
     fn grown(&self, first_ms: u64, increment_ms: u64, attempt: u32) -> u64 {
-        first_ms.saturating_add(increment_ms.saturating_mul(attempt.saturating_sub(1).into())).min(self.max_ms)
+        first_ms
+            .saturating_add(increment_ms.saturating_mul(attempt.saturating_sub(1).into()))
+            .min(self.max_ms)
     }
 }

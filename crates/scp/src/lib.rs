@@ -26,4 +26,6 @@ pub use balloting::Phase;
 pub use config::{Config, Timing};
 pub use paths::{Path, Paths};
 pub use slot::{Saved, Slot};
-pub use statement::{Ballot, BallotStatement, INFINITY, Insane, MAX_NOMINATED, Nomination, Statement, Value};
+pub use statement::{
+    Ballot, BallotStatement, INFINITY, Insane, MAX_NOMINATED, Nomination, Statement, Value,
+};

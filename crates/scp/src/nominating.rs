@@ -71,15 +71,30 @@ impl Nominating {
 
     /// The next leader's favourite is included, so that its body is here by the time that its round starts.
     pub fn wanted(&self) -> impl Iterator<Item = Value> {
-        let leaders = self.rounds.leaders().iter().copied().chain(self.rounds.next_leader());
-        let favourites = leaders.filter(|_| self.candidates.is_empty()).filter_map(|leader| self.favourite_of(leader));
+        let leaders = self
+            .rounds
+            .leaders()
+            .iter()
+            .copied()
+            .chain(self.rounds.next_leader());
+        let favourites = leaders
+            .filter(|_| self.candidates.is_empty())
+            .filter_map(|leader| self.favourite_of(leader));
         self.awaited.iter().copied().chain(favourites)
     }
 
     /// Those who have already taken our favourite as far as we have.
     pub fn supporters(&self) -> NodeSet {
-        let support = self.own.favourite().map(|value| self.support_for(value)).unwrap_or_default();
-        if self.own.accepted.is_empty() { support.voted } else { support.accepted }
+        let support = self
+            .own
+            .favourite()
+            .map(|value| self.support_for(value))
+            .unwrap_or_default();
+        if self.own.accepted.is_empty() {
+            support.voted
+        } else {
+            support.accepted
+        }
     }
 
     pub fn set_leaders(&mut self, schedule: Vec<NodeId>, start_ms: u64) {
@@ -92,7 +107,10 @@ impl Nominating {
         if nomination == held || !nomination.extends(held) {
             return;
         }
-        let (voted, accepted) = (&nomination.voted[held.voted.len()..], &nomination.accepted[held.accepted.len()..]);
+        let (voted, accepted) = (
+            &nomination.voted[held.voted.len()..],
+            &nomination.accepted[held.accepted.len()..],
+        );
         held.clone_from(nomination);
         self.count(trust, from, voted, accepted);
         self.stale = true;
@@ -137,8 +155,13 @@ impl Nominating {
     }
 
     fn echo_leaders(&mut self, trust: &Trust, validated: &BTreeSet<Value>) {
-        let is_new = |value: &Value| !self.own.voted.contains(value) && !self.own.accepted.contains(value);
-        let mut favourites = self.rounds.leaders().iter().filter_map(|leader| self.favourite_of(*leader));
+        let is_new =
+            |value: &Value| !self.own.voted.contains(value) && !self.own.accepted.contains(value);
+        let mut favourites = self
+            .rounds
+            .leaders()
+            .iter()
+            .filter_map(|leader| self.favourite_of(*leader));
         let next = favourites.find(|value| is_new(value) && validated.contains(value));
         if let Some(value) = next.filter(|_| self.own.voted.len() < MAX_NOMINATED) {
             self.vote(trust, value);
@@ -150,7 +173,9 @@ impl Nominating {
             return;
         }
         let Support { voted, accepted } = self.support_for(value);
-        let Some(grounds) = trust.grounds(&voted, &accepted, &NodeSet::EMPTY) else { return };
+        let Some(grounds) = trust.grounds(&voted, &accepted, &NodeSet::EMPTY) else {
+            return;
+        };
         if !validated.contains(&value) {
             if self.awaited.len() < MAX_NOMINATED {
                 self.awaited.insert(value);
@@ -192,7 +217,11 @@ impl Nominating {
             self.touched.insert(*value);
         }
         for value in accepted {
-            self.support.entry(*value).or_default().accepted.insert(node);
+            self.support
+                .entry(*value)
+                .or_default()
+                .accepted
+                .insert(node);
         }
     }
 

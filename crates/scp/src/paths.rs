@@ -80,7 +80,9 @@ impl Paths {
 
     pub fn iter(&self) -> impl Iterator<Item = Path> + use<> {
         let paths = *self;
-        Path::ALL.into_iter().filter(move |path| paths.contains(*path))
+        Path::ALL
+            .into_iter()
+            .filter(move |path| paths.contains(*path))
     }
 }
 

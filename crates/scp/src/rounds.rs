@@ -18,12 +18,21 @@ pub(crate) struct Rounds {
 
 impl Rounds {
     pub fn new(timing: Timing) -> Rounds {
-        Rounds { timing, schedule: Vec::new(), round: 1, ends_ms: 0, saved_ms: 0, leaders: Vec::new() }
+        Rounds {
+            timing,
+            schedule: Vec::new(),
+            round: 1,
+            ends_ms: 0,
+            saved_ms: 0,
+            leaders: Vec::new(),
+        }
     }
 
     pub fn set_schedule(&mut self, schedule: Vec<NodeId>, start_ms: u64) {
         self.schedule = schedule;
-        self.ends_ms = (1..=self.round).map(|round| self.timing.round_ms(round)).fold(start_ms, u64::saturating_add);
+        self.ends_ms = (1..=self.round)
+            .map(|round| self.timing.round_ms(round))
+            .fold(start_ms, u64::saturating_add);
         self.ends_ms -= self.saved_ms;
         self.admit_leaders();
     }
@@ -57,7 +66,9 @@ impl Rounds {
     /// Rounds end at fixed times from the start, so nodes stay in step however early or late one of them moves on.
     pub fn start_next(&mut self) {
         self.round += 1;
-        self.ends_ms = self.ends_ms.saturating_add(self.timing.round_ms(self.round));
+        self.ends_ms = self
+            .ends_ms
+            .saturating_add(self.timing.round_ms(self.round));
         self.admit_leaders();
     }
 

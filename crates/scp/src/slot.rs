@@ -34,8 +34,19 @@ pub struct Slot {
 
 impl Slot {
     pub fn new(config: Config, now_ms: u64) -> Slot {
-        let statement = Statement { nomination: None, ballot: None };
-        Slot::restore(config, Saved { statement, confirmed_prepared: None, passed_first_ballot: false }, now_ms)
+        let statement = Statement {
+            nomination: None,
+            ballot: None,
+        };
+        Slot::restore(
+            config,
+            Saved {
+                statement,
+                confirmed_prepared: None,
+                passed_first_ballot: false,
+            },
+            now_ms,
+        )
     }
 
     /// The saved statement counts as taken. Leaders, peers' statements and validated values have to be fed in again.
@@ -43,7 +54,11 @@ impl Slot {
         let trust = Trust::new(&config);
         Slot {
             validated: BTreeSet::new(),
-            nominating: Nominating::new(&trust, config.timing, saved.statement.nomination.clone().unwrap_or_default()),
+            nominating: Nominating::new(
+                &trust,
+                config.timing,
+                saved.statement.nomination.clone().unwrap_or_default(),
+            ),
             balloting: Balloting::new(&trust, config.timing, &saved, now_ms),
             last_taken: saved.statement,
             trust,
@@ -85,7 +100,8 @@ impl Slot {
 
     /// Whether we lead, and have no value to back yet.
     pub fn wants_proposal(&self) -> bool {
-        let to_nominate = self.nominating.wants_proposal(&self.trust) && !self.balloting.first_ballot_is_winning();
+        let to_nominate = self.nominating.wants_proposal(&self.trust)
+            && !self.balloting.first_ballot_is_winning();
         self.trust.voting
             && !self.is_over()
             && (to_nominate || self.balloting.wants_proposal(&self.trust, &self.validated))
@@ -103,8 +119,14 @@ impl Slot {
     /// Runs the rules until nothing changes. What has arrived is counted first, and may spare a timer that is due.
     pub fn advance(&mut self, now_ms: u64) {
         self.run_rules(now_ms);
-        if self.next_deadline().is_some_and(|deadline| deadline <= now_ms) {
-            while self.round_deadline().is_some_and(|deadline| deadline <= now_ms) {
+        if self
+            .next_deadline()
+            .is_some_and(|deadline| deadline <= now_ms)
+        {
+            while self
+                .round_deadline()
+                .is_some_and(|deadline| deadline <= now_ms)
+            {
                 self.nominating.start_next_round();
             }
             self.balloting.expire(&self.trust, now_ms);
@@ -116,13 +138,20 @@ impl Slot {
         while !self.is_over() {
             self.nominating.run(&self.trust, &self.validated);
             let (composite, rounds) = (self.nominating.composite(), self.nominating.rounds());
-            composite.into_iter().for_each(|value| self.balloting.set_composite(value));
+            composite
+                .into_iter()
+                .for_each(|value| self.balloting.set_composite(value));
             self.balloting.set_round(rounds.round(), rounds.schedule());
             // A later leader's ballot goes before opening the first.
             if rounds.round() > 1 && rounds.led() > 1 {
                 self.balloting.run(&self.trust, &self.validated, now_ms);
             }
-            if let Some(value) = composite.or(self.nominating.own().favourite().filter(|_| rounds.led() > 0)) {
+            if let Some(value) = composite.or(self
+                .nominating
+                .own()
+                .favourite()
+                .filter(|_| rounds.led() > 0))
+            {
                 self.balloting.open(&self.trust, value);
             }
             self.balloting.run(&self.trust, &self.validated, now_ms);
@@ -142,7 +171,8 @@ impl Slot {
 
     /// Rounds go on while nomination could use another leader, or our ballot may yet need one.
     fn round_deadline(&self) -> Option<u64> {
-        let for_ballots = || self.has_led_round_left() && !self.balloting.is_on_its_way(&self.trust);
+        let for_ballots =
+            || self.has_led_round_left() && !self.balloting.is_on_its_way(&self.trust);
         let goes_on = !self.is_over() && (self.nominating.composite().is_none() || for_ballots());
         self.nominating.rounds().deadline().filter(|_| goes_on)
     }
@@ -157,11 +187,15 @@ impl Slot {
     pub fn take_statement(&mut self) -> Option<Saved> {
         let nomination = Some(self.nominating.own()).filter(|own| own.favourite().is_some());
         let ballot = self.balloting.own();
-        let nominated = nomination != self.last_taken.nomination.as_ref() && !self.balloting.first_ballot_is_winning();
+        let nominated = nomination != self.last_taken.nomination.as_ref()
+            && !self.balloting.first_ballot_is_winning();
         if !self.trust.voting || (ballot == self.last_taken.ballot && !nominated) {
             return None;
         }
-        self.last_taken = Statement { nomination: nomination.cloned(), ballot };
+        self.last_taken = Statement {
+            nomination: nomination.cloned(),
+            ballot,
+        };
         Some(Saved {
             statement: self.last_taken.clone(),
             confirmed_prepared: self.balloting.confirmed_prepared(),
@@ -170,17 +204,28 @@ impl Slot {
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
-        self.round_deadline().into_iter().chain(self.balloting.deadline()).min()
+        self.round_deadline()
+            .into_iter()
+            .chain(self.balloting.deadline())
+            .min()
     }
 
     /// The values whose bodies we lack and could use, most pressing first. A liar that leads adds two at most.
     pub fn wanted(&self) -> Vec<Value> {
         let ballots = self.balloting.ballot().into_iter();
-        let prepared = self.balloting.confirmed_prepared().filter(|_| self.phase() == Phase::Prepare);
+        let prepared = self
+            .balloting
+            .confirmed_prepared()
+            .filter(|_| self.phase() == Phase::Prepare);
         let offered = self.balloting.offered(&self.trust);
         let nominated = self.nominating.wanted().filter(|_| !self.is_over());
         let mut wanted = Vec::new();
-        for value in ballots.chain(prepared).map(|ballot| ballot.value).chain(offered).chain(nominated) {
+        for value in ballots
+            .chain(prepared)
+            .map(|ballot| ballot.value)
+            .chain(offered)
+            .chain(nominated)
+        {
             if !self.validated.contains(&value) && !wanted.contains(&value) {
                 wanted.push(value);
             }
@@ -202,7 +247,10 @@ impl Slot {
 
     /// The current ballot's counter: 0 before the first, and the lowest that was committed once the slot is over.
     pub fn counter(&self) -> u32 {
-        self.balloting.own().and_then(|own| own.ballots().next()).map_or(0, |ballot| ballot.counter)
+        self.balloting
+            .own()
+            .and_then(|own| own.ballots().next())
+            .map_or(0, |ballot| ballot.counter)
     }
 
     /// Whether we externalized without our own counter passing 1. Joining others at infinity does not count.
@@ -219,7 +267,10 @@ impl Slot {
         if self.is_over() {
             return NodeSet::EMPTY;
         }
-        let supporters = self.balloting.supporters().unwrap_or_else(|| self.nominating.supporters());
+        let supporters = self
+            .balloting
+            .supporters()
+            .unwrap_or_else(|| self.nominating.supporters());
         self.trust.counted.without(self.trust.node) - supporters
     }
 

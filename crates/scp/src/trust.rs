@@ -25,8 +25,17 @@ pub(crate) struct Trust {
 impl Trust {
     pub fn new(config: &Config) -> Trust {
         let closure = config.fbas.closure(config.node);
-        let counted = if config.voting { closure } else { closure.without(config.node) };
-        Trust { fbas: config.fbas.clone(), node: config.node, voting: config.voting, counted }
+        let counted = if config.voting {
+            closure
+        } else {
+            closure.without(config.node)
+        };
+        Trust {
+            fbas: config.fbas.clone(),
+            node: config.node,
+            voting: config.voting,
+            counted,
+        }
     }
 
     pub fn knows(&self, node: NodeId) -> bool {
@@ -43,7 +52,12 @@ impl Trust {
     }
 
     /// `voted` includes those who have accepted.
-    pub fn grounds(&self, voted: &NodeSet, accepted: &NodeSet, settled: &NodeSet) -> Option<Grounds> {
+    pub fn grounds(
+        &self,
+        voted: &NodeSet,
+        accepted: &NodeSet,
+        settled: &NodeSet,
+    ) -> Option<Grounds> {
         if self.is_quorum(voted, settled) {
             Some(Grounds::Quorum)
         } else {

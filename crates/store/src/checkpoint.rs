@@ -43,8 +43,14 @@ impl Checkpoint {
     pub fn load(files: &Files, network: &Hash) -> Result<Option<Checkpoint>, StorageError> {
         for name in names(files)?.into_iter().rev() {
             match files.load::<Checkpoint>(name)? {
-                Some(checkpoint) if checkpoint.state.network() == *network => return Ok(Some(checkpoint)),
-                Some(_) => return Err(StorageError::Failed(format!("{name} belongs to another network"))),
+                Some(checkpoint) if checkpoint.state.network() == *network => {
+                    return Ok(Some(checkpoint));
+                }
+                Some(_) => {
+                    return Err(StorageError::Failed(format!(
+                        "{name} belongs to another network"
+                    )));
+                }
                 None => files.remove(name)?,
             }
         }
@@ -58,10 +64,18 @@ impl Checkpoint {
         library.index.sync()?;
         files.sync_names()?;
         files.save(Name::Checkpoint(self.state.tip().sequence), self)?;
-        names(files)?.into_iter().rev().skip(KEPT).try_for_each(|old| files.remove(old))
+        names(files)?
+            .into_iter()
+            .rev()
+            .skip(KEPT)
+            .try_for_each(|old| files.remove(old))
     }
 }
 
 fn names(files: &Files) -> Result<Vec<Name>, StorageError> {
-    Ok(files.list()?.into_iter().filter(|name| matches!(name, Name::Checkpoint(_))).collect())
+    Ok(files
+        .list()?
+        .into_iter()
+        .filter(|name| matches!(name, Name::Checkpoint(_)))
+        .collect())
 }

@@ -55,7 +55,11 @@ impl Queue {
     pub fn add(&self, chore: Chore) {
         let mut board = self.board.lock();
         board.checkpointing |= matches!(chore, Chore::Checkpoint { .. });
-        match board.waiting.iter_mut().find(|waiting| discriminant(*waiting) == discriminant(&chore)) {
+        match board
+            .waiting
+            .iter_mut()
+            .find(|waiting| discriminant(*waiting) == discriminant(&chore))
+        {
             Some(waiting) => *waiting = chore,
             None => board.waiting.push_back(chore),
         }
@@ -101,14 +105,19 @@ pub struct Chores {
 
 impl Chores {
     pub(crate) fn new(library: Arc<Library>) -> Chores {
-        Chores { scrub: Mutex::new(Scrub::new(&library)), library }
+        Chores {
+            scrub: Mutex::new(Scrub::new(&library)),
+            library,
+        }
     }
 
     /// Runs chores as they come, until the store is dropped.
     pub fn run(&self) {
         let queue = &self.library.queue;
         while !queue.is_closed() {
-            queue.changed.wait_while(&mut queue.board.lock(), |board| board.waiting.is_empty() && !board.closed);
+            queue.changed.wait_while(&mut queue.board.lock(), |board| {
+                board.waiting.is_empty() && !board.closed
+            });
             self.run_one();
         }
     }
@@ -116,7 +125,9 @@ impl Chores {
     /// Runs the next chore, and returns whether there was one. If it fails, so does the store's next sync.
     pub fn run_one(&self) -> bool {
         let queue = &self.library.queue;
-        let Some(chore) = queue.board.lock().waiting.pop_front() else { return false };
+        let Some(chore) = queue.board.lock().waiting.pop_front() else {
+            return false;
+        };
         match self.carry_out(chore) {
             Ok(()) => {}
             Err(error @ StorageError::Unreachable(_)) => tracing::warn!("{error}"),
@@ -128,13 +139,20 @@ impl Chores {
     fn carry_out(&self, chore: Chore) -> Result<(), StorageError> {
         let library = &*self.library;
         match chore {
-            Chore::Checkpoint { checkpoint, outputs } => {
+            Chore::Checkpoint {
+                checkpoint,
+                outputs,
+            } => {
                 checkpoint.save(library, &outputs)?;
                 library.queue.board.lock().checkpointing = false;
                 if library.options.archiving.is_some() {
-                    library.queue.add(Chore::Archive(checkpoint.tail.segment.into()));
+                    library
+                        .queue
+                        .add(Chore::Archive(checkpoint.tail.segment.into()));
                 }
-                library.queue.add(Chore::Compact(Box::new(checkpoint.state)));
+                library
+                    .queue
+                    .add(Chore::Compact(Box::new(checkpoint.state)));
                 library.queue.add(Chore::Scrub);
             }
             Chore::Compact(state) => outputs::compact(library, &state)?,
@@ -155,9 +173,18 @@ impl Chores {
 
 fn reindex(library: &Library) -> Result<(), StorageError> {
     let synced = library.queue.board.lock().synced;
-    log::scan(&library.reader, &library.options.salt, Position::default(), |place, found| {
-        if place.start < synced { library.index.note(place, &found) } else { Ok(()) }
-    })?;
+    log::scan(
+        &library.reader,
+        &library.options.salt,
+        Position::default(),
+        |place, found| {
+            if place.start < synced {
+                library.index.note(place, &found)
+            } else {
+                Ok(())
+            }
+        },
+    )?;
     let damaged = library.damage.lock().ledgers.clone();
     for sequence in damaged {
         if sequence <= library.tip() && library.find_ledger(sequence)?.is_some() {

@@ -23,7 +23,10 @@ pub struct GenesisWriter {
 
 impl GenesisWriter {
     pub fn new(disk: Arc<dyn Disk>) -> GenesisWriter {
-        GenesisWriter { files: Files(disk), drafts: Mutex::default() }
+        GenesisWriter {
+            files: Files(disk),
+            drafts: Mutex::default(),
+        }
     }
 
     /// `outputs` are laid end to end. Returns the entry for `Genesis::chunks[index]`.
@@ -31,7 +34,9 @@ impl GenesisWriter {
         let (file, offset) = chunk_place(index);
         let draft = match self.drafts.lock().entry(file) {
             Entry::Occupied(entry) => entry.get().clone(),
-            Entry::Vacant(entry) => entry.insert(self.files.draft(Name::GenesisOutputs(file))?).clone(),
+            Entry::Vacant(entry) => entry
+                .insert(self.files.draft(Name::GenesisOutputs(file))?)
+                .clone(),
         };
         let mut records = Vec::new();
         record::encode(index * GENESIS_CHUNK_OUTPUTS, outputs, &mut records);
@@ -41,14 +46,21 @@ impl GenesisWriter {
 
     /// Makes it all durable. Write every chunk first, or none: a node fetches the first outputs if it has none.
     pub fn finish(self, genesis: &Genesis) -> Result<(), StorageError> {
-        self.drafts.into_inner().values().try_for_each(|draft| self.files.publish(draft))?;
+        self.drafts
+            .into_inner()
+            .values()
+            .try_for_each(|draft| self.files.publish(draft))?;
         self.files.sync_names()?;
         self.files.save(Name::Genesis, genesis)
     }
 }
 
 /// Writes a genesis with the first outputs that [`Genesis::fund`] returned, or with none for a node that joins.
-pub fn write_genesis(disk: Arc<dyn Disk>, genesis: &Genesis, outputs: &[u8]) -> Result<(), StorageError> {
+pub fn write_genesis(
+    disk: Arc<dyn Disk>,
+    genesis: &Genesis,
+    outputs: &[u8],
+) -> Result<(), StorageError> {
     let writer = GenesisWriter::new(disk);
     for (index, chunk) in (0..).zip(outputs.chunks(GENESIS_CHUNK_OUTPUTS as usize * OUTPUT_BYTES)) {
         writer.write_chunk(index, chunk)?;
@@ -63,7 +75,9 @@ pub fn read_genesis(disk: Arc<dyn Disk>) -> Result<Option<Genesis>, StorageError
 
 /// Gives the store in `to` the genesis that was written to `from`, by hard link where the file system allows.
 pub fn link_genesis(from: &Path, to: &Path) -> io::Result<()> {
-    share(from, to, |name| matches!(name, Name::Genesis | Name::GenesisOutputs(_)).then_some(Sharing::Link))
+    share(from, to, |name| {
+        matches!(name, Name::Genesis | Name::GenesisOutputs(_)).then_some(Sharing::Link)
+    })
 }
 
 /// Gives the store in `to` all that the closed store in `from` holds, but for its votes. Files that will never change
@@ -90,7 +104,9 @@ fn share(from: &Path, to: &Path, how: impl Fn(Name) -> Option<Sharing>) -> io::R
     let target = Folder::new(to)?;
     for entry in fs::read_dir(from)? {
         let name = entry?.file_name();
-        let Some(sharing) = name.to_str().and_then(Name::parse).and_then(&how) else { continue };
+        let Some(sharing) = name.to_str().and_then(Name::parse).and_then(&how) else {
+            continue;
+        };
         let (from, to) = (from.join(&name), to.join(&name));
         // Copying over an earlier link would empty the original.
         target.remove(&name.to_string_lossy())?;

@@ -34,9 +34,15 @@ pub(crate) struct Library {
 
 impl Library {
     pub fn open(files: Files, options: Options, genesis: Genesis) -> Result<Library, StorageError> {
-        let archive = options.archiving.as_ref().map(|archiving| archiving.archive.clone());
+        let archive = options
+            .archiving
+            .as_ref()
+            .map(|archiving| archiving.archive.clone());
         Ok(Library {
-            reader: Reader { files: files.clone(), archive },
+            reader: Reader {
+                files: files.clone(),
+                archive,
+            },
             index: Index::open(&files)?,
             first_header: State::at_genesis(&genesis).tip().clone(),
             output_count: AtomicU64::new(genesis.output_count),
@@ -69,11 +75,18 @@ impl Library {
 
     /// The ledger, if the log holds all of it, whether or not it should.
     pub fn find_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
-        self.index.ledgers.get(sequence)?.map_or(Ok(None), |entry| self.reader.ledger(&entry))
+        self.index
+            .ledgers
+            .get(sequence)?
+            .map_or(Ok(None), |entry| self.reader.ledger(&entry))
     }
 
     fn last_seals(&self, sequence: u64) -> Result<Option<Place>, StorageError> {
-        if sequence > self.tip() { Ok(None) } else { self.index.seals.get(sequence) }
+        if sequence > self.tip() {
+            Ok(None)
+        } else {
+            self.index.seals.get(sequence)
+        }
     }
 
     fn entry(&self, sequence: u64) -> Result<Option<LedgerEntry>, StorageError> {
@@ -98,7 +111,12 @@ impl History for Library {
             return Ok(None);
         }
         // A file that is still being fetched is no damage.
-        let Some(file) = self.files.open(Name::GenesisOutputs(outputs::chunk_place(index).0))? else { return Ok(None) };
+        let Some(file) = self
+            .files
+            .open(Name::GenesisOutputs(outputs::chunk_place(index).0))?
+        else {
+            return Ok(None);
+        };
         let chunk = outputs::read_chunk(&file, &self.genesis, index)?;
         if chunk.is_none() {
             self.damage.lock().note_chunk(index);
@@ -122,7 +140,9 @@ impl History for Library {
     }
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
-        let Some(entry) = self.entry(sequence)? else { return Ok(None) };
+        let Some(entry) = self.entry(sequence)? else {
+            return Ok(None);
+        };
         let ledger = self.reader.ledger(&entry)?;
         if ledger.is_none() && self.damage.lock().note_ledger(sequence) {
             self.queue.add(Chore::Survey(sequence));
@@ -132,15 +152,21 @@ impl History for Library {
 
     fn stranded_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
         let stranded = sequence > self.tip() && sequence <= self.last_found.load(Ordering::Acquire);
-        if stranded { self.find_ledger(sequence) } else { Ok(None) }
+        if stranded {
+            self.find_ledger(sequence)
+        } else {
+            Ok(None)
+        }
     }
 
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
-        self.reader.seals(sequence, self.last_seals(sequence)?, |_| Ok(true))
+        self.reader
+            .seals(sequence, self.last_seals(sequence)?, |_| Ok(true))
     }
 
     fn seals_at_hand(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
         let is_at_hand = |segment: u32| Ok(self.files.open(Name::Log(segment.into()))?.is_some());
-        self.reader.seals(sequence, self.last_seals(sequence)?, is_at_hand)
+        self.reader
+            .seals(sequence, self.last_seals(sequence)?, is_at_hand)
     }
 }

@@ -50,11 +50,29 @@ impl Name {
 
     pub fn parse(text: &str) -> Option<Name> {
         use Name::*;
-        let Some((stem, Ok(number))) = text.rsplit_once('-').map(|(stem, number)| (stem, number.parse())) else {
-            return [Genesis, LedgerIndex, SealIndex].into_iter().find(|name| name.parts().0 == text);
+        let Some((stem, Ok(number))) = text
+            .rsplit_once('-')
+            .map(|(stem, number)| (stem, number.parse()))
+        else {
+            return [Genesis, LedgerIndex, SealIndex]
+                .into_iter()
+                .find(|name| name.parts().0 == text);
         };
-        let numbered = [GenesisOutputs, Log, Archived, Checkpoint, Outputs, Packed, Votes, WantedChunk, WantedLedger];
-        numbered.into_iter().map(|name| name(number)).find(|name| name.parts().0 == stem)
+        let numbered = [
+            GenesisOutputs,
+            Log,
+            Archived,
+            Checkpoint,
+            Outputs,
+            Packed,
+            Votes,
+            WantedChunk,
+            WantedLedger,
+        ];
+        numbered
+            .into_iter()
+            .map(|name| name(number))
+            .find(|name| name.parts().0 == stem)
     }
 
     /// What the file is called until it is whole.

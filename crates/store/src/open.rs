@@ -26,13 +26,19 @@ pub struct Opened {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
-    #[error("the data folder holds no readable genesis; a node that knows the network's hash fetches it from peers")]
+    #[error(
+        "the data folder holds no readable genesis; a node that knows the network's hash fetches it from peers"
+    )]
     NoGenesis,
-    #[error("the data folder has been used before, so it cannot be given a first vote journal; just start the node")]
+    #[error(
+        "the data folder has been used before, so it cannot be given a first vote journal; just start the node"
+    )]
     AlreadyUsed,
     #[error(transparent)]
     Storage(#[from] StorageError),
-    #[error("{0}, though its own log holds it; audit the data folder, and start again from an empty one")]
+    #[error(
+        "{0}, though its own log holds it; audit the data folder, and start again from an empty one"
+    )]
     Diverged(#[from] Diverged),
 }
 
@@ -52,12 +58,25 @@ impl Store {
         let files = Files(disk);
         files.remove_drafts()?;
         let library = Arc::new(open_library(files.clone(), options)?);
-        let Checkpoint { tail: from, mut state } = Checkpoint::load(&files, &library.genesis.hash())?
-            .unwrap_or_else(|| Checkpoint { tail: Position::default(), state: State::at_genesis(&library.genesis) });
+        let Checkpoint {
+            tail: from,
+            mut state,
+        } = Checkpoint::load(&files, &library.genesis.hash())?.unwrap_or_else(|| Checkpoint {
+            tail: Position::default(),
+            state: State::at_genesis(&library.genesis),
+        });
         let checkpointed = state.tip().sequence;
-        let next_segment = sync_tail(&files, from)?.max(library.index.last_segment_after(checkpointed)?) + 1;
+        let next_segment =
+            sync_tail(&files, from)?.max(library.index.last_segment_after(checkpointed)?) + 1;
         let index_is_short = library.index.ledgers.extent()? <= checkpointed;
-        let tail = Tail::scan(&library, if index_is_short { Position::default() } else { from })?;
+        let tail = Tail::scan(
+            &library,
+            if index_is_short {
+                Position::default()
+            } else {
+                from
+            },
+        )?;
         let mut created = Created::new(&library);
         replay(&library, &mut state, &mut created)?;
 
@@ -84,8 +103,20 @@ impl Store {
         };
         let mut proposals = tail.proposals;
         proposals.retain(|proposal| proposal.value.sequence == state.tip().sequence + 1);
-        let journal = store.journal.as_ref().map(|journal| journal.journal().clone());
-        Ok(Opened { store, recovered: Recovered { state, batches, proposals, journal }, chores: Chores::new(library) })
+        let journal = store
+            .journal
+            .as_ref()
+            .map(|journal| journal.journal().clone());
+        Ok(Opened {
+            store,
+            recovered: Recovered {
+                state,
+                batches,
+                proposals,
+                journal,
+            },
+            chores: Chores::new(library),
+        })
     }
 }
 
@@ -99,8 +130,14 @@ pub fn read_history(disk: Arc<dyn Disk>, options: Options) -> Result<Arc<dyn His
 }
 
 fn open_library(files: Files, options: Options) -> Result<Library, OpenError> {
-    let genesis = files.load::<Genesis>(Name::Genesis)?.filter(|genesis| genesis.check().is_ok());
-    Ok(Library::open(files, options, genesis.ok_or(OpenError::NoGenesis)?)?)
+    let genesis = files
+        .load::<Genesis>(Name::Genesis)?
+        .filter(|genesis| genesis.check().is_ok());
+    Ok(Library::open(
+        files,
+        options,
+        genesis.ok_or(OpenError::NoGenesis)?,
+    )?)
 }
 
 /// Returns the number of the last segment.
@@ -124,9 +161,15 @@ fn replay(library: &Library, state: &mut State, created: &mut Created) -> Result
         let first_output = state.tip().output_count;
         created.write(first_output, &state.replay(&ledger)?.created)?;
     }
-    let (tip, last_found) = (state.tip().sequence, library.index.ledgers.extent()?.saturating_sub(1));
+    let (tip, last_found) = (
+        state.tip().sequence,
+        library.index.ledgers.extent()?.saturating_sub(1),
+    );
     if last_found > tip {
-        tracing::warn!("ledger {} is torn or damaged in the log; fetching it from peers", tip + 1);
+        tracing::warn!(
+            "ledger {} is torn or damaged in the log; fetching it from peers",
+            tip + 1
+        );
     }
     library.set_output_count(state.tip().output_count);
     library.set_tip(tip);
@@ -142,7 +185,8 @@ fn wanted(library: &Library) -> Result<BTreeSet<Name>, StorageError> {
             Name::WantedChunk(index) if index < library.genesis.chunks.len() as u64 => {
                 library.damage.lock().note_chunk(index);
             }
-            Name::WantedLedger(sequence) if sequence <= library.tip() && library.ledger(sequence)?.is_none() => {}
+            Name::WantedLedger(sequence)
+                if sequence <= library.tip() && library.ledger(sequence)?.is_none() => {}
             Name::WantedChunk(_) | Name::WantedLedger(_) => {
                 library.files.remove(name)?;
                 continue;
@@ -169,11 +213,16 @@ impl Tail {
     /// Brings the index up to date on the way.
     fn scan(library: &Library, from: Position) -> Result<Tail, StorageError> {
         let mut tail = Tail::default();
-        log::scan(&library.reader, &library.options.salt, from, |place, found| {
-            library.index.note(place, &found)?;
-            tail.take(place, found);
-            Ok(())
-        })?;
+        log::scan(
+            &library.reader,
+            &library.options.salt,
+            from,
+            |place, found| {
+                library.index.note(place, &found)?;
+                tail.take(place, found);
+                Ok(())
+            },
+        )?;
         Ok(tail)
     }
 
@@ -181,16 +230,21 @@ impl Tail {
         self.bytes += u64::from(place.length);
         match found {
             Found::Batch { kept_at } => drop(self.batches.insert(place, (kept_at, None))),
-            Found::Proposal(proposal) if !self.proposals.contains(&proposal) => self.proposals.push(*proposal),
+            Found::Proposal(proposal) if !self.proposals.contains(&proposal) => {
+                self.proposals.push(*proposal)
+            }
             Found::Ledger(record) => {
                 let sequence = record.header.sequence;
                 for place in &record.batches {
-                    self.batches.entry(*place).and_modify(|(_, taken_by)| *taken_by = Some(sequence));
+                    self.batches
+                        .entry(*place)
+                        .and_modify(|(_, taken_by)| *taken_by = Some(sequence));
                 }
                 // The last few ledgers may turn out to be torn, and then their batches and proposals count again.
                 let long_ago = sequence.saturating_sub(4 * LOOSE_BATCH_LEDGERS);
                 self.batches.retain(|_, (kept_at, _)| *kept_at >= long_ago);
-                self.proposals.retain(|proposal| proposal.value.sequence >= long_ago);
+                self.proposals
+                    .retain(|proposal| proposal.value.sequence >= long_ago);
             }
             Found::Proposal(_) | Found::Seals { .. } => {}
         }
@@ -199,7 +253,10 @@ impl Tail {
     fn loose_batches(&self, library: &Library, tip: u64) -> Result<LooseBatches, StorageError> {
         let (mut places, mut batches) = (BTreeMap::new(), Vec::new());
         for (&place, &(kept_at, taken_by)) in self.batches.iter().rev() {
-            let loose = Loose { place, kept_at: kept_at.min(tip) };
+            let loose = Loose {
+                place,
+                kept_at: kept_at.min(tip),
+            };
             if loose.outlasts(tip)
                 && taken_by.is_none_or(|sequence| sequence > tip)
                 && let Some(batch) = library.reader.batch(place)?

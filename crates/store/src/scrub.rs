@@ -19,8 +19,12 @@ pub(crate) struct Scrub {
 impl Scrub {
     pub fn new(library: &Library) -> Scrub {
         let draw = START.hash_of(&(library.options.salt, library.tip())).0;
-        let [ledger, chunk] = [0, 1].map(|word| u64::from(u32::from_le_bytes(draw.as_chunks().0[word])));
-        Scrub { ledger: ledger % (library.tip() + 1), chunk }
+        let [ledger, chunk] =
+            [0, 1].map(|word| u64::from(u32::from_le_bytes(draw.as_chunks().0[word])));
+        Scrub {
+            ledger: ledger % (library.tip() + 1),
+            chunk,
+        }
     }
 
     /// Reading is all that it takes: the library notes what it finds damaged. The archive looks after itself.
@@ -32,10 +36,18 @@ impl Scrub {
         let (mut bytes, tip) = (0, library.tip());
         for _ in 0..library.options.checkpoint_ledgers.min(tip) {
             // Backward, because history grows faster than this reads, and a pass toward the tip would never end.
-            self.ledger = if self.ledger > 1 { self.ledger - 1 } else { tip };
+            self.ledger = if self.ledger > 1 {
+                self.ledger - 1
+            } else {
+                tip
+            };
             if !is_archived(library, self.ledger)? {
                 let ledger = library.ledger(self.ledger)?;
-                bytes += ledger.iter().flat_map(|ledger| &ledger.batches).map(Batch::size).sum::<usize>() as u64;
+                bytes += ledger
+                    .iter()
+                    .flat_map(|ledger| &ledger.batches)
+                    .map(Batch::size)
+                    .sum::<usize>() as u64;
             }
             if bytes >= library.options.checkpoint_bytes / SHARE {
                 break;
@@ -46,15 +58,22 @@ impl Scrub {
 }
 
 fn is_archived(library: &Library, sequence: u64) -> Result<bool, StorageError> {
-    let Some(entry) = library.index.ledgers.get(sequence)? else { return Ok(false) };
-    Ok(library.files.open(Name::Archived(entry.place.start.segment.into()))?.is_some())
+    let Some(entry) = library.index.ledgers.get(sequence)? else {
+        return Ok(false);
+    };
+    Ok(library
+        .files
+        .open(Name::Archived(entry.place.start.segment.into()))?
+        .is_some())
 }
 
 /// Damage comes in runs, as when a segment is lost. This notes the whole run that a damaged ledger is in.
 pub(crate) fn survey(library: &Library, damaged: u64) -> Result<(), StorageError> {
     let note_run = |sequences: &mut dyn Iterator<Item = u64>| {
         for sequence in sequences {
-            if library.find_ledger(sequence)?.is_some() || !library.damage.lock().note_ledger(sequence) {
+            if library.find_ledger(sequence)?.is_some()
+                || !library.damage.lock().note_ledger(sequence)
+            {
                 break;
             }
         }

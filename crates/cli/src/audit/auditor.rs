@@ -5,8 +5,8 @@ use std::{io, thread};
 
 use serde::Serialize;
 use trellis_ledger::{
-    Batch, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError, Hash, InvalidProposal, Ledger, LedgerMismatch,
-    OUTPUT_BYTES, Output, PaymentView, PublicKey, Seal, State, check_payments,
+    Batch, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError, Hash, InvalidProposal, Ledger,
+    LedgerMismatch, OUTPUT_BYTES, Output, PaymentView, PublicKey, Seal, State, check_payments,
 };
 
 use super::outputs::Outputs;
@@ -24,17 +24,28 @@ pub enum Flaw {
     Genesis(#[from] GenesisError),
     #[error("chunk {0} of the first outputs is missing, or differs from its hash in the genesis")]
     Chunk(u64),
-    #[error("after ledger {sequence}, the unspent outputs of {asset} add up to {unspent}, but its supply is {supply}")]
-    Supply { sequence: u64, asset: String, unspent: i128, supply: u64 },
+    #[error(
+        "after ledger {sequence}, the unspent outputs of {asset} add up to {unspent}, but its supply is {supply}"
+    )]
+    Supply {
+        sequence: u64,
+        asset: String,
+        unspent: i128,
+        supply: u64,
+    },
     #[error("ledger {0}: {1}")]
     Ledger(u64, LedgerFlaw),
-    #[error("no quorum's seals vouch for ledger {0} or any after it; let the node catch up, or audit another")]
+    #[error(
+        "no quorum's seals vouch for ledger {0} or any after it; let the node catch up, or audit another"
+    )]
     Unsealed(u64),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LedgerFlaw {
-    #[error("it is damaged or missing; a running node fetches it from its peers as soon as it is asked for it")]
+    #[error(
+        "it is damaged or missing; a running node fetches it from its peers as soon as it is asked for it"
+    )]
     Unreadable,
     #[error(transparent)]
     Body(#[from] LedgerMismatch),
@@ -74,7 +85,10 @@ impl From<anyhow::Error> for Stop {
 
 impl From<io::Error> for Stop {
     fn from(error: io::Error) -> Stop {
-        Stop::Failed(anyhow::Error::new(error).context("the scratch file failed; name a roomier folder with --scratch"))
+        Stop::Failed(
+            anyhow::Error::new(error)
+                .context("the scratch file failed; name a roomier folder with --scratch"),
+        )
     }
 }
 
@@ -110,13 +124,27 @@ impl<'a> Auditor<'a> {
     ) -> Result<Auditor<'a>, Stop> {
         genesis.check().map_err(Flaw::from)?;
         let state = State::at_genesis(genesis);
-        let mut auditor = Auditor { genesis, state, outputs, unspent: BTreeMap::new(), tally };
+        let mut auditor = Auditor {
+            genesis,
+            state,
+            outputs,
+            unspent: BTreeMap::new(),
+            tally,
+        };
         for (index, hash) in (0..).zip(&genesis.chunks) {
-            let count = GENESIS_CHUNK_OUTPUTS.min(genesis.output_count - index * GENESIS_CHUNK_OUTPUTS) as usize;
-            let is_sound = |bytes: &Vec<u8>| bytes.len() == count * OUTPUT_BYTES && Genesis::chunk_hash(bytes) == *hash;
+            let count = GENESIS_CHUNK_OUTPUTS
+                .min(genesis.output_count - index * GENESIS_CHUNK_OUTPUTS)
+                as usize;
+            let is_sound = |bytes: &Vec<u8>| {
+                bytes.len() == count * OUTPUT_BYTES && Genesis::chunk_hash(bytes) == *hash
+            };
             auditor.create(&chunk(index)?.filter(is_sound).ok_or(Flaw::Chunk(index))?)?;
         }
-        if let Some(asset) = auditor.unspent.keys().find(|asset| usize::from(**asset) >= genesis.assets.len()) {
+        if let Some(asset) = auditor
+            .unspent
+            .keys()
+            .find(|asset| usize::from(**asset) >= genesis.assets.len())
+        {
             return Err(Flaw::Genesis(GenesisError::Output(*asset)).into());
         }
         auditor.check_supplies()?;
@@ -131,7 +159,11 @@ impl<'a> Auditor<'a> {
         self.check_proposal(&ledger).map_err(flawed)?;
         let checked = check_signatures(&self.state.network(), &ledger);
         let (proposal, batches) = (ledger.proposal.clone(), ledger.batches.clone());
-        let (closed, applied) = self.state.close(self.genesis, proposal, batches, &checked, |n| self.outputs.get(n))?;
+        let (closed, applied) =
+            self.state
+                .close(self.genesis, proposal, batches, &checked, |n| {
+                    self.outputs.get(n)
+                })?;
         compare(&ledger, &closed, &checked).map_err(flawed)?;
         for input in ledger.applied().flat_map(|(payment, _)| payment.inputs()) {
             let spent = self.outputs.get(input)?;
@@ -141,7 +173,10 @@ impl<'a> Auditor<'a> {
         self.check_supplies()?;
 
         let sealers = roster.sealers(&self.state.network(), &ledger.header, &seals);
-        let signers: BTreeSet<_> = seals.iter().filter_map(|seal| roster.validator(&seal.signer)).collect();
+        let signers: BTreeSet<_> = seals
+            .iter()
+            .filter_map(|seal| roster.validator(&seal.signer))
+            .collect();
         if roster.holds_a_quorum(&sealers) {
             self.tally.sealed_through = sequence;
         }
@@ -152,7 +187,11 @@ impl<'a> Auditor<'a> {
     }
 
     pub fn finish(self) -> Result<(), Stop> {
-        let Tally { ledgers, sealed_through, .. } = *self.tally;
+        let Tally {
+            ledgers,
+            sealed_through,
+            ..
+        } = *self.tally;
         if ledgers - sealed_through > UNSEALED_LEDGERS {
             Err(Flaw::Unsealed(sealed_through + 1).into())
         } else {
@@ -167,8 +206,13 @@ impl<'a> Auditor<'a> {
         if !ledger.proposal.value.is_signed() {
             return Err(LedgerFlaw::ValueSignature);
         }
-        let unsigned = ledger.batches.iter().find(|batch| !batch.is_signed_by_its_author(&self.state.network()));
-        unsigned.map_or(Ok(()), |batch| Err(LedgerFlaw::BatchSignature(batch.lane(), batch.number())))
+        let unsigned = ledger
+            .batches
+            .iter()
+            .find(|batch| !batch.is_signed_by_its_author(&self.state.network()));
+        unsigned.map_or(Ok(()), |batch| {
+            Err(LedgerFlaw::BatchSignature(batch.lane(), batch.number()))
+        })
     }
 
     fn create(&mut self, outputs: &[u8]) -> io::Result<()> {
@@ -181,36 +225,64 @@ impl<'a> Auditor<'a> {
     /// The last check of a ledger, so the tally moves on to it.
     fn check_supplies(&mut self) -> Result<(), Flaw> {
         let tip = self.state.tip();
-        let assets = || self.genesis.assets.iter().map(|asset| asset.code.clone()).zip(self.state.supplies().to_vec());
+        let assets = || {
+            self.genesis
+                .assets
+                .iter()
+                .map(|asset| asset.code.clone())
+                .zip(self.state.supplies().to_vec())
+        };
         for (id, (asset, supply)) in (0..=u16::MAX).zip(assets()) {
             let unspent = self.unspent.get(&id).copied().unwrap_or(0);
             if unspent != i128::from(supply) {
-                return Err(Flaw::Supply { sequence: tip.sequence, asset, unspent, supply });
+                return Err(Flaw::Supply {
+                    sequence: tip.sequence,
+                    asset,
+                    unspent,
+                    supply,
+                });
             }
         }
-        (self.tally.ledgers, self.tally.header, self.tally.supplies) = (tip.sequence, tip.hash(), assets().collect());
+        (self.tally.ledgers, self.tally.header, self.tally.supplies) =
+            (tip.sequence, tip.hash(), assets().collect());
         Ok(())
     }
 }
 
 fn check_signatures(network: &Hash, ledger: &Ledger) -> Vec<Checked> {
     let payments: Vec<PaymentView> = ledger.batches.iter().flat_map(Batch::payments).collect();
-    let share = payments.len().div_ceil(thread::available_parallelism().map_or(1, usize::from)).max(LEAST_SHARE);
+    let share = payments
+        .len()
+        .div_ceil(thread::available_parallelism().map_or(1, usize::from))
+        .max(LEAST_SHARE);
     thread::scope(|scope| {
-        let parts: Vec<_> = payments.chunks(share).map(|part| scope.spawn(|| check_payments(network, part))).collect();
-        parts.into_iter().flat_map(|part| part.join().expect("checking signatures does not panic")).collect()
+        let parts: Vec<_> = payments
+            .chunks(share)
+            .map(|part| scope.spawn(|| check_payments(network, part)))
+            .collect();
+        parts
+            .into_iter()
+            .flat_map(|part| part.join().expect("checking signatures does not panic"))
+            .collect()
     })
 }
 
 /// `closed` is what the body of `held` really leads to.
 fn compare(held: &Ledger, closed: &Ledger, checked: &[Checked]) -> Result<(), LedgerFlaw> {
     for (position, Checked { id, signed, .. }) in checked.iter().enumerate() {
-        match (held.results.is_applied(position), closed.results.is_applied(position)) {
+        match (
+            held.results.is_applied(position),
+            closed.results.is_applied(position),
+        ) {
             (true, false) if !signed => return Err(LedgerFlaw::PaymentSignature(*id)),
             (true, false) => return Err(LedgerFlaw::Forbidden(*id)),
             (false, true) => return Err(LedgerFlaw::PassedOver(*id)),
             _ => {}
         }
     }
-    if held.header == closed.header { Ok(()) } else { Err(LedgerFlaw::Header) }
+    if held.header == closed.header {
+        Ok(())
+    } else {
+        Err(LedgerFlaw::Header)
+    }
 }

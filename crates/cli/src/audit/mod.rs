@@ -54,7 +54,8 @@ struct Report {
 pub fn run(args: &Args) -> Result<ExitCode> {
     let source = Source::open(&args.source, args.archive.clone(), &args.access)?;
     let scratch = args.scratch.clone().unwrap_or_else(std::env::temp_dir);
-    let outputs = Outputs::in_folder(&scratch).with_context(|| format!("cannot write in {}", scratch.display()))?;
+    let outputs = Outputs::in_folder(&scratch)
+        .with_context(|| format!("cannot write in {}", scratch.display()))?;
     let (network, mut tally) = (source.genesis.hash(), Tally::default());
     let outcome = match args.network.filter(|wanted| *wanted != network) {
         Some(wanted) => Err(Flaw::OtherNetwork(wanted).into()),
@@ -63,11 +64,29 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let flaw = match outcome {
         Ok(()) => None,
         Err(Stop::Flaw(flaw)) => Some(flaw.to_string()),
-        Err(Stop::Failed(error)) => return Err(error.context(format!("stopped after ledger {}", tally.ledgers))),
+        Err(Stop::Failed(error)) => {
+            return Err(error.context(format!("stopped after ledger {}", tally.ledgers)));
+        }
     };
-    let report = Report { sound: flaw.is_none(), network, flaw, tally };
-    println!("{}", if args.json { serde_json::to_string_pretty(&report)? } else { report.text() });
-    Ok(if report.sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let report = Report {
+        sound: flaw.is_none(),
+        network,
+        flaw,
+        tally,
+    };
+    println!(
+        "{}",
+        if args.json {
+            serde_json::to_string_pretty(&report)?
+        } else {
+            report.text()
+        }
+    );
+    Ok(if report.sound {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 fn audit(source: &Source, outputs: Outputs, tally: &mut Tally) -> Result<(), Stop> {
@@ -80,8 +99,11 @@ fn audit(source: &Source, outputs: Outputs, tally: &mut Tally) -> Result<(), Sto
     let bar = progress("ledgers", source.tip);
     let outcome = std::thread::scope(|scope| {
         let (read, ledgers) = sync_channel(READ_AHEAD);
-        scope.spawn(move || (1..=source.tip).try_for_each(|sequence| read.send(source.ledger(sequence)).ok()));
-        bar.wrap_iter(ledgers.into_iter()).try_for_each(|ledger| auditor.check(ledger?))
+        scope.spawn(move || {
+            (1..=source.tip).try_for_each(|sequence| read.send(source.ledger(sequence)).ok())
+        });
+        bar.wrap_iter(ledgers.into_iter())
+            .try_for_each(|ledger| auditor.check(ledger?))
     });
     bar.finish_and_clear();
     outcome.and_then(|()| auditor.finish())
@@ -89,15 +111,30 @@ fn audit(source: &Source, outputs: Outputs, tally: &mut Tally) -> Result<(), Sto
 
 fn progress(what: &'static str, total: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len}, {eta} to go");
-    ProgressBar::new(total).with_style(style.expect("the template is fixed")).with_message(what)
+    ProgressBar::new(total)
+        .with_style(style.expect("the template is fixed"))
+        .with_message(what)
 }
 
 impl Report {
     fn text(&self) -> String {
-        let Tally { ledgers, header, payments_applied, payments_passed_over, sealed_through, bad_seals, supplies } =
-            &self.tally;
-        let supplies: Vec<String> = supplies.iter().map(|(code, total)| format!("{total} {code}")).collect();
-        let verdict = self.flaw.as_ref().map_or("sound".into(), |flaw| format!("NOT SOUND: {flaw}"));
+        let Tally {
+            ledgers,
+            header,
+            payments_applied,
+            payments_passed_over,
+            sealed_through,
+            bad_seals,
+            supplies,
+        } = &self.tally;
+        let supplies: Vec<String> = supplies
+            .iter()
+            .map(|(code, total)| format!("{total} {code}"))
+            .collect();
+        let verdict = self
+            .flaw
+            .as_ref()
+            .map_or("sound".into(), |flaw| format!("NOT SOUND: {flaw}"));
         [
             format!("network    {}", self.network),
             format!("checked    {ledgers} ledgers, up to the header {header}"),

@@ -20,7 +20,8 @@ impl Outputs {
 
     pub fn get(&self, number: u64) -> io::Result<Output> {
         let mut bytes = [0; OUTPUT_BYTES];
-        self.0.read_exact_at(&mut bytes, number * OUTPUT_BYTES as u64)?;
+        self.0
+            .read_exact_at(&mut bytes, number * OUTPUT_BYTES as u64)?;
         Ok(Output::from_bytes(&bytes))
     }
 }

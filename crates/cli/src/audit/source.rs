@@ -21,8 +21,14 @@ pub struct Source {
 }
 
 enum Kind {
-    Folder { history: Arc<dyn History>, _lock: DataFolder },
-    Api { client: Box<Client>, runtime: Runtime },
+    Folder {
+        history: Arc<dyn History>,
+        _lock: DataFolder,
+    },
+    Api {
+        client: Box<Client>,
+        runtime: Runtime,
+    },
 }
 
 impl Source {
@@ -35,36 +41,69 @@ impl Source {
     }
 
     fn api(client: Client) -> Result<Source> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
         let genesis = Arc::new(runtime.block_on(client.genesis())?);
         let tip = runtime.block_on(client.latest_ledger())?.header.sequence;
-        Ok(Source { genesis, tip, kind: Kind::Api { client: Box::new(client), runtime } })
+        Ok(Source {
+            genesis,
+            tip,
+            kind: Kind::Api {
+                client: Box::new(client),
+                runtime,
+            },
+        })
     }
 
     fn folder(path: &Path, location: Option<String>) -> Result<Source> {
         let store = DataFolder::store_in(path);
-        ensure!(store.is_dir(), "{} is no node's data folder; name the one that has `store` in it", path.display());
+        ensure!(
+            store.is_dir(),
+            "{} is no node's data folder; name the one that has `store` in it",
+            path.display()
+        );
         let genesis = read_genesis(Arc::new(Folder::new(store)?))?.ok_or(OpenError::NoGenesis)?;
-        let folder = DataFolder::open(path, genesis.hash()).context("a running node is audited through its API")?;
-        let archiving = ArchiveConfig { location, ..ArchiveConfig::default() }.open()?;
-        let options = Options { archiving, ..Options::new(&SecretKey::from_seed(rand::random())) };
+        let folder = DataFolder::open(path, genesis.hash())
+            .context("a running node is audited through its API")?;
+        let archiving = ArchiveConfig {
+            location,
+            ..ArchiveConfig::default()
+        }
+        .open()?;
+        let options = Options {
+            archiving,
+            ..Options::new(&SecretKey::from_seed(rand::random()))
+        };
         let history = read_history(folder.disk()?, options)?;
-        Ok(Source { genesis: history.genesis(), tip: history.tip(), kind: Kind::Folder { history, _lock: folder } })
+        Ok(Source {
+            genesis: history.genesis(),
+            tip: history.tip(),
+            kind: Kind::Folder {
+                history,
+                _lock: folder,
+            },
+        })
     }
 
     pub fn chunk(&self, index: u64) -> Result<Option<Vec<u8>>> {
         Ok(match &self.kind {
             Kind::Folder { history, .. } => history.genesis_chunk(index)?,
-            Kind::Api { client, runtime } => Some(runtime.block_on(client.genesis_chunk(index))?.into()),
+            Kind::Api { client, runtime } => {
+                Some(runtime.block_on(client.genesis_chunk(index))?.into())
+            }
         })
     }
 
     pub fn ledger(&self, sequence: u64) -> Result<Option<(Ledger, Vec<Seal>)>> {
         Ok(match &self.kind {
-            Kind::Folder { history, .. } => history.ledger(sequence)?.zip(Some(history.seals(sequence)?)),
+            Kind::Folder { history, .. } => history
+                .ledger(sequence)?
+                .zip(Some(history.seals(sequence)?)),
             Kind::Api { client, runtime } => {
-                let (bytes, sealed) = runtime
-                    .block_on(async { tokio::try_join!(client.ledger_bytes(sequence), client.seals(sequence)) })?;
+                let (bytes, sealed) = runtime.block_on(async {
+                    tokio::try_join!(client.ledger_bytes(sequence), client.seals(sequence))
+                })?;
                 borsh::from_slice(&bytes).ok().zip(Some(sealed.seals))
             }
         })

@@ -57,10 +57,16 @@ async fn set_running(devnet: &Devnet, names: &[String], running: bool) -> Result
     let is_called = |node: &DevNode, name: &String| node.name == *name || node.firm == *name;
     for name in names {
         let is_known = devnet.nodes.iter().any(|node| is_called(node, name));
-        ensure!(is_known, "the devnet has no node or firm called {name}; see `trellis devnet list`");
+        ensure!(
+            is_known,
+            "the devnet has no node or firm called {name}; see `trellis devnet list`"
+        );
     }
-    let chosen: Vec<&DevNode> =
-        devnet.nodes.iter().filter(|node| names.iter().any(|name| is_called(node, name))).collect();
+    let chosen: Vec<&DevNode> = devnet
+        .nodes
+        .iter()
+        .filter(|node| names.iter().any(|name| is_called(node, name)))
+        .collect();
     for mark in chosen.iter().map(|node| devnet.file(node, "stopped")) {
         if !running {
             files::write_text(&mark, "")?;
@@ -79,7 +85,11 @@ async fn set_running(devnet: &Devnet, names: &[String], running: bool) -> Result
             );
             tokio::time::sleep(POLL / 4).await;
         }
-        println!("{} {}", if running { "started" } else { "stopped" }, node.name);
+        println!(
+            "{} {}",
+            if running { "started" } else { "stopped" },
+            node.name
+        );
     }
     Ok(())
 }

@@ -34,9 +34,20 @@ pub struct DevNode {
 
 impl Devnet {
     pub fn load(dir: &Path) -> Result<Devnet> {
-        ensure!(dir.join(MANIFEST).exists(), "there is no devnet in {}; start one, or pass --dir", dir.display());
-        let devnet = Devnet { dir: dir.into(), ..files::read_json(&dir.join(MANIFEST), "a devnet's list of nodes")? };
-        ensure!(!devnet.nodes.is_empty(), "the devnet in {} has no nodes; delete the folder", dir.display());
+        ensure!(
+            dir.join(MANIFEST).exists(),
+            "there is no devnet in {}; start one, or pass --dir",
+            dir.display()
+        );
+        let devnet = Devnet {
+            dir: dir.into(),
+            ..files::read_json(&dir.join(MANIFEST), "a devnet's list of nodes")?
+        };
+        ensure!(
+            !devnet.nodes.is_empty(),
+            "the devnet in {} has no nodes; delete the folder",
+            dir.display()
+        );
         Ok(devnet)
     }
 

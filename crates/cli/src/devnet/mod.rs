@@ -56,8 +56,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let _lock = layout::lock(&args.dir)?;
     let devnet = founding::load_or_found(&args.dir, args.network.as_deref(), args.port)?;
     block_on(async {
-        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        println!("Starting {} nodes in {}", devnet.nodes.len(), args.dir.display());
+        let (mut interrupt, mut terminate) = (
+            signal(SignalKind::interrupt())?,
+            signal(SignalKind::terminate())?,
+        );
+        println!(
+            "Starting {} nodes in {}",
+            devnet.nodes.len(),
+            args.dir.display()
+        );
         let mut supervisor = Supervisor::start(&devnet)?;
         let ended = tokio::select! {
             biased;
@@ -71,7 +78,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-async fn serve(devnet: &Devnet, supervisor: &mut Supervisor<'_>, run_for: Option<u64>) -> Result<()> {
+async fn serve(
+    devnet: &Devnet,
+    supervisor: &mut Supervisor<'_>,
+    run_for: Option<u64>,
+) -> Result<()> {
     tokio::select! {
         paid = tokio::time::timeout(START_TIME, first_payment(devnet)) => {
             paid.context("the devnet confirmed no payment in time; see the logs in its folder")??;
@@ -79,7 +90,9 @@ async fn serve(devnet: &Devnet, supervisor: &mut Supervisor<'_>, run_for: Option
         died = supervisor.until_a_node_dies() => anyhow::bail!("{}", died?),
     }
     suggest(devnet);
-    let mut time_is_up = std::pin::pin!(tokio::time::sleep(run_for.map_or(Duration::MAX, Duration::from_secs)));
+    let mut time_is_up = std::pin::pin!(tokio::time::sleep(
+        run_for.map_or(Duration::MAX, Duration::from_secs)
+    ));
     loop {
         tokio::select! {
             () = &mut time_is_up => return Ok(()),
@@ -91,14 +104,21 @@ async fn serve(devnet: &Devnet, supervisor: &mut Supervisor<'_>, run_for: Option
 async fn first_payment(devnet: &Devnet) -> Result<()> {
     for node in &devnet.nodes {
         let client = Client::new(&node.api)?;
-        while !client.node_status().await.is_ok_and(|status| status.serving) {
+        while !client
+            .node_status()
+            .await
+            .is_ok_and(|status| status.serving)
+        {
             tokio::time::sleep(POLL).await;
         }
     }
     // Issued money, so that this works whatever has been done with the wallets' balances.
     let key = format!("--idempotency-key=start-{}", rand::random::<u64>());
-    let reply =
-        wallet::issue(&devnet.wallet(), &PayArgs::parse_from(["", "mint", "alice", "1.00", "USD", &key])).await?;
+    let reply = wallet::issue(
+        &devnet.wallet(),
+        &PayArgs::parse_from(["", "mint", "alice", "1.00", "USD", &key]),
+    )
+    .await?;
     ensure!(reply.holds, "the first payment failed: {}", reply.text);
     println!("{}", reply.text);
     Ok(())
@@ -107,8 +127,16 @@ async fn first_payment(devnet: &Devnet) -> Result<()> {
 fn suggest(devnet: &Devnet) {
     let program = std::env::args().next().unwrap_or_else(|| "trellis".into());
     let (dir, first) = (devnet.dir.display(), &devnet.nodes[0]);
-    let other = devnet.nodes.iter().find(|node| node.firm != first.firm).unwrap_or(first);
-    let at = if devnet.dir.as_os_str() == "devnet" { String::new() } else { format!(" --dir {dir}") };
+    let other = devnet
+        .nodes
+        .iter()
+        .find(|node| node.firm != first.firm)
+        .unwrap_or(first);
+    let at = if devnet.dir.as_os_str() == "devnet" {
+        String::new()
+    } else {
+        format!(" --dir {dir}")
+    };
     println!(
         "
 Open the console at {api}, or try these in another terminal:

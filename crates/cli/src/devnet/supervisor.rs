@@ -24,7 +24,10 @@ pub struct Supervisor<'a> {
 
 impl Supervisor<'_> {
     pub fn start(devnet: &Devnet) -> Result<Supervisor<'_>> {
-        let mut supervisor = Supervisor { devnet, running: Vec::new() };
+        let mut supervisor = Supervisor {
+            devnet,
+            running: Vec::new(),
+        };
         for node in &devnet.nodes {
             let _ = fs::remove_file(devnet.file(node, "stopped"));
             supervisor.running.push(Some(spawn(devnet, node)?));
@@ -67,26 +70,44 @@ impl Supervisor<'_> {
 }
 
 fn spawn(devnet: &Devnet, node: &DevNode) -> Result<Child> {
-    let log = File::options().create(true).append(true).open(devnet.file(node, "log"))?;
+    let log = File::options()
+        .create(true)
+        .append(true)
+        .open(devnet.file(node, "log"))?;
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["node", "--stop-with-stdin"]).arg(devnet.file(node, CONFIG));
+    command
+        .args(["node", "--stop-with-stdin"])
+        .arg(devnet.file(node, CONFIG));
     // In a group of its own, a node hears of Ctrl-C from this process alone.
-    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).process_group(0);
-    let child = command.spawn().with_context(|| format!("cannot start {}", node.name))?;
+    command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .stderr(log)
+        .process_group(0);
+    let child = command
+        .spawn()
+        .with_context(|| format!("cannot start {}", node.name))?;
     files::write_text(&devnet.file(node, "pid"), &child.id().to_string())?;
     Ok(child)
 }
 
 impl Drop for Supervisor<'_> {
     fn drop(&mut self) {
-        self.running.iter_mut().flatten().for_each(|child| child.stdin = None);
+        self.running
+            .iter_mut()
+            .flatten()
+            .for_each(|child| child.stdin = None);
         let asked = Instant::now();
         for (node, running) in self.devnet.nodes.iter().zip(&mut self.running) {
             let Some(child) = running else { continue };
             while matches!(child.try_wait(), Ok(None)) && asked.elapsed() < GRACE {
                 std::thread::sleep(POLL / 10);
             }
-            let _ = (child.kill(), child.wait(), fs::remove_file(self.devnet.file(node, "pid")));
+            let _ = (
+                child.kill(),
+                child.wait(),
+                fs::remove_file(self.devnet.file(node, "pid")),
+            );
         }
     }
 }

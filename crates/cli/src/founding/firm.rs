@@ -37,8 +37,17 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<ExitCode> {
     // A trial with throw-away keys, so that a mistake in the arguments leaves no files.
     let trial = args.entry(|_| Ok(key_file::generate()))?;
-    let own_name_only = TrustSet { need: 1, members: vec![Member::Firm(args.name.clone())] };
-    TrustMap { firms: vec![Firm { trusts: own_name_only, ..trial }] }.check()?;
+    let own_name_only = TrustSet {
+        need: 1,
+        members: vec![Member::Firm(args.name.clone())],
+    };
+    TrustMap {
+        firms: vec![Firm {
+            trusts: own_name_only,
+            ..trial
+        }],
+    }
+    .check()?;
     ensure!(
         (1..=args.trust.len()).contains(&(args.need as usize)),
         "--need must be from 1 to the number of firms in --trust"
@@ -48,23 +57,47 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let path = args.dir.join(format!("{}.firm.json", args.name));
     files::write_json(&path, &firm)?;
     for node in &firm.nodes {
-        println!("{} at {} has its key in {}", node.name, node.address, args.dir.join(&node.name).display());
+        println!(
+            "{} at {} has its key in {}",
+            node.name,
+            node.address,
+            args.dir.join(&node.name).display()
+        );
     }
-    println!("Send {} to the other firms. It holds no secret; the .key files do.", path.display());
+    println!(
+        "Send {} to the other firms. It holds no secret; the .key files do.",
+        path.display()
+    );
     Ok(ExitCode::SUCCESS)
 }
 
 impl Args {
     fn entry(&self, key: impl Fn(&str) -> Result<SecretKey>) -> Result<Firm> {
         let mut nodes = Vec::new();
-        for (role, mark, addresses) in [(Role::Validator, "", &self.validators), (Role::Watcher, "w", &self.watchers)] {
+        for (role, mark, addresses) in [
+            (Role::Validator, "", &self.validators),
+            (Role::Watcher, "w", &self.watchers),
+        ] {
             for (number, address) in (1..).zip(addresses) {
                 let name = format!("{}-{mark}{number}", self.name);
-                nodes.push(Node::new(&self.name, &name, role, address, &key(&format!("{name}/node.key"))?));
+                nodes.push(Node::new(
+                    &self.name,
+                    &name,
+                    role,
+                    address,
+                    &key(&format!("{name}/node.key"))?,
+                ));
             }
         }
-        let admin = self.admin.map_or_else(|| key("admin.key").map(|key| key.public()), Ok)?;
-        Ok(Firm { name: self.name.clone(), admin, trusts: TrustSet::of_firms(self.need, &self.trust), nodes })
+        let admin = self
+            .admin
+            .map_or_else(|| key("admin.key").map(|key| key.public()), Ok)?;
+        Ok(Firm {
+            name: self.name.clone(),
+            admin,
+            trusts: TrustSet::of_firms(self.need, &self.trust),
+            nodes,
+        })
     }
 }
 

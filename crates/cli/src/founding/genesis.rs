@@ -34,13 +34,18 @@ impl SafetyCheck {
     /// Says why, if it does not.
     pub fn passes(&self, file: &GenesisFile) -> bool {
         let objection = file.objection(Duration::from_secs(self.limit_s));
-        objection.inspect(|why| eprintln!("This genesis is refused: {why}.")).is_none()
+        objection
+            .inspect(|why| eprintln!("This genesis is refused: {why}."))
+            .is_none()
     }
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
     let terms: Terms = files::read_toml(&args.terms, "a network's terms")?;
-    let firms = args.firms.iter().map(|path| files::read_json(path, "a firm's public file"));
+    let firms = args
+        .firms
+        .iter()
+        .map(|path| files::read_json(path, "a firm's public file"));
     let file = terms.assemble(firms.collect::<Result<_>>()?)?;
     if !args.check.passes(&file) {
         return Ok(ExitCode::FAILURE);
@@ -48,14 +53,28 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     files::write_json(&args.out, &file)?;
     let genesis = &file.genesis;
     for firm in &genesis.map.firms {
-        println!("{} has admin key {} and relies on {}", firm.name, firm.admin, firm.trusts);
+        println!(
+            "{} has admin key {} and relies on {}",
+            firm.name, firm.admin, firm.trusts
+        );
     }
     for asset in &genesis.assets {
         let supply = format_amount(asset.supply, asset.decimals);
-        println!("{} starts with {supply}, and {} issues it", asset.code, asset.issuer.address());
+        println!(
+            "{} starts with {supply}, and {} issues it",
+            asset.code,
+            asset.issuer.address()
+        );
     }
-    let (liars, down) = (genesis.charter.safety_margin, genesis.charter.liveness_margin);
+    let (liars, down) = (
+        genesis.charter.safety_margin,
+        genesis.charter.liveness_margin,
+    );
     println!("It is safe with any {liars} of the firms lying, and live with any {down} down.");
-    println!("Wrote {}. Compare this hash with every other firm:\n{}", args.out.display(), genesis.hash());
+    println!(
+        "Wrote {}. Compare this hash with every other firm:\n{}",
+        args.out.display(),
+        genesis.hash()
+    );
     Ok(ExitCode::SUCCESS)
 }

@@ -97,22 +97,41 @@ pub fn found(dir: &Path, config: &NodeConfig, file: &GenesisFile) -> Result<()> 
         dir.display()
     );
     let staged = tempfile::tempdir_in(dir)?;
-    write_genesis(Arc::new(Folder::new(staged.path())?), &file.genesis, &file.output_bytes()?)?;
+    write_genesis(
+        Arc::new(Folder::new(staged.path())?),
+        &file.genesis,
+        &file.output_bytes()?,
+    )?;
     DataFolder::init(&dir.join(&config.data), config.network, staged.path())?;
     // A node that loses its data loses the trust map with it, and must still know whom to ask.
     let mut config = config.clone();
-    let firsts = file.genesis.map.firms.iter().filter_map(|firm| firm.validators().next());
-    config.links.seeds = firsts.map(|node| node.address.clone()).take(MAX_SEEDS).collect();
+    let firsts = file
+        .genesis
+        .map
+        .firms
+        .iter()
+        .filter_map(|firm| firm.validators().next());
+    config.links.seeds = firsts
+        .map(|node| node.address.clone())
+        .take(MAX_SEEDS)
+        .collect();
     Ok(config.save(&dir.join(CONFIG))?)
 }
 
 pub fn join(args: JoinArgs) -> Result<ExitCode> {
     let path = args.dir.join(CONFIG);
-    ensure!(!path.exists(), "{} exists already; edit it, or choose another folder", path.display());
+    ensure!(
+        !path.exists(),
+        "{} exists already; edit it, or choose another folder",
+        path.display()
+    );
     let mut config = args.setup.config(args.network);
     config.links.seeds = args.seeds;
     let key = key_at(&args.dir.join(&config.key_file))?.public();
     config.save(&path)?;
-    println!("The node's key is {key}.\nOnce that is in the trust map, start it: trellis node {}", path.display());
+    println!(
+        "The node's key is {key}.\nOnce that is in the trust map, start it: trellis node {}",
+        path.display()
+    );
     Ok(ExitCode::SUCCESS)
 }

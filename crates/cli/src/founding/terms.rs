@@ -56,7 +56,16 @@ impl Terms {
     /// The same terms and firms, in any order of firms, give the same genesis.
     pub fn assemble(self, mut firms: Vec<Firm>) -> Result<GenesisFile> {
         firms.sort_by(|left, right| left.name.cmp(&right.name));
-        let asset = |AssetTerms { code, decimals, issuer }| Asset { code, decimals, issuer: issuer.0, supply: 0 };
+        let asset = |AssetTerms {
+                         code,
+                         decimals,
+                         issuer,
+                     }| Asset {
+            code,
+            decimals,
+            issuer: issuer.0,
+            supply: 0,
+        };
         let mut genesis = Genesis {
             name: self.name,
             close_time_ms: self.founded_ms,
@@ -68,44 +77,81 @@ impl Terms {
         };
         genesis.check()?;
         // Issuing spends an output like any payment, so each issuer starts with one unit.
-        let seed = |(asset, terms): (_, &Asset)| Output { owner: terms.issuer, asset, amount: 1 };
+        let seed = |(asset, terms): (_, &Asset)| Output {
+            owner: terms.issuer,
+            asset,
+            amount: 1,
+        };
         let mut outputs: Vec<Output> = (0..).zip(&genesis.assets).map(seed).collect();
-        for Funds { owner, asset: code, amount } in self.funds {
-            let asset =
-                genesis.asset_id(&code).with_context(|| format!("[[funds]] names {code}, which is no [[asset]]"))?;
+        for Funds {
+            owner,
+            asset: code,
+            amount,
+        } in self.funds
+        {
+            let asset = genesis
+                .asset_id(&code)
+                .with_context(|| format!("[[funds]] names {code}, which is no [[asset]]"))?;
             let amount = parse_amount(&amount, genesis.assets[usize::from(asset)].decimals)?;
-            ensure!(amount > 0, "[[funds]] gives {owner} nothing; leave that entry out");
-            outputs.push(Output { owner: owner.0, asset, amount });
+            ensure!(
+                amount > 0,
+                "[[funds]] gives {owner} nothing; leave that entry out"
+            );
+            outputs.push(Output {
+                owner: owner.0,
+                asset,
+                amount,
+            });
         }
         genesis.fund(&outputs)?;
-        Ok(GenesisFile { genesis, outputs: (0..).zip(outputs).map(OutputInfo::from).collect() })
+        Ok(GenesisFile {
+            genesis,
+            outputs: (0..).zip(outputs).map(OutputInfo::from).collect(),
+        })
     }
 }
 
 impl GenesisFile {
     pub fn read(path: &Path) -> Result<GenesisFile> {
         let file: GenesisFile = files::read_json(path, "a genesis")?;
-        file.genesis.check().with_context(|| format!("cannot use {}", path.display()))?;
+        file.genesis
+            .check()
+            .with_context(|| format!("cannot use {}", path.display()))?;
         Ok(file)
     }
 
     /// The first outputs laid end to end, if they are the ones that the genesis stands for.
     pub fn output_bytes(&self) -> Result<Vec<u8>> {
-        let output = |info: &OutputInfo| Output { owner: info.owner.0, asset: info.asset, amount: info.amount.0 };
+        let output = |info: &OutputInfo| Output {
+            owner: info.owner.0,
+            asset: info.asset,
+            amount: info.amount.0,
+        };
         let mut funded = self.genesis.clone();
         let bytes = funded.fund(&self.outputs.iter().map(output).collect::<Vec<_>>())?;
-        ensure!(funded == self.genesis, "the first outputs are not those of the genesis; assemble it again");
+        ensure!(
+            funded == self.genesis,
+            "the first outputs are not those of the genesis; assemble it again"
+        );
         Ok(bytes)
     }
 
     /// Why the network must not be founded, if the check that every later trust edit must pass finds a reason.
     pub fn objection(&self, limit: Duration) -> Option<String> {
         let began = Instant::now();
-        let gate = Gate { charter: &self.genesis.charter, keep_going: &|| began.elapsed() < limit };
+        let gate = Gate {
+            charter: &self.genesis.charter,
+            keep_going: &|| began.elapsed() < limit,
+        };
         match gate.judge_genesis(&Roster::new(self.genesis.map.clone())) {
             Verdict::Endorse => None,
-            Verdict::Refuse(why) => Some(format!("{why}; change whom the firms trust, or the charter's margins")),
-            Verdict::Unknown => Some(format!("its safety was not proved in {} s", limit.as_secs())),
+            Verdict::Refuse(why) => Some(format!(
+                "{why}; change whom the firms trust, or the charter's margins"
+            )),
+            Verdict::Unknown => Some(format!(
+                "its safety was not proved in {} s",
+                limit.as_secs()
+            )),
         }
     }
 }

@@ -47,25 +47,43 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         Some(margin) => report_margin(&network, margin, args.json, &in_time),
         None => report_minima(&minima(&network, &in_time), args.json),
     };
-    Ok(if holds == Some(true) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if holds == Some(true) {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 fn split_witness(network: &Network, liars: &Named, split: &Split) -> Witness {
-    Witness { set: liars.among(&split.liars), sides: Some(split.sides.map(|side| network.nodes.among(&side))) }
+    Witness {
+        set: liars.among(&split.liars),
+        sides: Some(split.sides.map(|side| network.nodes.among(&side))),
+    }
 }
 
-fn report_margin(network: &Network, margin: usize, json: bool, in_time: KeepGoing<'_>) -> Option<bool> {
+fn report_margin(
+    network: &Network,
+    margin: usize,
+    json: bool,
+    in_time: KeepGoing<'_>,
+) -> Option<bool> {
     let found = analysis::find_split(&network.fbas, &network.firms.parties, margin, in_time);
-    let found = found.map(|split| split.map(|split| split_witness(network, &network.firms, &split)));
+    let found =
+        found.map(|split| split.map(|split| split_witness(network, &network.firms, &split)));
     let safe = found.as_ref().ok().map(Option::is_none);
     match found {
-        found if json => println!("{:#}", json!({ "margin": margin, "safe": safe, "witness": found.ok().flatten() })),
+        found if json => println!(
+            "{:#}",
+            json!({ "margin": margin, "safe": safe, "witness": found.ok().flatten() })
+        ),
         Ok(None) => println!("Safe: no {margin} lying firms can split this network."),
         Ok(Some(witness)) => {
             println!("Not safe with {margin} lying firms.");
             print_witness(&witness);
         }
-        Err(OutOfTime) => println!("Unknown: the time ran out before there was an answer. Raise --limit-s."),
+        Err(OutOfTime) => {
+            println!("Unknown: the time ran out before there was an answer. Raise --limit-s.")
+        }
     }
     safe
 }
@@ -73,48 +91,102 @@ fn report_margin(network: &Network, margin: usize, json: bool, in_time: KeepGoin
 /// Each search has a thread of its own, so that a hard one does not use up the others' time.
 fn minima(network: &Network, in_time: &(dyn Fn() -> bool + Sync)) -> Minima {
     let splitting = |by: &Named| {
-        analysis::smallest_split(&network.fbas, &by.parties, in_time).map(|split| split_witness(network, by, &split))
+        analysis::smallest_split(&network.fbas, &by.parties, in_time)
+            .map(|split| split_witness(network, by, &split))
     };
     let blocking = |by: &Named| {
-        let witness = |down| Witness { set: by.among(&down), sides: None };
+        let witness = |down| Witness {
+            set: by.among(&down),
+            sides: None,
+        };
         analysis::smallest_blocking_set(&network.fbas, &by.parties, in_time).map(witness)
     };
     std::thread::scope(|scope| {
         [
-            ("min_splitting_nodes", "lying nodes that can split it", scope.spawn(|| splitting(&network.nodes))),
-            ("min_splitting_firms", "lying firms that can split it", scope.spawn(|| splitting(&network.firms))),
-            ("min_blocking_nodes", "failed nodes that halt it", scope.spawn(|| blocking(&network.nodes))),
-            ("min_blocking_firms", "failed firms that halt it", scope.spawn(|| blocking(&network.firms))),
+            (
+                "min_splitting_nodes",
+                "lying nodes that can split it",
+                scope.spawn(|| splitting(&network.nodes)),
+            ),
+            (
+                "min_splitting_firms",
+                "lying firms that can split it",
+                scope.spawn(|| splitting(&network.firms)),
+            ),
+            (
+                "min_blocking_nodes",
+                "failed nodes that halt it",
+                scope.spawn(|| blocking(&network.nodes)),
+            ),
+            (
+                "min_blocking_firms",
+                "failed firms that halt it",
+                scope.spawn(|| blocking(&network.firms)),
+            ),
         ]
-        .map(|(field, meaning, search)| (field, meaning, search.join().expect("a search does not panic")))
+        .map(|(field, meaning, search)| {
+            (
+                field,
+                meaning,
+                search.join().expect("a search does not panic"),
+            )
+        })
     })
 }
 
 fn report_minima(minima: &Minima, json: bool) -> Option<bool> {
     let splitting = minima[..2].iter().map(|(_, _, minimum)| minimum);
-    let disjoint = splitting.clone().find_map(|minimum| minimum.best.as_ref().filter(|(size, _)| *size == 0));
-    let intersection =
-        if splitting.clone().any(|minimum| minimum.at_least > 0) { Some(true) } else { disjoint.map(|_| false) };
+    let disjoint = splitting
+        .clone()
+        .find_map(|minimum| minimum.best.as_ref().filter(|(size, _)| *size == 0));
+    let intersection = if splitting.clone().any(|minimum| minimum.at_least > 0) {
+        Some(true)
+    } else {
+        disjoint.map(|_| false)
+    };
     if json {
         let (mut bounds, mut witnesses) = (BTreeMap::new(), BTreeMap::new());
-        let mut report =
-            json!({ "intersection": intersection, "disjoint_quorums": disjoint.map(|(_, split)| &split.sides) });
-        for (field, _, minimum @ Minimum { at_least, best, proven }) in minima {
+        let mut report = json!({ "intersection": intersection, "disjoint_quorums": disjoint.map(|(_, split)| &split.sides) });
+        for (
+            field,
+            _,
+            minimum @ Minimum {
+                at_least,
+                best,
+                proven,
+            },
+        ) in minima
+        {
             report[field] = json!(minimum.exact());
             let at_most = best.as_ref().map(|(size, _)| size);
-            bounds.insert(field, json!({ "at_least": at_least, "at_most": at_most, "proven": proven }));
+            bounds.insert(
+                field,
+                json!({ "at_least": at_least, "at_most": at_most, "proven": proven }),
+            );
             witnesses.insert(field, best.as_ref().map(|(_, witness)| witness));
         }
         (report["bounds"], report["witnesses"]) = (json!(bounds), json!(witnesses));
         println!("{report:#}");
     } else {
-        println!("All quorums intersect: {}", intersection.map_or("unknown", |holds| if holds { "yes" } else { "NO" }));
-        minima.iter().for_each(|(_, meaning, minimum)| print_minimum(meaning, minimum));
+        println!(
+            "All quorums intersect: {}",
+            intersection.map_or("unknown", |holds| if holds { "yes" } else { "NO" })
+        );
+        minima
+            .iter()
+            .for_each(|(_, meaning, minimum)| print_minimum(meaning, minimum));
     }
     intersection
 }
 
-fn print_minimum(meaning: &str, Minimum { at_least, best, proven }: &Minimum<Witness>) {
+fn print_minimum(
+    meaning: &str,
+    Minimum {
+        at_least,
+        best,
+        proven,
+    }: &Minimum<Witness>,
+) {
     let size = match (best, proven) {
         (Some((size, _)), true) => size.to_string(),
         (None, true) => "no number can".into(),
@@ -130,6 +202,10 @@ fn print_witness(Witness { set, sides }: &Witness) {
         println!("  for example     {}", set.join(", "));
     }
     if let Some([left, right]) = sides {
-        println!("  this group      {}\n  could fork from {}", left.join(", "), right.join(", "));
+        println!(
+            "  this group      {}\n  could fork from {}",
+            left.join(", "),
+            right.join(", ")
+        );
     }
 }

@@ -62,28 +62,57 @@ pub struct Situation {
 
 impl Situation {
     pub async fn read(node: &Client) -> Result<Situation> {
-        let (network, map, status) = (node.network().await?, node.trust_map().await?.map, node.node_status().await?);
-        map.check().context("the node gave an ill-formed trust map")?;
+        let (network, map, status) = (
+            node.network().await?,
+            node.trust_map().await?.map,
+            node.node_status().await?,
+        );
+        map.check()
+            .context("the node gave an ill-formed trust map")?;
         let roster = Roster::new(map);
         let is_present = |node: &Node| match node.role {
             Role::Validator => status.present.contains(&node.name),
-            Role::Watcher => status.linked.iter().chain(&status.name).any(|name| *name == node.name),
+            Role::Watcher => status
+                .linked
+                .iter()
+                .chain(&status.name)
+                .any(|name| *name == node.name),
         };
-        let present = roster.fbas().nodes().iter().filter(|id| is_present(roster.node(*id))).collect();
-        Ok(Situation { network, roster, present })
+        let present = roster
+            .fbas()
+            .nodes()
+            .iter()
+            .filter(|id| is_present(roster.node(*id)))
+            .collect();
+        Ok(Situation {
+            network,
+            roster,
+            present,
+        })
     }
 }
 
 impl Draft {
-    pub async fn edit(&self, node: &Client, Situation { network, roster, .. }: &Situation) -> Result<SignedEdit> {
+    pub async fn edit(
+        &self,
+        node: &Client,
+        Situation {
+            network, roster, ..
+        }: &Situation,
+    ) -> Result<SignedEdit> {
         if let Some(path) = &self.what.edit {
             return files::read_json(path, "a trust edit");
         }
-        let firm = self.firm.clone().context("name the firm that asks, with --firm")?;
+        let firm = self
+            .firm
+            .clone()
+            .context("name the firm that asks, with --firm")?;
         let edit = Edit {
             network: network.network,
             serial: node.edits().await?.next_serial(&firm),
-            expiry_ms: network.close_time_ms.saturating_add(u64::from(self.valid_hours) * 3_600_000),
+            expiry_ms: network
+                .close_time_ms
+                .saturating_add(u64::from(self.valid_hours) * 3_600_000),
             change: self.what.change(&firm, roster.map())?,
             firm,
         };
@@ -94,23 +123,55 @@ impl Draft {
 impl What {
     fn change(&self, firm: &str, map: &TrustMap) -> Result<Change> {
         Ok(match self {
-            What { rely_on: Some(text), .. } => Change::Trust(expression::parse(text, map)?),
-            What { put_node: Some(path), .. } => Change::PutNode(files::read_json(path, "a node's entry")?),
-            What { move_node: Some(text), .. } => {
-                let (name, address) = text.split_once('=').context("write --move-node as NODE=HOST:PORT")?;
-                let node = map.firm(firm).and_then(|firm| firm.nodes.iter().find(|node| node.name == name));
-                let node = node.with_context(|| format!("firm {firm} has no node called {name:?}"))?;
-                Change::PutNode(Node { address: address.into(), ..node.clone() })
+            What {
+                rely_on: Some(text),
+                ..
+            } => Change::Trust(expression::parse(text, map)?),
+            What {
+                put_node: Some(path),
+                ..
+            } => Change::PutNode(files::read_json(path, "a node's entry")?),
+            What {
+                move_node: Some(text),
+                ..
+            } => {
+                let (name, address) = text
+                    .split_once('=')
+                    .context("write --move-node as NODE=HOST:PORT")?;
+                let node = map
+                    .firm(firm)
+                    .and_then(|firm| firm.nodes.iter().find(|node| node.name == name));
+                let node =
+                    node.with_context(|| format!("firm {firm} has no node called {name:?}"))?;
+                Change::PutNode(Node {
+                    address: address.into(),
+                    ..node.clone()
+                })
             }
-            What { retire_node: Some(name), .. } => Change::RetireNode(name.clone()),
-            What { rotate_admin: Some(key), .. } => Change::RotateAdmin(*key),
-            What { admit: Some(path), .. } => Change::Admit(files::read_json(path, "a firm's public file")?),
-            What { expel, .. } => Change::Expel(expel.clone().context("say what the edit should change")?),
+            What {
+                retire_node: Some(name),
+                ..
+            } => Change::RetireNode(name.clone()),
+            What {
+                rotate_admin: Some(key),
+                ..
+            } => Change::RotateAdmin(*key),
+            What {
+                admit: Some(path), ..
+            } => Change::Admit(files::read_json(path, "a firm's public file")?),
+            What { expel, .. } => {
+                Change::Expel(expel.clone().context("say what the edit should change")?)
+            }
         })
     }
 }
 
 /// One line that says all that a signer agrees to.
 pub fn describe(edit: &Edit) -> String {
-    format!("Edit {} of {}: {}.", edit.serial, edit.firm.escape_debug(), edit.change.to_string().escape_debug())
+    format!(
+        "Edit {} of {}: {}.",
+        edit.serial,
+        edit.firm.escape_debug(),
+        edit.change.to_string().escape_debug()
+    )
 }

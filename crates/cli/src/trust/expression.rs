@@ -8,10 +8,16 @@ const MAX_PARENTHESES: usize = 1024;
 
 /// A name is a validator's if `map` has a node of that name, and otherwise a firm's.
 pub fn parse(text: &str, map: &TrustMap) -> Result<TrustSet> {
-    let spaced = text.replace('(', " ( ").replace(')', " ) ").replace(',', " , ");
+    let spaced = text
+        .replace('(', " ( ")
+        .replace(')', " ) ")
+        .replace(',', " , ");
     let words: Vec<&str> = spaced.split_whitespace().collect();
     let whole = || {
-        ensure!(text.matches('(').count() <= MAX_PARENTHESES, "it has too many groups");
+        ensure!(
+            text.matches('(').count() <= MAX_PARENTHESES,
+            "it has too many groups"
+        );
         match member(&words, map)? {
             (Member::Group(set), []) => Ok(set),
             (Member::Group(_), [extra, ..]) => bail!("{extra:?} comes after its end"),
@@ -25,22 +31,37 @@ pub fn parse(text: &str, map: &TrustMap) -> Result<TrustSet> {
 fn member<'a>(words: &'a [&'a str], map: &TrustMap) -> Result<(Member, &'a [&'a str])> {
     match words {
         [need, "of", "(", inside @ ..] => {
-            let need = need.parse().with_context(|| format!("{need:?} is not a number"))?;
+            let need = need
+                .parse()
+                .with_context(|| format!("{need:?} is not a number"))?;
             let (mut members, mut rest) = (Vec::new(), inside);
             loop {
                 let (next, after) = member(rest, map)?;
                 members.push(next);
                 match after {
                     [",", more @ ..] => rest = more,
-                    [")", after @ ..] => return Ok((Member::Group(TrustSet { need, members }), after)),
+                    [")", after @ ..] => {
+                        return Ok((Member::Group(TrustSet { need, members }), after));
+                    }
                     _ => bail!("a comma or a closing parenthesis is missing"),
                 }
             }
         }
         [] | ["(" | ")" | ",", ..] => bail!("a name is missing"),
         [name, rest @ ..] => {
-            let is_node = map.firms.iter().flat_map(|firm| &firm.nodes).any(|node| node.name == *name);
-            Ok((if is_node { Member::Validator(name.to_string()) } else { Member::Firm(name.to_string()) }, rest))
+            let is_node = map
+                .firms
+                .iter()
+                .flat_map(|firm| &firm.nodes)
+                .any(|node| node.name == *name);
+            Ok((
+                if is_node {
+                    Member::Validator(name.to_string())
+                } else {
+                    Member::Firm(name.to_string())
+                },
+                rest,
+            ))
         }
     }
 }

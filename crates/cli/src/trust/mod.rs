@@ -51,7 +51,12 @@ pub fn run(command: Command) -> Result<ExitCode> {
 #[derive(clap::Args)]
 struct Remote {
     /// The API of the node to ask
-    #[arg(long, env = "TRELLIS_NODE", value_name = "URL", default_value = "http://127.0.0.1:7500")]
+    #[arg(
+        long,
+        env = "TRELLIS_NODE",
+        value_name = "URL",
+        default_value = "http://127.0.0.1:7500"
+    )]
     node: String,
     #[command(flatten)]
     access: Access,

@@ -31,25 +31,41 @@ impl Named {
     fn new(of_nodes: impl Iterator<Item = String>) -> Named {
         let mut names = Vec::new();
         let number = |name| {
-            names.iter().position(|known| *known == name).unwrap_or_else(|| {
-                names.push(name);
-                names.len() - 1
-            })
+            names
+                .iter()
+                .position(|known| *known == name)
+                .unwrap_or_else(|| {
+                    names.push(name);
+                    names.len() - 1
+                })
         };
-        Named { parties: Parties::new(of_nodes.map(number).collect()), names }
+        Named {
+            parties: Parties::new(of_nodes.map(number).collect()),
+            names,
+        }
     }
 
     pub fn among(&self, nodes: &NodeSet) -> Vec<String> {
-        self.parties.among(nodes).into_iter().map(|party| self.names[party].clone()).collect()
+        self.parties
+            .among(nodes)
+            .into_iter()
+            .map(|party| self.names[party].clone())
+            .collect()
     }
 }
 
 impl Network {
     pub fn read(path: &Path) -> Result<Network> {
         let text = files::read_text(path)?;
-        let is_json = path.extension().is_some_and(|extension| extension == "json")
+        let is_json = path
+            .extension()
+            .is_some_and(|extension| extension == "json")
             || serde_json::from_str::<serde::de::IgnoredAny>(&text).is_ok();
-        let network = if is_json { Network::from_stellarbeat(&text) } else { Network::from_network_file(&text) };
+        let network = if is_json {
+            Network::from_stellarbeat(&text)
+        } else {
+            Network::from_network_file(&text)
+        };
         network.with_context(|| format!("cannot use {}", path.display()))
     }
 
@@ -70,7 +86,11 @@ impl Network {
         Ok(Network {
             fbas: stellarbeat::to_fbas(&nodes)?,
             nodes: Named::new(nodes.iter().map(|node| node.public_key.clone())),
-            firms: Named::new(nodes.iter().map(|node| node.organization().unwrap_or(&node.public_key).clone())),
+            firms: Named::new(
+                nodes
+                    .iter()
+                    .map(|node| node.organization().unwrap_or(&node.public_key).clone()),
+            ),
         })
     }
 }

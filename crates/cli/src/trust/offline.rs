@@ -50,13 +50,32 @@ pub fn sign(args: &SignArgs) -> Result<ExitCode> {
         signed = signed.signed_by(&key_file::read(path)?);
         files::write_json(&args.edit, &signed)?;
     }
-    signed.approvals.iter().for_each(|approval| println!("It has a signature under the key {}.", approval.signer));
+    signed
+        .approvals
+        .iter()
+        .for_each(|approval| println!("It has a signature under the key {}.", approval.signer));
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn node_entry(args: &NodeEntryArgs) -> Result<ExitCode> {
-    let role = if args.watcher { Role::Watcher } else { Role::Validator };
-    files::write_json(&args.out, &Node::new(&args.firm, &args.name, role, &args.address, &key_file::read(&args.key)?))?;
-    println!("Wrote {}. It holds no secret; give it to `trust propose --put-node`.", args.out.display());
+    let role = if args.watcher {
+        Role::Watcher
+    } else {
+        Role::Validator
+    };
+    files::write_json(
+        &args.out,
+        &Node::new(
+            &args.firm,
+            &args.name,
+            role,
+            &args.address,
+            &key_file::read(&args.key)?,
+        ),
+    )?;
+    println!(
+        "Wrote {}. It holds no secret; give it to `trust propose --put-node`.",
+        args.out.display()
+    );
     Ok(ExitCode::SUCCESS)
 }

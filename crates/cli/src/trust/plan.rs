@@ -38,7 +38,11 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         files::write_json(path, &signed)?;
     }
     if args.json {
-        let refusal = if let Verdict::Refuse(refusal) = &verdict { Some(refusal) } else { None };
+        let refusal = if let Verdict::Refuse(refusal) = &verdict {
+            Some(refusal)
+        } else {
+            None
+        };
         let report = json!({
             "edit": signed.edit,
             "accepted": (verdict != Verdict::Unknown).then_some(refusal.is_none()),
@@ -48,15 +52,26 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         });
         println!("{report:#}");
     } else {
-        println!("{}\n{}", describe(&signed.edit), situation.explain(&signed.edit, &verdict));
+        println!(
+            "{}\n{}",
+            describe(&signed.edit),
+            situation.explain(&signed.edit, &verdict)
+        );
     }
-    Ok(if verdict == Verdict::Endorse { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if verdict == Verdict::Endorse {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 impl Situation {
     fn at_the_gate<T>(&self, ask: impl FnOnce(Gate<'_>) -> T) -> T {
         let began = Instant::now();
-        ask(Gate { charter: &self.network.charter, keep_going: &|| began.elapsed() < CHECK_TIME })
+        ask(Gate {
+            charter: &self.network.charter,
+            keep_going: &|| began.elapsed() < CHECK_TIME,
+        })
     }
 
     pub fn judge(&self, edit: &Edit) -> Verdict {
@@ -64,20 +79,30 @@ impl Situation {
     }
 
     fn nearest_threshold(&self, edit: &Edit) -> Option<u32> {
-        self.at_the_gate(|gate| gate.nearest_threshold(&self.roster, edit, &self.present)).ok().flatten()
+        self.at_the_gate(|gate| gate.nearest_threshold(&self.roster, edit, &self.present))
+            .ok()
+            .flatten()
     }
 
     pub fn explain(&self, edit: &Edit, verdict: &Verdict) -> String {
-        let (liars, down) = (self.network.charter.safety_margin, self.network.charter.liveness_margin);
+        let (liars, down) = (
+            self.network.charter.safety_margin,
+            self.network.charter.liveness_margin,
+        );
         match verdict {
             Verdict::Endorse => {
                 format!(
                     "It passes: the network keeps its margins of {liars} for lying firms and {down} for failed ones."
                 )
             }
-            Verdict::Unknown => "Unknown: it could not be shown to be safe in time, so nobody would endorse it.".into(),
+            Verdict::Unknown => {
+                "Unknown: it could not be shown to be safe in time, so nobody would endorse it."
+                    .into()
+            }
             Verdict::Refuse(refusal) => match self.nearest_threshold(edit) {
-                Some(need) => format!("Refused: {refusal}.\nThe nearest threshold that would be accepted is {need}."),
+                Some(need) => format!(
+                    "Refused: {refusal}.\nThe nearest threshold that would be accepted is {need}."
+                ),
                 None => format!("Refused: {refusal}."),
             },
         }

@@ -44,7 +44,11 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     println!("{}", describe(edit));
     // Running the command again only follows an edit that a ledger has taken, whatever the gate would say by now.
     if node.edits().await?.find(&edit.id()).is_none() {
-        let verdict = if args.unchecked { Verdict::Endorse } else { situation.judge(edit) };
+        let verdict = if args.unchecked {
+            Verdict::Endorse
+        } else {
+            situation.judge(edit)
+        };
         if verdict != Verdict::Endorse {
             println!("{}\nNothing was sent.", situation.explain(edit, &verdict));
             return Ok(ExitCode::FAILURE);
@@ -52,17 +56,33 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         println!("Sent as {}.", node.submit_edit(&signed).await?.id);
     }
     match outcome(&node, edit, Duration::from_secs(args.wait_s)).await? {
-        Some(info @ EditInfo { state: EditState::Enacted, .. }) => {
+        Some(
+            info @ EditInfo {
+                state: EditState::Enacted,
+                ..
+            },
+        ) => {
             println!("It is {}.", standing(&info));
             return Ok(ExitCode::SUCCESS);
         }
-        Some(EditInfo { state: EditState::Refused, refusal: Some(refusal), .. }) => {
-            println!("{}", Situation::read(&node).await?.explain(edit, &refusal.into()));
+        Some(EditInfo {
+            state: EditState::Refused,
+            refusal: Some(refusal),
+            ..
+        }) => {
+            println!(
+                "{}",
+                Situation::read(&node).await?.explain(edit, &refusal.into())
+            );
             let minutes = MAX_PENDING_MS / 60_000;
-            println!("It lapses within {minutes} minutes, unless the map or who is present changes so that it passes.");
+            println!(
+                "It lapses within {minutes} minutes, unless the map or who is present changes so that it passes."
+            );
         }
         Some(info) => println!("It is {}.", standing(&info)),
-        None => println!("No ledger holds it yet, or a later edit has replaced it. See `trellis trust status`."),
+        None => println!(
+            "No ledger holds it yet, or a later edit has replaced it. See `trellis trust status`."
+        ),
     }
     Ok(ExitCode::FAILURE)
 }
@@ -80,7 +100,10 @@ async fn outcome(node: &Client, edit: &Edit, wait: Duration) -> Result<Option<Ed
             Err(error) => return Err(error.into()),
         };
         let is_clear = match edits.find(&id) {
-            Some(info) => matches!(info.state, EditState::Enacted | EditState::Lapsed | EditState::Refused),
+            Some(info) => matches!(
+                info.state,
+                EditState::Enacted | EditState::Lapsed | EditState::Refused
+            ),
             None => edits.next_serial(&edit.firm) > edit.serial,
         };
         if is_clear || began.elapsed() >= wait {

@@ -34,27 +34,52 @@ pub struct Args {
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let node = args.remote.client()?;
-    let as_of = if let Some(ledger) = args.ledger { ledger } else { node.latest_ledger().await?.header.sequence };
+    let as_of = if let Some(ledger) = args.ledger {
+        ledger
+    } else {
+        node.latest_ledger().await?.header.sequence
+    };
     let map = node.trust_map_after(as_of).await?;
-    map.check().context("the node gave an ill-formed trust map")?;
+    map.check()
+        .context("the node gave an ill-formed trust map")?;
     let roster = Roster::new(map);
     if let Some((genesis, firm)) = args.genesis.as_ref().zip(args.firm.as_ref()) {
         verify(&node, genesis, firm, as_of, &roster).await?;
     }
     if args.stellarbeat {
-        println!("{}", serde_json::to_string_pretty(&stellarbeat::of_roster(&roster))?);
+        println!(
+            "{}",
+            serde_json::to_string_pretty(&stellarbeat::of_roster(&roster))?
+        );
     } else if args.json {
-        let reply = TrustMapReply { as_of, hash: roster.hash(), map: roster.map().clone() };
+        let reply = TrustMapReply {
+            as_of,
+            hash: roster.hash(),
+            map: roster.map().clone(),
+        };
         println!("{}", serde_json::to_string_pretty(&reply)?);
     } else {
-        let source = if args.genesis.is_some() { "verified from the genesis" } else { "on the node's word" };
-        println!("Ledger {as_of} left the trust map {}, {source}.", roster.hash());
+        let source = if args.genesis.is_some() {
+            "verified from the genesis"
+        } else {
+            "on the node's word"
+        };
+        println!(
+            "Ledger {as_of} left the trust map {}, {source}.",
+            roster.hash()
+        );
         print_firms(&roster);
     }
     Ok(ExitCode::SUCCESS)
 }
 
-async fn verify(node: &Client, genesis: &Path, firm: &str, until: u64, shown: &Roster) -> Result<()> {
+async fn verify(
+    node: &Client,
+    genesis: &Path,
+    firm: &str,
+    until: u64,
+    shown: &Roster,
+) -> Result<()> {
     let mut follower = Follower::from_genesis(&GenesisFile::read(genesis)?.genesis, firm);
     node.follow_trust_map(&mut follower, until).await?;
     ensure!(
@@ -66,10 +91,22 @@ async fn verify(node: &Client, genesis: &Path, firm: &str, until: u64, shown: &R
 
 fn print_firms(roster: &Roster) {
     for firm in &roster.map().firms {
-        println!("\n{} relies on {}\n  {:<24} {}", firm.name, firm.trusts, "admin", firm.admin);
+        println!(
+            "\n{} relies on {}\n  {:<24} {}",
+            firm.name, firm.trusts, "admin", firm.admin
+        );
         for node in &firm.nodes {
-            let role = if node.role == Role::Watcher { " (watcher)" } else { "" };
-            println!("  {:<24} {} at {}", format!("{}{role}", node.name), node.key, node.address.escape_debug());
+            let role = if node.role == Role::Watcher {
+                " (watcher)"
+            } else {
+                ""
+            };
+            println!(
+                "  {:<24} {} at {}",
+                format!("{}{role}", node.name),
+                node.key,
+                node.address.escape_debug()
+            );
         }
     }
 }

@@ -22,26 +22,46 @@ pub struct Args {
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let mut list = args.remote.client()?.edits().await?;
-    list.edits.retain(|info| args.firm.as_ref().is_none_or(|firm| *firm == info.edit.firm));
+    list.edits.retain(|info| {
+        args.firm
+            .as_ref()
+            .is_none_or(|firm| *firm == info.edit.firm)
+    });
     if args.json {
         println!("{}", serde_json::to_string_pretty(&list)?);
     } else if list.edits.is_empty() {
         println!("There has been no edit up to ledger {}.", list.as_of);
     } else {
-        list.edits.iter().for_each(|info| println!("{}\n  {}", describe(&info.edit), standing(info)));
+        list.edits
+            .iter()
+            .for_each(|info| println!("{}\n  {}", describe(&info.edit), standing(info)));
     }
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn standing(EditInfo { state, taken_in, enacted_in, endorsers, reason, .. }: &EditInfo) -> String {
-    let pending = format!("pending since ledger {taken_in}, with {} endorsements", endorsers.len());
+pub fn standing(
+    EditInfo {
+        state,
+        taken_in,
+        enacted_in,
+        endorsers,
+        reason,
+        ..
+    }: &EditInfo,
+) -> String {
+    let pending = format!(
+        "pending since ledger {taken_in}, with {} endorsements",
+        endorsers.len()
+    );
     match (state, enacted_in, reason) {
         (_, Some(ledger), _) => format!("in force since ledger {ledger}"),
         (EditState::Lapsed, _, Some(reason)) => format!("lapsed, having been refused: {reason}"),
         (EditState::Lapsed, _, None) => "lapsed".into(),
         (_, _, Some(reason)) => format!("{pending}; this node refuses it: {reason}"),
         (EditState::Endorsed, ..) => format!("{pending}; it passed this node's check"),
-        (EditState::Undecided, ..) => format!("{pending}; this node could not show in time that it is safe"),
+        (EditState::Undecided, ..) => {
+            format!("{pending}; this node could not show in time that it is safe")
+        }
         _ => format!("{pending}; this node is checking it"),
     }
 }

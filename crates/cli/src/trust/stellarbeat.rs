@@ -35,14 +35,29 @@ impl Node {
 }
 
 pub fn to_fbas(nodes: &[Node]) -> Result<Fbas> {
-    ensure!(nodes.len() <= MAX_NODES, "it lists {} nodes, and at most {MAX_NODES} can be analysed", nodes.len());
+    ensure!(
+        nodes.len() <= MAX_NODES,
+        "it lists {} nodes, and at most {MAX_NODES} can be analysed",
+        nodes.len()
+    );
     let mut ids = BTreeMap::new();
     for (id, node) in (0..).map(NodeId).zip(nodes) {
-        ensure!(ids.insert(node.public_key.as_str(), id).is_none(), "it lists the key {} twice", node.public_key);
+        ensure!(
+            ids.insert(node.public_key.as_str(), id).is_none(),
+            "it lists the key {} twice",
+            node.public_key
+        );
     }
     let never = || QuorumSet::flat(1, []);
     Ok(Fbas::new(
-        nodes.iter().map(|node| node.quorum_set.as_ref().map_or_else(never, |set| set.numbered(&ids))).collect(),
+        nodes
+            .iter()
+            .map(|node| {
+                node.quorum_set
+                    .as_ref()
+                    .map_or_else(never, |set| set.numbered(&ids))
+            })
+            .collect(),
     ))
 }
 
@@ -62,16 +77,33 @@ impl Set {
     fn by_key(set: &QuorumSet, roster: &Roster) -> Set {
         Set {
             threshold: set.threshold,
-            validators: set.nodes.iter().map(|id| roster.node(id).key.to_string()).collect(),
-            inner_quorum_sets: set.inner.iter().map(|inner| Set::by_key(inner, roster)).collect(),
+            validators: set
+                .nodes
+                .iter()
+                .map(|id| roster.node(id).key.to_string())
+                .collect(),
+            inner_quorum_sets: set
+                .inner
+                .iter()
+                .map(|inner| Set::by_key(inner, roster))
+                .collect(),
         }
     }
 
     /// A key that is not listed never counts, and one that is named twice counts twice.
     fn numbered(&self, ids: &BTreeMap<&str, NodeId>) -> QuorumSet {
-        let mut set =
-            QuorumSet::nested(self.threshold, self.inner_quorum_sets.iter().map(|set| set.numbered(ids)).collect());
-        for id in self.validators.iter().filter_map(|key| ids.get(key.as_str()).copied()) {
+        let mut set = QuorumSet::nested(
+            self.threshold,
+            self.inner_quorum_sets
+                .iter()
+                .map(|set| set.numbered(ids))
+                .collect(),
+        );
+        for id in self
+            .validators
+            .iter()
+            .filter_map(|key| ids.get(key.as_str()).copied())
+        {
             if set.nodes.contains(id) {
                 set.inner.push(QuorumSet::flat(1, [id]));
             }

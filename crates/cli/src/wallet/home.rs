@@ -53,9 +53,15 @@ impl Home {
 
     /// Fetches the genesis, keeps it with the settings, and returns the network's name.
     pub async fn connect_anew(&self, settings: &Settings) -> Result<String> {
-        let genesis = self.nodes(settings)?.ask(|node| async move { node.genesis().await }).await?;
+        let genesis = self
+            .nodes(settings)?
+            .ask(|node| async move { node.genesis().await })
+            .await?;
         let found = genesis.hash();
-        ensure!(found == settings.network, "the node belongs to network {found}; check the hash and the URLs");
+        ensure!(
+            found == settings.network,
+            "the node belongs to network {found}; check the hash and the URLs"
+        );
         self.save(settings, &genesis)?;
         Ok(genesis.name)
     }
@@ -63,7 +69,10 @@ impl Home {
     pub fn save(&self, settings: &Settings, genesis: &Genesis) -> Result<()> {
         files::make_folder(&self.path)?;
         files::write_json(&self.path.join(GENESIS), genesis)?;
-        files::write_text(&self.path.join(SETTINGS), &toml::to_string_pretty(settings)?)
+        files::write_text(
+            &self.path.join(SETTINGS),
+            &toml::to_string_pretty(settings)?,
+        )
     }
 
     pub fn connection(&self) -> Result<Connection> {
@@ -79,26 +88,51 @@ impl Home {
             genesis.hash() == settings.network,
             "the wallet's {GENESIS} is not its network's; run `trellis wallet connect` again"
         );
-        Ok(Connection { nodes: self.nodes(&settings)?, firm: settings.firm, genesis })
+        Ok(Connection {
+            nodes: self.nodes(&settings)?,
+            firm: settings.firm,
+            genesis,
+        })
     }
 
     pub async fn open(&self, name: &str, connection: &Connection) -> Result<Wallet> {
         let (key, network) = (self.keyring().unlock(name)?, connection.genesis.hash());
-        let folder = self.path.join("payments").join(network.to_string()).join(key.public().address());
+        let folder = self
+            .path
+            .join("payments")
+            .join(network.to_string())
+            .join(key.public().address());
         Ok(Wallet::open(key, network, connection.nodes.clone(), &folder).await?)
     }
 
     fn nodes(&self, settings: &Settings) -> Result<Nodes> {
-        Ok(Nodes::new(settings.nodes.iter().map(|url| self.access.client(url)).collect::<Result<_>>()?)?)
+        Ok(Nodes::new(
+            settings
+                .nodes
+                .iter()
+                .map(|url| self.access.client(url))
+                .collect::<Result<_>>()?,
+        )?)
     }
 }
 
 impl Connection {
     pub fn parse_money(&self, amount: &str, code: &str) -> Result<(AssetId, u64)> {
-        let codes = || self.genesis.assets.iter().map(|asset| &*asset.code).collect::<Vec<_>>().join(", ");
+        let codes = || {
+            self.genesis
+                .assets
+                .iter()
+                .map(|asset| &*asset.code)
+                .collect::<Vec<_>>()
+                .join(", ")
+        };
         let asset = self.genesis.asset_id(&code.to_uppercase());
-        let asset = asset.with_context(|| format!("the network has no asset {code}; it has {}", codes()))?;
-        Ok((asset, parse_amount(amount, self.genesis.assets[usize::from(asset)].decimals)?))
+        let asset = asset
+            .with_context(|| format!("the network has no asset {code}; it has {}", codes()))?;
+        Ok((
+            asset,
+            parse_amount(amount, self.genesis.assets[usize::from(asset)].decimals)?,
+        ))
     }
 }
 
@@ -112,8 +146,12 @@ pub struct Money {
 impl Money {
     pub fn new(genesis: &Genesis, asset: AssetId, units: impl Into<i128>) -> Result<Money> {
         let known = genesis.assets.get(usize::from(asset));
-        let Asset { code, decimals, .. } = known.with_context(|| format!("the genesis has no asset {asset}"))?;
-        Ok(Money { amount: format_amount(units, *decimals), asset: code.clone() })
+        let Asset { code, decimals, .. } =
+            known.with_context(|| format!("the genesis has no asset {asset}"))?;
+        Ok(Money {
+            amount: format_amount(units, *decimals),
+            asset: code.clone(),
+        })
     }
 }
 

@@ -46,13 +46,26 @@ impl Keyring {
         let (mut seed, mut salt) = (key.seed().to_vec(), None);
         if with_passphrase {
             let chosen = passphrase("Passphrase: ")?;
-            ensure!(!chosen.is_empty(), "the passphrase is empty; choose one, or leave out --passphrase");
-            ensure!(chosen == passphrase("Again: ")?, "the two passphrases differ; try again");
+            ensure!(
+                !chosen.is_empty(),
+                "the passphrase is empty; choose one, or leave out --passphrase"
+            );
+            ensure!(
+                chosen == passphrase("Again: ")?,
+                "the two passphrases differ; try again"
+            );
             // Each salt makes a key that locks one seed, so the nonce need not vary.
             let salt = salt.insert(hex::encode(rand::random::<[u8; 16]>()));
-            seed = cipher(&chosen, salt)?.encrypt(&Default::default(), &*seed).map_err(|error| anyhow!("{error}"))?;
+            seed = cipher(&chosen, salt)?
+                .encrypt(&Default::default(), &*seed)
+                .map_err(|error| anyhow!("{error}"))?;
         }
-        let contents = KeyFile { version: VERSION, address: Address(key.public()), seed: hex::encode(seed), salt };
+        let contents = KeyFile {
+            version: VERSION,
+            address: Address(key.public()),
+            seed: hex::encode(seed),
+            salt,
+        };
         files::make_folder(&self.0)?;
         let mut draft = tempfile::NamedTempFile::new_in(&self.0)?;
         writeln!(draft, "{}", serde_json::to_string_pretty(&contents)?)?;
@@ -63,16 +76,32 @@ impl Keyring {
     }
 
     pub fn unlock(&self, name: &str) -> Result<SecretKey> {
-        let (KeyFile { address, seed, salt, .. }, path) = (self.read(name)?, self.path(name)?);
+        let (
+            KeyFile {
+                address,
+                seed,
+                salt,
+                ..
+            },
+            path,
+        ) = (self.read(name)?, self.path(name)?);
         let is_private = fs::metadata(&path)?.permissions().mode() & 0o077 == 0;
-        ensure!(is_private, "other users can reach {0}; run `chmod 600 {0}`", path.display());
+        ensure!(
+            is_private,
+            "other users can reach {0}; run `chmod 600 {0}`",
+            path.display()
+        );
         let mut seed = hex::decode(seed).unwrap_or_default();
         if let Some(salt) = salt {
-            let opened =
-                cipher(&passphrase(&format!("Passphrase for {name}: "))?, &salt)?.decrypt(&Default::default(), &*seed);
+            let opened = cipher(&passphrase(&format!("Passphrase for {name}: "))?, &salt)?
+                .decrypt(&Default::default(), &*seed);
             seed = opened.map_err(|_| anyhow!("that is not the passphrase of {name}"))?;
         }
-        let key = seed.try_into().ok().map(SecretKey::from_seed).filter(|key| key.public() == address.0);
+        let key = seed
+            .try_into()
+            .ok()
+            .map(SecretKey::from_seed)
+            .filter(|key| key.public() == address.0);
         key.with_context(|| format!("{} is damaged; restore it from a backup", path.display()))
     }
 
@@ -87,15 +116,23 @@ impl Keyring {
 
     pub fn list(&self) -> Result<Vec<(String, Address)>> {
         let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
-        let mut names: Vec<String> =
-            files.filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".json")?.into())).collect();
+        let mut names: Vec<String> = files
+            .filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".json")?.into()))
+            .collect();
         names.sort();
-        names.into_iter().map(|name| self.read(&name).map(|file| (name, file.address))).collect()
+        names
+            .into_iter()
+            .map(|name| self.read(&name).map(|file| (name, file.address)))
+            .collect()
     }
 
     fn read(&self, name: &str) -> Result<KeyFile> {
         let path = self.path(name)?;
-        ensure!(path.exists(), "there is no key called {name} in {}; see `trellis wallet list`", self.0.display());
+        ensure!(
+            path.exists(),
+            "there is no key called {name} in {}; see `trellis wallet list`",
+            self.0.display()
+        );
         let file: KeyFile = files::read_json(&path, "a wallet's key")?;
         ensure!(
             file.version == VERSION,
@@ -108,7 +145,9 @@ impl Keyring {
 
     fn path(&self, name: &str) -> Result<PathBuf> {
         let is_plain = (1..=32).contains(&name.len())
-            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+            && name
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
         ensure!(
             is_plain && !looks_like_address(name),
             "{name:?} cannot name a key; use up to 32 letters, digits and hyphens, unlike an address"

@@ -83,29 +83,53 @@ pub struct Reply {
 
 impl Reply {
     fn new(text: String, json: impl Serialize) -> Result<Reply> {
-        Ok(Reply { text, json: serde_json::to_value(json)?, holds: true })
+        Ok(Reply {
+            text,
+            json: serde_json::to_value(json)?,
+            holds: true,
+        })
     }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let default = || std::env::home_dir().map(|home| home.join(".trellis"));
-    let home = Home::new(args.home.or_else(default).context("you have no home folder; pass --home")?, args.access);
+    let home = Home::new(
+        args.home
+            .or_else(default)
+            .context("you have no home folder; pass --home")?,
+        args.access,
+    );
     let reply = block_on(answer(&home, args.command))?;
     if args.json {
         println!("{:#}", reply.json)
     } else {
         println!("{}", reply.text)
     }
-    Ok(if reply.holds { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if reply.holds {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 async fn answer(home: &Home, command: Command) -> Result<Reply> {
     let entry = |name: &str, address: Address| json!({ "name": name, "address": address });
     match command {
-        Command::Connect { nodes, network, firm } => {
-            let settings = Settings { network, firm, nodes };
+        Command::Connect {
+            nodes,
+            network,
+            firm,
+        } => {
+            let settings = Settings {
+                network,
+                firm,
+                nodes,
+            };
             let name = home.connect_anew(&settings).await?;
-            Reply::new(format!("Connected to {name}, relying on {}.", settings.firm), settings)
+            Reply::new(
+                format!("Connected to {name}, relying on {}.", settings.firm),
+                settings,
+            )
         }
         Command::New { name, passphrase } => {
             let address = home.keyring().create(&name, passphrase)?;
@@ -113,8 +137,16 @@ async fn answer(home: &Home, command: Command) -> Result<Reply> {
         }
         Command::List => {
             let keys = home.keyring().list()?;
-            let lines: Vec<String> = keys.iter().map(|(name, address)| format!("{name:<12} {address}")).collect();
-            Reply::new(lines.join("\n"), keys.iter().map(|(name, address)| entry(name, *address)).collect::<Vec<_>>())
+            let lines: Vec<String> = keys
+                .iter()
+                .map(|(name, address)| format!("{name:<12} {address}"))
+                .collect();
+            Reply::new(
+                lines.join("\n"),
+                keys.iter()
+                    .map(|(name, address)| entry(name, *address))
+                    .collect::<Vec<_>>(),
+            )
         }
         Command::Balance { owner } => read::balance(home, &owner).await,
         Command::History(args) => read::history(home, &args).await,

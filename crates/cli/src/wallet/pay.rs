@@ -59,55 +59,120 @@ pub async fn issue(home: &Home, args: &PayArgs) -> Result<Reply> {
 async fn pay_from(source: Source, home: &Home, args: &PayArgs) -> Result<Reply> {
     let connection = home.connection()?;
     let (asset, amount) = connection.parse_money(&args.amount, &args.asset)?;
-    let order = Order { source, ..Order::pay(home.keyring().resolve(&args.to)?, asset, amount) };
-    let verb = if source == Source::Issue { "issued" } else { "paid" };
-    let deed = format!("{} {verb} {} to {}", args.from, Money::new(&connection.genesis, asset, amount)?, args.to);
-    args.sending.send(home, &connection, &args.from, order, &deed).await
+    let order = Order {
+        source,
+        ..Order::pay(home.keyring().resolve(&args.to)?, asset, amount)
+    };
+    let verb = if source == Source::Issue {
+        "issued"
+    } else {
+        "paid"
+    };
+    let deed = format!(
+        "{} {verb} {} to {}",
+        args.from,
+        Money::new(&connection.genesis, asset, amount)?,
+        args.to
+    );
+    args.sending
+        .send(home, &connection, &args.from, order, &deed)
+        .await
 }
 
 pub async fn redeem(home: &Home, args: &RedeemArgs) -> Result<Reply> {
     let connection = home.connection()?;
     let (asset, amount) = connection.parse_money(&args.amount, &args.asset)?;
-    let deed = format!("{} redeemed {}", args.from, Money::new(&connection.genesis, asset, amount)?);
-    args.sending.send(home, &connection, &args.from, Order::redeem(asset, amount), &deed).await
+    let deed = format!(
+        "{} redeemed {}",
+        args.from,
+        Money::new(&connection.genesis, asset, amount)?
+    );
+    args.sending
+        .send(
+            home,
+            &connection,
+            &args.from,
+            Order::redeem(asset, amount),
+            &deed,
+        )
+        .await
 }
 
 impl Sending {
-    async fn send(&self, home: &Home, connection: &Connection, from: &str, order: Order, deed: &str) -> Result<Reply> {
-        let order = Order { reference: self.reference.clone().into_bytes(), ..order };
-        let key = self.idempotency_key.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
+    async fn send(
+        &self,
+        home: &Home,
+        connection: &Connection,
+        from: &str,
+        order: Order,
+        deed: &str,
+    ) -> Result<Reply> {
+        let order = Order {
+            reference: self.reference.clone().into_bytes(),
+            ..order
+        };
+        let key = self
+            .idempotency_key
+            .clone()
+            .unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
         let (wallet, began) = (home.open(from, connection).await?, Instant::now());
         if self.idempotency_key.is_none() {
             eprintln!("If this is interrupted, run it again with --idempotency-key {key}");
         }
-        let (text, mut json) =
-            match tokio::time::timeout(Duration::from_secs(self.timeout), wallet.pay(&key, &order)).await {
-                Ok(Ok(paid)) => (describe(paid, deed, began.elapsed()), serde_json::to_value(paid)?),
-                Ok(Err(WalletError::Insufficient { asset, needed, available })) => {
-                    let [needed, available] =
-                        [needed, available].map(|units| Money::new(&connection.genesis, asset, units));
-                    let (needed, available) = (needed?, available?);
-                    let text = format!("not sent: {from} needs {needed}, and has {available}");
-                    (text, json!({ "status": "insufficient", "needed": needed, "available": available }))
-                }
-                Ok(Err(error)) => return Err(error.into()),
-                Err(_) => {
-                    let text =
-                        format!("no final answer yet. It may still go through: ask again with --idempotency-key {key}");
-                    (text, json!({ "status": "pending" }))
-                }
-            };
+        let (text, mut json) = match tokio::time::timeout(
+            Duration::from_secs(self.timeout),
+            wallet.pay(&key, &order),
+        )
+        .await
+        {
+            Ok(Ok(paid)) => (
+                describe(paid, deed, began.elapsed()),
+                serde_json::to_value(paid)?,
+            ),
+            Ok(Err(WalletError::Insufficient {
+                asset,
+                needed,
+                available,
+            })) => {
+                let [needed, available] =
+                    [needed, available].map(|units| Money::new(&connection.genesis, asset, units));
+                let (needed, available) = (needed?, available?);
+                let text = format!("not sent: {from} needs {needed}, and has {available}");
+                (
+                    text,
+                    json!({ "status": "insufficient", "needed": needed, "available": available }),
+                )
+            }
+            Ok(Err(error)) => return Err(error.into()),
+            Err(_) => {
+                let text = format!(
+                    "no final answer yet. It may still go through: ask again with --idempotency-key {key}"
+                );
+                (text, json!({ "status": "pending" }))
+            }
+        };
         json["idempotency_key"] = key.into();
-        Ok(Reply { text, holds: json["status"] == "confirmed", json })
+        Ok(Reply {
+            text,
+            holds: json["status"] == "confirmed",
+            json,
+        })
     }
 }
 
 fn describe(Paid { id, outcome }: Paid, deed: &str, took: Duration) -> String {
     match outcome {
         Outcome::Confirmed { ledger, .. } => {
-            format!("confirmed in ledger {ledger} after {:.1} s: {deed}\npayment {id}", took.as_secs_f64())
+            format!(
+                "confirmed in ledger {ledger} after {:.1} s: {deed}\npayment {id}",
+                took.as_secs_f64()
+            )
         }
-        Outcome::Rejected { rejection } => format!("rejected, and no money moved: {rejection}\npayment {id}"),
-        Outcome::Expired => format!("expired, and no money moved; pay again with a new idempotency key\npayment {id}"),
+        Outcome::Rejected { rejection } => {
+            format!("rejected, and no money moved: {rejection}\npayment {id}")
+        }
+        Outcome::Expired => format!(
+            "expired, and no money moved; pay again with a new idempotency key\npayment {id}"
+        ),
     }
 }

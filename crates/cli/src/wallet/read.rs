@@ -29,43 +29,84 @@ async fn up_to_date<T>(
     if as_of(&reply) >= tip {
         Ok(reply)
     } else {
-        Err(ErrorCode::NotYet.because("the node's indexes lag; try again").into())
+        Err(ErrorCode::NotYet
+            .because("the node's indexes lag; try again")
+            .into())
     }
 }
 
 pub async fn balance(home: &Home, owner: &str) -> Result<Reply> {
     let (connection, address) = (home.connection()?, home.keyring().resolve(owner)?);
-    let ask = |node: Client| async move { up_to_date(&node, node.balances(&address.0), |reply| reply.as_of).await };
+    let ask = |node: Client| async move {
+        up_to_date(&node, node.balances(&address.0), |reply| reply.as_of).await
+    };
     let reply = connection.nodes.ask(ask).await?;
-    let held = reply.balances.iter().map(|balance| Money::new(&connection.genesis, balance.asset, balance.amount.0));
+    let held = reply
+        .balances
+        .iter()
+        .map(|balance| Money::new(&connection.genesis, balance.asset, balance.amount.0));
     let held = held.collect::<Result<Vec<_>>>()?;
     let lines: String = held.iter().map(|money| format!("\n{money:>24}")).collect();
-    let text =
-        format!("As of ledger {}, {owner} holds{}", reply.as_of, if held.is_empty() { " nothing" } else { &lines });
-    Reply::new(text, json!({ "address": address, "as_of": reply.as_of, "balances": held }))
+    let text = format!(
+        "As of ledger {}, {owner} holds{}",
+        reply.as_of,
+        if held.is_empty() { " nothing" } else { &lines }
+    );
+    Reply::new(
+        text,
+        json!({ "address": address, "as_of": reply.as_of, "balances": held }),
+    )
 }
 
 pub async fn history(home: &Home, args: &HistoryArgs) -> Result<Reply> {
     let (connection, address) = (home.connection()?, home.keyring().resolve(&args.owner)?);
     let ask = |node: Client| async move {
-        up_to_date(&node, node.history(&address.0, args.before.as_deref(), args.limit), |page| page.as_of).await
+        up_to_date(
+            &node,
+            node.history(&address.0, args.before.as_deref(), args.limit),
+            |page| page.as_of,
+        )
+        .await
     };
     let page = connection.nodes.ask(ask).await?;
-    let (mut text, mut entries) = (format!("{:>9} {:>22}  payment and reference", "ledger", "change"), Vec::new());
-    for HistoryEntry { ledger, close_time_ms, payment, reference, movements, .. } in &page.entries {
-        let changes = movements.iter().map(|movement| Money::new(&connection.genesis, movement.asset, movement.net()));
+    let (mut text, mut entries) = (
+        format!("{:>9} {:>22}  payment and reference", "ledger", "change"),
+        Vec::new(),
+    );
+    for HistoryEntry {
+        ledger,
+        close_time_ms,
+        payment,
+        reference,
+        movements,
+        ..
+    } in &page.entries
+    {
+        let changes = movements
+            .iter()
+            .map(|movement| Money::new(&connection.genesis, movement.asset, movement.net()));
         let changes = changes.collect::<Result<Vec<_>>>()?;
         let reference = String::from_utf8_lossy(&hex::decode(reference)?).into_owned();
         let id = payment.map_or("genesis".into(), |id| id.to_string());
         // A stranger chose the reference, so its control characters must not reach the terminal.
-        text.extend(
-            changes.iter().map(|money| format!("\n{ledger:>9} {money:>22}  {id} {}", reference.escape_debug())),
-        );
+        text.extend(changes.iter().map(|money| {
+            format!(
+                "\n{ledger:>9} {money:>22}  {id} {}",
+                reference.escape_debug()
+            )
+        }));
         entries.push(json!({
             "ledger": ledger, "close_time_ms": close_time_ms, "payment": payment, "reference": reference, "changes": changes,
         }));
     }
-    let next = page.entries.last().filter(|_| page.more).map(|entry| &entry.cursor);
+    let next = page
+        .entries
+        .last()
+        .filter(|_| page.more)
+        .map(|entry| &entry.cursor);
     text.extend(next.map(|cursor| format!("\nThere is more: --before {cursor}")));
-    Reply::new(text, json!({ "address": address, "as_of": page.as_of, "entries": entries, "next": next }))
+    Reply::new(
+        text,
+        json!({ "address": address, "as_of": page.as_of, "entries": entries, "next": next }),
+    )
 }

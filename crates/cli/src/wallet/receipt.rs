@@ -37,10 +37,16 @@ pub struct VerifyArgs {
 pub async fn fetch(home: &Home, args: &ReceiptArgs) -> Result<Reply> {
     let connection = home.connection()?;
     let firm = args.firm.as_ref().unwrap_or(&connection.firm);
-    let proof = connection.nodes.prove(&connection.genesis, firm, &args.id, None).await?;
+    let proof = connection
+        .nodes
+        .prove(&connection.genesis, firm, &args.id, None)
+        .await?;
     files::write_json(&args.out, &proof)?;
     let reply = judge(&proof, &connection.genesis, firm)?;
-    Ok(Reply { text: format!("{}\nWrote {}", reply.text, args.out.display()), ..reply })
+    Ok(Reply {
+        text: format!("{}\nWrote {}", reply.text, args.out.display()),
+        ..reply
+    })
 }
 
 pub fn verify(home: &Home, args: &VerifyArgs) -> Result<Reply> {
@@ -49,20 +55,35 @@ pub fn verify(home: &Home, args: &VerifyArgs) -> Result<Reply> {
         return judge(&proof, &GenesisFile::read(path)?.genesis, firm);
     }
     let connection = home.connection()?;
-    judge(&proof, &connection.genesis, args.firm.as_ref().unwrap_or(&connection.firm))
+    judge(
+        &proof,
+        &connection.genesis,
+        args.firm.as_ref().unwrap_or(&connection.firm),
+    )
 }
 
 fn judge(proof: &Proof, genesis: &Genesis, firm: &str) -> Result<Reply> {
     if let Err(error) = proof.verify(genesis, firm) {
         let json = json!({ "valid": false, "reason": error.to_string() });
-        return Ok(Reply { text: format!("NOT valid: {error}"), json, holds: false });
+        return Ok(Reply {
+            text: format!("NOT valid: {error}"),
+            json,
+            holds: false,
+        });
     }
     let (payment, ledger) = (proof.receipt.payment.view(), proof.receipt.header.sequence);
-    let (id, reference) = (payment.id(&genesis.hash()), String::from_utf8_lossy(payment.reference()));
-    let mut text = format!("valid: payment {id} is in ledger {ledger}, sealed by those whom {firm} relies on");
+    let (id, reference) = (
+        payment.id(&genesis.hash()),
+        String::from_utf8_lossy(payment.reference()),
+    );
+    let mut text =
+        format!("valid: payment {id} is in ledger {ledger}, sealed by those whom {firm} relies on");
     let mut outputs = Vec::new();
     for output in payment.outputs() {
-        let (owner, money) = (output.owner.address(), Money::new(genesis, output.asset, output.amount)?);
+        let (owner, money) = (
+            output.owner.address(),
+            Money::new(genesis, output.asset, output.amount)?,
+        );
         text += &format!("\n{money:>24} to {owner}");
         outputs.push(json!({ "owner": owner, "money": money }));
     }

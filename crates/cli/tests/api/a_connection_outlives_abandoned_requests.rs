@@ -21,7 +21,12 @@ async fn relay(listener: TcpListener, node: SocketAddr, mut open: watch::Receive
     let (mut from_node, mut to_node) = TcpStream::connect(node).await.unwrap().into_split();
     tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_node).await });
     let mut bytes = Vec::new();
-    while from_node.read_buf(&mut bytes).await.is_ok_and(|read| read > 0) && open.wait_for(|open| *open).await.is_ok() {
+    while from_node
+        .read_buf(&mut bytes)
+        .await
+        .is_ok_and(|read| read > 0)
+        && open.wait_for(|open| *open).await.is_ok()
+    {
         _ = to_client.write_all(&std::mem::take(&mut bytes)).await;
     }
 }
@@ -29,16 +34,24 @@ async fn relay(listener: TcpListener, node: SocketAddr, mut open: watch::Receive
 #[tokio::test]
 async fn late_replies_to_abandoned_requests_do_not_break_the_connection() {
     let network = Network::running().await;
-    let (listener, (open, is_open)) =
-        (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap(), watch::channel(true));
-    let options = ClientOptions { timeout: PATIENCE, ..ClientOptions::default() };
-    let client = Client::with_options(&listener.local_addr().unwrap().to_string(), options).unwrap();
+    let (listener, (open, is_open)) = (
+        TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap(),
+        watch::channel(true),
+    );
+    let options = ClientOptions {
+        timeout: PATIENCE,
+        ..ClientOptions::default()
+    };
+    let client =
+        Client::with_options(&listener.local_addr().unwrap().to_string(), options).unwrap();
     tokio::spawn(relay(listener, network.api(VALIDATOR), is_open));
     let mut ledgers = client.stream_ledgers(Some(1)).await.unwrap();
 
     open.send_replace(false);
     let asking = join_all((0..2_000).map(|_| client.get::<serde_json::Value>("/health")));
-    timeout(Duration::from_secs(2), asking).await.expect_err("no reply gets through");
+    timeout(Duration::from_secs(2), asking)
+        .await
+        .expect_err("no reply gets through");
     sleep(FORGETTING).await;
     open.send_replace(true);
 

@@ -37,7 +37,10 @@ pub fn bob() -> SecretKey {
 /// would take our first connection, or keep our node from its port.
 fn reserve_port(host: Ipv4Addr) -> TcpSocket {
     let socket = TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).and_then(|()| socket.bind((host, 0).into())).unwrap();
+    socket
+        .set_reuseaddr(true)
+        .and_then(|()| socket.bind((host, 0).into()))
+        .unwrap();
     socket
 }
 
@@ -52,50 +55,119 @@ pub struct Network {
 impl Network {
     pub fn found() -> Network {
         // A loopback address of its own, so that no other test can take a port while its node is down.
-        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        let host = Ipv4Addr::new(
+            127,
+            rand::random_range(1..255),
+            rand::random(),
+            rand::random_range(1..255),
+        );
         let sockets = [(); 6].map(|()| reserve_port(host));
-        let ports = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
-        let (folder, keys) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| key_file::generate()));
-        let node =
-            |firm, name, role, number: usize| Node::new(firm, name, role, &ports[number].to_string(), &keys[number]);
+        let ports = sockets
+            .each_ref()
+            .map(|socket| socket.local_addr().unwrap());
+        let (folder, keys) = (
+            tempfile::tempdir().unwrap(),
+            [(); 3].map(|()| key_file::generate()),
+        );
+        let node = |firm, name, role, number: usize| {
+            Node::new(firm, name, role, &ports[number].to_string(), &keys[number])
+        };
         let firm = |name: &str, nodes| {
-            let (admin, trusts) = (key_file::generate().public(), TrustSet::of_firms(2, ["a", "b"]));
-            Firm { name: name.into(), admin, trusts, nodes }
+            let (admin, trusts) = (
+                key_file::generate().public(),
+                TrustSet::of_firms(2, ["a", "b"]),
+            );
+            Firm {
+                name: name.into(),
+                admin,
+                trusts,
+                nodes,
+            }
         };
         let firms = vec![
-            firm("a", vec![node("a", "a-1", Role::Validator, VALIDATOR), node("a", "a-w", Role::Watcher, WATCHER)]),
+            firm(
+                "a",
+                vec![
+                    node("a", "a-1", Role::Validator, VALIDATOR),
+                    node("a", "a-w", Role::Watcher, WATCHER),
+                ],
+            ),
             firm("b", vec![node("b", "b-1", Role::Validator, OTHER)]),
         ];
         let mut genesis = Genesis {
             name: "test".into(),
             close_time_ms: 0,
-            charter: Charter { ledger_ms: 100, max_lifetime_ms: LIFETIME_MS, ..Charter::default() },
-            assets: vec![Asset { code: "USD".into(), decimals: 2, issuer: alice().public(), supply: 0 }],
+            charter: Charter {
+                ledger_ms: 100,
+                max_lifetime_ms: LIFETIME_MS,
+                ..Charter::default()
+            },
+            assets: vec![Asset {
+                code: "USD".into(),
+                decimals: 2,
+                issuer: alice().public(),
+                supply: 0,
+            }],
             map: TrustMap { firms },
             output_count: 0,
             chunks: Vec::new(),
         };
-        let first = Output { owner: alice().public(), asset: 0, amount: 1_000 };
+        let first = Output {
+            owner: alice().public(),
+            asset: 0,
+            amount: 1_000,
+        };
         let outputs = genesis.fund(&vec![first; FIRST_OUTPUTS as usize]).unwrap();
         let (id, founding) = (genesis.hash(), folder.path().join("genesis"));
-        write_genesis(Arc::new(Folder::new(&founding).unwrap()), &genesis, &outputs).unwrap();
+        write_genesis(
+            Arc::new(Folder::new(&founding).unwrap()),
+            &genesis,
+            &outputs,
+        )
+        .unwrap();
         let configure = |number: usize| {
-            let [key_file, data] = ["key", "data"].map(|name| folder.path().join(format!("{name}{number}")));
+            let [key_file, data] =
+                ["key", "data"].map(|name| folder.path().join(format!("{name}{number}")));
             key_file::write(&key_file, &keys[number]).unwrap();
             DataFolder::init(&data, id, &founding).unwrap();
-            let api = ApiConfig { listen: ports[3 + number], ..ApiConfig::default() };
+            let api = ApiConfig {
+                listen: ports[3 + number],
+                ..ApiConfig::default()
+            };
             // A node that has lost its whole disk no longer knows where its peers are.
-            let links = LinksConfig { seeds: vec![ports[(number + 1) % 3].to_string()], ..LinksConfig::default() };
-            NodeConfig { key_file, data, api, links, ..NodeConfig::new(id) }
+            let links = LinksConfig {
+                seeds: vec![ports[(number + 1) % 3].to_string()],
+                ..LinksConfig::default()
+            };
+            NodeConfig {
+                key_file,
+                data,
+                api,
+                links,
+                ..NodeConfig::new(id)
+            }
         };
-        Network { configs: (0..3).map(configure).collect(), genesis, id, running: Default::default(), folder }
+        Network {
+            configs: (0..3).map(configure).collect(),
+            genesis,
+            id,
+            running: Default::default(),
+            folder,
+        }
     }
 
     pub async fn running() -> Network {
         let mut network = Network::found();
         (0..3).for_each(|node| network.start(node));
         for node in 0..3 {
-            eventually(async || network.client(node).get::<serde_json::Value>("/v1/ledgers/2").await.ok()).await;
+            eventually(async || {
+                network
+                    .client(node)
+                    .get::<serde_json::Value>("/v1/ledgers/2")
+                    .await
+                    .ok()
+            })
+            .await;
         }
         network
     }
@@ -104,12 +176,21 @@ impl Network {
         let file: PathBuf = self.folder.path().join(format!("node{node}.toml"));
         self.configs[node].save(&file).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_trellis"));
-        command.args(["node", "--stop-with-stdin"]).arg(file).stdin(Stdio::piped());
+        command
+            .args(["node", "--stop-with-stdin"])
+            .arg(file)
+            .stdin(Stdio::piped());
         command
     }
 
     pub fn start(&mut self, node: usize) {
-        self.running[node] = Some(self.command(node).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        self.running[node] = Some(
+            self.command(node)
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        );
     }
 
     pub fn kill(&mut self, node: usize) {
@@ -124,19 +205,31 @@ impl Network {
     }
 
     pub fn client(&self, node: usize) -> Client {
-        let options = ClientOptions { timeout: PATIENCE, ..ClientOptions::default() };
+        let options = ClientOptions {
+            timeout: PATIENCE,
+            ..ClientOptions::default()
+        };
         Client::with_options(&self.api(node).to_string(), options).unwrap()
     }
 
     /// As late an expiry as a ledger takes now.
     pub async fn expiry_ms(&self) -> u64 {
-        eventually(async || self.client(OTHER).network().await.ok()).await.close_time_ms + LIFETIME_MS
+        eventually(async || self.client(OTHER).network().await.ok())
+            .await
+            .close_time_ms
+            + LIFETIME_MS
     }
 
     /// Alice pays Bob `amount` out of one output of 10.00.
     pub fn pay(&self, input: u64, amount: u64, expiry_ms: u64, reference: &str) -> Payment {
-        let output = |(key, amount): (SecretKey, u64)| Output { owner: key.public(), asset: 0, amount };
-        let outputs = [(bob(), amount), (alice(), 1_000 - amount)].map(output).into();
+        let output = |(key, amount): (SecretKey, u64)| Output {
+            owner: key.public(),
+            asset: 0,
+            amount,
+        };
+        let outputs = [(bob(), amount), (alice(), 1_000 - amount)]
+            .map(output)
+            .into();
         let payment = PaymentBuilder {
             expiry_ms,
             inputs: vec![input],
@@ -149,15 +242,30 @@ impl Network {
 
     /// Sends the same bytes until the answer is final, as any client should.
     pub async fn settle(&self, node: usize, payment: &Payment) -> PaymentStatus {
-        let submit = async || self.client(node).submit(payment, Duration::from_secs(30)).await.ok();
-        eventually(async || submit().await.map(|Answer { status, .. }| status).filter(PaymentStatus::is_final)).await
+        let submit = async || {
+            self.client(node)
+                .submit(payment, Duration::from_secs(30))
+                .await
+                .ok()
+        };
+        eventually(async || {
+            submit()
+                .await
+                .map(|Answer { status, .. }| status)
+                .filter(PaymentStatus::is_final)
+        })
+        .await
     }
 
     /// The whole reply to a request in HTTP/1.1.
     pub fn raw(&self, node: usize, request_line: &str, rest: &str) -> String {
         let mut socket = TcpStream::connect(self.api(node)).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        write!(socket, "{request_line} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n{rest}").unwrap();
+        write!(
+            socket,
+            "{request_line} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n{rest}"
+        )
+        .unwrap();
         let mut reply = Vec::new();
         // A node that refuses a request may reset the connection after its reply.
         _ = socket.read_to_end(&mut reply);

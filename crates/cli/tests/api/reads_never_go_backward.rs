@@ -4,13 +4,25 @@ use trellis_client::api::{Answer, Delay, ErrorCode, PaymentStatus};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::Hash;
 
-use crate::network::{FIRST_OUTPUTS, Network, OTHER, PATIENCE, VALIDATOR, WATCHER, bob, eventually};
+use crate::network::{
+    FIRST_OUTPUTS, Network, OTHER, PATIENCE, VALIDATOR, WATCHER, bob, eventually,
+};
 
 fn paths(id: &Hash) -> Vec<String> {
     let address = |route| format!("addresses/{}/{route}", bob().public().address());
-    let of_ledger =
-        ["ledgers/latest", "ledgers/1", "ledgers/1/seals", "ledgers?limit=1", "network", "outputs/0", "evidence"];
-    let of_payment = [format!("payments/{id}/details"), format!("payments/{id}/receipt")];
+    let of_ledger = [
+        "ledgers/latest",
+        "ledgers/1",
+        "ledgers/1/seals",
+        "ledgers?limit=1",
+        "network",
+        "outputs/0",
+        "evidence",
+    ];
+    let of_payment = [
+        format!("payments/{id}/details"),
+        format!("payments/{id}/receipt"),
+    ];
     let all = of_ledger
         .map(String::from)
         .into_iter()
@@ -26,11 +38,19 @@ async fn read_all(client: &Client, id: &Hash, highest: &mut u64) -> bool {
         match client.get::<serde_json::Value>(&path).await {
             Ok(reply) => {
                 let as_of = reply["as_of"].as_u64().unwrap();
-                assert!(as_of >= *highest, "{path} went back from {highest} to {as_of}");
-                assert!(!path.ends_with("balances") || reply["balances"][0]["amount"] == "100", "{reply}");
+                assert!(
+                    as_of >= *highest,
+                    "{path} went back from {highest} to {as_of}"
+                );
+                assert!(
+                    !path.ends_with("balances") || reply["balances"][0]["amount"] == "100",
+                    "{reply}"
+                );
                 *highest = as_of;
             }
-            Err(ClientError::Api(error)) if error.code != ErrorCode::TryLater => panic!("{path}: {error}"),
+            Err(ClientError::Api(error)) if error.code != ErrorCode::TryLater => {
+                panic!("{path}: {error}")
+            }
             Err(_) => all = false,
         }
     }
@@ -42,38 +62,69 @@ async fn not_across_routes_nor_after_losing_the_indexes_or_the_disk() {
     let mut network = Network::running().await;
     let payment = network.pay(0, 100, network.expiry_ms().await, "");
     network.settle(WATCHER, &payment).await;
-    let (id, data, mut highest) = (payment.view().id(&network.id), network.configs[WATCHER].data.clone(), 0);
+    let (id, data, mut highest) = (
+        payment.view().id(&network.id),
+        network.configs[WATCHER].data.clone(),
+        0,
+    );
     for lost in [None, Some(data.join("index")), Some(data)] {
         for _ in 0..10 {
-            eventually(async || read_all(&network.client(WATCHER), &id, &mut highest).await.then_some(())).await;
+            eventually(async || {
+                read_all(&network.client(WATCHER), &id, &mut highest)
+                    .await
+                    .then_some(())
+            })
+            .await;
         }
         network.kill(WATCHER);
-        lost.into_iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+        lost.into_iter()
+            .for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
         network.start(WATCHER);
     }
-    eventually(async || read_all(&network.client(WATCHER), &id, &mut highest).await.then_some(())).await;
+    eventually(async || {
+        read_all(&network.client(WATCHER), &id, &mut highest)
+            .await
+            .then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_node_that_has_not_heard_from_its_quorum_shows_nothing() {
     let mut network = Network::running().await;
     let payment = network.pay(0, 100, network.expiry_ms().await, "");
-    let (id, confirmed) = (payment.view().id(&network.id), network.settle(VALIDATOR, &payment).await);
-    [OTHER, VALIDATOR].into_iter().for_each(|node| network.kill(node));
+    let (id, confirmed) = (
+        payment.view().id(&network.id),
+        network.settle(VALIDATOR, &payment).await,
+    );
+    [OTHER, VALIDATOR]
+        .into_iter()
+        .for_each(|node| network.kill(node));
     network.start(VALIDATOR);
     let client = network.client(VALIDATOR);
     let status = eventually(async || client.node_status().await.ok()).await;
     assert_eq!((status.serving, status.tip), (false, None));
-    let others = ["1/raw", "1/payments", "1/trust-map", "stream"].map(|route| format!("/v1/ledgers/{route}"));
+    let others = ["1/raw", "1/payments", "1/trust-map", "stream"]
+        .map(|route| format!("/v1/ledgers/{route}"));
     for path in paths(&id).into_iter().chain(others) {
         let refusal = client.get::<serde_json::Value>(&path).await.unwrap_err();
         assert_eq!(refusal.code(), Some(ErrorCode::TryLater), "{path}");
     }
-    for answer in [client.submit(&payment, Duration::ZERO).await, client.status(&id, Duration::ZERO).await] {
+    for answer in [
+        client.submit(&payment, Duration::ZERO).await,
+        client.status(&id, Duration::ZERO).await,
+    ] {
         let answer = answer.unwrap();
         assert!(matches!(
             answer,
-            Answer { as_of: None, status: PaymentStatus::TryLater { reason: Delay::NotInSync, .. }, .. }
+            Answer {
+                as_of: None,
+                status: PaymentStatus::TryLater {
+                    reason: Delay::NotInSync,
+                    ..
+                },
+                ..
+            }
         ));
     }
     network.start(OTHER);
@@ -85,16 +136,40 @@ async fn a_stream_resumes_at_any_node_without_a_gap() {
     let network = Network::running().await;
     let (mut next, mut parent) = (0, network.id);
     for node in [VALIDATOR, OTHER, WATCHER] {
-        let mut stream = eventually(async || network.client(node).stream_ledgers(Some(next)).await.ok()).await;
+        let mut stream =
+            eventually(async || network.client(node).stream_ledgers(Some(next)).await.ok()).await;
         for _ in 0..20 {
             let ledger = stream.next().await.unwrap();
-            assert_eq!((ledger.header.sequence, ledger.header.parent), (next, parent));
+            assert_eq!(
+                (ledger.header.sequence, ledger.header.parent),
+                (next, parent)
+            );
             (next, parent) = (next + 1, ledger.hash);
         }
-        assert_eq!(network.client(node).ledger(next - 1).await.unwrap().header.hash(), parent);
+        assert_eq!(
+            network
+                .client(node)
+                .ledger(next - 1)
+                .await
+                .unwrap()
+                .header
+                .hash(),
+            parent
+        );
     }
-    assert_eq!(network.client(OTHER).ledger(1 << 50).await.unwrap_err().code(), Some(ErrorCode::NotYet));
-    assert_eq!(network.client(OTHER).genesis().await.unwrap(), network.genesis);
+    assert_eq!(
+        network
+            .client(OTHER)
+            .ledger(1 << 50)
+            .await
+            .unwrap_err()
+            .code(),
+        Some(ErrorCode::NotYet)
+    );
+    assert_eq!(
+        network.client(OTHER).genesis().await.unwrap(),
+        network.genesis
+    );
 }
 
 /// Long requests keep the API busy, so that a ledger closes between the replica's word and the reply.
@@ -103,28 +178,46 @@ async fn an_answer_that_names_the_ledger_of_a_payment_says_that_it_is_confirmed(
     let network = Network::running().await;
     for first in (0..FIRST_OUTPUTS).step_by(200) {
         let expiry_ms = network.expiry_ms().await;
-        let payments = Vec::from_iter((first..first + 200).map(|input| network.pay(input, 100, expiry_ms, "")));
+        let payments = Vec::from_iter(
+            (first..first + 200).map(|input| network.pay(input, 100, expiry_ms, "")),
+        );
         let mut askers = tokio::task::JoinSet::new();
         for asker in 0..16 {
             let (client, payments) = (network.client(VALIDATOR), payments.clone());
             askers.spawn(async move {
                 let (mut open_at, mut confirmed) = (vec![None; payments.len()], 0);
                 while confirmed < payments.len() {
-                    let mut answers = client.submit_many(&payments, Duration::from_millis(asker)).await.unwrap();
+                    let mut answers = client
+                        .submit_many(&payments, Duration::from_millis(asker))
+                        .await
+                        .unwrap();
                     confirmed = 0;
                     while let Some((index, answer)) = answers.next().await.unwrap() {
                         match answer.unwrap() {
-                            Answer { status: PaymentStatus::Confirmed { ledger, .. }, .. } => {
-                                assert!(open_at[index] < Some(ledger), "pending as of {:?}", open_at[index]);
+                            Answer {
+                                status: PaymentStatus::Confirmed { ledger, .. },
+                                ..
+                            } => {
+                                assert!(
+                                    open_at[index] < Some(ledger),
+                                    "pending as of {:?}",
+                                    open_at[index]
+                                );
                                 confirmed += 1;
                             }
-                            Answer { status: PaymentStatus::Pending, as_of, .. } => open_at[index] = as_of,
+                            Answer {
+                                status: PaymentStatus::Pending,
+                                as_of,
+                                ..
+                            } => open_at[index] = as_of,
                             _ => {}
                         }
                     }
                 }
             });
         }
-        tokio::time::timeout(PATIENCE, askers.join_all()).await.unwrap();
+        tokio::time::timeout(PATIENCE, askers.join_all())
+            .await
+            .unwrap();
     }
 }

@@ -14,7 +14,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const BLOCK: u16 = 20;
 
 pub fn in_repository(path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(path)
 }
 
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
@@ -34,11 +36,18 @@ pub struct Ports {
 impl Ports {
     pub fn claim() -> Ports {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-        let claim = |port| Some(Ports { first: port + 1, _claim: bind(port)? });
+        let claim = |port| {
+            Some(Ports {
+                first: port + 1,
+                _claim: bind(port)?,
+            })
+        };
         let mut claimed = (15_200..16_000).step_by(BLOCK.into()).filter_map(claim);
         // A trial bind could live on for a moment in a process that another test is starting.
         let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
-        claimed.find(|ports| (ports.first..ports.first + BLOCK - 1).all(is_free)).unwrap()
+        claimed
+            .find(|ports| (ports.first..ports.first + BLOCK - 1).all(is_free))
+            .unwrap()
     }
 }
 
@@ -107,8 +116,16 @@ impl User {
     /// With none of the caller's own settings, and the wallet of the devnet in this folder.
     pub fn program(&self, program: &str) -> Command {
         let mut command = Command::new(program);
-        let path = format!("{}:{}", Path::new(TRELLIS).parent().unwrap().display(), std::env::var("PATH").unwrap());
-        command.current_dir(self.0.path()).env_clear().env("PATH", path).env("TRELLIS_HOME", "devnet/wallet");
+        let path = format!(
+            "{}:{}",
+            Path::new(TRELLIS).parent().unwrap().display(),
+            std::env::var("PATH").unwrap()
+        );
+        command
+            .current_dir(self.0.path())
+            .env_clear()
+            .env("PATH", path)
+            .env("TRELLIS_HOME", "devnet/wallet");
         command
     }
 
@@ -129,7 +146,10 @@ impl User {
 
     pub fn balance(&self, owner: &str) -> String {
         let reply = self.ok(&format!("wallet balance {owner} --json")).json();
-        reply["balances"][0]["amount"].as_str().unwrap_or("nothing").into()
+        reply["balances"][0]["amount"]
+            .as_str()
+            .unwrap_or("nothing")
+            .into()
     }
 }
 
@@ -144,14 +164,32 @@ pub struct Devnet {
 impl Devnet {
     pub fn start(user: &User, ports: &Ports, ledger_ms: u64) -> Devnet {
         let network = std::fs::read_to_string(in_repository("networks/quick.toml")).unwrap();
-        user.write("network.toml", &network.replace("ledger_ms = 200", &format!("ledger_ms = {ledger_ms}")));
-        let mut command = user.command(&format!("devnet --network network.toml --port {} --for 600", ports.first));
+        user.write(
+            "network.toml",
+            &network.replace("ledger_ms = 200", &format!("ledger_ms = {ledger_ms}")),
+        );
+        let mut command = user.command(&format!(
+            "devnet --network network.toml --port {} --for 600",
+            ports.first
+        ));
         let mut process = Running(command.stdout(Stdio::piped()).spawn().unwrap());
         let mut output = BufReader::new(process.0.stdout.take().unwrap());
-        let ledger = |line: String| line.strip_prefix("confirmed in ledger ")?.split(' ').next()?.parse().ok();
-        let first_ledger =
-            (&mut output).lines().find_map(|line| ledger(line.unwrap())).expect("no payment was confirmed");
-        Devnet { process, _output: output, first_ledger }
+        let ledger = |line: String| {
+            line.strip_prefix("confirmed in ledger ")?
+                .split(' ')
+                .next()?
+                .parse()
+                .ok()
+        };
+        let first_ledger = (&mut output)
+            .lines()
+            .find_map(|line| ledger(line.unwrap()))
+            .expect("no payment was confirmed");
+        Devnet {
+            process,
+            _output: output,
+            first_ledger,
+        }
     }
 }
 

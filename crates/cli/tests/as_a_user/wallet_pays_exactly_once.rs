@@ -21,26 +21,51 @@ fn to(seed: u8, cents: u64) -> Order {
 }
 
 fn nodes(ports: &Ports) -> Nodes {
-    Nodes::new([2, 3, 4].map(|node| Client::new(&api(ports, node)).unwrap()).into()).unwrap()
+    Nodes::new(
+        [2, 3, 4]
+            .map(|node| Client::new(&api(ports, node)).unwrap())
+            .into(),
+    )
+    .unwrap()
 }
 
-async fn open(user: &User, ports: &Ports, seed: u8, folder: &str) -> Result<Arc<Wallet>, WalletError> {
-    let network = nodes(ports).ask(|node| async move { node.network().await }).await?.network;
-    Wallet::open(key(seed), network, nodes(ports), &user.path(folder)).await.map(Arc::new)
+async fn open(
+    user: &User,
+    ports: &Ports,
+    seed: u8,
+    folder: &str,
+) -> Result<Arc<Wallet>, WalletError> {
+    let network = nodes(ports)
+        .ask(|node| async move { node.network().await })
+        .await?
+        .network;
+    Wallet::open(key(seed), network, nodes(ports), &user.path(folder))
+        .await
+        .map(Arc::new)
 }
 
 /// The wallet of key 1, with a single output of that many dollars.
 async fn funded(user: &User, ports: &Ports, dollars: u32) -> Arc<Wallet> {
-    user.ok(&format!("wallet issue mint {} {dollars} USD", key(1).public().address()));
+    user.ok(&format!(
+        "wallet issue mint {} {dollars} USD",
+        key(1).public().address()
+    ));
     let wallet = open(user, ports, 1, "records").await.unwrap();
-    Incoming::new(nodes(ports), key(1).public(), None).next().await.unwrap();
+    Incoming::new(nodes(ports), key(1).public(), None)
+        .next()
+        .await
+        .unwrap();
     wallet
 }
 
 fn pay_each(wallet: &Arc<Wallet>, numbers: impl Iterator<Item = u32>) -> JoinSet<Paid> {
-    let pay =
-        |(wallet, number): (Arc<Wallet>, u32)| async move { wallet.pay(&number.to_string(), &to(2, 1)).await.unwrap() };
-    numbers.map(|number| (wallet.clone(), number)).map(pay).collect()
+    let pay = |(wallet, number): (Arc<Wallet>, u32)| async move {
+        wallet.pay(&number.to_string(), &to(2, 1)).await.unwrap()
+    };
+    numbers
+        .map(|number| (wallet.clone(), number))
+        .map(pay)
+        .collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -48,11 +73,19 @@ async fn one_output_fills_a_three_second_ledger_with_600_payments() {
     let (user, ports) = (User::new(), Ports::claim());
     let _devnet = Devnet::start(&user, &ports, 3_000);
     let mut in_ledger = BTreeMap::<u64, u32>::new();
-    for paid in pay_each(&funded(&user, &ports, 100).await, 0..2_000).join_all().await {
-        let Outcome::Confirmed { ledger, .. } = paid.outcome else { panic!("{paid:?}") };
+    for paid in pay_each(&funded(&user, &ports, 100).await, 0..2_000)
+        .join_all()
+        .await
+    {
+        let Outcome::Confirmed { ledger, .. } = paid.outcome else {
+            panic!("{paid:?}")
+        };
         *in_ledger.entry(ledger).or_default() += 1;
     }
-    assert!(in_ledger.values().any(|payments| *payments >= 600), "{in_ledger:?}");
+    assert!(
+        in_ledger.values().any(|payments| *payments >= 600),
+        "{in_ledger:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,11 +98,18 @@ async fn losing_its_node_under_load_costs_time_and_each_order_arrives_once() {
     while let Some(paid) = paying.join_next().await {
         answers.push(paid.unwrap());
         if answers.len() == 20 {
-            kill_process(Pid::from_raw(user.read("devnet/nodes/east-1/pid").parse().unwrap()).unwrap(), Signal::KILL)
-                .unwrap();
+            kill_process(
+                Pid::from_raw(user.read("devnet/nodes/east-1/pid").parse().unwrap()).unwrap(),
+                Signal::KILL,
+            )
+            .unwrap();
         }
     }
-    assert!(answers.iter().all(|paid| matches!(paid.outcome, Outcome::Confirmed { .. })));
+    assert!(
+        answers
+            .iter()
+            .all(|paid| matches!(paid.outcome, Outcome::Confirmed { .. }))
+    );
     let mut expected: BTreeSet<_> = answers.iter().map(|paid| paid.id).collect();
     assert_eq!(expected.len(), 1_000);
     let mut incoming = Incoming::new(nodes(&ports), key(2).public(), None);
@@ -98,25 +138,61 @@ async fn a_rejection_is_final_for_its_key_and_the_wallet_recovers() {
     let (user, ports) = (User::new(), Ports::claim());
     let _devnet = Devnet::start(&user, &ports, 200);
     let wallet = funded(&user, &ports, 10).await;
-    assert!(matches!(open(&user, &ports, 1, "records").await, Err(WalletError::InUse(_))));
+    assert!(matches!(
+        open(&user, &ports, 1, "records").await,
+        Err(WalletError::InUse(_))
+    ));
     wallet.pay("first", &to(2, 100)).await.unwrap();
     // The same key, used elsewhere, spends the change that this wallet counts on.
-    open(&user, &ports, 1, "elsewhere").await.unwrap().pay("other", &to(2, 100)).await.unwrap();
+    open(&user, &ports, 1, "elsewhere")
+        .await
+        .unwrap()
+        .pay("other", &to(2, 100))
+        .await
+        .unwrap();
     let refused = wallet.pay("second", &to(2, 100)).await.unwrap();
-    assert!(matches!(refused.outcome, Outcome::Rejected { rejection: Rejection::SpentInput { .. } }), "{refused:?}");
+    assert!(
+        matches!(
+            refused.outcome,
+            Outcome::Rejected {
+                rejection: Rejection::SpentInput { .. }
+            }
+        ),
+        "{refused:?}"
+    );
     assert_eq!(wallet.pay("second", &to(2, 100)).await.unwrap(), refused);
-    assert!(matches!(wallet.pay("third", &to(2, 800)).await.unwrap().outcome, Outcome::Confirmed { .. }));
-    assert!(matches!(open(&user, &ports, 2, "elsewhere").await, Err(WalletError::ForeignJournal(_))));
+    assert!(matches!(
+        wallet.pay("third", &to(2, 800)).await.unwrap().outcome,
+        Outcome::Confirmed { .. }
+    ));
+    assert!(matches!(
+        open(&user, &ports, 2, "elsewhere").await,
+        Err(WalletError::ForeignJournal(_))
+    ));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn more_outputs_than_a_payment_can_spend_are_merged_first() {
     let (user, ports) = (User::new(), Ports::claim());
     let _devnet = Devnet::start(&user, &ports, 200);
-    let (wallet, crumbs) = (funded(&user, &ports, 10).await, Order { payees: to(2, 1).payees.repeat(200), ..to(2, 1) });
+    let (wallet, crumbs) = (
+        funded(&user, &ports, 10).await,
+        Order {
+            payees: to(2, 1).payees.repeat(200),
+            ..to(2, 1)
+        },
+    );
     for round in ["one", "two", "three"] {
         wallet.pay(round, &crumbs).await.unwrap();
     }
-    let paid = open(&user, &ports, 2, "hoard").await.unwrap().pay("all", &to(3, 600)).await.unwrap();
-    assert!(matches!(paid.outcome, Outcome::Confirmed { .. }), "{paid:?}");
+    let paid = open(&user, &ports, 2, "hoard")
+        .await
+        .unwrap()
+        .pay("all", &to(3, 600))
+        .await
+        .unwrap();
+    assert!(
+        matches!(paid.outcome, Outcome::Confirmed { .. }),
+        "{paid:?}"
+    );
 }

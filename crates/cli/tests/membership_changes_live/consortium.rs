@@ -18,9 +18,16 @@ const PATIENCE: Duration = Duration::from_secs(90);
 /// range works, two runs of this test keep to different addresses too.
 pub fn free_address() -> String {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let [_, _, high, low] = if cfg!(target_os = "linux") { std::process::id().to_be_bytes() } else { [0; 4] };
+    let [_, _, high, low] = if cfg!(target_os = "linux") {
+        std::process::id().to_be_bytes()
+    } else {
+        [0; 4]
+    };
     let ports = (0..1000).map(|_| 11_000 + TAKEN.fetch_add(1, Ordering::Relaxed));
-    ports.map(|port| format!("127.{high}.{low}.1:{port}")).find(|address| TcpListener::bind(address).is_ok()).unwrap()
+    ports
+        .map(|port| format!("127.{high}.{low}.1:{port}"))
+        .find(|address| TcpListener::bind(address).is_ok())
+        .unwrap()
 }
 
 pub struct Consortium {
@@ -33,20 +40,37 @@ pub struct Consortium {
 impl Consortium {
     /// Four firms of one validator that each need three. Firm `a` has a watcher too, which is not started.
     pub fn found() -> Consortium {
-        let mut it =
-            Consortium { folder: tempfile::tempdir().unwrap(), network: String::new(), running: BTreeMap::new() };
+        let mut it = Consortium {
+            folder: tempfile::tempdir().unwrap(),
+            network: String::new(),
+            running: BTreeMap::new(),
+        };
         for firm in ["a", "b", "c", "d"] {
-            let watcher = if firm == "a" { format!("--watcher {}", free_address()) } else { String::new() };
+            let watcher = if firm == "a" {
+                format!("--watcher {}", free_address())
+            } else {
+                String::new()
+            };
             it.ok(&format!(
                 "firm {firm} --dir {firm} --trust a,b,c,d --need 3 --validator {} {watcher}",
                 free_address()
             ));
         }
-        let issuer = it.ok("key new issuer.key").trim().parse::<PublicKey>().unwrap().address();
+        let issuer = it
+            .ok("key new issuer.key")
+            .trim()
+            .parse::<PublicKey>()
+            .unwrap()
+            .address();
         let charter = "charter = { ledger_ms = 200, safety_margin = 1, liveness_margin = 0 }";
         let asset = format!("asset = [{{ code = 'USD', decimals = 2, issuer = '{issuer}' }}]");
-        std::fs::write(it.path("terms.toml"), format!("name = 'test'\n{charter}\n{asset}\n")).unwrap();
-        let report = it.ok("genesis terms.toml a/a.firm.json b/b.firm.json c/c.firm.json d/d.firm.json");
+        std::fs::write(
+            it.path("terms.toml"),
+            format!("name = 'test'\n{charter}\n{asset}\n"),
+        )
+        .unwrap();
+        let report =
+            it.ok("genesis terms.toml a/a.firm.json b/b.firm.json c/c.firm.json d/d.firm.json");
         it.network = report.lines().last().unwrap().into();
         let validators = ["a/a-1", "b/b-1", "c/c-1", "d/d-1"];
         for node in validators.iter().chain(&["a/a-w1"]) {
@@ -64,14 +88,19 @@ impl Consortium {
     /// `line` is split at spaces, and then an underscore stands for a space.
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_trellis"));
-        command.current_dir(&self.folder).args(line.split_whitespace().map(|word| word.replace('_', " ")));
+        command
+            .current_dir(&self.folder)
+            .args(line.split_whitespace().map(|word| word.replace('_', " ")));
         command
     }
 
     /// The exit code, and all that was printed.
     pub fn run(&self, line: &str) -> (i32, String) {
         let output = self.command(line).output().unwrap();
-        (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+        (
+            output.status.code().unwrap(),
+            String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+        )
     }
 
     pub fn ok(&self, line: &str) -> String {
@@ -94,13 +123,20 @@ impl Consortium {
 
     /// Sets up an empty node that knows only the genesis' hash and one peer.
     pub fn join(&self, node: &str, seed: &str) {
-        self.ok(&format!("join {node} --network {} --seed {seed} --api {}", self.network, free_address()));
+        self.ok(&format!(
+            "join {node} --network {} --seed {seed} --api {}",
+            self.network,
+            free_address()
+        ));
     }
 
     pub fn start(&mut self, node: &str) {
         let log = File::create(self.path(&format!("{node}/log"))).unwrap();
         let mut command = self.command(&format!("node {node}/node.toml --stop-with-stdin"));
-        command.stdin(Stdio::piped()).stdout(log.try_clone().unwrap()).stderr(log);
+        command
+            .stdin(Stdio::piped())
+            .stdout(log.try_clone().unwrap())
+            .stderr(log);
         self.running.insert(node.into(), command.spawn().unwrap());
     }
 
@@ -117,22 +153,34 @@ impl Consortium {
         let began = Instant::now();
         while !holds(&self.status(node)) {
             let log = || std::fs::read_to_string(self.path(&format!("{node}/log"))).unwrap();
-            assert!(began.elapsed() < PATIENCE, "{node} never {what}: {}\n{}", self.status(node), log());
+            assert!(
+                began.elapsed() < PATIENCE,
+                "{node} never {what}: {}\n{}",
+                self.status(node),
+                log()
+            );
             std::thread::sleep(Duration::from_millis(50));
         }
     }
 
     /// Until it serves, votes if it is a validator, and has then closed some more ledgers.
     pub fn until_in_step(&self, node: &str) {
-        let takes_part = |status: &Value| status["stage"] == "voting" || status["stage"] == "following";
-        self.until(node, "took part", |status| status["serving"] == true && takes_part(status));
+        let takes_part =
+            |status: &Value| status["stage"] == "voting" || status["stage"] == "following";
+        self.until(node, "took part", |status| {
+            status["serving"] == true && takes_part(status)
+        });
         let target = self.status(node)["applied"].as_u64().unwrap() + 2;
-        self.until(node, "closed more ledgers", |status| status["applied"].as_u64() >= Some(target));
+        self.until(node, "closed more ledgers", |status| {
+            status["applied"].as_u64() >= Some(target)
+        });
     }
 }
 
 impl Drop for Consortium {
     fn drop(&mut self) {
-        Vec::from_iter(self.running.keys().cloned()).iter().for_each(|node| self.kill(node));
+        Vec::from_iter(self.running.keys().cloned())
+            .iter()
+            .for_each(|node| self.kill(node));
     }
 }

@@ -18,21 +18,42 @@ const WATCHER: &str = "a/a-w1";
 const STAYER: &str = "d/d-1";
 
 fn ask_stayer<T>(it: &Consortium, ask: impl AsyncFnOnce(Client) -> T) -> T {
-    tokio::runtime::Runtime::new().unwrap().block_on(async { ask(Client::new(&it.api(STAYER)).unwrap()).await })
+    tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(async { ask(Client::new(&it.api(STAYER)).unwrap()).await })
 }
 
 /// The issuer pays itself the one unit that it starts with.
 fn pay(it: &Consortium) -> Hash {
-    let (issuer, network) = (key_file::read(&it.path("issuer.key")).unwrap(), it.network.parse().unwrap());
+    let (issuer, network) = (
+        key_file::read(&it.path("issuer.key")).unwrap(),
+        it.network.parse().unwrap(),
+    );
     ask_stayer(it, async |client| {
         let expiry_ms = client.network().await.unwrap().close_time_ms + 100_000;
-        let outputs = vec![Output { owner: issuer.public(), asset: 0, amount: 1 }];
-        let payment = PaymentBuilder { expiry_ms, inputs: vec![0], outputs, ..Default::default() };
+        let outputs = vec![Output {
+            owner: issuer.public(),
+            asset: 0,
+            amount: 1,
+        }];
+        let payment = PaymentBuilder {
+            expiry_ms,
+            inputs: vec![0],
+            outputs,
+            ..Default::default()
+        };
         let payment = payment.sign(&network, &[&issuer]).unwrap();
         loop {
-            let status = client.submit(&payment, Duration::from_secs(5)).await.unwrap().status;
+            let status = client
+                .submit(&payment, Duration::from_secs(5))
+                .await
+                .unwrap()
+                .status;
             if status.is_final() {
-                assert!(matches!(status, PaymentStatus::Confirmed { .. }), "{status:?}");
+                assert!(
+                    matches!(status, PaymentStatus::Confirmed { .. }),
+                    "{status:?}"
+                );
                 return payment.view().id(&network);
             }
         }
@@ -44,12 +65,18 @@ fn give_watcher_ledgers_without_seals(it: &Consortium) {
     let config = it.config(WATCHER);
     let disk = Arc::new(Folder::new(DataFolder::store_in(&config.data)).unwrap());
     let options = Options::new(&key_file::read(&config.key_file).unwrap());
-    let Opened { mut store, mut recovered, .. } = Store::open(disk, options).unwrap();
+    let Opened {
+        mut store,
+        mut recovered,
+        ..
+    } = Store::open(disk, options).unwrap();
     ask_stayer(it, async |client| {
         for sequence in 1..=client.node_status().await.unwrap().applied {
             let ledger = client.ledger(sequence).await.unwrap();
             let applied = recovered.state.replay(&ledger).unwrap();
-            store.append_ledger(&ledger, &applied, &recovered.state).unwrap();
+            store
+                .append_ledger(&ledger, &applied, &recovered.state)
+                .unwrap();
         }
     });
     store.sync_log().unwrap();
@@ -58,12 +85,20 @@ fn give_watcher_ledgers_without_seals(it: &Consortium) {
 #[test]
 fn a_node_that_lost_the_seals_on_a_change_of_the_map_gathers_them_before_it_serves_the_change() {
     let mut it = Consortium::found();
-    ["a", "b"].into_iter().for_each(|firm| rotate(&mut it, firm, STAYER, 3));
+    ["a", "b"]
+        .into_iter()
+        .for_each(|firm| rotate(&mut it, firm, STAYER, 3));
     give_watcher_ledgers_without_seals(&it);
     it.start(WATCHER);
     it.until_in_step(WATCHER);
-    let shown = it.ok(&format!("trust show --node {} --genesis genesis.json --firm c", it.api(WATCHER)));
-    assert!(shown.contains(it.ok("key show b/next/node.key").trim()), "{shown}");
+    let shown = it.ok(&format!(
+        "trust show --node {} --genesis genesis.json --firm c",
+        it.api(WATCHER)
+    ));
+    assert!(
+        shown.contains(it.ok("key show b/next/node.key").trim()),
+        "{shown}"
+    );
 }
 
 #[test]
@@ -72,18 +107,28 @@ fn a_receipt_from_between_two_changes_of_the_map_is_checked_against_the_genesis_
     rotate(&mut it, "a", STAYER, 3);
     let id = pay(&it);
     // Only two of the four keys that sealed it stay.
-    ["b", "c"].into_iter().for_each(|firm| rotate(&mut it, firm, STAYER, 3));
+    ["b", "c"]
+        .into_iter()
+        .for_each(|firm| rotate(&mut it, firm, STAYER, 3));
     it.start(WATCHER);
     it.until_in_step(WATCHER);
-    it.ok(&format!("wallet --home wallet connect {} --network {} --firm c", it.api(WATCHER), it.network));
+    it.ok(&format!(
+        "wallet --home wallet connect {} --network {} --firm c",
+        it.api(WATCHER),
+        it.network
+    ));
     it.ok(&format!("wallet --home wallet receipt {id}"));
 
-    let verify = || it.run("wallet --home nowhere verify receipt.json --genesis genesis.json --firm c");
+    let verify =
+        || it.run("wallet --home nowhere verify receipt.json --genesis genesis.json --firm c");
     assert_eq!(verify().0, 0);
     let mut receipt: serde_json::Value =
         serde_json::from_slice(&std::fs::read(it.path("receipt.json")).unwrap()).unwrap();
     assert_eq!(receipt["map_changes"].as_array().unwrap().len(), 1);
-    receipt["map_changes"][0]["seals"].as_array_mut().unwrap().truncate(2);
+    receipt["map_changes"][0]["seals"]
+        .as_array_mut()
+        .unwrap()
+        .truncate(2);
     std::fs::write(it.path("receipt.json"), receipt.to_string()).unwrap();
     let (code, said) = verify();
     assert!(code == 1 && said.contains("NOT valid"), "{said}");

@@ -17,7 +17,12 @@ pub struct OutputInfo {
 
 impl From<(u64, Output)> for OutputInfo {
     fn from((number, output): (u64, Output)) -> OutputInfo {
-        OutputInfo { number, owner: Address(output.owner), asset: output.asset, amount: Amount(output.amount) }
+        OutputInfo {
+            number,
+            owner: Address(output.owner),
+            asset: output.asset,
+            amount: Amount(output.amount),
+        }
     }
 }
 

@@ -22,7 +22,9 @@ pub struct SubmitMany {
 
 impl From<&Payment> for SubmitOne {
     fn from(payment: &Payment) -> SubmitOne {
-        SubmitOne { payment: payment.to_base64() }
+        SubmitOne {
+            payment: payment.to_base64(),
+        }
     }
 }
 
@@ -87,7 +89,12 @@ pub enum Delay {
 
 impl PaymentStatus {
     pub fn is_final(&self) -> bool {
-        matches!(self, PaymentStatus::Confirmed { .. } | PaymentStatus::Rejected { .. } | PaymentStatus::Expired)
+        matches!(
+            self,
+            PaymentStatus::Confirmed { .. }
+                | PaymentStatus::Rejected { .. }
+                | PaymentStatus::Expired
+        )
     }
 }
 
@@ -104,7 +111,10 @@ impl From<TryLater> for PaymentStatus {
             TryLater::NotYet(Rejection::TooEarly) => Delay::TooEarly,
             TryLater::NotYet(_) => Delay::NotYet,
         };
-        PaymentStatus::TryLater { reason, message: why.to_string() }
+        PaymentStatus::TryLater {
+            reason,
+            message: why.to_string(),
+        }
     }
 }
 

@@ -44,7 +44,10 @@ pub enum ErrorCode {
 impl ErrorCode {
     pub fn http_status(self) -> u16 {
         match self {
-            ErrorCode::BadRequest | ErrorCode::MalformedPayment | ErrorCode::BadSignature | ErrorCode::BadEdit => 400,
+            ErrorCode::BadRequest
+            | ErrorCode::MalformedPayment
+            | ErrorCode::BadSignature
+            | ErrorCode::BadEdit => 400,
             ErrorCode::Unauthorized => 401,
             ErrorCode::NotFound | ErrorCode::NotYet | ErrorCode::NoIndex => 404,
             ErrorCode::MethodNotAllowed => 405,
@@ -59,6 +62,10 @@ impl ErrorCode {
     pub fn because(self, message: impl ToString) -> ApiError {
         use ErrorCode::{NoIndex, NotYet, RateLimited, TooSlow, TryLater};
         let retry = matches!(self, NotYet | NoIndex | TooSlow | RateLimited | TryLater);
-        ApiError { code: self, retry, message: message.to_string() }
+        ApiError {
+            code: self,
+            retry,
+            message: message.to_string(),
+        }
     }
 }

@@ -60,7 +60,10 @@ impl PaymentInfo {
             id: payment.id(network),
             expiry_ms: payment.expiry_ms(),
             inputs: payment.inputs().collect(),
-            outputs: (first_output..).zip(payment.outputs()).map(OutputInfo::from).collect(),
+            outputs: (first_output..)
+                .zip(payment.outputs())
+                .map(OutputInfo::from)
+                .collect(),
             supply_changes: supply_changes.collect(),
             signers: payment.signers().map(Address).collect(),
             reference: hex::encode(payment.reference()),

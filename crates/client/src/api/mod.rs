@@ -13,15 +13,19 @@ mod text;
 mod trust;
 
 pub use address::{
-    Balance, Balances, HistoryEntry, HistoryPage, Movement, OutputInfo, OutputPage, OutputReply, OutputStatus,
+    Balance, Balances, HistoryEntry, HistoryPage, Movement, OutputInfo, OutputPage, OutputReply,
+    OutputStatus,
 };
 pub use answer::{Answer, AnswerLine, Delay, PaymentStatus, SubmitMany, SubmitOne};
 pub use error::{ApiError, ErrorCode};
 pub use ledger::{
-    HeaderPage, LedgerInfo, PaymentInfo, PaymentPage, PaymentReply, ReceiptReply, SealedHeader, SupplyChangeInfo,
+    HeaderPage, LedgerInfo, PaymentInfo, PaymentPage, PaymentReply, ReceiptReply, SealedHeader,
+    SupplyChangeInfo,
 };
 pub use margins::{FirmMargin, Margin, Margins};
-pub use node::{AssetInfo, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus, Network, NodeStatus, Wait};
+pub use node::{
+    AssetInfo, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus, Network, NodeStatus, Wait,
+};
 pub use text::{Address, Amount};
 pub use trust::{EditInfo, EditList, EditState, EditSubmitted, MapChangePage, TrustMapReply};
 

@@ -74,6 +74,9 @@ impl EditList {
 
     /// The lowest serial that a new edit of `firm` can have.
     pub fn next_serial(&self, firm: &str) -> u64 {
-        self.edits.iter().find(|info| info.edit.firm == firm).map_or(1, |info| info.edit.serial.saturating_add(1))
+        self.edits
+            .iter()
+            .find(|info| info.edit.firm == firm)
+            .map_or(1, |info| info.edit.serial.saturating_add(1))
     }
 }

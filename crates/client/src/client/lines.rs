@@ -23,11 +23,18 @@ pub(super) struct Lines {
 
 impl Lines {
     pub fn new(client: &Client, body: Incoming) -> Lines {
-        Lines { client: client.clone(), body, unread: BytesMut::new() }
+        Lines {
+            client: client.clone(),
+            body,
+            unread: BytesMut::new(),
+        }
     }
 
     /// The next line that is not empty. The end of the reply is an error, since callers know when to stop.
-    async fn next<T: DeserializeOwned>(&mut self, deadline: impl Fn(&Client) -> Instant) -> Result<T, ClientError> {
+    async fn next<T: DeserializeOwned>(
+        &mut self,
+        deadline: impl Fn(&Client) -> Instant,
+    ) -> Result<T, ClientError> {
         loop {
             while let Some(end) = self.unread.iter().position(|byte| *byte == b'\n') {
                 let line = (end > 0).then(|| self.client.parse(&self.unread[..end]));
@@ -39,9 +46,14 @@ impl Lines {
             if self.unread.len() > MAX_LINE_BYTES {
                 return Err(self.client.garbled("a line has no end"));
             }
-            let frame = self.client.in_time(deadline(&self.client), async { self.body.frame().await.transpose() });
-            let frame = frame.await?.ok_or_else(|| self.client.unreachable("it ended its reply early"))?;
-            self.unread.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+            let frame = self.client.in_time(deadline(&self.client), async {
+                self.body.frame().await.transpose()
+            });
+            let frame = frame
+                .await?
+                .ok_or_else(|| self.client.unreachable("it ended its reply early"))?;
+            self.unread
+                .extend_from_slice(frame.data_ref().map_or(&[], |data| data));
         }
     }
 }
@@ -56,7 +68,12 @@ pub struct Answers {
 
 impl Answers {
     pub(super) fn new(lines: Lines, payments: usize, deadline: Instant) -> Answers {
-        Answers { lines, answered: vec![false; payments], left: payments, deadline }
+        Answers {
+            lines,
+            answered: vec![false; payments],
+            left: payments,
+            deadline,
+        }
     }
 
     /// A payment's place in the request and the word on it, or `None` once each has had exactly one. Dropping the
@@ -65,10 +82,20 @@ impl Answers {
         if self.left == 0 {
             return Ok(None);
         }
-        let AnswerLine { index, answer, error } = self.lines.next(|_| self.deadline).await?;
-        let unanswered = self.answered.get_mut(index as usize).filter(|answered| !**answered);
+        let AnswerLine {
+            index,
+            answer,
+            error,
+        } = self.lines.next(|_| self.deadline).await?;
+        let unanswered = self
+            .answered
+            .get_mut(index as usize)
+            .filter(|answered| !**answered);
         let (Some(answered), Some(word)) = (unanswered, answer.map(Ok).or(error.map(Err))) else {
-            return Err(self.lines.client.garbled("a line answers nothing that was asked"));
+            return Err(self
+                .lines
+                .client
+                .garbled("a line answers nothing that was asked"));
         };
         *answered = true;
         self.left -= 1;

@@ -10,8 +10,8 @@ use trellis_ledger::{AssetId, Genesis, Hash, Ledger, Payment, PublicKey};
 use super::lines::Lines;
 use super::{Answers, Client, ClientError, LedgerStream};
 use crate::api::{
-    Answer, Balances, EvidenceList, HeaderPage, HistoryPage, LedgerInfo, Network, NodeStatus, OutputPage, OutputReply,
-    PaymentPage, PaymentReply, ReceiptReply, SealedHeader, SubmitOne,
+    Answer, Balances, EvidenceList, HeaderPage, HistoryPage, LedgerInfo, Network, NodeStatus,
+    OutputPage, OutputReply, PaymentPage, PaymentReply, ReceiptReply, SealedHeader, SubmitOne,
 };
 
 type Reply<T> = Result<T, ClientError>;
@@ -21,35 +21,64 @@ const NO_WAIT: Duration = Duration::ZERO;
 /// Payments. With a `wait`, the node holds its reply for up to that long while a payment is pending.
 impl Client {
     pub async fn submit(&self, payment: &Payment, wait: Duration) -> Reply<Answer> {
-        self.post_waiting(&format!("/v1/payments?wait_ms={}", wait.as_millis()), &SubmitOne::from(payment), wait).await
+        self.post_waiting(
+            &format!("/v1/payments?wait_ms={}", wait.as_millis()),
+            &SubmitOne::from(payment),
+            wait,
+        )
+        .await
     }
 
     /// For a payment that was sent before, to any node. An overloaded node lets new payments go first.
     pub async fn submit_again(&self, payment: &Payment, wait: Duration) -> Reply<Answer> {
         let path = format!("/v1/payments?wait_ms={}&retried=1", wait.as_millis());
-        self.post_waiting(&path, &SubmitOne::from(payment), wait).await
+        self.post_waiting(&path, &SubmitOne::from(payment), wait)
+            .await
     }
 
     /// The cheapest way to submit, also for a single payment.
     pub async fn submit_many(&self, payments: &[Payment], wait: Duration) -> Reply<Answers> {
         let bytes = match payments {
             [only] => only.bytes().clone(),
-            _ => payments.iter().map(|payment| &payment.bytes()[..]).collect::<Vec<_>>().concat().into(),
+            _ => payments
+                .iter()
+                .map(|payment| &payment.bytes()[..])
+                .collect::<Vec<_>>()
+                .concat()
+                .into(),
         };
         self.submit_bytes(bytes, payments.len(), 0, wait).await
     }
 
     /// Submits `count` payments laid end to end, of which the first `retried` were sent before. If the bytes do not
     /// divide into payments, all are refused.
-    pub async fn submit_bytes(&self, bytes: Bytes, count: usize, retried: usize, wait: Duration) -> Reply<Answers> {
+    pub async fn submit_bytes(
+        &self,
+        bytes: Bytes,
+        count: usize,
+        retried: usize,
+        wait: Duration,
+    ) -> Reply<Answers> {
         let retried = pair("retried", Some(retried).filter(|retried| *retried > 0));
-        let (path, deadline) = (format!("/v1/submissions?{retried}wait_ms={}", wait.as_millis()), self.deadline(wait));
-        let body = self.send(&path, Some(("application/octet-stream", bytes)), deadline).await?;
+        let (path, deadline) = (
+            format!("/v1/submissions?{retried}wait_ms={}", wait.as_millis()),
+            self.deadline(wait),
+        );
+        let body = self
+            .send(&path, Some(("application/octet-stream", bytes)), deadline)
+            .await?;
         Ok(Answers::new(Lines::new(self, body), count, deadline))
     }
 
     pub async fn status(&self, id: &Hash, wait: Duration) -> Reply<Answer> {
-        self.parse(&self.get_bytes(&format!("/v1/payments/{id}?wait_ms={}", wait.as_millis()), wait).await?)
+        self.parse(
+            &self
+                .get_bytes(
+                    &format!("/v1/payments/{id}?wait_ms={}", wait.as_millis()),
+                    wait,
+                )
+                .await?,
+        )
     }
 
     /// A confirmed payment, decoded.
@@ -59,8 +88,18 @@ impl Client {
 
     /// A receipt whose seals satisfy the quorum set of `firm`, by default the node's own. Given the payment's
     /// `ledger`, a node needs no index to make it.
-    pub async fn receipt(&self, id: &Hash, ledger: Option<u64>, firm: Option<&str>) -> Reply<ReceiptReply> {
-        self.get(&format!("/v1/payments/{id}/receipt?{}{}", pair("ledger", ledger), pair("firm", firm))).await
+    pub async fn receipt(
+        &self,
+        id: &Hash,
+        ledger: Option<u64>,
+        firm: Option<&str>,
+    ) -> Reply<ReceiptReply> {
+        self.get(&format!(
+            "/v1/payments/{id}/receipt?{}{}",
+            pair("ledger", ledger),
+            pair("firm", firm)
+        ))
+        .await
     }
 }
 
@@ -83,16 +122,26 @@ impl Client {
 
     /// The ledger's canonical bytes, unchecked.
     pub async fn ledger_bytes(&self, sequence: u64) -> Reply<Bytes> {
-        self.get_bytes(&format!("/v1/ledgers/{sequence}/raw"), NO_WAIT).await
+        self.get_bytes(&format!("/v1/ledgers/{sequence}/raw"), NO_WAIT)
+            .await
     }
 
-    pub async fn ledger_payments(&self, sequence: u64, from: u32, limit: u32) -> Reply<PaymentPage> {
-        self.get(&format!("/v1/ledgers/{sequence}/payments?from={from}&limit={limit}")).await
+    pub async fn ledger_payments(
+        &self,
+        sequence: u64,
+        from: u32,
+        limit: u32,
+    ) -> Reply<PaymentPage> {
+        self.get(&format!(
+            "/v1/ledgers/{sequence}/payments?from={from}&limit={limit}"
+        ))
+        .await
     }
 
     /// Empty if `from` is past the node's tip.
     pub async fn headers(&self, from: u64, limit: u32) -> Reply<HeaderPage> {
-        self.get(&format!("/v1/ledgers?from={from}&limit={limit}")).await
+        self.get(&format!("/v1/ledgers?from={from}&limit={limit}"))
+            .await
     }
 
     pub async fn seals(&self, sequence: u64) -> Reply<SealedHeader> {
@@ -107,7 +156,10 @@ impl Client {
     /// Starts at `from`, or else at the node's tip.
     pub async fn stream_ledgers(&self, from: Option<u64>) -> Reply<LedgerStream> {
         let path = format!("/v1/ledgers/stream?{}", pair("from", from));
-        Ok(LedgerStream(Lines::new(self, self.send(&path, None, self.deadline(NO_WAIT)).await?)))
+        Ok(LedgerStream(Lines::new(
+            self,
+            self.send(&path, None, self.deadline(NO_WAIT)).await?,
+        )))
     }
 }
 
@@ -118,30 +170,72 @@ impl Client {
     }
 
     pub async fn balances(&self, owner: &PublicKey) -> Reply<Balances> {
-        self.get(&format!("/v1/addresses/{}/balances", owner.address())).await
+        self.get(&format!("/v1/addresses/{}/balances", owner.address()))
+            .await
     }
 
     /// Unspent outputs whose numbers are at least `from`.
-    pub async fn outputs(&self, owner: &PublicKey, asset: Option<AssetId>, from: u64, limit: u32) -> Reply<OutputPage> {
+    pub async fn outputs(
+        &self,
+        owner: &PublicKey,
+        asset: Option<AssetId>,
+        from: u64,
+        limit: u32,
+    ) -> Reply<OutputPage> {
         let (address, asset) = (owner.address(), pair("asset", asset));
-        self.get(&format!("/v1/addresses/{address}/outputs?{asset}from={from}&limit={limit}")).await
+        self.get(&format!(
+            "/v1/addresses/{address}/outputs?{asset}from={from}&limit={limit}"
+        ))
+        .await
     }
 
     /// Newest first, starting with the entry before the `cursor`.
-    pub async fn history(&self, owner: &PublicKey, cursor: Option<&str>, limit: u32) -> Reply<HistoryPage> {
-        self.get(&format!("/v1/addresses/{}/history?{}limit={limit}", owner.address(), pair("cursor", cursor))).await
+    pub async fn history(
+        &self,
+        owner: &PublicKey,
+        cursor: Option<&str>,
+        limit: u32,
+    ) -> Reply<HistoryPage> {
+        self.get(&format!(
+            "/v1/addresses/{}/history?{}limit={limit}",
+            owner.address(),
+            pair("cursor", cursor)
+        ))
+        .await
     }
 
     /// Oldest first, starting with the entry after the `cursor`: the way to follow an address.
-    pub async fn history_after(&self, owner: &PublicKey, cursor: Option<&str>, limit: u32) -> Reply<HistoryPage> {
+    pub async fn history_after(
+        &self,
+        owner: &PublicKey,
+        cursor: Option<&str>,
+        limit: u32,
+    ) -> Reply<HistoryPage> {
         let (address, cursor) = (owner.address(), pair("cursor", cursor));
-        self.get(&format!("/v1/addresses/{address}/history?order=oldest&{cursor}limit={limit}")).await
+        self.get(&format!(
+            "/v1/addresses/{address}/history?order=oldest&{cursor}limit={limit}"
+        ))
+        .await
     }
 
     /// CSV, for the ledgers that closed from `from_ms` up to but not including `to_ms`.
-    pub async fn statement(&self, owner: &PublicKey, from_ms: Option<u64>, to_ms: Option<u64>) -> Reply<String> {
-        let (address, from, to) = (owner.address(), pair("from_ms", from_ms), pair("to_ms", to_ms));
-        let bytes = self.get_bytes(&format!("/v1/addresses/{address}/statement?{from}{to}"), NO_WAIT).await?;
+    pub async fn statement(
+        &self,
+        owner: &PublicKey,
+        from_ms: Option<u64>,
+        to_ms: Option<u64>,
+    ) -> Reply<String> {
+        let (address, from, to) = (
+            owner.address(),
+            pair("from_ms", from_ms),
+            pair("to_ms", to_ms),
+        );
+        let bytes = self
+            .get_bytes(
+                &format!("/v1/addresses/{address}/statement?{from}{to}"),
+                NO_WAIT,
+            )
+            .await?;
         String::from_utf8(bytes.into()).map_err(|error| self.garbled(error))
     }
 }
@@ -159,7 +253,8 @@ impl Client {
 
     /// The bytes that `Genesis::chunks[index]` is the hash of.
     pub async fn genesis_chunk(&self, index: u64) -> Reply<Bytes> {
-        self.get_bytes(&format!("/v1/genesis/chunks/{index}"), NO_WAIT).await
+        self.get_bytes(&format!("/v1/genesis/chunks/{index}"), NO_WAIT)
+            .await
     }
 
     pub async fn node_status(&self) -> Reply<NodeStatus> {
@@ -182,5 +277,7 @@ impl Client {
 
 /// One optional part of a query, ready for another to follow.
 fn pair(name: &str, value: Option<impl std::fmt::Display>) -> String {
-    value.map(|value| format!("{name}={value}&")).unwrap_or_default()
+    value
+        .map(|value| format!("{name}={value}&"))
+        .unwrap_or_default()
 }

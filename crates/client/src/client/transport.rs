@@ -53,12 +53,18 @@ impl ClientError {
             ClientError::Api(error) => error.retry,
             ClientError::Settings(_) => false,
             ClientError::MapChange(error) => !matches!(error, FollowError::UnknownFirm(_)),
-            ClientError::Unreachable { .. } | ClientError::Silent { .. } | ClientError::Garbled { .. } => true,
+            ClientError::Unreachable { .. }
+            | ClientError::Silent { .. }
+            | ClientError::Garbled { .. } => true,
         }
     }
 
     pub fn code(&self) -> Option<ErrorCode> {
-        if let ClientError::Api(error) = self { Some(error.code) } else { None }
+        if let ClientError::Api(error) = self {
+            Some(error.code)
+        } else {
+            None
+        }
     }
 }
 
@@ -73,7 +79,11 @@ pub struct ClientOptions {
 
 impl Default for ClientOptions {
     fn default() -> ClientOptions {
-        ClientOptions { token: None, roots_pem: None, timeout: Duration::from_secs(10) }
+        ClientOptions {
+            token: None,
+            roots_pem: None,
+            timeout: Duration::from_secs(10),
+        }
     }
 }
 
@@ -97,12 +107,22 @@ impl Client {
     }
 
     pub fn with_options(url: &str, options: ClientOptions) -> Result<Client, ClientError> {
-        let bad_url = || ClientError::Settings(format!("{url:?} is no node's URL; write it as http://host:port"));
+        let bad_url = || {
+            ClientError::Settings(format!(
+                "{url:?} is no node's URL; write it as http://host:port"
+            ))
+        };
         let parts = url.parse::<Uri>().map_err(|_| bad_url())?.into_parts();
-        let (scheme, authority) = (parts.scheme.unwrap_or(Scheme::HTTP), parts.authority.ok_or_else(bad_url)?);
-        let authorization = options.token.map(|token| HeaderValue::try_from(format!("Bearer {token}"))).transpose();
-        let authorization =
-            authorization.map_err(|_| ClientError::Settings("the token has control characters in it".into()))?;
+        let (scheme, authority) = (
+            parts.scheme.unwrap_or(Scheme::HTTP),
+            parts.authority.ok_or_else(bad_url)?,
+        );
+        let authorization = options
+            .token
+            .map(|token| HeaderValue::try_from(format!("Bearer {token}")))
+            .transpose();
+        let authorization = authorization
+            .map_err(|_| ClientError::Settings("the token has control characters in it".into()))?;
         let http = legacy::Client::builder(TokioExecutor::new())
             .timer(TokioTimer::new())
             .http2_only(true)
@@ -110,9 +130,20 @@ impl Client {
             .http2_keep_alive_timeout(PING)
             // A late reply to a request that we gave up counts as the node's error, and 1,024 would end the connection.
             .http2_max_local_error_reset_streams(None)
-            .build(connector(&scheme, options.roots_pem.as_deref(), options.timeout)?);
+            .build(connector(
+                &scheme,
+                options.roots_pem.as_deref(),
+                options.timeout,
+            )?);
         let url = format!("{scheme}://{authority}");
-        Ok(Client(Arc::new(Shared { url, scheme, authority, authorization, timeout: options.timeout, http })))
+        Ok(Client(Arc::new(Shared {
+            url,
+            scheme,
+            authority,
+            authorization,
+            timeout: options.timeout,
+            http,
+        })))
     }
 
     pub fn url(&self) -> &str {
@@ -125,7 +156,11 @@ impl Client {
     }
 
     /// Sends JSON to any route that takes it.
-    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
         self.post_waiting(path, body, Duration::ZERO).await
     }
 
@@ -135,15 +170,19 @@ impl Client {
         body: &impl Serialize,
         wait: Duration,
     ) -> Result<T, ClientError> {
-        let body = serde_json::to_vec(body).map_err(|error| ClientError::Settings(error.to_string()))?;
+        let body =
+            serde_json::to_vec(body).map_err(|error| ClientError::Settings(error.to_string()))?;
         let deadline = self.deadline(wait);
-        let reply = self.send(path, Some(("application/json", body.into())), deadline).await?;
+        let reply = self
+            .send(path, Some(("application/json", body.into())), deadline)
+            .await?;
         self.parse(&self.read(reply, deadline).await?)
     }
 
     pub(super) async fn get_bytes(&self, path: &str, wait: Duration) -> Result<Bytes, ClientError> {
         let deadline = self.deadline(wait);
-        self.read(self.send(path, None, deadline).await?, deadline).await
+        self.read(self.send(path, None, deadline).await?, deadline)
+            .await
     }
 
     pub(super) fn deadline(&self, wait: Duration) -> Instant {
@@ -157,25 +196,45 @@ impl Client {
         body: Option<(&'static str, Bytes)>,
         deadline: Instant,
     ) -> Result<Incoming, ClientError> {
-        let Shared { scheme, authority, authorization, http, .. } = &*self.0;
-        let uri = Uri::builder().scheme(scheme.clone()).authority(authority.clone()).path_and_query(path).build();
+        let Shared {
+            scheme,
+            authority,
+            authorization,
+            http,
+            ..
+        } = &*self.0;
+        let uri = Uri::builder()
+            .scheme(scheme.clone())
+            .authority(authority.clone())
+            .path_and_query(path)
+            .build();
         let mut request = Request::new(Full::default());
-        *request.uri_mut() = uri.map_err(|_| ClientError::Settings(format!("{path:?} is not a path")))?;
-        request.headers_mut().extend(authorization.clone().map(|value| (AUTHORIZATION, value)));
+        *request.uri_mut() =
+            uri.map_err(|_| ClientError::Settings(format!("{path:?} is not a path")))?;
+        request
+            .headers_mut()
+            .extend(authorization.clone().map(|value| (AUTHORIZATION, value)));
         if let Some((media_type, bytes)) = body {
             *request.method_mut() = Method::POST;
-            request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
+            request
+                .headers_mut()
+                .insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
             *request.body_mut() = Full::new(bytes);
         }
         let reply: Response<Incoming> = self.in_time(deadline, http.request(request)).await?;
         if reply.status().is_success() {
             return Ok(reply.into_body());
         }
-        Err(ClientError::Api(self.parse(&self.read(reply.into_body(), deadline).await?)?))
+        Err(ClientError::Api(
+            self.parse(&self.read(reply.into_body(), deadline).await?)?,
+        ))
     }
 
     async fn read(&self, body: Incoming, deadline: Instant) -> Result<Bytes, ClientError> {
-        Ok(self.in_time(deadline, Limited::new(body, MAX_REPLY_BYTES).collect()).await?.to_bytes())
+        Ok(self
+            .in_time(deadline, Limited::new(body, MAX_REPLY_BYTES).collect())
+            .await?
+            .to_bytes())
     }
 
     pub(super) async fn in_time<T, E: Into<Box<dyn Error + Send + Sync>>>(
@@ -183,7 +242,11 @@ impl Client {
         deadline: Instant,
         step: impl Future<Output = Result<T, E>>,
     ) -> Result<T, ClientError> {
-        let done = timeout_at(deadline, step).await.map_err(|_| ClientError::Silent { url: self.url().into() })?;
+        let done = timeout_at(deadline, step)
+            .await
+            .map_err(|_| ClientError::Silent {
+                url: self.url().into(),
+            })?;
         done.map_err(|error| {
             let error = error.into();
             let mut cause: &dyn Error = &*error;
@@ -199,11 +262,17 @@ impl Client {
     }
 
     pub(super) fn unreachable(&self, cause: impl ToString) -> ClientError {
-        ClientError::Unreachable { url: self.url().into(), cause: cause.to_string() }
+        ClientError::Unreachable {
+            url: self.url().into(),
+            cause: cause.to_string(),
+        }
     }
 
     pub(crate) fn garbled(&self, cause: impl ToString) -> ClientError {
-        ClientError::Garbled { url: self.url().into(), cause: cause.to_string() }
+        ClientError::Garbled {
+            url: self.url().into(),
+            cause: cause.to_string(),
+        }
     }
 }
 
@@ -219,17 +288,28 @@ fn connector(
     timeout: Duration,
 ) -> Result<HttpsConnector<HttpConnector>, ClientError> {
     let unusable = |error: &dyn Error| ClientError::Settings(format!("cannot set up TLS: {error}"));
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
+    )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let tls = if *scheme == Scheme::HTTPS && roots_pem.is_none() {
-        HttpsConnectorBuilder::new().with_provider_and_native_roots(provider).map_err(|error| unusable(&error))?
+        HttpsConnectorBuilder::new()
+            .with_provider_and_native_roots(provider)
+            .map_err(|error| unusable(&error))?
     } else {
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(roots_pem.unwrap_or_default()) {
-            roots.add(certificate.map_err(|error| unusable(&error))?).map_err(|error| unusable(&error))?;
+            roots
+                .add(certificate.map_err(|error| unusable(&error))?)
+                .map_err(|error| unusable(&error))?;
         }
-        let config = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-        let config = config.map_err(|error| unusable(&error))?.with_root_certificates(roots).with_no_client_auth();
+        let config = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions();
+        let config = config
+            .map_err(|error| unusable(&error))?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         HttpsConnectorBuilder::new().with_tls_config(config)
     };
     let mut tcp = HttpConnector::new();

@@ -25,14 +25,20 @@ impl Client {
 
     /// Takes `follower` through each change up to ledger `until`, verifying it under the map before. After an error
     /// it is at the last change that held, and can go on at another node.
-    pub async fn follow_trust_map(&self, follower: &mut Follower, until: u64) -> Result<(), ClientError> {
+    pub async fn follow_trust_map(
+        &self,
+        follower: &mut Follower,
+        until: u64,
+    ) -> Result<(), ClientError> {
         loop {
             let mut changes = self.map_changes(follower.sequence).await?.changes;
             changes.retain(|change| change.header.sequence <= until);
             if changes.is_empty() {
                 return Ok(());
             }
-            changes.iter().try_for_each(|change| follower.follow(change))?;
+            changes
+                .iter()
+                .try_for_each(|change| follower.follow(change))?;
         }
     }
 }

@@ -42,7 +42,16 @@ pub(super) struct Turn {
 impl Account {
     pub fn new(owner: PublicKey, asset: AssetId) -> Account {
         let (purse, turn, waiting, settled, doubted, confirmed_in) = Default::default();
-        Account { owner, asset, purse, turn, waiting, settled, doubted, confirmed_in }
+        Account {
+            owner,
+            asset,
+            purse,
+            turn,
+            waiting,
+            settled,
+            doubted,
+            confirmed_in,
+        }
     }
 
     pub async fn queue(&self) -> MutexGuard<'_, Turn> {
@@ -59,7 +68,15 @@ impl Account {
 
     pub fn choose(&self, spend: u64, keep: u64, room: usize) -> Choice {
         let waiting = self.waiting.load(SeqCst) + 1;
-        self.purse.lock().choose(&Need { spend, keep, room, waiting }, Instant::now())
+        self.purse.lock().choose(
+            &Need {
+                spend,
+                keep,
+                room,
+                waiting,
+            },
+            Instant::now(),
+        )
     }
 
     /// Returns when a payment has settled since it last returned.
@@ -68,30 +85,46 @@ impl Account {
     }
 
     pub fn reserve(&self, record: &Record) {
-        self.purse.lock().reserve(&record.coins, &self.returning(&record.payment));
+        self.purse
+            .lock()
+            .reserve(&record.coins, &self.returning(&record.payment));
     }
 
     pub fn settle(&self, record: &Record, outcome: Outcome) {
         let mut first = None;
         match outcome {
-            Outcome::Confirmed { ledger, first_output } => {
+            Outcome::Confirmed {
+                ledger,
+                first_output,
+            } => {
                 self.confirmed_in.fetch_max(ledger, SeqCst);
                 first = Some(first_output);
             }
             Outcome::Rejected { .. } => self.doubted.store(true, SeqCst),
             Outcome::Expired => {}
         }
-        self.purse.lock().settle(&record.coins, &self.returning(&record.payment), first);
+        self.purse
+            .lock()
+            .settle(&record.coins, &self.returning(&record.payment), first);
         self.settled.notify_one();
     }
 
     fn returning(&self, payment: &Payment) -> Vec<Coin> {
-        let own = (0..).zip(payment.view().outputs()).filter(|(_, output)| output.owner == self.owner);
-        own.map(|(number, output)| Coin { amount: output.amount, number }).collect()
+        let own = (0..)
+            .zip(payment.view().outputs())
+            .filter(|(_, output)| output.owner == self.owner);
+        own.map(|(number, output)| Coin {
+            amount: output.amount,
+            number,
+        })
+        .collect()
     }
 
     pub fn needs_listing(&self, turn: &Turn) -> bool {
-        self.doubted.load(SeqCst) || turn.listed.is_none_or(|listed| listed.elapsed() > LISTING_LIFE)
+        self.doubted.load(SeqCst)
+            || turn
+                .listed
+                .is_none_or(|listed| listed.elapsed() > LISTING_LIFE)
     }
 
     /// Replaces the free outputs by those that a node lists.
@@ -113,7 +146,12 @@ impl Account {
             });
             let page = page.await?;
             let mut purse = self.purse.lock();
-            page.outputs.iter().for_each(|output| purse.add(Coin { amount: output.amount.0, number: output.number }));
+            page.outputs.iter().for_each(|output| {
+                purse.add(Coin {
+                    amount: output.amount.0,
+                    number: output.number,
+                })
+            });
             let Some(next) = page.next else { break };
             from = next;
         }

@@ -13,19 +13,28 @@ pub enum AmountError {
 /// How many of its smallest unit `text` is, for an asset with that many `decimals`.
 pub fn parse_amount(text: &str, decimals: u8) -> Result<u64, AmountError> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, "0"));
-    if [whole, fraction].iter().any(|part| part.is_empty() || !part.bytes().all(|byte| byte.is_ascii_digit())) {
+    if [whole, fraction]
+        .iter()
+        .any(|part| part.is_empty() || !part.bytes().all(|byte| byte.is_ascii_digit()))
+    {
         return Err(AmountError::Syntax(text.into()));
     }
     let (fraction, places) = (fraction.trim_end_matches('0'), usize::from(decimals));
     if fraction.len() > places {
         return Err(AmountError::TooFine(text.into(), decimals));
     }
-    format!("{whole}{fraction:0<places$}").parse().map_err(|_| AmountError::TooLarge(text.into()))
+    format!("{whole}{fraction:0<places$}")
+        .parse()
+        .map_err(|_| AmountError::TooLarge(text.into()))
 }
 
 pub fn format_amount(units: impl Into<i128>, decimals: u8) -> String {
     let (units, places) = (units.into(), usize::from(decimals));
     let digits = format!("{:0>width$}", units.unsigned_abs(), width = places + 1);
     let (whole, fraction) = digits.split_at(digits.len() - places);
-    format!("{}{whole}{}{fraction}", if units < 0 { "-" } else { "" }, if places > 0 { "." } else { "" })
+    format!(
+        "{}{whole}{}{fraction}",
+        if units < 0 { "-" } else { "" },
+        if places > 0 { "." } else { "" }
+    )
 }

@@ -11,11 +11,17 @@ use crate::api::Network;
 const POLL: Duration = Duration::from_millis(200);
 
 pub(super) async fn read_network(nodes: &Nodes, expected: Hash) -> Result<Network, WalletError> {
-    let (reply, url) = nodes.ask(|node| async move { Ok((node.network().await?, node.url().to_owned())) }).await?;
+    let (reply, url) = nodes
+        .ask(|node| async move { Ok((node.network().await?, node.url().to_owned())) })
+        .await?;
     if reply.network == expected {
         Ok(reply)
     } else {
-        Err(WalletError::WrongNetwork { url, found: reply.network, expected })
+        Err(WalletError::WrongNetwork {
+            url,
+            found: reply.network,
+            expected,
+        })
     }
 }
 
@@ -46,12 +52,17 @@ impl Clock {
             latest = read_network(nodes, network).await?;
         }
         let expiry_ms = latest.close_time_ms.saturating_add(lifetime_ms / 2);
-        self.chosen = Some((expiry_ms, Instant::now() + Duration::from_millis(lifetime_ms / 32)));
+        self.chosen = Some((
+            expiry_ms,
+            Instant::now() + Duration::from_millis(lifetime_ms / 32),
+        ));
         Ok(expiry_ms)
     }
 }
 
 fn age_ms(latest: &Network) -> u64 {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let now = SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default();
     (now.as_millis() as u64).saturating_sub(latest.close_time_ms)
 }

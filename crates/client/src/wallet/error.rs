@@ -15,19 +15,35 @@ pub enum WalletError {
     UnknownAsset(AssetId),
     #[error("only an asset's issuer can issue or redeem it; use the issuer's key")]
     NotIssuer,
-    #[error("the wallet needs {needed} units of asset {asset} but has {available}; nothing was sent")]
-    Insufficient { asset: AssetId, needed: u64, available: u64 },
+    #[error(
+        "the wallet needs {needed} units of asset {asset} but has {available}; nothing was sent"
+    )]
+    Insufficient {
+        asset: AssetId,
+        needed: u64,
+        available: u64,
+    },
     #[error("an idempotency key needs 1 to {MAX_KEY_BYTES} bytes")]
     KeyLength,
-    #[error("the idempotency key {0:?} was used for a different order; give each order a key of its own")]
+    #[error(
+        "the idempotency key {0:?} was used for a different order; give each order a key of its own"
+    )]
     KeyReused(String),
     #[error("{url} belongs to network {found}, not {expected}; use a node of your own network")]
-    WrongNetwork { url: String, found: Hash, expected: Hash },
+    WrongNetwork {
+        url: String,
+        found: Hash,
+        expected: Hash,
+    },
     /// The payment is recorded and may yet be confirmed.
-    #[error("no node will look at payment {id} ({cause}); mend that, then pay again with the same idempotency key")]
+    #[error(
+        "no node will look at payment {id} ({cause}); mend that, then pay again with the same idempotency key"
+    )]
     Undelivered { id: Hash, cause: ClientError },
     /// The payment may be recorded, and if so it will be sent.
-    #[error("the wallet stopped before it had an answer; open it and pay again with the same idempotency key")]
+    #[error(
+        "the wallet stopped before it had an answer; open it and pay again with the same idempotency key"
+    )]
     Stopped,
     #[error("another program is paying from {}; wait for it to finish", .0.display())]
     InUse(PathBuf),

@@ -23,7 +23,12 @@ pub struct Incoming {
 impl Incoming {
     /// Starts after `cursor`, which is that of the last entry dealt with, or else at the genesis.
     pub fn new(nodes: Nodes, owner: PublicKey, cursor: Option<String>) -> Incoming {
-        Incoming { nodes, owner, cursor, fetched: VecDeque::new() }
+        Incoming {
+            nodes,
+            owner,
+            cursor,
+            fetched: VecDeque::new(),
+        }
     }
 
     /// Waits for the next. After an error, or if the future is dropped, nothing is lost: call it again.
@@ -36,7 +41,10 @@ impl Incoming {
                 }
             }
             let (owner, cursor) = (&self.owner, self.cursor.as_deref());
-            let page = self.nodes.ask(|node| async move { node.history_after(owner, cursor, MAX_PAGE).await }).await?;
+            let page = self
+                .nodes
+                .ask(|node| async move { node.history_after(owner, cursor, MAX_PAGE).await })
+                .await?;
             if page.entries.is_empty() {
                 tokio::time::sleep(POLL).await;
             }

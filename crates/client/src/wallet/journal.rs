@@ -33,10 +33,13 @@ pub(super) struct Journal {
 
 impl Journal {
     pub fn open(folder: &Path, network: Hash, owner: PublicKey) -> Result<Journal, WalletError> {
-        let database = Database::builder(folder).worker_threads(1).open().map_err(|error| match error {
-            fjall::Error::Locked => WalletError::InUse(folder.into()),
-            error => error.into(),
-        })?;
+        let database = Database::builder(folder)
+            .worker_threads(1)
+            .open()
+            .map_err(|error| match error {
+                fjall::Error::Locked => WalletError::InUse(folder.into()),
+                error => error.into(),
+            })?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let (about, identity) = (keyspace("about")?, encode(&(VERSION, network, owner)));
         match about.get("identity")? {
@@ -47,11 +50,21 @@ impl Journal {
         let (records, open) = (keyspace("records")?, keyspace("open")?);
         // A process that died before its sync left records that can be read, but would not outlast a power cut.
         database.persist(PersistMode::SyncAll)?;
-        Ok(Journal { database, records, open, written: AtomicU64::new(0), synced: Mutex::new(0) })
+        Ok(Journal {
+            database,
+            records,
+            open,
+            written: AtomicU64::new(0),
+            synced: Mutex::new(0),
+        })
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Record>, WalletError> {
-        Ok(self.records.get(key)?.map(|json| serde_json::from_slice(&json)).transpose()?)
+        Ok(self
+            .records
+            .get(key)?
+            .map(|json| serde_json::from_slice(&json))
+            .transpose()?)
     }
 
     pub fn unanswered(&self) -> Result<Vec<(Vec<u8>, Record)>, WalletError> {

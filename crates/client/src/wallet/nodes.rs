@@ -28,9 +28,14 @@ impl Nodes {
     /// At least one of them must keep indexes, as watchers do.
     pub fn new(clients: Vec<Client>) -> Result<Nodes, ClientError> {
         if clients.is_empty() {
-            return Err(ClientError::Settings("a wallet needs the URL of at least one node".into()));
+            return Err(ClientError::Settings(
+                "a wallet needs the URL of at least one node".into(),
+            ));
         }
-        Ok(Nodes { clients: clients.into(), favourite: Arc::default() })
+        Ok(Nodes {
+            clients: clients.into(),
+            favourite: Arc::default(),
+        })
     }
 
     /// The first good reply. It gives up after some seconds, or as soon as no node's error invites a retry.
@@ -52,7 +57,12 @@ impl Nodes {
             }
             if Instant::now() >= deadline || !errors.iter().any(ClientError::may_retry) {
                 // What a node said tells more than another's silence.
-                return Err(errors.swap_remove(errors.iter().position(|error| error.code().is_some()).unwrap_or(0)));
+                return Err(errors.swap_remove(
+                    errors
+                        .iter()
+                        .position(|error| error.code().is_some())
+                        .unwrap_or(0),
+                ));
             }
             back_off(&mut pause).await;
         }

@@ -32,31 +32,67 @@ pub enum Source {
 
 impl Order {
     pub fn pay(payee: Address, asset: AssetId, amount: u64) -> Order {
-        Order { asset, payees: vec![(payee, amount)], source: Source::Balance, reference: Vec::new() }
+        Order {
+            asset,
+            payees: vec![(payee, amount)],
+            source: Source::Balance,
+            reference: Vec::new(),
+        }
     }
 
     pub fn issue(payee: Address, asset: AssetId, amount: u64) -> Order {
-        Order { source: Source::Issue, ..Order::pay(payee, asset, amount) }
+        Order {
+            source: Source::Issue,
+            ..Order::pay(payee, asset, amount)
+        }
     }
 
     pub fn redeem(asset: AssetId, amount: u64) -> Order {
-        Order { asset, payees: Vec::new(), source: Source::Redeem(amount), reference: Vec::new() }
+        Order {
+            asset,
+            payees: Vec::new(),
+            source: Source::Redeem(amount),
+            reference: Vec::new(),
+        }
     }
 
     /// What it takes from the wallet and does to the supply, if it can be a payment at all.
     pub(super) fn cost(&self) -> Result<(u64, Option<SupplyChange>), WalletError> {
-        let redeemed = if let Source::Redeem(amount) = self.source { Some(amount) } else { None };
-        let amounts: Vec<u64> = self.payees.iter().map(|(_, amount)| *amount).chain(redeemed).collect();
+        let redeemed = if let Source::Redeem(amount) = self.source {
+            Some(amount)
+        } else {
+            None
+        };
+        let amounts: Vec<u64> = self
+            .payees
+            .iter()
+            .map(|(_, amount)| *amount)
+            .chain(redeemed)
+            .collect();
         if amounts.is_empty() || amounts.contains(&0) {
-            return Err(WalletError::Order("every amount must be above zero, and there must be one"));
+            return Err(WalletError::Order(
+                "every amount must be above zero, and there must be one",
+            ));
         } else if self.payees.len() >= MAX_PARTS {
-            return Err(WalletError::Order("one payment reaches at most 254 payees; split it"));
+            return Err(WalletError::Order(
+                "one payment reaches at most 254 payees; split it",
+            ));
         } else if self.reference.len() > MAX_REFERENCE_BYTES {
-            return Err(WalletError::Order("a reference has at most 64 bytes; shorten it"));
+            return Err(WalletError::Order(
+                "a reference has at most 64 bytes; shorten it",
+            ));
         }
         let total = amounts.into_iter().try_fold(0, u64::checked_add);
-        let total = total.ok_or(WalletError::Order("its amounts add up to more than any supply"))?;
-        let change = |issued, redeemed| Some(SupplyChange { asset: self.asset, issued, redeemed });
+        let total = total.ok_or(WalletError::Order(
+            "its amounts add up to more than any supply",
+        ))?;
+        let change = |issued, redeemed| {
+            Some(SupplyChange {
+                asset: self.asset,
+                issued,
+                redeemed,
+            })
+        };
         Ok(match self.source {
             Source::Balance => (total, None),
             Source::Issue => (0, change(total, 0)),
@@ -65,7 +101,11 @@ impl Order {
     }
 
     pub(super) fn outputs(&self) -> impl Iterator<Item = Output> {
-        self.payees.iter().map(|(payee, amount)| Output { owner: payee.0, asset: self.asset, amount: *amount })
+        self.payees.iter().map(|(payee, amount)| Output {
+            owner: payee.0,
+            asset: self.asset,
+            amount: *amount,
+        })
     }
 }
 
@@ -91,10 +131,18 @@ pub enum Outcome {
 impl Outcome {
     pub(super) fn of(status: &PaymentStatus) -> Option<Outcome> {
         match *status {
-            PaymentStatus::Confirmed { ledger, first_output } => Some(Outcome::Confirmed { ledger, first_output }),
+            PaymentStatus::Confirmed {
+                ledger,
+                first_output,
+            } => Some(Outcome::Confirmed {
+                ledger,
+                first_output,
+            }),
             PaymentStatus::Rejected { rejection, .. } => Some(Outcome::Rejected { rejection }),
             PaymentStatus::Expired => Some(Outcome::Expired),
-            PaymentStatus::Pending | PaymentStatus::Unknown { .. } | PaymentStatus::TryLater { .. } => None,
+            PaymentStatus::Pending
+            | PaymentStatus::Unknown { .. }
+            | PaymentStatus::TryLater { .. } => None,
         }
     }
 }

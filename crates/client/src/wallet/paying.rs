@@ -44,14 +44,38 @@ struct Claim {
 impl Wallet {
     /// `folder` holds the record of this key's payments on this network; without it, idempotency keys are forgotten.
     /// Payments that it shows to be unanswered are sent again at once.
-    pub async fn open(key: SecretKey, network: Hash, nodes: Nodes, folder: &Path) -> Result<Wallet, WalletError> {
+    pub async fn open(
+        key: SecretKey,
+        network: Hash,
+        nodes: Nodes,
+        folder: &Path,
+    ) -> Result<Wallet, WalletError> {
         let (owner, folder) = (key.public(), folder.to_owned());
         let described = read_network(&nodes, network).await?;
-        let journal = joined(spawn_blocking(move || Journal::open(&folder, network, owner))).await?;
-        let accounts: Vec<Account> = described.assets.iter().map(|asset| Account::new(owner, asset.id)).collect();
-        accounts.iter().for_each(|account| account.expect_ledger(described.as_of));
-        let shared = Arc::new(Shared { network: described, nodes, journal, accounts });
-        let wallet = Wallet { shared, key, claims: Mutex::default(), alive: watch::Sender::new(()) };
+        let journal = joined(spawn_blocking(move || {
+            Journal::open(&folder, network, owner)
+        }))
+        .await?;
+        let accounts: Vec<Account> = described
+            .assets
+            .iter()
+            .map(|asset| Account::new(owner, asset.id))
+            .collect();
+        accounts
+            .iter()
+            .for_each(|account| account.expect_ledger(described.as_of));
+        let shared = Arc::new(Shared {
+            network: described,
+            nodes,
+            journal,
+            accounts,
+        });
+        let wallet = Wallet {
+            shared,
+            key,
+            claims: Mutex::default(),
+            alive: watch::Sender::new(()),
+        };
         for (key, record) in wallet.shared.journal.unanswered()? {
             wallet.shared.account(&record.order)?.reserve(&record);
             wallet.send(wallet.claim(key).await, record);
@@ -72,9 +96,18 @@ impl Wallet {
         }
         let claim = self.claim(idempotency_key.into()).await;
         let record = match self.shared.journal.get(&claim.key)? {
-            Some(record) if record.order != *order => return Err(WalletError::KeyReused(idempotency_key.into())),
-            Some(Record { outcome: Some(outcome), payment, .. }) => {
-                return Ok(Paid { id: payment.view().id(&self.shared.network.network), outcome });
+            Some(record) if record.order != *order => {
+                return Err(WalletError::KeyReused(idempotency_key.into()));
+            }
+            Some(Record {
+                outcome: Some(outcome),
+                payment,
+                ..
+            }) => {
+                return Ok(Paid {
+                    id: payment.view().id(&self.shared.network.network),
+                    outcome,
+                });
             }
             Some(unanswered) => unanswered,
             None => self.reserve_and_sign(order).await?,
@@ -92,7 +125,10 @@ impl Wallet {
             claims.insert(key.clone(), Arc::downgrade(&lock));
             lock
         };
-        Claim { key, _held: lock.lock_owned().await }
+        Claim {
+            key,
+            _held: lock.lock_owned().await,
+        }
     }
 
     /// Nothing awaits between reserving and returning, so a caller that gives up leaves no output reserved.
@@ -119,9 +155,19 @@ impl Wallet {
                     return Ok(record);
                 }
                 Choice::Merge { coins, total } => {
-                    let record = self.sign(Order::pay(self.address(), order.asset, total), None, coins, &[], expiry_ms);
+                    let record = self.sign(
+                        Order::pay(self.address(), order.asset, total),
+                        None,
+                        coins,
+                        &[],
+                        expiry_ms,
+                    );
                     // No caller's key, being UTF-8, begins with this byte.
-                    let claim = self.claim([&[0xff], &record.payment.view().id(&network.network).0[..]].concat()).await;
+                    let claim = self
+                        .claim(
+                            [&[0xff], &record.payment.view().id(&network.network).0[..]].concat(),
+                        )
+                        .await;
                     account.reserve(&record);
                     self.send(claim, record);
                 }
@@ -150,8 +196,11 @@ impl Wallet {
         change: &[u64],
         expiry_ms: u64,
     ) -> Record {
-        let change =
-            change.iter().map(|amount| Output { owner: self.key.public(), asset: order.asset, amount: *amount });
+        let change = change.iter().map(|amount| Output {
+            owner: self.key.public(),
+            asset: order.asset,
+            amount: *amount,
+        });
         let builder = PaymentBuilder {
             expiry_ms,
             inputs: coins.iter().map(|coin| coin.number).collect(),
@@ -183,16 +232,32 @@ impl Wallet {
 
 impl Shared {
     fn account(&self, order: &Order) -> Result<&Account, WalletError> {
-        self.accounts.get(usize::from(order.asset)).ok_or(WalletError::UnknownAsset(order.asset))
+        self.accounts
+            .get(usize::from(order.asset))
+            .ok_or(WalletError::UnknownAsset(order.asset))
     }
 
     /// After an error the outputs stay reserved, since the payment may be on disk or with a node all the same.
-    async fn see_through(self: Arc<Shared>, claim: &Claim, record: Record) -> Result<Paid, WalletError> {
+    async fn see_through(
+        self: Arc<Shared>,
+        claim: &Claim,
+        record: Record,
+    ) -> Result<Paid, WalletError> {
         let id = record.payment.view().id(&self.network.network);
         self.write(claim, record.clone()).await?;
-        let outcome =
-            self.nodes.deliver(&record.payment).await.map_err(|cause| WalletError::Undelivered { id, cause })?;
-        self.write(claim, Record { outcome: Some(outcome), ..record.clone() }).await?;
+        let outcome = self
+            .nodes
+            .deliver(&record.payment)
+            .await
+            .map_err(|cause| WalletError::Undelivered { id, cause })?;
+        self.write(
+            claim,
+            Record {
+                outcome: Some(outcome),
+                ..record.clone()
+            },
+        )
+        .await?;
         self.account(&record.order)?.settle(&record, outcome);
         Ok(Paid { id, outcome })
     }

@@ -77,7 +77,10 @@ impl Purse {
     }
 
     pub fn add(&mut self, coin: Coin) {
-        if !self.taken.contains(&coin.number) && self.free.insert(coin) && self.free.len() > MAX_COINS {
+        if !self.taken.contains(&coin.number)
+            && self.free.insert(coin)
+            && self.free.len() > MAX_COINS
+        {
             self.free.pop_first();
         }
     }
@@ -95,35 +98,62 @@ impl Purse {
         }
         if sum < needed {
             let available = sum + self.returning.1;
-            return if available >= needed { Choice::Wait } else { Choice::Short { available: clamp(available) } };
+            return if available >= needed {
+                Choice::Wait
+            } else {
+                Choice::Short {
+                    available: clamp(available),
+                }
+            };
         }
         if coins.len() > MAX_PARTS {
             coins.truncate(MAX_PARTS);
-            return Choice::Merge { total: total(&coins), coins };
+            return Choice::Merge {
+                total: total(&coins),
+                coins,
+            };
         }
         let demand = self.in_flight + need.waiting;
         let pool_after = self.free.len() - coins.len() + self.returning.0 + 1;
         let surplus = pool_after.saturating_sub(MIN_POOL.max(4 * self.note_demand(demand, now)));
-        let swept = surplus.min(MAX_SWEPT).min(MAX_PARTS - coins.len()).min(self.free.len() - coins.len());
+        let swept = surplus
+            .min(MAX_SWEPT)
+            .min(MAX_PARTS - coins.len())
+            .min(self.free.len() - coins.len());
         coins.extend(self.free.iter().take(swept));
         let change = self.cut(total(&coins) - need.spend, need, demand, coins.len());
         Choice::Spend { coins, change }
     }
 
     fn note_demand(&mut self, demand: usize, now: Instant) -> usize {
-        let higher = self.rush.filter(|(highest, at)| *highest > demand && now < *at + RUSH_MEMORY);
+        let higher = self
+            .rush
+            .filter(|(highest, at)| *highest > demand && now < *at + RUSH_MEMORY);
         self.rush.insert(higher.unwrap_or((demand, now))).0
     }
 
     /// Shares the lack of outputs among those that are free, and makes no piece too small for a payment like this one.
     fn cut(&self, change: u64, need: &Need, demand: usize, spending: usize) -> Vec<u64> {
         let useful = need.spend.max(1);
-        let free =
-            self.free.range(Coin { amount: useful, number: 0 }..).take(MAX_POOL).count().saturating_sub(spending);
-        let lack = MAX_POOL.min(2 * demand - 1).saturating_sub(free + self.returning.0 + 1);
+        let free = self
+            .free
+            .range(
+                Coin {
+                    amount: useful,
+                    number: 0,
+                }..,
+            )
+            .take(MAX_POOL)
+            .count()
+            .saturating_sub(spending);
+        let lack = MAX_POOL
+            .min(2 * demand - 1)
+            .saturating_sub(free + self.returning.0 + 1);
         let wanted = need.room.min(1 + lack.div_ceil(free + 1)) as u64;
         let pieces = wanted.min(change / useful).max(change.min(1));
-        (0..pieces).map(|piece| change / pieces + u64::from(piece < change % pieces)).collect()
+        (0..pieces)
+            .map(|piece| change / pieces + u64::from(piece < change % pieces))
+            .collect()
     }
 
     /// Sets `coins` aside for a payment that pays `returning` back to the wallet.
@@ -133,14 +163,20 @@ impl Purse {
             self.taken.insert(coin.number);
         }
         self.in_flight += 1;
-        self.returning = (self.returning.0 + returning.len(), self.returning.1 + u128::from(total(returning)));
+        self.returning = (
+            self.returning.0 + returning.len(),
+            self.returning.1 + u128::from(total(returning)),
+        );
     }
 
     /// Ends a reservation: with the number of the payment's first output if it was confirmed. `returning` is as it
     /// was reserved, each numbered by its place among the payment's outputs.
     pub fn settle(&mut self, coins: &[Coin], returning: &[Coin], first_output: Option<u64>) {
         self.in_flight -= 1;
-        self.returning = (self.returning.0 - returning.len(), self.returning.1 - u128::from(total(returning)));
+        self.returning = (
+            self.returning.0 - returning.len(),
+            self.returning.1 - u128::from(total(returning)),
+        );
         let Some(first_output) = first_output else {
             for coin in coins {
                 self.taken.remove(&coin.number);
@@ -149,11 +185,17 @@ impl Purse {
             return;
         };
         self.spent.extend(coins.iter().map(|coin| coin.number));
-        for number in self.spent.drain(..self.spent.len().saturating_sub(MAX_REMEMBERED)) {
+        for number in self
+            .spent
+            .drain(..self.spent.len().saturating_sub(MAX_REMEMBERED))
+        {
             self.taken.remove(&number);
         }
         for coin in returning {
-            self.add(Coin { number: first_output.saturating_add(coin.number), ..*coin });
+            self.add(Coin {
+                number: first_output.saturating_add(coin.number),
+                ..*coin
+            });
         }
     }
 }

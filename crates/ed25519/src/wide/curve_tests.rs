@@ -27,7 +27,10 @@ fn encoding(y: &BigUint, is_odd: bool) -> [u8; 32] {
 /// Below 2^255, with each limb of 51 bits near its least, its most, or the middle, where a signed limb changes sign.
 fn edgy(random: &mut ChaCha8Rng) -> BigUint {
     let mut below = |bound: u64| random.next_u64() % bound;
-    let mut limb = || ((below(2) << 50) + [0, below(41)][below(2) as usize]).wrapping_sub(20 * below(2)) % (1 << 51);
+    let mut limb = || {
+        ((below(2) << 50) + [0, below(41)][below(2) as usize]).wrapping_sub(20 * below(2))
+            % (1 << 51)
+    };
     (0..5).fold(BigUint::ZERO, |sum, _| (sum << 51) + limb())
 }
 
@@ -44,16 +47,22 @@ fn y_for(x: &BigUint) -> Option<BigUint> {
 fn sum_agrees(mut terms: Vec<Term>) -> bool {
     let biases = Scalar::from_bytes_mod_order([BIAS; 32]);
     let sum = EdwardsPoint::vartime_multiscalar_mul(
-        terms.iter().map(|term| Scalar::from_bytes_mod_order(term.digits) - biases),
-        terms.iter().map(|term| CompressedEdwardsY(term.encoding).decompress().unwrap()),
+        terms
+            .iter()
+            .map(|term| Scalar::from_bytes_mod_order(term.digits) - biases),
+        terms
+            .iter()
+            .map(|term| CompressedEdwardsY(term.encoding).decompress().unwrap()),
     );
-    [(sum, true), (sum + ED25519_BASEPOINT_POINT, false)].into_iter().all(|(taken, is_zero)| {
-        terms.insert(0, Term::long(taken.compress().0, [1, 0, 0, 0, 0], true));
-        // SAFETY: the tests get here only if the processor has the instructions.
-        let found = unsafe { has_small_order(&terms) };
-        terms.remove(0);
-        found == is_zero
-    })
+    [(sum, true), (sum + ED25519_BASEPOINT_POINT, false)]
+        .into_iter()
+        .all(|(taken, is_zero)| {
+            terms.insert(0, Term::long(taken.compress().0, [1, 0, 0, 0, 0], true));
+            // SAFETY: the tests get here only if the processor has the instructions.
+            let found = unsafe { has_small_order(&terms) };
+            terms.remove(0);
+            found == is_zero
+        })
 }
 
 /// A wrong sign is the one slip that gives a proper point, and so could pass a bad signature.
@@ -63,14 +72,23 @@ fn points_with_edgy_coordinates_decode_as_the_library_has_them() {
     for _ in (0..ROUNDS).filter(|_| is_available()) {
         let mut terms = Vec::new();
         for place in 0..4 * LANES {
-            for y in [Some(edgy(&mut random)), y_for(&edgy(&mut random))].into_iter().flatten() {
+            for y in [Some(edgy(&mut random)), y_for(&edgy(&mut random))]
+                .into_iter()
+                .flatten()
+            {
                 let odd_one = encoding(&y, random.next_u32() % 2 == 1);
                 let mut encodings = [[ED25519_BASEPOINT_POINT.compress().0; LANES]; 2];
                 encodings.as_flattened_mut()[place % (2 * LANES)] = odd_one;
                 let is_point = CompressedEdwardsY(odd_one).decompress().is_some();
                 // SAFETY: the processor has the instructions.
-                assert_eq!(unsafe { decode(&encodings, &mut Vec::new()) }, is_point, "{odd_one:x?}");
-                terms.extend(is_point.then(|| Term::short(odd_one, from_fn(|_| random.next_u32() as u8))));
+                assert_eq!(
+                    unsafe { decode(&encodings, &mut Vec::new()) },
+                    is_point,
+                    "{odd_one:x?}"
+                );
+                terms.extend(
+                    is_point.then(|| Term::short(odd_one, from_fn(|_| random.next_u32() as u8))),
+                );
             }
         }
         assert!(terms.len() > LANES && sum_agrees(terms));
@@ -82,13 +100,22 @@ fn sums_are_right_with_extreme_digits_and_points_that_repeat_or_cancel() {
     let mut random = ChaCha8Rng::seed_from_u64(5);
     let mut below = |bound: usize| random.next_u32() as usize % bound;
     for round in (0..4 * ROUNDS).filter(|_| is_available()) {
-        let (count, point) = (round % 40, ED25519_BASEPOINT_POINT * Scalar::from(round as u64));
+        let (count, point) = (
+            round % 40,
+            ED25519_BASEPOINT_POINT * Scalar::from(round as u64),
+        );
         let kinds: [u8; 2] = from_fn(|_| [0, 1, BIAS - 1, BIAS, BIAS + 1, u8::MAX][below(6)]);
         let long_ones = below(count + 1);
         let term = |index: usize| {
-            let encoding = ([point, -point, point + point][below(3)] + EIGHT_TORSION[below(8)]).compress().0;
+            let encoding = ([point, -point, point + point][below(3)] + EIGHT_TORSION[below(8)])
+                .compress()
+                .0;
             if index < long_ones {
-                Term { encoding, digits: from_fn(|_| kinds[below(2)]), is_long: true }
+                Term {
+                    encoding,
+                    digits: from_fn(|_| kinds[below(2)]),
+                    is_long: true,
+                }
             } else {
                 Term::short(encoding, from_fn::<_, SHORT_DIGITS, _>(|_| kinds[below(2)]))
             }

@@ -16,13 +16,23 @@ use super::{LANES, is_available};
 
 const IN_DOUBLES: bool = LANES == 4;
 /// What a [`Field`] promises of its limbs.
-const BOUNDS: RangeInclusive<i64> = if IN_DOUBLES { -(1 << 50) - 256..=(1 << 50) + 256 } else { 0..=(1 << 52) - 1 };
+const BOUNDS: RangeInclusive<i64> = if IN_DOUBLES {
+    -(1 << 50) - 256..=(1 << 50) + 256
+} else {
+    0..=(1 << 52) - 1
+};
 const ROUNDS: usize = 10_000;
 
 type Limbs = [[i64; LANES]; 5];
 
 fn field(limbs: Limbs) -> Field {
-    let word = |limb: i64| if IN_DOUBLES { (limb as f64).to_bits() } else { limb as u64 };
+    let word = |limb: i64| {
+        if IN_DOUBLES {
+            (limb as f64).to_bits()
+        } else {
+            limb as u64
+        }
+    };
     // SAFETY: a field is five vectors, and any bits are a vector.
     unsafe { transmute(limbs.map(|lanes| lanes.map(word))) }
 }
@@ -37,11 +47,24 @@ fn numbers(field: Field) -> [BigInt; LANES] {
     // SAFETY: any bits are a word.
     let words: [[u64; LANES]; 5] = unsafe { transmute(field) };
     let limb = |word: u64| {
-        let limb = if IN_DOUBLES { f64::from_bits(word) } else { word as f64 };
-        assert!(limb.fract() == 0.0 && BOUNDS.contains(&(limb as i64)), "{limb} is no limb");
+        let limb = if IN_DOUBLES {
+            f64::from_bits(word)
+        } else {
+            word as f64
+        };
+        assert!(
+            limb.fract() == 0.0 && BOUNDS.contains(&(limb as i64)),
+            "{limb} is no limb"
+        );
         limb as i64
     };
-    from_fn(|lane| reduced(words.iter().rfold(BigInt::ZERO, |sum, lanes| (sum << 51) + limb(lanes[lane]))))
+    from_fn(|lane| {
+        reduced(
+            words
+                .iter()
+                .rfold(BigInt::ZERO, |sum, lanes| (sum << 51) + limb(lanes[lane])),
+        )
+    })
 }
 
 /// Each lane mixes two kinds of limb, so that it is common for all five to be at one extreme.
@@ -64,7 +87,11 @@ fn extreme(random: &mut ChaCha8Rng) -> Field {
 
 fn agrees(name: &str, found: Field, operands: [Field; 2], model: fn(&BigInt, &BigInt) -> BigInt) {
     let [a, b] = operands.map(numbers);
-    assert_eq!(numbers(found), from_fn(|lane| reduced(model(&a[lane], &b[lane]))), "{name} of {a:?} and {b:?}");
+    assert_eq!(
+        numbers(found),
+        from_fn(|lane| reduced(model(&a[lane], &b[lane]))),
+        "{name} of {a:?} and {b:?}"
+    );
 }
 
 vectorized! {
@@ -106,11 +133,21 @@ fn limbs_at_their_bounds_give_right_answers_within_the_bounds() {
 #[test]
 fn a_middle_column_of_ties_is_exact() {
     let mut random = ChaCha8Rng::seed_from_u64(3);
-    let mut vary = |limb: i64| if limb % 2 == 0 { limb } else { limb - 2 * i64::from(random.next_u32() % 4) };
-    let mut tied = |limbs: [i64; 5]| field(limbs.map(|limb| from_fn(|_| vary(limb).max(*BOUNDS.start()))));
+    let mut vary = |limb: i64| {
+        if limb % 2 == 0 {
+            limb
+        } else {
+            limb - 2 * i64::from(random.next_u32() % 4)
+        }
+    };
+    let mut tied =
+        |limbs: [i64; 5]| field(limbs.map(|limb| from_fn(|_| vary(limb).max(*BOUNDS.start()))));
     let (half, over) = (1 << 50, (1 << 50) + 255);
     for _ in (0..ROUNDS / 10).filter(|_| is_available()) {
-        let (a, b) = (tied([half, over, over, over, (1 << 26) + 1]), tied([half, half, half, half, 1 - (1 << 25)]));
+        let (a, b) = (
+            tied([half, over, over, over, (1 << 26) + 1]),
+            tied([half, half, half, half, 1 - (1 << 25)]),
+        );
         // SAFETY: the processor has the instructions.
         unsafe { calculate(a, b) }
     }
@@ -123,7 +160,12 @@ fn zero_and_odd_are_told_in_every_form_of_a_number() {
         let a = extreme(&mut random);
         // SAFETY: the processor has the instructions.
         unsafe {
-            for form in [a, near_p(round), a.plus(near_p(round)).minus(a), a.times(&near_p(round))] {
+            for form in [
+                a,
+                near_p(round),
+                a.plus(near_p(round)).minus(a),
+                a.times(&near_p(round)),
+            ] {
                 classify(form);
             }
         }

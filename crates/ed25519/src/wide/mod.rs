@@ -8,7 +8,10 @@
 //!
 //! As ZIP-215 has it, `s` must be below the group's order, while `A` and `R` may be any encodings of points.
 
-#![expect(clippy::duplicate_mod, reason = "the curve's code is built once for each instruction set")]
+#![expect(
+    clippy::duplicate_mod,
+    reason = "the curve's code is built once for each instruction set"
+)]
 
 mod avx2;
 mod avx512;
@@ -40,23 +43,49 @@ pub(crate) fn all_hold(method: Method, claims: &[Claim], weights: &mut ChaCha8Rn
 
 /// The terms of the equation, with those that have long multipliers first. `None` if some `s` is too large.
 fn terms(claims: &[Claim], weights: &mut ChaCha8Rng) -> Option<Vec<Term>> {
-    let (mut keys, mut nonces) = (Vec::with_capacity(2 * claims.len() + 2), Vec::with_capacity(claims.len()));
+    let (mut keys, mut nonces) = (
+        Vec::with_capacity(2 * claims.len() + 2),
+        Vec::with_capacity(claims.len()),
+    );
     let (mut base_added, mut base_taken) = ([0; 5], [0; 5]);
-    for Claim { key, digest, signature } in claims {
-        let ([nonce, response], _) = signature.as_chunks::<32>() else { unreachable!("64 bytes are two halves") };
+    for Claim {
+        key,
+        digest,
+        signature,
+    } in claims
+    {
+        let ([nonce, response], _) = signature.as_chunks::<32>() else {
+            unreachable!("64 bytes are two halves")
+        };
         let response = Some(words(response)).filter(|response| is_below_order(*response))?;
-        let challenge = Sha512::new().chain_update(nonce).chain_update(key).chain_update(digest).finalize();
+        let challenge = Sha512::new()
+            .chain_update(nonce)
+            .chain_update(key)
+            .chain_update(digest)
+            .finalize();
         // A weight is sixteen random digits, so that it needs no seventeenth for a carry. It may be negative.
         let mut digits = [0; 16];
         weights.fill_bytes(&mut digits);
         let biased = u128::from_le_bytes(digits);
         let (size, is_negative, mut product) = (biased.abs_diff(BIASES), biased < BIASES, [0; 5]);
-        add_product(if is_negative { &mut base_added } else { &mut base_taken }, size, response);
+        add_product(
+            if is_negative {
+                &mut base_added
+            } else {
+                &mut base_taken
+            },
+            size,
+            response,
+        );
         add_product(&mut product, size, words::<4>(&challenge));
         keys.push(Term::long(*key, product, is_negative));
         nonces.push(Term::short(*nonce, digits));
     }
-    keys.push(Term::long(ED25519_BASEPOINT_COMPRESSED.0, base_added, false));
+    keys.push(Term::long(
+        ED25519_BASEPOINT_COMPRESSED.0,
+        base_added,
+        false,
+    ));
     keys.push(Term::long(ED25519_BASEPOINT_COMPRESSED.0, base_taken, true));
     keys.append(&mut nonces);
     Some(keys)

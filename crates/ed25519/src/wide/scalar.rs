@@ -33,7 +33,8 @@ pub fn minus(a: Words<2>, b: Words<2>) -> Words<2> {
 pub fn add_product<const N: usize>(sum: &mut Words<5>, weight: u128, number: Words<N>) {
     let mut carried = 0;
     for (index, word) in sum.iter_mut().enumerate() {
-        (*word, carried) = weight.carrying_mul_add(number.get(index).copied().unwrap_or(0), *word, carried);
+        (*word, carried) =
+            weight.carrying_mul_add(number.get(index).copied().unwrap_or(0), *word, carried);
     }
 }
 
@@ -45,7 +46,10 @@ pub fn remainder([a, b, c, d, top]: Words<5>) -> Words<2> {
             // What passes 2^252 is the quotient, which is at most 2^32, or one more than the quotient.
             let [low, high] = rest;
             let (taken_low, taken_high) = ORDER_TAIL.carrying_mul(high >> 92, 0);
-            let kept = [low << 32 | u128::from((word >> shift) as u32), (high << 32 | low >> 96) % ORDER[1]];
+            let kept = [
+                low << 32 | u128::from((word >> shift) as u32),
+                (high << 32 | low >> 96) % ORDER[1],
+            ];
             rest = minus(kept, [taken_low, taken_high]);
             if rest[1].cast_signed() < 0 {
                 rest = plus(rest, ORDER);

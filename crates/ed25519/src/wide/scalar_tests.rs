@@ -6,7 +6,9 @@ use num_bigint::BigUint;
 use super::scalar::{Words, add_product, remainder, words};
 
 fn big(words: &[u128]) -> BigUint {
-    words.iter().rfold(BigUint::ZERO, |sum, word| (sum << 128) + *word)
+    words
+        .iter()
+        .rfold(BigUint::ZERO, |sum, word| (sum << 128) + *word)
 }
 
 fn fitted(number: &BigUint) -> Words<5> {
@@ -22,7 +24,11 @@ fn remainders_are_right_beside_multiples_of_the_order_and_powers_of_two() {
         let multiple = &power / &order * &order;
         for near in [&order << (bits % 388), multiple + 1u8, power] {
             for number in [&near - 1u8, &near + 1u8, near].iter().map(fitted) {
-                assert_eq!(big(&remainder(number)), big(&number) % &order, "{number:x?}");
+                assert_eq!(
+                    big(&remainder(number)),
+                    big(&number) % &order,
+                    "{number:x?}"
+                );
             }
         }
     }

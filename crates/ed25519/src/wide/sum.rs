@@ -107,7 +107,11 @@ fn plan(terms: &[Term], first: usize) -> (Vec<Step>, Vec<Note>) {
         let mut steps = 0;
         for (size, count) in counts.iter_mut().enumerate().rev() {
             steps += std::mem::replace(count, steps);
-            notes.extend((size > 0).then_some(Note { steps, lane, size: size as u8 }));
+            notes.extend((size > 0).then_some(Note {
+                steps,
+                lane,
+                size: size as u8,
+            }));
         }
     }
     // Each lane's notes are in order already, which a stable sort makes use of.

@@ -18,15 +18,27 @@ impl Term {
     /// zero, so nothing carries out of the top.
     pub fn long(encoding: [u8; 32], size: Words<5>, is_negative: bool) -> Term {
         let size = remainder(size);
-        let biased = if is_negative { minus([BIASES; 2], size) } else { plus([BIASES; 2], size) };
+        let biased = if is_negative {
+            minus([BIASES; 2], size)
+        } else {
+            plus([BIASES; 2], size)
+        };
         let mut digits = [0; 32];
         digits.copy_from_slice(biased.map(u128::to_le_bytes).as_flattened());
-        Term { encoding, digits, is_long: true }
+        Term {
+            encoding,
+            digits,
+            is_long: true,
+        }
     }
 
     pub fn short(encoding: [u8; 32], biased: [u8; SHORT_DIGITS]) -> Term {
         let mut digits = [BIAS; 32];
         digits[..SHORT_DIGITS].copy_from_slice(&biased);
-        Term { encoding, digits, is_long: false }
+        Term {
+            encoding,
+            digits,
+            is_long: false,
+        }
     }
 }

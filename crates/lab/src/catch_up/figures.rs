@@ -37,7 +37,12 @@ pub async fn await_arrival(client: &Client, latecomer: Latecomer, clock: Clock) 
             arrival.voting_after_s = arrival.voting_after_s.or(voting.then_some(after_s));
             arrival.complete_after_s = arrival.complete_after_s.or(complete.then_some(after_s));
         }
-        if arrival.voting_after_s.and(arrival.complete_after_s).is_some() || after_s > COMPLETE_BOUND_S {
+        if arrival
+            .voting_after_s
+            .and(arrival.complete_after_s)
+            .is_some()
+            || after_s > COMPLETE_BOUND_S
+        {
             return arrival;
         }
         clock.until(clock.now() + POLL_EVERY).await;
@@ -57,32 +62,70 @@ pub struct Figures {
 
 impl Figures {
     /// `None` for a run without a latecomer.
-    pub fn new(setting: &Setting, arrival: Arrival, tally: &Tally, findings: &mut Findings) -> Option<Figures> {
-        let (behind, Latecomer { node, starts_s }) = (setting.plan.behind.clone()?, setting.schedule.latecomer?);
-        let Arrival { voting_after_s, complete_after_s } = arrival;
-        for (what, after_s, bound_s) in
-            [("vote", voting_after_s, VOTING_BOUND_S), ("hold all history", complete_after_s, COMPLETE_BOUND_S)]
-        {
+    pub fn new(
+        setting: &Setting,
+        arrival: Arrival,
+        tally: &Tally,
+        findings: &mut Findings,
+    ) -> Option<Figures> {
+        let (behind, Latecomer { node, starts_s }) =
+            (setting.plan.behind.clone()?, setting.schedule.latecomer?);
+        let Arrival {
+            voting_after_s,
+            complete_after_s,
+        } = arrival;
+        for (what, after_s, bound_s) in [
+            ("vote", voting_after_s, VOTING_BOUND_S),
+            ("hold all history", complete_after_s, COMPLETE_BOUND_S),
+        ] {
             if after_s.is_none_or(|after_s| after_s > bound_s) {
-                findings.miss(format!("{} did not {what} within {bound_s} s", setting.network.name(node)));
+                findings.miss(format!(
+                    "{} did not {what} within {bound_s} s",
+                    setting.network.name(node)
+                ));
             }
         }
-        let took_s = voting_after_s.zip(complete_after_s).map_or(f64::INFINITY, |(one, other)| one.max(other));
+        let took_s = voting_after_s
+            .zip(complete_after_s)
+            .map_or(f64::INFINITY, |(one, other)| one.max(other));
         let p99_s = |due_s: std::ops::Range<f64>| {
             let phases = setting.workload.timed_phases().zip(&tally.phases);
             let slices = phases.flat_map(|((start_s, _), phase)| {
-                phase.slices.iter().map(move |(slice, waits)| (start_s + (slice * SLICE_S) as f64, waits))
+                phase
+                    .slices
+                    .iter()
+                    .map(move |(slice, waits)| (start_s + (slice * SLICE_S) as f64, waits))
             });
-            slices.filter(|(at_s, _)| due_s.contains(at_s)).map(|(_, waits)| waits).sum::<Latencies>().quantile_s(0.99)
+            slices
+                .filter(|(at_s, _)| due_s.contains(at_s))
+                .map(|(_, waits)| waits)
+                .sum::<Latencies>()
+                .quantile_s(0.99)
         };
-        let (healthy_p99_before_s, healthy_p99_during_s) = (p99_s(0.0..starts_s), p99_s(starts_s..starts_s + took_s));
-        Some(Figures { behind, arrival, healthy_p99_before_s, healthy_p99_during_s })
+        let (healthy_p99_before_s, healthy_p99_during_s) =
+            (p99_s(0.0..starts_s), p99_s(starts_s..starts_s + took_s));
+        Some(Figures {
+            behind,
+            arrival,
+            healthy_p99_before_s,
+            healthy_p99_during_s,
+        })
     }
 
     pub fn print(&self) {
-        let after = |after_s: Option<f64>| after_s.map_or("never".into(), |after_s| format!("after {after_s:.1} s"));
-        let Behind { ledgers, payments, disk, .. } = self.behind;
-        let (voting, complete) = (after(self.arrival.voting_after_s), after(self.arrival.complete_after_s));
+        let after = |after_s: Option<f64>| {
+            after_s.map_or("never".into(), |after_s| format!("after {after_s:.1} s"))
+        };
+        let Behind {
+            ledgers,
+            payments,
+            disk,
+            ..
+        } = self.behind;
+        let (voting, complete) = (
+            after(self.arrival.voting_after_s),
+            after(self.arrival.complete_after_s),
+        );
         println!(
             "{ledgers} ledgers and {payments} payments behind, disk {disk:?}: voted {voting}, complete {complete}"
         );

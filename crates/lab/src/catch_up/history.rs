@@ -44,13 +44,26 @@ pub fn make_history(
     folder: Option<&Path>,
 ) -> anyhow::Result<Purses> {
     let network = &setting.network;
-    let validators = network.validators().map(|node| test_key(network.name(node))).collect();
-    let (authors, mut orders) = (&Authors { setting, genesis, validators }, Orders::new(setting));
+    let validators = network
+        .validators()
+        .map(|node| test_key(network.name(node)))
+        .collect();
+    let (authors, mut orders) = (
+        &Authors {
+            setting,
+            genesis,
+            validators,
+        },
+        Orders::new(setting),
+    );
     std::thread::scope(|scope| {
-        let ((decided, to_sign), (signed, to_close)) = (sync_channel(IN_BETWEEN), sync_channel(IN_BETWEEN));
+        let ((decided, to_sign), (signed, to_close)) =
+            (sync_channel(IN_BETWEEN), sync_channel(IN_BETWEEN));
         let closer = folder.map(|folder| scope.spawn(move || authors.close(folder, to_close)));
         scope.spawn(move || {
-            to_sign.iter().try_for_each(|(sequence, orders)| signed.send(authors.sign(sequence, orders)))
+            to_sign
+                .iter()
+                .try_for_each(|(sequence, orders)| signed.send(authors.sign(sequence, orders)))
         });
         for sequence in (1..=behind.ledgers).progress_count(behind.ledgers) {
             let count = (behind.payments + sequence - 1) / behind.ledgers;
@@ -60,7 +73,9 @@ pub fn make_history(
             }
         }
         drop(decided);
-        closer.map_or(Ok(()), |closer| closer.join().expect("closing ledgers does not panic"))
+        closer.map_or(Ok(()), |closer| {
+            closer.join().expect("closing ledgers does not panic")
+        })
     })?;
     orders.into_purses().context("the history has no spender")
 }
@@ -69,43 +84,106 @@ impl Authors<'_> {
     /// Batches are as large as a busy lane's, and the validators take turns with them.
     fn sign(&self, sequence: u64, orders: Vec<Order>) -> anyhow::Result<Body> {
         let close_time_ms = self.genesis.close_time_ms + sequence * self.setting.history_step_ms();
-        let (mint, network) = (Mint::new(self.setting.wallets.clone(), self.genesis), self.genesis.hash());
-        let payments: Vec<_> = orders.par_iter().map(|order| mint.sign(order, close_time_ms)).collect();
-        let parts = payments.par_chunks(Tuning::default().cut_bytes / TYPICAL_PAYMENT_BYTES).enumerate();
+        let (mint, network) = (
+            Mint::new(self.setting.wallets.clone(), self.genesis),
+            self.genesis.hash(),
+        );
+        let payments: Vec<_> = orders
+            .par_iter()
+            .map(|order| mint.sign(order, close_time_ms))
+            .collect();
+        let parts = payments
+            .par_chunks(Tuning::default().cut_bytes / TYPICAL_PAYMENT_BYTES)
+            .enumerate();
         let batches = parts.map(|(place, part)| {
-            let bytes = part.iter().map(|payment| &payment.bytes[..]).collect::<Vec<_>>().concat();
+            let bytes = part
+                .iter()
+                .map(|payment| &payment.bytes[..])
+                .collect::<Vec<_>>()
+                .concat();
             let number = sequence * trellis_ledger::MAX_MANIFEST_BATCHES as u64 + place as u64;
-            Batch::sign(&network, self.validator(sequence + place as u64), number, Vec::new(), bytes)
+            Batch::sign(
+                &network,
+                self.validator(sequence + place as u64),
+                number,
+                Vec::new(),
+                bytes,
+            )
         });
         // The checker verifies these signatures at the end of the run, with all the others.
-        let checked = payments.iter().map(|payment| Checked { id: payment.id, signed: true, funded: false }).collect();
-        Ok(Body { close_time_ms, batches: batches.collect::<Result<_, _>>()?, checked })
+        let checked = payments
+            .iter()
+            .map(|payment| Checked {
+                id: payment.id,
+                signed: true,
+                funded: false,
+            })
+            .collect();
+        Ok(Body {
+            close_time_ms,
+            batches: batches.collect::<Result<_, _>>()?,
+            checked,
+        })
     }
 
     fn close(&self, folder: &Path, bodies: Receiver<anyhow::Result<Body>>) -> anyhow::Result<()> {
-        let Opened { mut store, recovered, chores } =
-            Store::open(Arc::new(Folder::new(folder)?), Options::new(self.validator(0)))?;
+        let Opened {
+            mut store,
+            recovered,
+            chores,
+        } = Store::open(
+            Arc::new(Folder::new(folder)?),
+            Options::new(self.validator(0)),
+        )?;
         let mut state = recovered.state;
         std::thread::scope(|scope| {
             scope.spawn(|| chores.run());
-            let outcome = bodies.into_iter().try_for_each(|body| self.append(&mut store, &mut state, body?));
+            let outcome = bodies
+                .into_iter()
+                .try_for_each(|body| self.append(&mut store, &mut state, body?));
             drop(store);
             outcome
         })
     }
 
     fn append(&self, store: &mut Store, state: &mut State, body: Body) -> anyhow::Result<()> {
-        let (Body { close_time_ms, batches, checked }, sequence) = (body, state.tip().sequence + 1);
-        state.check_manifest(self.genesis, &batches).context("too many payments a ledger").context(BadInput)?;
+        let (
+            Body {
+                close_time_ms,
+                batches,
+                checked,
+            },
+            sequence,
+        ) = (body, state.tip().sequence + 1);
+        state
+            .check_manifest(self.genesis, &batches)
+            .context("too many payments a ledger")
+            .context(BadInput)?;
         // As a node would that took part, and so still has them in its cache.
-        batches.iter().try_for_each(|batch| store.keep_batch(batch))?;
+        batches
+            .iter()
+            .try_for_each(|batch| store.keep_batch(batch))?;
         let manifest = batches.iter().map(Batch::hash).collect();
-        let proposal = Proposal::sign(self.validator(sequence), state.tip(), close_time_ms, manifest);
-        let (ledger, applied) = state.close(self.genesis, proposal, batches, &checked, |input| store.output(input))?;
-        ensure!(applied.confirmations.len() == checked.len(), "ledger {sequence} of the history passed a payment over");
+        let proposal = Proposal::sign(
+            self.validator(sequence),
+            state.tip(),
+            close_time_ms,
+            manifest,
+        );
+        let (ledger, applied) =
+            state.close(self.genesis, proposal, batches, &checked, |input| {
+                store.output(input)
+            })?;
+        ensure!(
+            applied.confirmations.len() == checked.len(),
+            "ledger {sequence} of the history passed a payment over"
+        );
         let seal = |key| Seal::sign(&state.network(), key, &ledger.header);
         store.append_ledger(&ledger, &applied, state)?;
-        store.append_seals(sequence, &self.validators.iter().map(seal).collect::<Vec<_>>())?;
+        store.append_seals(
+            sequence,
+            &self.validators.iter().map(seal).collect::<Vec<_>>(),
+        )?;
         Ok(store.sync_log()?)
     }
 

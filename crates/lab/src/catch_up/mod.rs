@@ -57,19 +57,47 @@ pub struct Latecomer {
 impl Behind {
     /// Gives the workload the fault that keeps the latecomer down, and cuts it off when the latecomer's time is up.
     pub fn arrange(&self, network: &Network, workload: &mut Workload) -> anyhow::Result<Latecomer> {
-        let is_named = |node: &usize| self.latecomer.as_ref().is_none_or(|name| name == network.name(*node));
-        let node = network.validators().filter(is_named).last().context("--latecomer names no validator")?;
-        let starts_s = (ALONE_S.min(workload.duration_s() / 3.0) / SLICE_S as f64).floor() * SLICE_S as f64;
-        ensure!(starts_s > 0.0, "a workload to catch up under must last at least {} s", 3 * SLICE_S);
+        let is_named = |node: &usize| {
+            self.latecomer
+                .as_ref()
+                .is_none_or(|name| name == network.name(*node))
+        };
+        let node = network
+            .validators()
+            .filter(is_named)
+            .last()
+            .context("--latecomer names no validator")?;
+        let starts_s =
+            (ALONE_S.min(workload.duration_s() / 3.0) / SLICE_S as f64).floor() * SLICE_S as f64;
+        ensure!(
+            starts_s > 0.0,
+            "a workload to catch up under must last at least {} s",
+            3 * SLICE_S
+        );
         let mut left_s = starts_s + COMPLETE_BOUND_S;
         workload.phases.retain_mut(|phase| {
             phase.duration_s = phase.duration_s.min(left_s);
             left_s -= phase.duration_s;
             phase.duration_s > 0.0
         });
-        let action = Action::Kill(if matches!(self.disk, Disk::Empty) { DiskFate::Empty } else { DiskFate::Kept });
+        let action = Action::Kill(if matches!(self.disk, Disk::Empty) {
+            DiskFate::Empty
+        } else {
+            DiskFate::Kept
+        });
         let (target, for_s) = (Selector::Name(network.name(node).into()), Some(starts_s));
-        workload.faults.insert(0, Fault { at_s: 0.0, action, target, for_s, times: 1, every_s: 0.0, catch_up_s: None });
+        workload.faults.insert(
+            0,
+            Fault {
+                at_s: 0.0,
+                action,
+                target,
+                for_s,
+                times: 1,
+                every_s: 0.0,
+                catch_up_s: None,
+            },
+        );
         Ok(Latecomer { node, starts_s })
     }
 }

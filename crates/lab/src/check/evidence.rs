@@ -37,22 +37,49 @@ pub async fn gather(
     nodes: &BTreeMap<usize, (Client, u64)>,
 ) -> anyhow::Result<Evidence> {
     let headers = join_all(nodes.values().map(|(client, tip)| headers(client, *tip))).await;
-    let chain = headers.iter().flatten().max_by_key(|headers| headers.len()).context("no node serves its ledgers")?;
-    let readable = nodes.values().zip(&headers).filter(|(_, headers)| headers.is_ok());
+    let chain = headers
+        .iter()
+        .flatten()
+        .max_by_key(|headers| headers.len())
+        .context("no node serves its ledgers")?;
+    let readable = nodes
+        .values()
+        .zip(&headers)
+        .filter(|(_, headers)| headers.is_ok());
     let sources: Vec<&Client> = readable.map(|((client, _), _)| client).collect();
     let replay = replay(genesis, wallets, chain, &sources).await?;
 
     let mut maps = BTreeMap::new();
-    for pair in replay.ledgers.windows(2).filter(|pair| pair[0].header.trust_map != pair[1].header.trust_map) {
-        let Header { sequence, trust_map, .. } = pair[1].header;
+    for pair in replay
+        .ledgers
+        .windows(2)
+        .filter(|pair| pair[0].header.trust_map != pair[1].header.trust_map)
+    {
+        let Header {
+            sequence,
+            trust_map,
+            ..
+        } = pair[1].header;
         let map = from_any(&sources, sequence, async |client| {
             let map = client.trust_map_after(sequence).await?;
-            ensure!(map.hash() == trust_map, "{} has another trust map", client.url());
+            ensure!(
+                map.hash() == trust_map,
+                "{} has another trust map",
+                client.url()
+            );
             Ok(map)
         });
-        maps.insert(sequence, map.await.with_context(|| format!("cannot read the trust map of ledger {sequence}"))?);
+        maps.insert(
+            sequence,
+            map.await
+                .with_context(|| format!("cannot read the trust map of ledger {sequence}"))?,
+        );
     }
-    Ok(Evidence { replay, headers: nodes.keys().copied().zip(headers).collect(), maps })
+    Ok(Evidence {
+        replay,
+        headers: nodes.keys().copied().zip(headers).collect(),
+        maps,
+    })
 }
 
 async fn replay(
@@ -66,12 +93,20 @@ async fn replay(
         // The client has checked that the header commits to every byte of the body.
         let ledger = from_any(sources, header.sequence, async |client| {
             let ledger = client.ledger(header.sequence).await?;
-            ensure!(ledger.header == *header, "{} has another header", client.url());
+            ensure!(
+                ledger.header == *header,
+                "{} has another header",
+                client.url()
+            );
             Ok(ledger)
         });
-        let ledger = ledger.await.with_context(|| format!("cannot read ledger {}", header.sequence))?;
+        let ledger = ledger
+            .await
+            .with_context(|| format!("cannot read ledger {}", header.sequence))?;
         let wallets = wallets.clone();
-        anyhow::Ok(tokio::task::spawn_blocking(move || Examined::new(ledger, &network, &wallets)).await?)
+        anyhow::Ok(
+            tokio::task::spawn_blocking(move || Examined::new(ledger, &network, &wallets)).await?,
+        )
     });
     let (mut bodies, mut replay) = (bodies.buffered(BODIES_AT_ONCE), Replay::new(genesis));
     while let Some(examined) = bodies.next().await {

@@ -26,10 +26,21 @@ pub struct Sighting(pub u64, pub u64);
 /// For each node, the polls that showed something other than the one before.
 pub fn sightings(polls: &[Poll]) -> BTreeMap<usize, Vec<Sighting>> {
     let (mut sightings, mut last) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-    for Poll { node, heard, served, .. } in polls {
+    for Poll {
+        node,
+        heard,
+        served,
+        ..
+    } in polls
+    {
         let changed = last.insert(node, served) != Some(served);
-        let sighting = served.filter(|_| changed).map(|served| Sighting(heard / 1_000, served.sequence));
-        sightings.entry(usize::from(*node)).or_default().extend(sighting);
+        let sighting = served
+            .filter(|_| changed)
+            .map(|served| Sighting(heard / 1_000, served.sequence));
+        sightings
+            .entry(usize::from(*node))
+            .or_default()
+            .extend(sighting);
     }
     sightings
 }
@@ -62,28 +73,40 @@ pub struct Timeline<'a> {
 impl Timeline<'_> {
     /// No node may serve a ledger that was both proposed and seen while the node could hear no quorum.
     pub fn check_stalls(&self, findings: &mut Findings) {
-        let mut edges: Vec<f64> = self.episodes.iter().flat_map(|episode| [episode.from_s, episode.until_s]).collect();
+        let mut edges: Vec<f64> = self
+            .episodes
+            .iter()
+            .flat_map(|episode| [episode.from_s, episode.until_s])
+            .collect();
         edges.sort_by(f64::total_cmp);
         edges.dedup();
         let mut starved = BTreeMap::new();
         for (&node, sightings) in self.sightings {
             for &sighting in sightings {
                 let Sighting(_, sequence) = sighting;
-                let (Some(closed_s), Some((map, roster))) =
-                    (self.closed_s.get(sequence as usize), self.rosters.range(..sequence).next_back())
-                else {
+                let (Some(closed_s), Some((map, roster))) = (
+                    self.closed_s.get(sequence as usize),
+                    self.rosters.range(..sequence).next_back(),
+                ) else {
                     continue;
                 };
                 // The stretches between edges that the ledger's life touched. Stretch 0 is before every fault.
                 let stretch_at = |at_s: f64| edges.partition_point(|edge| *edge <= at_s);
                 let starved_in = |stretch: usize| {
                     let nodes = || self.starved(roster, edges[stretch - 1]);
-                    stretch > 0 && starved.entry((map, stretch)).or_insert_with(nodes).contains(id(node))
+                    stretch > 0
+                        && starved
+                            .entry((map, stretch))
+                            .or_insert_with(nodes)
+                            .contains(id(node))
                 };
                 let first = stretch_at(closed_s - ONSET_S);
                 if (first..=stretch_at(sighting.at_s() + SKEW_S).max(first)).all(starved_in) {
                     let name = self.network.name(node);
-                    findings.violate(Promise::Stall, format!("{name} went on to ledger {sequence} without a quorum"));
+                    findings.violate(
+                        Promise::Stall,
+                        format!("{name} went on to ledger {sequence} without a quorum"),
+                    );
                 }
             }
         }
@@ -93,7 +116,11 @@ impl Timeline<'_> {
     /// the nodes that are up do not satisfy.
     fn starved(&self, roster: &Roster, at_s: f64) -> NodeSet {
         let (mut up, mut liars, mut cuts) = (roster.fbas().nodes(), NodeSet::EMPTY, Vec::new());
-        for episode in self.episodes.iter().filter(|episode| (episode.from_s..episode.until_s).contains(&at_s)) {
+        for episode in self
+            .episodes
+            .iter()
+            .filter(|episode| (episode.from_s..episode.until_s).contains(&at_s))
+        {
             let targets: NodeSet = episode.targets.iter().copied().map(id).collect();
             match episode.action {
                 Action::Kill(_) | Action::Pause => up = up - targets,
@@ -103,20 +130,33 @@ impl Timeline<'_> {
             }
         }
         let hears = |listener: NodeId, speaker: NodeId| {
-            cuts.iter().all(|(cut, one_way)| match (cut.contains(listener), cut.contains(speaker)) {
-                (true, false) => *one_way,
-                (false, true) => false,
-                _ => true,
+            cuts.iter().all(|(cut, one_way)| {
+                match (cut.contains(listener), cut.contains(speaker)) {
+                    (true, false) => *one_way,
+                    (false, true) => false,
+                    _ => true,
+                }
             })
         };
-        let group =
-            |of: NodeId| -> NodeSet { up.iter().filter(|other| hears(of, *other) && hears(*other, of)).collect() };
+        let group = |of: NodeId| -> NodeSet {
+            up.iter()
+                .filter(|other| hears(of, *other) && hears(*other, of))
+                .collect()
+        };
         // A liar needs no quorum to speak, but liars alone are none.
-        let is_live = |node: &NodeId| (roster.fbas().greatest_quorum(&group(*node), &liars) - liars).contains(*node);
+        let is_live = |node: &NodeId| {
+            (roster.fbas().greatest_quorum(&group(*node), &liars) - liars).contains(*node)
+        };
         let live: Vec<NodeId> = up.iter().filter(is_live).collect();
-        let is_fed =
-            |node: NodeId| roster.fbas().satisfies(node, &up) && live.iter().any(|speaker| hears(node, *speaker));
-        roster.fbas().nodes().iter().filter(|node| !is_fed(*node)).collect()
+        let is_fed = |node: NodeId| {
+            roster.fbas().satisfies(node, &up) && live.iter().any(|speaker| hears(node, *speaker))
+        };
+        roster
+            .fbas()
+            .nodes()
+            .iter()
+            .filter(|node| !is_fed(*node))
+            .collect()
     }
 
     /// How long each node took to catch up after each fault that set it back or that has a bound.
@@ -124,15 +164,25 @@ impl Timeline<'_> {
         let newest = self.newest();
         let mut catch_ups = Vec::new();
         for episode in self.episodes {
-            let sets_back = matches!(episode.action, Action::Kill(_) | Action::Pause | Action::Partition { .. });
+            let sets_back = matches!(
+                episode.action,
+                Action::Kill(_) | Action::Pause | Action::Partition { .. }
+            );
             if !episode.until_s.is_finite() || !(sets_back || episode.catch_up_s.is_some()) {
                 continue;
             }
             for &node in &episode.targets {
-                let took_s = self.caught_up_s(node, episode.until_s, &newest).map(|at_s| at_s - episode.until_s);
+                let took_s = self
+                    .caught_up_s(node, episode.until_s, &newest)
+                    .map(|at_s| at_s - episode.until_s);
                 let (name, ended_s) = (self.network.name(node), episode.until_s);
-                if let Some(bound_s) = episode.catch_up_s.filter(|bound_s| took_s.is_none_or(|took| took > *bound_s)) {
-                    findings.miss(format!("{name} had not caught up {bound_s} s after its fault ended at {ended_s} s"));
+                if let Some(bound_s) = episode
+                    .catch_up_s
+                    .filter(|bound_s| took_s.is_none_or(|took| took > *bound_s))
+                {
+                    findings.miss(format!(
+                        "{name} had not caught up {bound_s} s after its fault ended at {ended_s} s"
+                    ));
                 }
                 catch_ups.push(CatchUp {
                     node: name.into(),
@@ -148,10 +198,17 @@ impl Timeline<'_> {
     fn caught_up_s(&self, node: usize, after_s: f64, newest: &[Sighting]) -> Option<f64> {
         let is_fresh = |Sighting(at_ms, sequence): &&Sighting| {
             let newest = newest[newest.partition_point(|newest| newest.0 <= *at_ms) - 1].1;
-            let closed_s = self.closed_s.get(newest as usize).zip(self.closed_s.get(*sequence as usize));
+            let closed_s = self
+                .closed_s
+                .get(newest as usize)
+                .zip(self.closed_s.get(*sequence as usize));
             closed_s.is_some_and(|(newest_s, own_s)| newest_s - own_s <= CAUGHT_UP_S)
         };
-        let mut after = self.sightings.get(&node)?.iter().filter(|sighting| sighting.at_s() >= after_s);
+        let mut after = self
+            .sightings
+            .get(&node)?
+            .iter()
+            .filter(|sighting| sighting.at_s() >= after_s);
         after.find(is_fresh).map(|sighting| sighting.at_s())
     }
 

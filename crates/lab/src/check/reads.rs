@@ -18,16 +18,38 @@ struct Read {
 }
 
 /// `headers` are all that the node has at the end, from ledger 1. It must have come as far as `confirmed`.
-pub fn check_headers(name: &str, headers: &[Header], confirmed: u64, replay: &Replay, findings: &mut Findings) {
-    if let Some((sequence, _)) = (1..).zip(headers).find(|(sequence, header)| header.sequence != *sequence) {
-        return findings.violate(Promise::Order, format!("{name} serves another ledger in the place of {sequence}"));
+pub fn check_headers(
+    name: &str,
+    headers: &[Header],
+    confirmed: u64,
+    replay: &Replay,
+    findings: &mut Findings,
+) {
+    if let Some((sequence, _)) = (1..)
+        .zip(headers)
+        .find(|(sequence, header)| header.sequence != *sequence)
+    {
+        return findings.violate(
+            Promise::Order,
+            format!("{name} serves another ledger in the place of {sequence}"),
+        );
     }
-    let differs = |header: &&Header| replay.ledger(header.sequence).is_some_and(|closed| closed.header != **header);
+    let differs = |header: &&Header| {
+        replay
+            .ledger(header.sequence)
+            .is_some_and(|closed| closed.header != **header)
+    };
     if let Some(header) = headers.iter().find(differs) {
-        findings.violate(Promise::Agreement, format!("{name} has a different ledger {}", header.sequence));
+        findings.violate(
+            Promise::Agreement,
+            format!("{name} has a different ledger {}", header.sequence),
+        );
     }
     if (headers.len() as u64) < confirmed {
-        let what = format!("{name} ends at ledger {}, and payments were confirmed in {confirmed}", headers.len());
+        let what = format!(
+            "{name} ends at ledger {}, and payments were confirmed in {confirmed}",
+            headers.len()
+        );
         findings.violate(Promise::Durability, what);
     }
 }
@@ -38,22 +60,39 @@ pub fn check_reads(network: &Network, replay: &Replay, record: &Record, findings
         let Some(served) = poll.served else { continue };
         let (name, sequence) = (network.name(poll.node.into()), served.sequence);
         match replay.ledger(sequence) {
-            None => findings.violate(Promise::Durability, format!("{name} served ledger {sequence}, which is gone")),
+            None => findings.violate(
+                Promise::Durability,
+                format!("{name} served ledger {sequence}, which is gone"),
+            ),
             Some(closed) if closed.hash != served.hash => {
-                findings.violate(Promise::Agreement, format!("{name} served a different ledger {sequence}"));
+                findings.violate(
+                    Promise::Agreement,
+                    format!("{name} served a different ledger {sequence}"),
+                );
             }
             Some(_) => {}
         }
-        reads.entry(poll.node).or_default().push(Read { sent: poll.sent, heard: poll.heard, sequence });
+        reads.entry(poll.node).or_default().push(Read {
+            sent: poll.sent,
+            heard: poll.heard,
+            sequence,
+        });
     }
     for exchange in &record.exchanges {
         if let Word::Confirmed { ledger, .. } = exchange.word
             && exchange.as_of.is_none_or(|as_of| as_of < ledger)
         {
             let name = network.name(exchange.node.into());
-            findings.violate(Promise::Order, format!("{name} confirmed from ledger {ledger} before it served that"));
+            findings.violate(
+                Promise::Order,
+                format!("{name} confirmed from ledger {ledger} before it served that"),
+            );
         }
-        let read = exchange.as_of.map(|sequence| Read { sent: exchange.sent, heard: exchange.heard, sequence });
+        let read = exchange.as_of.map(|sequence| Read {
+            sent: exchange.sent,
+            heard: exchange.heard,
+            sequence,
+        });
         reads.entry(exchange.node).or_default().extend(read);
     }
     for (node, reads) in reads {
@@ -71,8 +110,12 @@ fn check_never_backward(name: &str, mut reads: Vec<Read>, findings: &mut Finding
     let highest_so_far: Vec<u64> = highest_so_far.collect();
     for Read { sent, sequence, .. } in &reads {
         let earlier = reads.partition_point(|earlier| earlier.heard < *sent);
-        if let Some(highest) = highest_so_far[..earlier].last().filter(|highest| *highest > sequence) {
-            let what = format!("{name} went back from ledger {highest} to {sequence}, asked at {sent} µs");
+        if let Some(highest) = highest_so_far[..earlier]
+            .last()
+            .filter(|highest| *highest > sequence)
+        {
+            let what =
+                format!("{name} went back from ledger {highest} to {sequence}, asked at {sent} µs");
             findings.violate(Promise::Order, what);
         }
     }

@@ -37,7 +37,13 @@ impl Replay {
     pub fn new(genesis: &Genesis) -> Replay {
         let header = State::at_genesis(genesis).tip().clone();
         Replay {
-            ledgers: vec![Closed { hash: header.hash(), header, proposer: None, batches: 0, payment_bytes: 0 }],
+            ledgers: vec![Closed {
+                hash: header.hash(),
+                header,
+                proposer: None,
+                batches: 0,
+                payment_bytes: 0,
+            }],
             findings: Findings::default(),
             genesis: genesis.clone(),
             created: Vec::new(),
@@ -59,7 +65,14 @@ impl Replay {
         self.spent.get(output as usize) == Some(&true)
     }
 
-    pub fn apply(&mut self, Examined { ledger, payments, first_outputs }: Examined) {
+    pub fn apply(
+        &mut self,
+        Examined {
+            ledger,
+            payments,
+            first_outputs,
+        }: Examined,
+    ) {
         let (sequence, made_before) = (self.ledgers.len() as u64, self.created.len());
         let (mut first_outputs, mut surplus) = (first_outputs.into_iter(), Surplus::new());
         let (mut count, mut payment_bytes) = (0, 0);
@@ -70,13 +83,21 @@ impl Replay {
                 Some(place) => self.created[..made_before].get(place as usize).copied(),
             };
             let inputs: Vec<Option<Output>> = payment.inputs().map(output).collect();
-            match (applied, self.objection(payment, &inputs, signed, ledger.header.close_time_ms)) {
+            match (
+                applied,
+                self.objection(payment, &inputs, signed, ledger.header.close_time_ms),
+            ) {
                 (true, Some((promise, why))) => {
-                    self.findings.violate(promise, format!("ledger {sequence} applied {id}, which {why}"));
+                    self.findings.violate(
+                        promise,
+                        format!("ledger {sequence} applied {id}, which {why}"),
+                    );
                 }
                 (false, None) => {
-                    self.findings
-                        .violate(Promise::Rules, format!("ledger {sequence} passed over {id}, which is valid"));
+                    self.findings.violate(
+                        Promise::Rules,
+                        format!("ledger {sequence} passed over {id}, which is valid"),
+                    );
                 }
                 _ => {}
             }
@@ -113,50 +134,78 @@ impl Replay {
         let repeats = |place: usize| numbers[..place].contains(&numbers[place]);
         let signs = |key: PublicKey| payment.signers().any(|signer| signer == key);
         let asset = |asset: AssetId| self.genesis.assets.get(usize::from(asset));
-        let lifetime = close_time_ms..=close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
+        let lifetime =
+            close_time_ms..=close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
         let mut surplus = Surplus::new();
         add_surplus(payment, inputs, &mut surplus);
 
-        let against = if (0..numbers.len()).any(|place| repeats(place) || self.is_spent(numbers[place])) {
-            return Some((Promise::SingleSpend, "spends an output a second time"));
-        } else if inputs.is_empty() || inputs.contains(&None) {
-            "spends nothing, or an output that does not exist"
-        } else if !signed || !inputs.iter().flatten().all(|input| signs(input.owner)) {
-            "lacks a good signature by the owner of each input"
-        } else if !lifetime.contains(&payment.expiry_ms()) {
-            "is expired or too early"
-        } else if payment.outputs().any(|output| output.amount == 0 || asset(output.asset).is_none()) {
-            "makes an output of nothing"
-        } else if !payment.supply_changes().all(|change| asset(change.asset).is_some_and(|asset| signs(asset.issuer))) {
-            "changes a supply without its issuer"
-        } else if surplus.values().any(|amount| *amount != 0) {
-            "does not balance"
-        } else {
-            return None;
-        };
+        let against =
+            if (0..numbers.len()).any(|place| repeats(place) || self.is_spent(numbers[place])) {
+                return Some((Promise::SingleSpend, "spends an output a second time"));
+            } else if inputs.is_empty() || inputs.contains(&None) {
+                "spends nothing, or an output that does not exist"
+            } else if !signed || !inputs.iter().flatten().all(|input| signs(input.owner)) {
+                "lacks a good signature by the owner of each input"
+            } else if !lifetime.contains(&payment.expiry_ms()) {
+                "is expired or too early"
+            } else if payment
+                .outputs()
+                .any(|output| output.amount == 0 || asset(output.asset).is_none())
+            {
+                "makes an output of nothing"
+            } else if !payment
+                .supply_changes()
+                .all(|change| asset(change.asset).is_some_and(|asset| signs(asset.issuer)))
+            {
+                "changes a supply without its issuer"
+            } else if surplus.values().any(|amount| *amount != 0) {
+                "does not balance"
+            } else {
+                return None;
+            };
         Some((Promise::Rules, against))
     }
 
     fn take(&mut self, payment: PaymentView, id: Hash, sequence: u64) {
         for input in payment.inputs() {
-            self.spent.get_mut(input as usize).into_iter().for_each(|spent| *spent = true);
+            self.spent
+                .get_mut(input as usize)
+                .into_iter()
+                .for_each(|spent| *spent = true);
         }
-        self.confirmed.entry(id).or_insert((sequence, self.spent.len() as u64));
+        self.confirmed
+            .entry(id)
+            .or_insert((sequence, self.spent.len() as u64));
         self.created.extend(payment.outputs());
         self.spent.extend(payment.outputs().map(|_| false));
     }
 
     fn check_header(&mut self, header: &Header, applied: u32, made_before: usize) {
         let sequence = self.ledgers.len() as u64;
-        let parent = self.ledgers.last().expect("ledger 0 is there from the start");
+        let parent = self
+            .ledgers
+            .last()
+            .expect("ledger 0 is there from the start");
         let follows = header.sequence == sequence && header.parent == parent.hash;
         if !follows || header.close_time_ms <= parent.header.close_time_ms {
-            self.findings.violate(Promise::Order, format!("ledger {sequence} does not follow the one before it"));
+            self.findings.violate(
+                Promise::Order,
+                format!("ledger {sequence} does not follow the one before it"),
+            );
         }
-        let created: Vec<u8> = self.created[made_before..].iter().flat_map(Output::to_bytes).collect();
-        let found = (applied, self.spent.len() as u64, Genesis::chunk_hash(&created));
+        let created: Vec<u8> = self.created[made_before..]
+            .iter()
+            .flat_map(Output::to_bytes)
+            .collect();
+        let found = (
+            applied,
+            self.spent.len() as u64,
+            Genesis::chunk_hash(&created),
+        );
         if found != (header.confirmed_count, header.output_count, header.created) {
-            let what = format!("the header of ledger {sequence} is not of the outputs that its payments made");
+            let what = format!(
+                "the header of ledger {sequence} is not of the outputs that its payments made"
+            );
             self.findings.violate(Promise::Conservation, what);
         }
     }
@@ -164,9 +213,17 @@ impl Replay {
 
 fn add_surplus(payment: PaymentView, inputs: &[Option<Output>], surplus: &mut Surplus) {
     let mut add = |asset: AssetId, amount: i128| *surplus.entry(asset).or_default() += amount;
-    inputs.iter().flatten().for_each(|input| add(input.asset, -i128::from(input.amount)));
-    payment.outputs().for_each(|output| add(output.asset, output.amount.into()));
+    inputs
+        .iter()
+        .flatten()
+        .for_each(|input| add(input.asset, -i128::from(input.amount)));
+    payment
+        .outputs()
+        .for_each(|output| add(output.asset, output.amount.into()));
     for change in payment.supply_changes() {
-        add(change.asset, i128::from(change.redeemed) - i128::from(change.issued));
+        add(
+            change.asset,
+            i128::from(change.redeemed) - i128::from(change.issued),
+        );
     }
 }

@@ -21,13 +21,20 @@ pub struct Examined {
 impl Examined {
     pub fn new(ledger: Ledger, network: &Hash, wallets: &Wallets) -> Examined {
         let views: Vec<PaymentView> = ledger.payments().map(|(payment, _)| payment).collect();
-        let payments = views.par_chunks(GROUP).flat_map_iter(|group| verify(group, network)).collect();
+        let payments = views
+            .par_chunks(GROUP)
+            .flat_map_iter(|group| verify(group, network))
+            .collect();
         let first_outputs = views.par_chunks(GROUP).flat_map_iter(|group| {
             let inputs = group.iter().flat_map(|payment| payment.inputs());
             wallets.first_outputs(inputs.filter(|input| *input < wallets.output_count()))
         });
         let first_outputs = first_outputs.collect();
-        Examined { ledger, payments, first_outputs }
+        Examined {
+            ledger,
+            payments,
+            first_outputs,
+        }
     }
 }
 
@@ -41,9 +48,18 @@ fn verify(group: &[PaymentView], network: &Hash) -> Vec<(Hash, bool)> {
     }
     let all_hold = verifier.verify(rand::rng()).is_ok();
     let holds = |payment: &PaymentView, id: &Hash| {
-        payment.signers().zip(payment.signatures()).all(|(signer, signature)| {
-            VerificationKey::try_from(signer.0).and_then(|key| key.verify(&signature.0.into(), &id.0)).is_ok()
-        })
+        payment
+            .signers()
+            .zip(payment.signatures())
+            .all(|(signer, signature)| {
+                VerificationKey::try_from(signer.0)
+                    .and_then(|key| key.verify(&signature.0.into(), &id.0))
+                    .is_ok()
+            })
     };
-    group.iter().zip(ids).map(|(payment, id)| (id, all_hold || holds(payment, &id))).collect()
+    group
+        .iter()
+        .zip(ids)
+        .map(|(payment, id)| (id, all_hold || holds(payment, &id)))
+        .collect()
 }

@@ -10,7 +10,11 @@ use std::time::{Duration, SystemTime};
 const TIME_GRAIN: Duration = Duration::from_secs(1);
 
 /// Copies the bulk of `from` while its node runs, and the files that changed meanwhile with the node frozen.
-pub(super) fn photograph(from: &Path, to: &Path, mut freeze: impl FnMut(bool) -> io::Result<()>) -> io::Result<()> {
+pub(super) fn photograph(
+    from: &Path,
+    to: &Path,
+    mut freeze: impl FnMut(bool) -> io::Result<()>,
+) -> io::Result<()> {
     let began = SystemTime::now() - TIME_GRAIN;
     mirror(from, to, SystemTime::UNIX_EPOCH)?;
     freeze(true)?;
@@ -23,12 +27,20 @@ fn mirror(from: &Path, to: &Path, since: SystemTime) -> io::Result<()> {
     for copy in fs::read_dir(to)? {
         let copy = copy?;
         if !from.join(copy.file_name()).exists() {
-            if copy.file_type()?.is_dir() { fs::remove_dir_all(copy.path()) } else { fs::remove_file(copy.path()) }?;
+            if copy.file_type()?.is_dir() {
+                fs::remove_dir_all(copy.path())
+            } else {
+                fs::remove_file(copy.path())
+            }?;
         }
     }
     for entry in fs::read_dir(from)? {
         let entry = entry?;
-        unless_gone(mirror_entry(&entry.path(), &to.join(entry.file_name()), since))?;
+        unless_gone(mirror_entry(
+            &entry.path(),
+            &to.join(entry.file_name()),
+            since,
+        ))?;
     }
     Ok(())
 }
@@ -45,9 +57,19 @@ fn mirror_entry(from: &Path, to: &Path, since: SystemTime) -> io::Result<()> {
     }
     unless_gone(fs::remove_file(to))?;
     // What nodes share by hard link never changes.
-    if metadata.nlink() > 1 { fs::hard_link(from, to) } else { fs::copy(from, to).map(drop) }
+    if metadata.nlink() > 1 {
+        fs::hard_link(from, to)
+    } else {
+        fs::copy(from, to).map(drop)
+    }
 }
 
 pub(super) fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
-    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    outcome.or_else(|error| {
+        if error.kind() == ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }

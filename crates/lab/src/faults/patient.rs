@@ -28,8 +28,15 @@ impl Patient {
     /// Starts the node, healthy, unless it is a latecomer.
     pub fn admit(schedule: Arc<Schedule>, node: usize, launch: Launch) -> anyhow::Result<Patient> {
         let data = NodeConfig::load(&launch.config)?.data;
-        let mut patient =
-            Patient { schedule, node, launch, data, process: None, paused: false, conditions: Conditions::default() };
+        let mut patient = Patient {
+            schedule,
+            node,
+            launch,
+            data,
+            process: None,
+            paused: false,
+            conditions: Conditions::default(),
+        };
         if !patient.schedule.is_latecomer(node) {
             patient.start(f64::NEG_INFINITY)?;
         }
@@ -38,8 +45,17 @@ impl Patient {
 
     /// The times at which something is done to it, in seconds from the start of the run, in order.
     pub fn moments(&self) -> Vec<f64> {
-        let moments_of = |(_, episode): (_, &Episode)| [Some(episode.from_s), Some(episode.until_s), copy_at(episode)];
-        let mut moments: Vec<f64> = episodes_of(&self.schedule, self.node).flat_map(moments_of).flatten().collect();
+        let moments_of = |(_, episode): (_, &Episode)| {
+            [
+                Some(episode.from_s),
+                Some(episode.until_s),
+                copy_at(episode),
+            ]
+        };
+        let mut moments: Vec<f64> = episodes_of(&self.schedule, self.node)
+            .flat_map(moments_of)
+            .flatten()
+            .collect();
         moments.sort_by(f64::total_cmp);
         moments.dedup();
         moments
@@ -53,19 +69,30 @@ impl Patient {
             let copy = self.data.with_extension(format!("old-{number}"));
             if copy_at(episode) == Some(at_s) {
                 let mut running = self.process.as_mut().filter(|_| !self.paused);
-                let freeze = |frozen| running.as_mut().map_or(Ok(()), |process| process.set_paused(frozen));
+                let freeze = |frozen| {
+                    running
+                        .as_mut()
+                        .map_or(Ok(()), |process| process.set_paused(frozen))
+                };
                 photograph(&self.data, &copy, freeze).context("cannot copy its data folder")?;
             }
             if let (Action::Kill(fate), true) = (&episode.action, episode.from_s == at_s) {
-                self.kill(*fate, copy).context("cannot replace its data folder")?;
+                self.kill(*fate, copy)
+                    .context("cannot replace its data folder")?;
             }
         }
-        let is_under = |wanted: fn(&Action) -> bool| schedule.actions_on(self.node, at_s).any(wanted);
-        let (dead, paused) = (is_under(|is| matches!(is, Action::Kill(_))), is_under(|is| *is == Action::Pause));
+        let is_under =
+            |wanted: fn(&Action) -> bool| schedule.actions_on(self.node, at_s).any(wanted);
+        let (dead, paused) = (
+            is_under(|is| matches!(is, Action::Kill(_))),
+            is_under(|is| *is == Action::Pause),
+        );
         if self.process.is_none() && !dead {
             self.start(at_s)?;
         }
-        let Some(process) = &mut self.process else { return Ok(()) };
+        let Some(process) = &mut self.process else {
+            return Ok(());
+        };
         let conditions = schedule.conditions(self.node, at_s);
         if conditions != self.conditions {
             process.set_conditions(&conditions)?;
@@ -84,8 +111,17 @@ impl Patient {
 
     /// Fails if the node has ended without being killed.
     pub fn check_alive(&mut self) -> anyhow::Result<()> {
-        match self.process.as_mut().map(NodeProcess::exit_status).transpose()?.flatten() {
-            Some(status) => bail!("it ended by itself, with {status}; see {}", self.launch.log.display()),
+        match self
+            .process
+            .as_mut()
+            .map(NodeProcess::exit_status)
+            .transpose()?
+            .flatten()
+        {
+            Some(status) => bail!(
+                "it ended by itself, with {status}; see {}",
+                self.launch.log.display()
+            ),
             None => Ok(()),
         }
     }
@@ -93,10 +129,15 @@ impl Patient {
     /// Stops the node as an operator would, and fails unless that goes cleanly.
     pub fn discharge(mut self) -> anyhow::Result<()> {
         self.check_alive()?;
-        let Some(mut process) = self.process.take() else { return Ok(()) };
+        let Some(mut process) = self.process.take() else {
+            return Ok(());
+        };
         process.set_paused(false)?;
         if !process.stop()?.as_ref().is_some_and(ExitStatus::success) {
-            bail!("it did not stop cleanly on SIGTERM; see {}", self.launch.log.display());
+            bail!(
+                "it did not stop cleanly on SIGTERM; see {}",
+                self.launch.log.display()
+            );
         }
         Ok(())
     }
@@ -106,15 +147,22 @@ impl Patient {
         if matches!(fate, DiskFate::Empty | DiskFate::Old { .. }) {
             unless_gone(fs::remove_dir_all(&self.data))?;
         }
-        if matches!(fate, DiskFate::Old { .. }) { fs::rename(copy, &self.data) } else { Ok(()) }
+        if matches!(fate, DiskFate::Old { .. }) {
+            fs::rename(copy, &self.data)
+        } else {
+            Ok(())
+        }
     }
 
     /// The way in which this process will be killed decides what kind of disk it gets.
     fn start(&mut self, at_s: f64) -> anyhow::Result<()> {
-        let mut later = episodes_of(&self.schedule, self.node).filter(|(_, episode)| episode.from_s > at_s);
+        let mut later =
+            episodes_of(&self.schedule, self.node).filter(|(_, episode)| episode.from_s > at_s);
         let next_kill = later.find(|(_, episode)| matches!(episode.action, Action::Kill(_)));
-        let volatile = next_kill.is_some_and(|(_, episode)| episode.action == Action::Kill(DiskFate::Synced));
-        self.process = Some(NodeProcess::start(&self.launch, volatile).context("cannot start its process")?);
+        let volatile =
+            next_kill.is_some_and(|(_, episode)| episode.action == Action::Kill(DiskFate::Synced));
+        self.process =
+            Some(NodeProcess::start(&self.launch, volatile).context("cannot start its process")?);
         (self.paused, self.conditions) = (false, Conditions::default());
         Ok(())
     }
@@ -122,11 +170,17 @@ impl Patient {
 
 /// Each with its number in the schedule.
 fn episodes_of(schedule: &Schedule, node: usize) -> impl Iterator<Item = (usize, &Episode)> {
-    schedule.episodes.iter().enumerate().filter(move |(_, episode)| episode.targets.contains(&node))
+    schedule
+        .episodes
+        .iter()
+        .enumerate()
+        .filter(move |(_, episode)| episode.targets.contains(&node))
 }
 
 /// When the disk that this episode brings back must be copied.
 fn copy_at(episode: &Episode) -> Option<f64> {
-    let Action::Kill(DiskFate::Old { age_s }) = episode.action else { return None };
+    let Action::Kill(DiskFate::Old { age_s }) = episode.action else {
+        return None;
+    };
     Some((episode.from_s - age_s).max(0.0))
 }

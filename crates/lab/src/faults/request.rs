@@ -20,7 +20,11 @@ pub struct TrustRequest {
 
 impl TrustRequest {
     /// The share `need` of `firms`, rounded up.
-    pub(super) fn trust_set(network: &Network, need: f64, firms: impl ExactSizeIterator<Item = usize>) -> TrustSet {
+    pub(super) fn trust_set(
+        network: &Network,
+        need: f64,
+        firms: impl ExactSizeIterator<Item = usize>,
+    ) -> TrustSet {
         // In binary, 0.7 times 10 is a little over 7.
         let need = (need * firms.len() as f64 - 1e-9).ceil() as u32;
         TrustSet::of_firms(need, firms.map(|firm| &network.file.firms[firm].name))
@@ -30,7 +34,16 @@ impl TrustRequest {
     pub fn edits(&self, network: Hash) -> impl Iterator<Item = (Edit, SecretKey)> {
         self.firms.iter().map(move |firm| {
             let change = Change::Trust(self.trusts.clone());
-            (Edit { network, firm: firm.clone(), serial: self.serial, expiry_ms: u64::MAX, change }, test_key(firm))
+            (
+                Edit {
+                    network,
+                    firm: firm.clone(),
+                    serial: self.serial,
+                    expiry_ms: u64::MAX,
+                    change,
+                },
+                test_key(firm),
+            )
         })
     }
 }

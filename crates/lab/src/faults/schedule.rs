@@ -51,15 +51,26 @@ impl Schedule {
         let mut rng = ChaCha8Rng::seed_from_u64(workload.seed);
         rng.set_stream(PICKS_STREAM);
         let (mut tolerance, end_s) = (Tolerance::of(network)?, workload.duration_s());
-        let mut schedule = Schedule { seed: workload.seed, ..Schedule::default() };
+        let mut schedule = Schedule {
+            seed: workload.seed,
+            ..Schedule::default()
+        };
         for (from_s, fault) in occurrences(workload) {
             // A plain restart takes no time, and yet counts against what begins at the same instant.
             let ongoing = |episode: &&Episode| from_s < episode.until_s || from_s == episode.from_s;
             let mut together: Vec<&Episode> = schedule.episodes.iter().filter(ongoing).collect();
-            let faulty: BTreeSet<usize> = together.iter().flat_map(|episode| &episode.targets).copied().collect();
+            let faulty: BTreeSet<usize> = together
+                .iter()
+                .flat_map(|episode| &episode.targets)
+                .copied()
+                .collect();
             let episode = Episode {
                 action: fault.action.clone(),
-                targets: fault.target.nodes(network, &faulty, &mut rng)?.into_iter().collect(),
+                targets: fault
+                    .target
+                    .nodes(network, &faulty, &mut rng)?
+                    .into_iter()
+                    .collect(),
                 from_s,
                 until_s: end_s.min(from_s + fault.lasts_s()),
                 catch_up_s: fault.catch_up_s,
@@ -67,12 +78,16 @@ impl Schedule {
             together.push(&episode);
             let request = schedule.trust_request(network, &episode, &mut rng)?;
             let edited = request.as_ref().map(|request| tolerance.after(request));
-            let phase = workload.timed_phases().take_while(|(start_s, _)| *start_s <= from_s).last();
+            let phase = workload
+                .timed_phases()
+                .take_while(|(start_s, _)| *start_s <= from_s)
+                .last();
             let objection = match phase {
                 Some(_) if episode.targets.is_empty() => Some("no node is left to pick"),
-                Some((_, phase)) if from_s < end_s => {
-                    edited.as_ref().unwrap_or(&tolerance).objection(&together, phase.may_stall)
-                }
+                Some((_, phase)) if from_s < end_s => edited
+                    .as_ref()
+                    .unwrap_or(&tolerance)
+                    .objection(&together, phase.may_stall),
                 _ => Some("the run is over by then"),
             };
             match objection {
@@ -82,8 +97,16 @@ impl Schedule {
                     tolerance = edited.unwrap_or(tolerance);
                 }
                 Some(why) => {
-                    let names: Vec<&str> = episode.targets.iter().map(|node| network.name(*node)).collect();
-                    schedule.skipped.push(format!("{:?} of [{}] at {from_s} s: {why}", fault.action, names.join(", ")));
+                    let names: Vec<&str> = episode
+                        .targets
+                        .iter()
+                        .map(|node| network.name(*node))
+                        .collect();
+                    schedule.skipped.push(format!(
+                        "{:?} of [{}] at {from_s} s: {why}",
+                        fault.action,
+                        names.join(", ")
+                    ));
                 }
             }
         }
@@ -91,13 +114,20 @@ impl Schedule {
     }
 
     pub fn with_latecomer(self, latecomer: Option<Latecomer>) -> anyhow::Result<Schedule> {
-        let is_down = |Latecomer { node, .. }| self.actions_on(node, 0.0).any(|is| matches!(is, Action::Kill(_)));
-        ensure!(latecomer.is_none_or(is_down), "this network cannot do without that validator; name another");
+        let is_down = |Latecomer { node, .. }| {
+            self.actions_on(node, 0.0)
+                .any(|is| matches!(is, Action::Kill(_)))
+        };
+        ensure!(
+            latecomer.is_none_or(is_down),
+            "this network cannot do without that validator; name another"
+        );
         Ok(Schedule { latecomer, ..self })
     }
 
     pub fn is_latecomer(&self, node: usize) -> bool {
-        self.latecomer.is_some_and(|latecomer| latecomer.node == node)
+        self.latecomer
+            .is_some_and(|latecomer| latecomer.node == node)
     }
 
     fn trust_request(
@@ -106,13 +136,27 @@ impl Schedule {
         episode: &Episode,
         rng: &mut ChaCha8Rng,
     ) -> anyhow::Result<Option<TrustRequest>> {
-        let Action::Trust { need, trusts, expected } = &episode.action else { return Ok(None) };
-        let firms: BTreeSet<&String> =
-            episode.targets.iter().map(|node| &network.file.firms[network.nodes[*node].firm].name).collect();
+        let Action::Trust {
+            need,
+            trusts,
+            expected,
+        } = &episode.action
+        else {
+            return Ok(None);
+        };
+        let firms: BTreeSet<&String> = episode
+            .targets
+            .iter()
+            .map(|node| &network.file.firms[network.nodes[*node].firm].name)
+            .collect();
         Ok(Some(TrustRequest {
             at_s: episode.from_s,
             firms: firms.into_iter().cloned().collect(),
-            trusts: TrustRequest::trust_set(network, *need, trusts.firms(network, rng)?.into_iter()),
+            trusts: TrustRequest::trust_set(
+                network,
+                *need,
+                trusts.firms(network, rng)?.into_iter(),
+            ),
             serial: self.trust_requests.len() as u64 + 1,
             expected: *expected,
         }))
@@ -120,20 +164,30 @@ impl Schedule {
 
     /// Clients avoid a node while it lies, and the checker holds it to nothing that it said meanwhile.
     pub fn is_lying(&self, node: usize, at_s: f64) -> bool {
-        self.actions_on(node, at_s).any(|action| matches!(action, Action::Lie(_)))
+        self.actions_on(node, at_s)
+            .any(|action| matches!(action, Action::Lie(_)))
     }
 
     pub(super) fn actions_on(&self, node: usize, at_s: f64) -> impl Iterator<Item = &Action> {
-        self.episodes.iter().filter(move |episode| episode.is_on(node, at_s)).map(|episode| &episode.action)
+        self.episodes
+            .iter()
+            .filter(move |episode| episode.is_on(node, at_s))
+            .map(|episode| &episode.action)
     }
 
     /// Faults that overlap add up, except that a node tells only the later of two lies.
     pub(super) fn conditions(&self, node: usize, at_s: f64) -> Conditions {
         let mut conditions = Conditions::default();
-        for (number, episode) in (0..).zip(&self.episodes).filter(|(_, episode)| episode.is_on(node, at_s)) {
+        for (number, episode) in (0..)
+            .zip(&self.episodes)
+            .filter(|(_, episode)| episode.is_on(node, at_s))
+        {
             conditions.seed = self.seed ^ (number << 48) ^ ((node as u64) << 32);
             match episode.action {
-                Action::Partition { one_way } => conditions.cuts.push(Cut { side: episode.targets.clone(), one_way }),
+                Action::Partition { one_way } => conditions.cuts.push(Cut {
+                    side: episode.targets.clone(),
+                    one_way,
+                }),
                 Action::Lag { delay_ms, loss } => {
                     conditions.lag_ms += delay_ms;
                     conditions.loss += (1.0 - conditions.loss) * loss;
@@ -150,7 +204,9 @@ impl Schedule {
 fn occurrences(workload: &Workload) -> Vec<(f64, &Fault)> {
     let mut all = Vec::new();
     for fault in &workload.faults {
-        all.extend((0..fault.times).map(|time| (fault.at_s + f64::from(time) * fault.every_s, fault)));
+        all.extend(
+            (0..fault.times).map(|time| (fault.at_s + f64::from(time) * fault.every_s, fault)),
+        );
     }
     all.sort_by(|one, other| one.0.total_cmp(&other.0));
     all

@@ -29,25 +29,55 @@ pub(super) struct Tolerance {
 
 impl Tolerance {
     pub fn of(network: &Network) -> anyhow::Result<Tolerance> {
-        let likeliest = Arc::new(Roster::new(network.file.to_map(test_key, |_| "localhost:1".into())?));
+        let likeliest = Arc::new(Roster::new(
+            network.file.to_map(test_key, |_| "localhost:1".into())?,
+        ));
         let is_full_size = network.file.firms.len() >= FULL_FIRMS;
-        let possible = if is_full_size { Vec::new() } else { vec![likeliest.fbas().clone()] };
-        Ok(Tolerance { charter: network.file.charter.clone(), likeliest, possible, is_full_size, is_thwarted: false })
+        let possible = if is_full_size {
+            Vec::new()
+        } else {
+            vec![likeliest.fbas().clone()]
+        };
+        Ok(Tolerance {
+            charter: network.file.charter.clone(),
+            likeliest,
+            possible,
+            is_full_size,
+            is_thwarted: false,
+        })
     }
 
     /// A schedule is made beforehand, so it cannot know which of a request's edits will win, or when. It allows for
     /// each coming first, for all coming in order, and for none having come yet.
     pub fn after(&self, request: &TrustRequest) -> Tolerance {
         let edited = |roster: &Roster, edit: &Edit| {
-            let gate = Gate { charter: &self.charter, keep_going: &for_steps(GATE_STEPS) };
+            let gate = Gate {
+                charter: &self.charter,
+                keep_going: &for_steps(GATE_STEPS),
+            };
             let passes = gate.judge(roster, edit, &roster.validators()) == Verdict::Endorse;
-            edit.applied_to(roster.map()).ok().filter(|_| passes).map(|map| Arc::new(Roster::new(map)))
+            edit.applied_to(roster.map())
+                .ok()
+                .filter(|_| passes)
+                .map(|map| Arc::new(Roster::new(map)))
         };
-        let mut after = Tolerance { is_thwarted: false, ..self.clone() };
+        let mut after = Tolerance {
+            is_thwarted: false,
+            ..self.clone()
+        };
         for (edit, _) in request.edits(Hash::default()) {
-            let (first, in_order) = (edited(&self.likeliest, &edit), edited(&after.likeliest, &edit));
-            after.is_thwarted |= in_order.is_none() && request.expected.must_apply && !self.is_full_size;
-            after.possible.extend(first.iter().chain(&in_order).map(|roster| roster.fbas().clone()));
+            let (first, in_order) = (
+                edited(&self.likeliest, &edit),
+                edited(&after.likeliest, &edit),
+            );
+            after.is_thwarted |=
+                in_order.is_none() && request.expected.must_apply && !self.is_full_size;
+            after.possible.extend(
+                first
+                    .iter()
+                    .chain(&in_order)
+                    .map(|roster| roster.fbas().clone()),
+            );
             after.likeliest = in_order.unwrap_or(after.likeliest);
         }
         after.possible.dedup();
@@ -58,13 +88,25 @@ impl Tolerance {
     pub fn objection(&self, episodes: &[&Episode], may_stall: bool) -> Option<&'static str> {
         let targets = |counts: fn(&Action) -> bool| -> NodeSet {
             let episodes = episodes.iter().filter(|episode| counts(&episode.action));
-            episodes.flat_map(|episode| &episode.targets).map(|node| NodeId(*node as u16)).collect()
+            episodes
+                .flat_map(|episode| &episode.targets)
+                .map(|node| NodeId(*node as u16))
+                .collect()
         };
         if self.is_thwarted {
             Some("it must apply, and this network would refuse it")
-        } else if !self.possible.iter().all(|fbas| is_safe_despite(fbas, targets(may_contradict_itself))) {
+        } else if !self
+            .possible
+            .iter()
+            .all(|fbas| is_safe_despite(fbas, targets(may_contradict_itself)))
+        {
             Some("with the other liars and lost disks, it could split this network")
-        } else if !may_stall && !self.possible.iter().all(|fbas| is_live_without(fbas, targets(may_fall_silent))) {
+        } else if !may_stall
+            && !self
+                .possible
+                .iter()
+                .all(|fbas| is_live_without(fbas, targets(may_fall_silent)))
+        {
             Some("it would leave healthy nodes of this network without a quorum")
         } else {
             None
@@ -85,18 +127,33 @@ fn is_safe_despite(fbas: &Fbas, liars: NodeSet) -> bool {
         None => QuorumSet::flat(1, [node]),
     };
     let fbas = Fbas::new(fbas.nodes().iter().map(remainder).collect());
-    liars.is_empty() || matches!(find_split(&fbas, &Parties::each_node(&fbas), 0, &|| true), Ok(None))
+    liars.is_empty()
+        || matches!(
+            find_split(&fbas, &Parties::each_node(&fbas), 0, &|| true),
+            Ok(None)
+        )
 }
 
 /// What `set` still needs once `liars` have agreed, or `None` if they satisfy it alone.
 fn without(set: &QuorumSet, liars: &NodeSet) -> Option<QuorumSet> {
-    let inner: Vec<QuorumSet> = set.inner.iter().filter_map(|inner| without(inner, liars)).collect();
+    let inner: Vec<QuorumSet> = set
+        .inner
+        .iter()
+        .filter_map(|inner| without(inner, liars))
+        .collect();
     let agreed = (set.nodes & *liars).len() + set.inner.len() - inner.len();
-    (set.threshold > agreed).then(|| QuorumSet { threshold: set.threshold - agreed, nodes: set.nodes - *liars, inner })
+    (set.threshold > agreed).then(|| QuorumSet {
+        threshold: set.threshold - agreed,
+        nodes: set.nodes - *liars,
+        inner,
+    })
 }
 
 fn may_contradict_itself(action: &Action) -> bool {
-    matches!(action, Action::Lie(_) | Action::Kill(DiskFate::Empty | DiskFate::Old { .. }))
+    matches!(
+        action,
+        Action::Lie(_) | Action::Kill(DiskFate::Empty | DiskFate::Old { .. })
+    )
 }
 
 fn may_fall_silent(action: &Action) -> bool {

@@ -63,22 +63,53 @@ impl Place {
 pub fn prepare(place: &Place) -> anyhow::Result<()> {
     let (setting, host) = place.read()?;
     let site = Site::prepare(&setting, host, &place.data)?;
-    println!("prepared host {host} for the network {}", site.genesis.hash());
+    println!(
+        "prepared host {host} for the network {}",
+        site.genesis.hash()
+    );
     Ok(())
 }
 
-pub fn run(Arguments { place, out, start, linger_s }: &Arguments) -> anyhow::Result<()> {
-    let ((setting, host), clock) = (place.read()?, Clock::starting_at(start.saturating_mul(1_000)));
-    fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display())).context(BadInput)?;
-    let (site, Started { start_unix_ms, signature_floor_us, resumed_s }) = enter(&setting, host, &place.data, clock)?;
-    let mut summary =
-        Summary { plan: setting.digest(), host, start_unix_ms, signature_floor_us, resumed_s, ..Summary::default() };
+pub fn run(
+    Arguments {
+        place,
+        out,
+        start,
+        linger_s,
+    }: &Arguments,
+) -> anyhow::Result<()> {
+    let ((setting, host), clock) = (
+        place.read()?,
+        Clock::starting_at(start.saturating_mul(1_000)),
+    );
+    fs::create_dir_all(out)
+        .with_context(|| format!("cannot make {}", out.display()))
+        .context(BadInput)?;
+    let (
+        site,
+        Started {
+            start_unix_ms,
+            signature_floor_us,
+            resumed_s,
+        },
+    ) = enter(&setting, host, &place.data, clock)?;
+    let mut summary = Summary {
+        plan: setting.digest(),
+        host,
+        start_unix_ms,
+        signature_floor_us,
+        resumed_s,
+        ..Summary::default()
+    };
     let (logs, own) = (site.folder.join("logs"), &setting.plan.hosts[host]);
     if !summary.resumed_s.is_empty() && !own.firms.is_empty() {
-        summary.misses.push(format!("host {host} was not running at the start or was restarted, so its load is lost"));
+        summary.misses.push(format!(
+            "host {host} was not running at the start or was restarted, so its load is lost"
+        ));
     }
     // Once the measuring is over, a host that resumes has nothing to add to a summary that it wrote.
-    let wrote = |path: PathBuf| Summary::read(&path).is_ok_and(|old| old.start_unix_ms == start_unix_ms);
+    let wrote =
+        |path: PathBuf| Summary::read(&path).is_ok_and(|old| old.start_unix_ms == start_unix_ms);
     let mut done = wrote(Summary::path(out, host));
     if !done {
         _ = fs::remove_file(Summary::path(out, host));
@@ -88,9 +119,12 @@ pub fn run(Arguments { place, out, start, linger_s }: &Arguments) -> anyhow::Res
         let ward = Ward::open(&setting, host, &site, &logs)?;
         if !done {
             if summary.resumed_s.is_empty() {
-                summary
-                    .misses
-                    .extend(ward.warm_up(&setting, clock.instant(0)).await.err().map(|error| error.to_string()));
+                summary.misses.extend(
+                    ward.warm_up(&setting, clock.instant(0))
+                        .await
+                        .err()
+                        .map(|error| error.to_string()),
+                );
             }
             play(&setting, &site, &ward, clock, &mut summary).await?;
             copy_log_tails(&logs, out)?;
@@ -99,7 +133,9 @@ pub fn run(Arguments { place, out, start, linger_s }: &Arguments) -> anyhow::Res
             println!("host {host} wrote its summary");
         }
         if !own.nodes.is_empty() {
-            clock.until(micros(setting.workload.duration_s() + linger_s)).await;
+            clock
+                .until(micros(setting.workload.duration_s() + linger_s))
+                .await;
         }
         Ok(())
     });
@@ -108,17 +144,29 @@ pub fn run(Arguments { place, out, start, linger_s }: &Arguments) -> anyhow::Res
 }
 
 /// The site for the run that starts by `clock`: as it was prepared, as a loss of power left it, or made now.
-fn enter(setting: &Setting, host: usize, data: &Path, clock: Clock) -> anyhow::Result<(Site, Started)> {
+fn enter(
+    setting: &Setting,
+    host: usize,
+    data: &Path,
+    clock: Clock,
+) -> anyhow::Result<(Site, Started)> {
     let mut site = Site::reopen(setting, host, data);
-    let text = site.as_ref().and_then(|site| fs::read(site.folder.join(STARTED)).ok());
+    let text = site
+        .as_ref()
+        .and_then(|site| fs::read(site.folder.join(STARTED)).ok());
     let mut started: Option<Started> = text.and_then(|text| serde_json::from_slice(&text).ok());
-    if started.take_if(|started| started.start_unix_ms != clock.start_unix_ms).is_some() {
+    if started
+        .take_if(|started| started.start_unix_ms != clock.start_unix_ms)
+        .is_some()
+    {
         site = None;
     }
     let site = match site {
         Some(site) => site,
         // The host's keys may have voted from a disk that is gone, so its nodes must not be told that they are new.
-        None if clock.now() > 0 => Site::prepare(setting, host, data)?.without_disks(setting, host)?,
+        None if clock.now() > 0 => {
+            Site::prepare(setting, host, data)?.without_disks(setting, host)?
+        }
         None => Site::prepare(setting, host, data)?,
     };
     let start_unix_ms = clock.start_unix_ms;
@@ -127,7 +175,9 @@ fn enter(setting: &Setting, host: usize, data: &Path, clock: Clock) -> anyhow::R
         signature_floor_us: signature_floor_us(),
         resumed_s: Vec::new(),
     });
-    started.resumed_s.extend(Some(seconds(clock.now())).filter(|now_s| *now_s > 0.0));
+    started
+        .resumed_s
+        .extend(Some(seconds(clock.now())).filter(|now_s| *now_s > 0.0));
     site.write(STARTED, &serde_json::to_vec(&started)?)?;
     Ok((site, started))
 }
@@ -136,6 +186,9 @@ fn copy_log_tails(logs: &Path, out: &Path) -> std::io::Result<()> {
     let logs: Vec<_> = fs::read_dir(logs)?.collect::<Result<_, _>>()?;
     logs.iter().try_for_each(|log| {
         let text = fs::read(log.path())?;
-        fs::write(out.join(log.file_name()), &text[text.len().saturating_sub(LOG_BYTES / logs.len())..])
+        fs::write(
+            out.join(log.file_name()),
+            &text[text.len().saturating_sub(LOG_BYTES / logs.len())..],
+        )
     })
 }

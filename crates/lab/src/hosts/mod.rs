@@ -56,7 +56,10 @@ pub struct PlanArguments {
     /// Add the network file's round trips to links, for hosts that are not really that far apart
     #[arg(long)]
     link_delay: bool,
-    #[command(flatten, next_help_heading = "To begin after a history that one validator lacks, as catch-up does")]
+    #[command(
+        flatten,
+        next_help_heading = "To begin after a history that one validator lacks, as catch-up does"
+    )]
     behind: Option<Behind>,
 }
 
@@ -76,8 +79,19 @@ pub struct CheckArguments {
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Hosts { network, nodes_per_host, prefix } => {
-            print!("{}", list::suggest(&read_input(&network, Network::parse)?, nodes_per_host.into(), &prefix));
+        Command::Hosts {
+            network,
+            nodes_per_host,
+            prefix,
+        } => {
+            print!(
+                "{}",
+                list::suggest(
+                    &read_input(&network, Network::parse)?,
+                    nodes_per_host.into(),
+                    &prefix
+                )
+            );
         }
         Command::Plan(arguments) => plan(arguments)?,
         Command::Prepare(place) => host::prepare(&place)?,
@@ -87,22 +101,49 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn plan(PlanArguments { options, hosts, out, base_port, link_delay, behind }: PlanArguments) -> anyhow::Result<()> {
-    let mut setting = Setting::new(Plan { base_port, link_delay, behind, ..Plan::new(options)? })?;
+fn plan(
+    PlanArguments {
+        options,
+        hosts,
+        out,
+        base_port,
+        link_delay,
+        behind,
+    }: PlanArguments,
+) -> anyhow::Result<()> {
+    let mut setting = Setting::new(Plan {
+        base_port,
+        link_delay,
+        behind,
+        ..Plan::new(options)?
+    })?;
     let network = setting.network.clone();
     u16::try_from(usize::from(base_port) + 2 * network.nodes.len())
         .context("--base-port is too high")
         .context(BadInput)?;
     setting.plan.hosts = read_input(&hosts, |text| list::place(text, &network, &setting.shares))?;
     setting.map().context(BadInput)?;
-    let (path, text) = (out.join("plan.json"), serde_json::to_string_pretty(&setting.plan)?);
+    let (path, text) = (
+        out.join("plan.json"),
+        serde_json::to_string_pretty(&setting.plan)?,
+    );
     (fs::create_dir_all(&out).and_then(|()| fs::write(&path, text)))
         .with_context(|| format!("cannot write {}", path.display()))?;
 
-    let names = |nodes: &[usize]| nodes.iter().map(|node| network.name(*node)).collect::<Vec<_>>().join(" ");
+    let names = |nodes: &[usize]| {
+        nodes
+            .iter()
+            .map(|node| network.name(*node))
+            .collect::<Vec<_>>()
+            .join(" ")
+    };
     for (number, host) in setting.plan.hosts.iter().enumerate() {
         let share = 100.0 * setting.shares.mean_of_firms(&host.firms);
-        let load = if host.firms.is_empty() { String::new() } else { format!(" {share:.1}% of the load") };
+        let load = if host.firms.is_empty() {
+            String::new()
+        } else {
+            format!(" {share:.1}% of the load")
+        };
         println!("{number:>4} {}: {}{load}", host.name, names(&host.nodes));
     }
     for episode in &setting.schedule.episodes {
@@ -114,16 +155,33 @@ fn plan(PlanArguments { options, hosts, out, base_port, link_delay, behind }: Pl
             names(&episode.targets)
         );
     }
-    println!("wrote {}, for a run of {:.0} s", path.display(), setting.workload.duration_s());
+    println!(
+        "wrote {}, for a run of {:.0} s",
+        path.display(),
+        setting.workload.duration_s()
+    );
     Ok(())
 }
 
-fn check(CheckArguments { plan, outside, out, collected }: &CheckArguments) -> anyhow::Result<ExitCode> {
+fn check(
+    CheckArguments {
+        plan,
+        outside,
+        out,
+        collected,
+    }: &CheckArguments,
+) -> anyhow::Result<ExitCode> {
     let setting = read_plan(plan)?;
     let summaries = collect(&setting, collected).context(BadInput)?;
     let start_unix_ms = summaries[0].start_unix_ms;
-    let outside = outside.as_ref().map(|path| read_input(path, |text| outside::parse(text, &setting, start_unix_ms)));
-    let report = verdict::judge(&setting, summaries, &outside.transpose()?.unwrap_or_default())?;
+    let outside = outside
+        .as_ref()
+        .map(|path| read_input(path, |text| outside::parse(text, &setting, start_unix_ms)));
+    let report = verdict::judge(
+        &setting,
+        summaries,
+        &outside.transpose()?.unwrap_or_default(),
+    )?;
     verdict::print(&report);
     report.write(out)
 }
@@ -134,29 +192,47 @@ fn read_plan(path: &Path) -> anyhow::Result<Setting> {
 
 /// At least one summary, all of one run, and no two from the same host.
 fn collect(setting: &Setting, folders: &[PathBuf]) -> anyhow::Result<Vec<Summary>> {
-    let (mut paths, mut summaries, digest) = (folders.to_vec(), Vec::<Summary>::new(), setting.digest());
+    let (mut paths, mut summaries, digest) =
+        (folders.to_vec(), Vec::<Summary>::new(), setting.digest());
     while let Some(path) = paths.pop() {
         if path.is_dir() {
             paths.extend(fs::read_dir(&path)?.flatten().map(|entry| entry.path()));
         } else if path.to_string_lossy().ends_with(Summary::SUFFIX) {
             let (summary, path) = (Summary::read(&path)?, path.display());
-            ensure!(summary.plan == digest, "{path} is from another plan; collect each run in a folder of its own");
+            ensure!(
+                summary.plan == digest,
+                "{path} is from another plan; collect each run in a folder of its own"
+            );
             for other in &summaries {
-                ensure!(other.start_unix_ms == summary.start_unix_ms, "{path} has another start time than the rest");
-                ensure!(other.host != summary.host, "{path} is the second summary of host {}", summary.host);
+                ensure!(
+                    other.start_unix_ms == summary.start_unix_ms,
+                    "{path} has another start time than the rest"
+                );
+                ensure!(
+                    other.host != summary.host,
+                    "{path} is the second summary of host {}",
+                    summary.host
+                );
             }
             summaries.push(summary);
         }
     }
-    ensure!(!summaries.is_empty(), "there is no file named *{} in those folders", Summary::SUFFIX);
+    ensure!(
+        !summaries.is_empty(),
+        "there is no file named *{} in those folders",
+        Summary::SUFFIX
+    );
     Ok(summaries)
 }
 
 /// A host by its name or, since names may repeat on loopback, by its number in the plan.
 fn host_called(setting: &Setting, name: &str) -> anyhow::Result<usize> {
     let hosts = &setting.plan.hosts;
-    let named: Vec<usize> = (0..hosts.len()).filter(|host| hosts[*host].name == name).collect();
+    let named: Vec<usize> = (0..hosts.len())
+        .filter(|host| hosts[*host].name == name)
+        .collect();
     let only = named.first().copied().filter(|_| named.len() == 1);
-    (only.or_else(|| name.parse().ok().filter(|host| *host < hosts.len())))
-        .with_context(|| format!("the plan has no one host called {name:?}; give its number, from 0"))
+    (only.or_else(|| name.parse().ok().filter(|host| *host < hosts.len()))).with_context(|| {
+        format!("the plan has no one host called {name:?}; give its number, from 0")
+    })
 }

@@ -42,19 +42,42 @@ pub fn parse(text: &str, setting: &Setting, start_unix_ms: u64) -> anyhow::Resul
     let episode = |entry: Entry| {
         let mut targets = Vec::new();
         for name in &entry.hosts {
-            let of_region: Vec<usize> = (0..network.nodes.len()).filter(|node| network.region(*node) == name).collect();
-            let of_host = || host_called(setting, name).map(|host| setting.plan.hosts[host].nodes.clone());
-            targets.extend(if of_region.is_empty() { of_host()? } else { of_region });
+            let of_region: Vec<usize> = (0..network.nodes.len())
+                .filter(|node| network.region(*node) == name)
+                .collect();
+            let of_host =
+                || host_called(setting, name).map(|host| setting.plan.hosts[host].nodes.clone());
+            targets.extend(if of_region.is_empty() {
+                of_host()?
+            } else {
+                of_region
+            });
         }
-        let (from_s, until_s) = (entry.from_unix_s - start_s, entry.until_unix_s.unwrap_or(f64::INFINITY) - start_s);
-        ensure!(0.0 <= from_s && from_s <= until_s, "a fault must begin after {start_s}, and end after it begins");
+        let (from_s, until_s) = (
+            entry.from_unix_s - start_s,
+            entry.until_unix_s.unwrap_or(f64::INFINITY) - start_s,
+        );
+        ensure!(
+            0.0 <= from_s && from_s <= until_s,
+            "a fault must begin after {start_s}, and end after it begins"
+        );
         let action = match entry.action {
             Kind::PowerLoss => Action::Kill(DiskFate::Synced),
             Kind::Pause => Action::Pause,
             Kind::Partition => Action::Partition { one_way: false },
             Kind::OneWayPartition => Action::Partition { one_way: true },
         };
-        Ok(Episode { action, targets, from_s, until_s, catch_up_s: entry.catch_up_s })
+        Ok(Episode {
+            action,
+            targets,
+            from_s,
+            until_s,
+            catch_up_s: entry.catch_up_s,
+        })
     };
-    toml::from_str::<File>(text)?.fault.into_iter().map(episode).collect()
+    toml::from_str::<File>(text)?
+        .fault
+        .into_iter()
+        .map(episode)
+        .collect()
 }

@@ -14,7 +14,9 @@ impl Liar for BadHistory {
         if let Message::HistoryReply(reply) = &mut message {
             match &mut **reply {
                 HistoryReply::Genesis(genesis) => genesis.output_count += 1,
-                HistoryReply::GenesisChunk(_, bytes) => bytes.iter_mut().take(1).for_each(|byte| *byte ^= 1),
+                HistoryReply::GenesisChunk(_, bytes) => {
+                    bytes.iter_mut().take(1).for_each(|byte| *byte ^= 1)
+                }
                 HistoryReply::Headers { headers, seals } => alter_headers(voice, headers, seals),
                 HistoryReply::Ledgers(ledgers) => alter_ledgers(voice, ledgers),
                 _ => {}
@@ -26,7 +28,9 @@ impl Liar for BadHistory {
 
 fn alter_headers(voice: &mut Voice, headers: &mut Vec<Header>, seals: &mut Vec<Seal>) {
     let at = voice.dice.random_range(0..headers.len().max(1));
-    let Some(header) = headers.get_mut(at) else { return };
+    let Some(header) = headers.get_mut(at) else {
+        return;
+    };
     match voice.dice.random_range(0..4) {
         0 => header.state = voice.made_up_hash(),
         1 => header.sequence = u64::MAX,
@@ -37,13 +41,20 @@ fn alter_headers(voice: &mut Voice, headers: &mut Vec<Header>, seals: &mut Vec<S
             for next in at + 1..headers.len() {
                 headers[next].parent = headers[next - 1].hash();
             }
-            seals.splice(..0, headers.last().map(|last| Seal::sign(&voice.network, &voice.key, last)));
+            seals.splice(
+                ..0,
+                headers
+                    .last()
+                    .map(|last| Seal::sign(&voice.network, &voice.key, last)),
+            );
         }
     }
 }
 
 fn alter_ledgers(voice: &mut Voice, ledgers: &mut Vec<Ledger>) {
-    let Some(ledger) = ledgers.choose_mut(&mut voice.dice) else { return };
+    let Some(ledger) = ledgers.choose_mut(&mut voice.dice) else {
+        return;
+    };
     match voice.dice.random_range(0..6) {
         0 => ledger.results.0.push(1),
         1 => {

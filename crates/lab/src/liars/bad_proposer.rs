@@ -37,6 +37,7 @@ fn forge(voice: &mut Voice, to: &[PublicKey], own: &Proposal) -> Option<Proposal
 
 impl Liar for BadProposer {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
-        self.0.say(voice, to, message, |voice, own| forge(voice, to, own));
+        self.0
+            .say(voice, to, message, |voice, own| forge(voice, to, own));
     }
 }

@@ -14,17 +14,29 @@ pub(super) struct Equivocator {
 }
 
 impl Equivocator {
-    fn pair(&mut self, voice: &mut Voice, slot: u64, first: Value, like: Option<&Proposal>) -> Option<(Value, Value)> {
+    fn pair(
+        &mut self,
+        voice: &mut Voice,
+        slot: u64,
+        first: Value,
+        like: Option<&Proposal>,
+    ) -> Option<(Value, Value)> {
         if self.pair.is_none_or(|(paired, ..)| paired < slot) {
             let rival = match like {
-                Some(own) => voice.proposal(slot, own.value.close_time_ms.wrapping_add(1), own.manifest.clone()),
+                Some(own) => voice.proposal(
+                    slot,
+                    own.value.close_time_ms.wrapping_add(1),
+                    own.manifest.clone(),
+                ),
                 None => voice.proposal(slot, voice.parent_of(slot)?.close_time_ms + 1, Vec::new()),
             }?;
             self.pair = Some((slot, first, value_of(&rival)));
             let (_, deceived) = voice.halves(&voice.peers(), slot);
             voice.publish(&deceived, Message::Proposal(rival));
         }
-        self.pair.filter(|(paired, ..)| *paired == slot).map(|(_, first, rival)| (first, rival))
+        self.pair
+            .filter(|(paired, ..)| *paired == slot)
+            .map(|(_, first, rival)| (first, rival))
     }
 }
 
@@ -37,11 +49,17 @@ impl Liar for Equivocator {
             }
             Message::Statement(said) if said.node == voice.me() => {
                 let first = said.statement.values().next();
-                let Some((first, rival)) = first.and_then(|first| self.pair(voice, said.slot, first, None)) else {
+                let Some((first, rival)) =
+                    first.and_then(|first| self.pair(voice, said.slot, first, None))
+                else {
                     return voice.send(to, message);
                 };
                 let (trusting, deceived) = voice.halves(to, said.slot);
-                let other = voice.statement(said.slot, said.serial, exchanged(&said.statement, first, rival));
+                let other = voice.statement(
+                    said.slot,
+                    said.serial,
+                    exchanged(&said.statement, first, rival),
+                );
                 voice.send(&deceived, other);
                 voice.send(&trusting, message);
             }

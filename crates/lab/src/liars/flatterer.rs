@@ -17,14 +17,19 @@ pub(super) struct Flatterer {
 
 impl Liar for Flatterer {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
-        if !matches!(message, Message::Statement(_) | Message::Closed { .. } | Message::Seals { .. }) {
+        if !matches!(
+            message,
+            Message::Statement(_) | Message::Closed { .. } | Message::Seals { .. }
+        ) {
             voice.send(to, message);
         }
     }
 
     fn hear(&mut self, voice: &mut Voice, from: PublicKey, message: &Message) {
         match message {
-            Message::Statement(said) if said.node == from && self.echoed.get(&from) < Some(&said.position()) => {
+            Message::Statement(said)
+                if said.node == from && self.echoed.get(&from) < Some(&said.position()) =>
+            {
                 self.echoed.insert(from, said.position());
                 let echo = voice.statement(said.slot, said.serial, said.statement.clone());
                 voice.send(&[from], echo);
@@ -32,7 +37,14 @@ impl Liar for Flatterer {
             Message::Closed { header, .. } if self.sealed.get(&from) < Some(&header.sequence) => {
                 self.sealed.insert(from, header.sequence);
                 let seal = Some(Seal::sign(&voice.network, &voice.key, header));
-                voice.send(&[from], Message::Closed { header: header.clone(), seal, can_lead: false });
+                voice.send(
+                    &[from],
+                    Message::Closed {
+                        header: header.clone(),
+                        seal,
+                        can_lead: false,
+                    },
+                );
             }
             _ => {}
         }

@@ -27,7 +27,11 @@ impl Liar for Flooder {
             self.flooded = said.position();
             let (peers, far) = (voice.peers(), voice.dice.random_range(2..1_000_000));
             let made_up = voice.made_up_hash();
-            let first = said.statement.values().next().unwrap_or(trellis_scp::Value(made_up.0));
+            let first = said
+                .statement
+                .values()
+                .next()
+                .unwrap_or(trellis_scp::Value(made_up.0));
             let statement = exchanged(&said.statement, first, trellis_scp::Value(made_up.0));
             let slots = [
                 0,
@@ -37,18 +41,27 @@ impl Liar for Flooder {
                 said.slot.saturating_add(far),
                 u64::MAX,
             ];
-            let mut flood = Vec::from(slots.map(|slot| voice.statement(slot, far as u32, statement.clone())));
+            let mut flood =
+                Vec::from(slots.map(|slot| voice.statement(slot, far as u32, statement.clone())));
             flood.extend(self.stale.iter().step_by(8).cloned());
             flood.extend([
-                Message::Waiting { slot: slots[far as usize % slots.len()], unheard: peers.clone() },
+                Message::Waiting {
+                    slot: slots[far as usize % slots.len()],
+                    unheard: peers.clone(),
+                },
                 Message::WantProposal(made_up),
                 Message::WantBatches(vec![made_up]),
                 Message::WantSeals(u64::MAX),
                 Message::Pong(u64::MAX),
                 Message::HistoryRequest(HistoryRequest::Headers { from: u64::MAX }),
-                Message::HistoryRequest(HistoryRequest::Ledgers { from: u64::MAX, count: u32::MAX }),
+                Message::HistoryRequest(HistoryRequest::Ledgers {
+                    from: u64::MAX,
+                    count: u32::MAX,
+                }),
             ]);
-            flood.into_iter().for_each(|message| voice.send(&peers, message));
+            flood
+                .into_iter()
+                .for_each(|message| voice.send(&peers, message));
         }
         voice.send(to, message);
     }

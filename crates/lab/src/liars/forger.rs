@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::{Genesis, Hash, Header, Ledger, Proposal, PublicKey, Results, Seal, SecretKey};
+use trellis_ledger::{
+    Genesis, Hash, Header, Ledger, Proposal, PublicKey, Results, Seal, SecretKey,
+};
 use trellis_replica::{HistoryReply, HistoryRequest, Message};
 
 use super::{Liar, Voice};
@@ -15,9 +17,19 @@ pub(super) struct Forger {
 
 /// An empty ledger leaves the state as it was, so its header can be written without knowing that state.
 fn empty_ledger_after(parent: &Header) -> Option<Ledger> {
-    let (sequence, close_time_ms) = (parent.sequence.checked_add(1)?, parent.close_time_ms.checked_add(1)?);
-    let (proposal, results) =
-        (Proposal::sign(&SecretKey::from_seed([0; 32]), parent, close_time_ms, Vec::new()), Results::default());
+    let (sequence, close_time_ms) = (
+        parent.sequence.checked_add(1)?,
+        parent.close_time_ms.checked_add(1)?,
+    );
+    let (proposal, results) = (
+        Proposal::sign(
+            &SecretKey::from_seed([0; 32]),
+            parent,
+            close_time_ms,
+            Vec::new(),
+        ),
+        Results::default(),
+    );
     let header = Header {
         sequence,
         parent: parent.hash(),
@@ -29,7 +41,12 @@ fn empty_ledger_after(parent: &Header) -> Option<Ledger> {
         created: Genesis::chunk_hash(&[]),
         ..parent.clone()
     };
-    Some(Ledger { header, proposal, batches: Vec::new(), results })
+    Some(Ledger {
+        header,
+        proposal,
+        batches: Vec::new(),
+        results,
+    })
 }
 
 impl Liar for Forger {
@@ -42,25 +59,47 @@ impl Liar for Forger {
     fn hear(&mut self, voice: &mut Voice, from: PublicKey, message: &Message) {
         let told = self.told.get(&from);
         match (message, told) {
-            (Message::Closed { header, .. }, _) if told.is_none_or(|told| told.header.sequence <= header.sequence) => {
-                let Some(ledger) = empty_ledger_after(header) else { return };
-                let (header, slot) = (ledger.header.clone(), ledger.header.sequence.saturating_add(3));
+            (Message::Closed { header, .. }, _)
+                if told.is_none_or(|told| told.header.sequence <= header.sequence) =>
+            {
+                let Some(ledger) = empty_ledger_after(header) else {
+                    return;
+                };
+                let (header, slot) = (
+                    ledger.header.clone(),
+                    ledger.header.sequence.saturating_add(3),
+                );
                 let seals = vec![Seal::sign(&voice.network, &voice.key, &header)];
                 voice.send(&[from], Message::Seals { header, seals });
                 // This claims to be far ahead, as `Closed` would, without two forgers building on each other for ever.
-                voice.send(&[from], Message::Waiting { slot, unheard: Vec::new() });
+                voice.send(
+                    &[from],
+                    Message::Waiting {
+                        slot,
+                        unheard: Vec::new(),
+                    },
+                );
                 self.told.insert(from, ledger);
             }
             (Message::HistoryRequest(request), Some(told)) => {
                 let reply = match request {
                     HistoryRequest::Ledgers { .. } => HistoryReply::Ledgers(vec![told.clone()]),
-                    _ => HistoryReply::Headers { headers: vec![told.header.clone()], seals: Vec::new() },
+                    _ => HistoryReply::Headers {
+                        headers: vec![told.header.clone()],
+                        seals: Vec::new(),
+                    },
                 };
                 voice.send(&[from], Message::HistoryReply(Box::new(reply)));
             }
             (Message::WantSeals(_), Some(Ledger { header, .. })) => {
                 let seals = vec![Seal::sign(&voice.network, &voice.key, header)];
-                voice.send(&[from], Message::Seals { header: header.clone(), seals });
+                voice.send(
+                    &[from],
+                    Message::Seals {
+                        header: header.clone(),
+                        seals,
+                    },
+                );
             }
             _ => {}
         }

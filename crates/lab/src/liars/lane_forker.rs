@@ -15,8 +15,19 @@ impl Liar for LaneForker {
             _ => return voice.send(to, message),
         };
         let (some, others) = voice.halves(to, batch.number());
-        let all_but_one = batch.payments().skip(1).flat_map(|payment| payment.bytes()).copied().collect();
-        if let Ok(twin) = Batch::sign(&voice.network, &voice.key, batch.number(), Vec::new(), all_but_one) {
+        let all_but_one = batch
+            .payments()
+            .skip(1)
+            .flat_map(|payment| payment.bytes())
+            .copied()
+            .collect();
+        if let Ok(twin) = Batch::sign(
+            &voice.network,
+            &voice.key,
+            batch.number(),
+            Vec::new(),
+            all_but_one,
+        ) {
             if matches!(message, Message::Spread(_)) {
                 voice.send(&others, Message::Spread(twin.clone()));
             }
@@ -24,8 +35,15 @@ impl Liar for LaneForker {
         }
         if voice.dice.random_bool(0.3) {
             let mut bytes = message.encode();
-            bytes.iter_mut().rev().nth(40).into_iter().for_each(|of_signature| *of_signature ^= 1);
-            return Message::decode(&bytes).into_iter().for_each(|spoiled| voice.publish(&some, spoiled));
+            bytes
+                .iter_mut()
+                .rev()
+                .nth(40)
+                .into_iter()
+                .for_each(|of_signature| *of_signature ^= 1);
+            return Message::decode(&bytes)
+                .into_iter()
+                .for_each(|spoiled| voice.publish(&some, spoiled));
         }
         voice.send(&some, message);
     }

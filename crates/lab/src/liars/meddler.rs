@@ -18,7 +18,9 @@ pub(super) struct Meddler {
 
 impl Meddler {
     fn overhear(&mut self, message: &Message) {
-        let (Message::Batch(batch) | Message::Spread(batch)) = message else { return };
+        let (Message::Batch(batch) | Message::Spread(batch)) = message else {
+            return;
+        };
         for notice in batch.notices() {
             match notice {
                 Notice::Edit(signed) if !self.overheard.contains(signed) => {
@@ -38,9 +40,24 @@ impl Liar for Meddler {
             && let Some(old) = self.overheard.iter().choose(&mut voice.dice)
         {
             let change = Change::Trust(TrustSet::of_firms(1, [&old.edit.firm]));
-            let forged = SignedEdit { edit: Edit { serial: u64::MAX, change, ..old.edit.clone() }, ..old.clone() };
-            let endorse = |signed: &SignedEdit| Notice::Endorsement { edit: signed.edit.id(), map: header.trust_map };
-            let mut notices: Vec<Notice> = self.overheard.iter().chain([&forged]).map(endorse).collect();
+            let forged = SignedEdit {
+                edit: Edit {
+                    serial: u64::MAX,
+                    change,
+                    ..old.edit.clone()
+                },
+                ..old.clone()
+            };
+            let endorse = |signed: &SignedEdit| Notice::Endorsement {
+                edit: signed.edit.id(),
+                map: header.trust_map,
+            };
+            let mut notices: Vec<Notice> = self
+                .overheard
+                .iter()
+                .chain([&forged])
+                .map(endorse)
+                .collect();
             notices.extend([old.clone(), forged].map(|signed| Notice::Edit(signed.into())));
             if let Some(batch) = voice.batch_with(notices, Vec::new()) {
                 voice.publish(&voice.peers(), Message::Batch(batch));

@@ -115,7 +115,10 @@ pub struct Lying {
 
 impl Lying {
     pub fn new(lie: Lie, network: Hash, key: SecretKey, seed: u64) -> Lying {
-        Lying { liar: lie.liar(), voice: Voice::new(network, key, seed) }
+        Lying {
+            liar: lie.liar(),
+            voice: Voice::new(network, key, seed),
+        }
     }
 
     /// What to send instead of `message`.

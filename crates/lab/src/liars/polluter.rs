@@ -30,12 +30,24 @@ fn bad_batch(voice: &mut Voice, overheard: &VecDeque<Payment>) -> Option<Batch> 
         let theft = PaymentBuilder {
             expiry_ms: view.expiry_ms(),
             inputs: view.inputs().collect(),
-            outputs: view.outputs().map(|output| Output { owner: voice.me(), ..output }).collect(),
+            outputs: view
+                .outputs()
+                .map(|output| Output {
+                    owner: voice.me(),
+                    ..output
+                })
+                .collect(),
             ..PaymentBuilder::default()
         };
         let unsigned_theft = theft.with_signatures(&[]).ok()?;
-        let from_nothing = PaymentBuilder { inputs: Vec::new(), ..theft.clone() };
-        let from_the_future = PaymentBuilder { inputs: vec![u64::MAX], ..theft.clone() };
+        let from_nothing = PaymentBuilder {
+            inputs: Vec::new(),
+            ..theft.clone()
+        };
+        let from_the_future = PaymentBuilder {
+            inputs: vec![u64::MAX],
+            ..theft.clone()
+        };
         bytes.extend(unsigned_theft.bytes());
         for bad in [theft, from_nothing, from_the_future] {
             bytes.extend(bad.sign(&voice.network, &[&voice.key]).ok()?.bytes());

@@ -12,9 +12,16 @@ impl Liar for Recanter {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
         if let Message::Statement(said) = &message
             && said.node == voice.me()
-            && let Some(BallotStatement::Prepare { ballot, commit_counter: 1.., .. }) = said.statement.ballot
+            && let Some(BallotStatement::Prepare {
+                ballot,
+                commit_counter: 1..,
+                ..
+            }) = said.statement.ballot
         {
-            let rival = Ballot { counter: ballot.counter.saturating_add(1), value: Value(voice.made_up_hash().0) };
+            let rival = Ballot {
+                counter: ballot.counter.saturating_add(1),
+                value: Value(voice.made_up_hash().0),
+            };
             let mut recanted = said.statement.clone();
             recanted.ballot = Some(BallotStatement::Prepare {
                 ballot: rival,

@@ -18,19 +18,38 @@ pub(super) struct Scrambler {
 
 fn signed_anew(voice: &Voice, message: Message) -> Option<Message> {
     Some(match message {
-        Message::Statement(said) if said.node == voice.me() => voice.statement(said.slot, said.serial, said.statement),
+        Message::Statement(said) if said.node == voice.me() => {
+            voice.statement(said.slot, said.serial, said.statement)
+        }
         Message::Proposal(proposal) => Message::Proposal(voice.proposal(
             proposal.value.sequence,
             proposal.value.close_time_ms,
             proposal.manifest,
         )?),
-        Message::Closed { header, can_lead, .. } => {
-            Message::Closed { seal: Some(Seal::sign(&voice.network, &voice.key, &header)), header, can_lead }
-        }
+        Message::Closed {
+            header, can_lead, ..
+        } => Message::Closed {
+            seal: Some(Seal::sign(&voice.network, &voice.key, &header)),
+            header,
+            can_lead,
+        },
         Message::Batch(batch) => {
-            let payments = batch.payments().flat_map(|payment| payment.bytes()).copied().collect();
+            let payments = batch
+                .payments()
+                .flat_map(|payment| payment.bytes())
+                .copied()
+                .collect();
             let notices = batch.notices().to_vec();
-            Message::Batch(Batch::sign(&voice.network, &voice.key, batch.number(), notices, payments).ok()?)
+            Message::Batch(
+                Batch::sign(
+                    &voice.network,
+                    &voice.key,
+                    batch.number(),
+                    notices,
+                    payments,
+                )
+                .ok()?,
+            )
         }
         other => other,
     })
@@ -47,7 +66,10 @@ impl Liar for Scrambler {
             let mut bytes = message.encode();
             mutate(&mut voice.dice, &mut bytes);
             self.allowance -= 1;
-            if let Some(mutant) = Message::decode(&bytes).ok().and_then(|mutant| signed_anew(voice, mutant)) {
+            if let Some(mutant) = Message::decode(&bytes)
+                .ok()
+                .and_then(|mutant| signed_anew(voice, mutant))
+            {
                 voice.publish(to, mutant);
             }
         }

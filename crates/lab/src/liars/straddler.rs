@@ -15,8 +15,22 @@ impl Liar for Straddler {
         match message {
             Message::Closed { header, seal, .. } => {
                 let (some, others) = voice.halves(to, header.sequence);
-                voice.send(&some, Message::Closed { header: header.clone(), seal, can_lead: true });
-                voice.send(&others, Message::Closed { header, seal, can_lead: false });
+                voice.send(
+                    &some,
+                    Message::Closed {
+                        header: header.clone(),
+                        seal,
+                        can_lead: true,
+                    },
+                );
+                voice.send(
+                    &others,
+                    Message::Closed {
+                        header,
+                        seal,
+                        can_lead: false,
+                    },
+                );
             }
             Message::Batch(_) | Message::Spread(_) => voice.send(to, message),
             _ => self.0.say(voice, to, message),

@@ -18,15 +18,28 @@ pub(super) struct Stuffer {
 
 impl Liar for Stuffer {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
-        let outputs = vec![Output { owner: voice.me(), asset: 0, amount: 1 }; 255];
+        let outputs = vec![
+            Output {
+                owner: voice.me(),
+                asset: 0,
+                amount: 1
+            };
+            255
+        ];
         if let Message::Closed { header, .. } = &message
             && std::mem::replace(&mut self.stuffed_after, header.sequence) < header.sequence
             && self.ledgers < MOST_LEDGERS
-            && let Ok(junk) = (PaymentBuilder { outputs, ..PaymentBuilder::default() }).with_signatures(&[])
+            && let Ok(junk) = (PaymentBuilder {
+                outputs,
+                ..PaymentBuilder::default()
+            })
+            .with_signatures(&[])
         {
             self.ledgers += 1;
             for _ in 0..BATCHES_A_LEDGER {
-                if let Some(batch) = voice.batch(junk.bytes().repeat(MAX_BATCH_BYTES / junk.bytes().len())) {
+                if let Some(batch) =
+                    voice.batch(junk.bytes().repeat(MAX_BATCH_BYTES / junk.bytes().len()))
+                {
                     voice.publish(&voice.peers(), Message::Batch(batch));
                 }
             }

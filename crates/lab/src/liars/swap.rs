@@ -13,9 +13,19 @@ pub(super) fn value_of(proposal: &Proposal) -> Value {
 /// `statement` with `a` and `b` exchanged. Unless their order mattered, it is as well formed as before.
 pub(super) fn exchanged(statement: &Statement, a: Value, b: Value) -> Statement {
     let mut statement = statement.clone();
-    let nominated = statement.nomination.iter_mut().flat_map(|lists| lists.voted.iter_mut().chain(&mut lists.accepted));
-    let balloted = statement.ballot.iter_mut().flat_map(ballots_of).map(|ballot| &mut ballot.value);
-    for value in nominated.chain(balloted).filter(|value| [a, b].contains(value)) {
+    let nominated = statement
+        .nomination
+        .iter_mut()
+        .flat_map(|lists| lists.voted.iter_mut().chain(&mut lists.accepted));
+    let balloted = statement
+        .ballot
+        .iter_mut()
+        .flat_map(ballots_of)
+        .map(|ballot| &mut ballot.value);
+    for value in nominated
+        .chain(balloted)
+        .filter(|value| [a, b].contains(value))
+    {
         *value = if *value == a { b } else { a };
     }
     statement
@@ -23,10 +33,17 @@ pub(super) fn exchanged(statement: &Statement, a: Value, b: Value) -> Statement 
 
 pub(super) fn ballots_of(statement: &mut BallotStatement) -> Vec<&mut Ballot> {
     match statement {
-        BallotStatement::Prepare { ballot, prepared, prepared_prime, .. } => {
-            [Some(ballot), prepared.as_mut(), prepared_prime.as_mut()].into_iter().flatten().collect()
-        }
-        BallotStatement::Confirm { ballot, .. } | BallotStatement::Externalize { commit: ballot, .. } => vec![ballot],
+        BallotStatement::Prepare {
+            ballot,
+            prepared,
+            prepared_prime,
+            ..
+        } => [Some(ballot), prepared.as_mut(), prepared_prime.as_mut()]
+            .into_iter()
+            .flatten()
+            .collect(),
+        BallotStatement::Confirm { ballot, .. }
+        | BallotStatement::Externalize { commit: ballot, .. } => vec![ballot],
     }
 }
 
@@ -45,14 +62,21 @@ impl Substitute {
     ) {
         match (&message, self.0) {
             (Message::Proposal(own), Some((real, _))) if value_of(own) == real => {}
-            (Message::Proposal(own), _) if own.value.proposer == voice.me() => match forge(voice, own) {
-                Some(forgery) => self.0 = Some((value_of(own), value_of(&forgery))),
-                None => voice.send(to, message),
-            },
+            (Message::Proposal(own), _) if own.value.proposer == voice.me() => {
+                match forge(voice, own) {
+                    Some(forgery) => self.0 = Some((value_of(own), value_of(&forgery))),
+                    None => voice.send(to, message),
+                }
+            }
             (Message::Statement(said), Some((real, forged)))
-                if said.node == voice.me() && said.statement.values().all(|value| value != forged) =>
+                if said.node == voice.me()
+                    && said.statement.values().all(|value| value != forged) =>
             {
-                let message = voice.statement(said.slot, said.serial, exchanged(&said.statement, real, forged));
+                let message = voice.statement(
+                    said.slot,
+                    said.serial,
+                    exchanged(&said.statement, real, forged),
+                );
                 voice.send(to, message);
             }
             _ => voice.send(to, message),

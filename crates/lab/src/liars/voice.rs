@@ -48,7 +48,10 @@ impl Voice {
 
     pub fn send(&mut self, to: &[PublicKey], message: Message) {
         if !to.is_empty() {
-            self.outgoing.push(Outgoing { to: to.to_vec(), message });
+            self.outgoing.push(Outgoing {
+                to: to.to_vec(),
+                message,
+            });
         }
     }
 
@@ -69,20 +72,36 @@ impl Voice {
 
     /// Divides `peers` in two, the same way each time for one `occasion`.
     pub fn halves(&self, peers: &[PublicKey], occasion: u64) -> (Vec<PublicKey>, Vec<PublicKey>) {
-        peers.iter().partition(|peer| HALVES.hash_of(&(peer, occasion)).0[0].is_multiple_of(2))
+        peers
+            .iter()
+            .partition(|peer| HALVES.hash_of(&(peer, occasion)).0[0].is_multiple_of(2))
     }
 
     pub fn statement(&self, slot: u64, serial: u32, statement: Statement) -> Message {
-        Message::Statement(Envelope::sign(&self.network, &self.key, slot, serial, statement))
+        Message::Statement(Envelope::sign(
+            &self.network,
+            &self.key,
+            slot,
+            serial,
+            statement,
+        ))
     }
 
     /// The header that `slot` builds on, if the replica has announced it.
     pub fn parent_of(&self, slot: u64) -> Option<&Header> {
-        self.headers.iter().rev().find(|header| header.sequence + 1 == slot)
+        self.headers
+            .iter()
+            .rev()
+            .find(|header| header.sequence + 1 == slot)
     }
 
     pub fn proposal(&self, slot: u64, close_time_ms: u64, manifest: Vec<Hash>) -> Option<Proposal> {
-        Some(Proposal::sign(&self.key, self.parent_of(slot)?, close_time_ms, manifest))
+        Some(Proposal::sign(
+            &self.key,
+            self.parent_of(slot)?,
+            close_time_ms,
+            manifest,
+        ))
     }
 
     /// A batch for its own lane, numbered above all before it.
@@ -92,7 +111,14 @@ impl Voice {
 
     pub fn batch_with(&mut self, notices: Vec<Notice>, payments: Vec<u8>) -> Option<Batch> {
         self.batch_number = self.batch_number.checked_add(1)?;
-        Batch::sign(&self.network, &self.key, self.batch_number, notices, payments).ok()
+        Batch::sign(
+            &self.network,
+            &self.key,
+            self.batch_number,
+            notices,
+            payments,
+        )
+        .ok()
     }
 
     pub fn made_up_hash(&mut self) -> Hash {
@@ -105,7 +131,9 @@ impl Voice {
             Message::Closed { header, .. } if self.headers.back() != Some(header) => {
                 remember(&mut self.headers, header.clone());
             }
-            Message::Batch(batch) | Message::Spread(batch) => self.batch_number = self.batch_number.max(batch.number()),
+            Message::Batch(batch) | Message::Spread(batch) => {
+                self.batch_number = self.batch_number.max(batch.number())
+            }
             _ => {}
         }
     }
@@ -115,12 +143,22 @@ impl Voice {
         if let Message::Batch(batch) | Message::Spread(batch) = message {
             self.batch_number = self.batch_number.max(batch.number());
         }
-        let wanted = self.published.iter().filter(|forgery| match (message, forgery) {
-            (Message::WantProposal(hash), Message::Proposal(proposal)) => proposal.value.hash() == *hash,
-            (Message::WantBatches(hashes), Message::Batch(batch)) => hashes.contains(&batch.hash()),
-            _ => false,
-        });
-        self.outgoing.extend(wanted.map(|forgery| Outgoing { to: vec![from], message: forgery.clone() }));
+        let wanted = self
+            .published
+            .iter()
+            .filter(|forgery| match (message, forgery) {
+                (Message::WantProposal(hash), Message::Proposal(proposal)) => {
+                    proposal.value.hash() == *hash
+                }
+                (Message::WantBatches(hashes), Message::Batch(batch)) => {
+                    hashes.contains(&batch.hash())
+                }
+                _ => false,
+            });
+        self.outgoing.extend(wanted.map(|forgery| Outgoing {
+            to: vec![from],
+            message: forgery.clone(),
+        }));
     }
 
     pub(super) fn take_outgoing(&mut self) -> Vec<Outgoing> {

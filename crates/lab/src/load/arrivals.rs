@@ -9,7 +9,12 @@ use crate::clock::{Micros, micros};
 use crate::workload::Phase;
 
 /// The times due in a phase that starts at `start_s`, for a host that carries `share` of its rate.
-pub fn arrivals(phase: &Phase, start_s: f64, share: f64, seed: u64) -> impl Iterator<Item = Micros> {
+pub fn arrivals(
+    phase: &Phase,
+    start_s: f64,
+    share: f64,
+    seed: u64,
+) -> impl Iterator<Item = Micros> {
     let (mut rng, highest, mut into_s) = (SmallRng::seed_from_u64(seed), phase.highest_rate(), 0.0);
     // Drawing at the highest rate, and keeping each time with the chance that the rate then has, is exact.
     std::iter::from_fn(move || {

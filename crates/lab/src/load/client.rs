@@ -67,10 +67,27 @@ struct Verdict {
 
 impl Clients {
     pub async fn pay(self: Arc<Self>, mut task: Task) {
-        let (phase, firm, due) = (task.phase as u16, self.entrances.firm_of(task.node) as u16, task.due);
-        let errand =
-            Errand { phase, firm, due, timed_from: due, sent: None, ended: due, ledger: None, loser_rejected: None };
-        let mut ending = Ending { serial: task.serial, errand, confirmed: None, outbid: None };
+        let (phase, firm, due) = (
+            task.phase as u16,
+            self.entrances.firm_of(task.node) as u16,
+            task.due,
+        );
+        let errand = Errand {
+            phase,
+            firm,
+            due,
+            timed_from: due,
+            sent: None,
+            ended: due,
+            ledger: None,
+            loser_rejected: None,
+        };
+        let mut ending = Ending {
+            serial: task.serial,
+            errand,
+            confirmed: None,
+            outbid: None,
+        };
         if let Some(parent) = task.parent.take() {
             let Ok((number, confirmed)) = parent.await else {
                 ending.errand.ended = self.clock.now();
@@ -78,12 +95,18 @@ impl Clients {
             };
             ending.errand.timed_from = due.max(confirmed);
             task.order.inputs[0].number = number;
-            task.rival.iter_mut().for_each(|rival| rival.inputs[0].number = number);
+            task.rival
+                .iter_mut()
+                .for_each(|rival| rival.inputs[0].number = number);
         }
 
         let (verdict, winner) = self.contest(task, &mut ending).await;
         (ending.errand.sent, ending.errand.ended) = (verdict.sent, verdict.at);
-        if let Word::Confirmed { ledger, first_output } = verdict.word {
+        if let Word::Confirmed {
+            ledger,
+            first_output,
+        } = verdict.word
+        {
             ending.errand.ledger = Some(ledger);
             ending.confirmed = Some((winner, first_output));
         }
@@ -92,7 +115,12 @@ impl Clients {
 
     /// Sends the payment, and its rival if it has one. Returns the better verdict, and the order that got it.
     async fn contest(self: &Arc<Self>, task: Task, ending: &mut Ending) -> (Verdict, Order) {
-        let Task { phase, order, rival, .. } = task;
+        let Task {
+            phase,
+            order,
+            rival,
+            ..
+        } = task;
         let (from, mut rng) = (ending.errand.timed_from, SmallRng::seed_from_u64(task.seed));
         let node = self.entrances.unless_avoided(task.node, phase, &mut rng);
         let signed = self.mint.sign(&order, self.clock.unix_ms(from));
@@ -100,7 +128,9 @@ impl Clients {
             self.lines[node].ask(Ask::Invalid(Flaw::SpoiledCopy), &signed.spoiled());
         }
         self.plan_echoes(phase, &signed, &mut rng);
-        let Some(rival) = rival else { return (self.deliver(signed, node, phase, from, rng).await, order) };
+        let Some(rival) = rival else {
+            return (self.deliver(signed, node, phase, from, rng).await, order);
+        };
 
         let other_node = self.entrances.at_another_firm(node, phase, &mut rng);
         let other = self.mint.sign_rival(&rival, self.clock.unix_ms(from));
@@ -109,7 +139,10 @@ impl Clients {
         // Boxed, so that the many payments without a rival do not carry room for one.
         let (own, other) = Box::pin(futures_util::future::join(own, other)).await;
         let rival_won = matches!(other.word, Word::Confirmed { .. });
-        ending.errand.loser_rejected = Some(matches!(if rival_won { own.word } else { other.word }, Word::Rejected(_)));
+        ending.errand.loser_rejected = Some(matches!(
+            if rival_won { own.word } else { other.word },
+            Word::Rejected(_)
+        ));
         if rival_won {
             ending.outbid = Some(order);
             (other, rival)
@@ -119,27 +152,54 @@ impl Clients {
     }
 
     /// The retry rules of `workloads/README.md`. A final word on any try ends them all.
-    async fn deliver(&self, signed: Signed, mut node: usize, phase: usize, from: Micros, mut rng: SmallRng) -> Verdict {
-        let (patience, give_up_at) = (micros(self.mixes[phase].traffic.retry_s), from + GIVE_UP_AFTER);
+    async fn deliver(
+        &self,
+        signed: Signed,
+        mut node: usize,
+        phase: usize,
+        from: Micros,
+        mut rng: SmallRng,
+    ) -> Verdict {
+        let (patience, give_up_at) = (
+            micros(self.mixes[phase].traffic.retry_s),
+            from + GIVE_UP_AFTER,
+        );
         let (mut tries, mut backoff) = (FuturesUnordered::new(), FIRST_BACKOFF.min(patience));
         let mut sent = None;
         for number in 0_u32.. {
-            let ask = if number == 0 { Ask::Payment } else { Ask::Retry };
-            tries.push(self.lines[node].ask(ask, &signed).map(move |heard| (number, heard)));
+            let ask = if number == 0 {
+                Ask::Payment
+            } else {
+                Ask::Retry
+            };
+            tries.push(
+                self.lines[node]
+                    .ask(ask, &signed)
+                    .map(move |heard| (number, heard)),
+            );
             let (mut resend_at, mut silent) = (self.clock.now() + patience, true);
             loop {
                 let next = async {
-                    let Some((of_try, Ok(heard))) = tries.next().await else { return std::future::pending().await };
+                    let Some((of_try, Ok(heard))) = tries.next().await else {
+                        return std::future::pending().await;
+                    };
                     (of_try, heard)
                 };
                 let deadline = self.clock.instant(resend_at.min(give_up_at));
-                let Ok((of_try, heard)) = timeout_at(deadline, next).await else { break };
+                let Ok((of_try, heard)) = timeout_at(deadline, next).await else {
+                    break;
+                };
                 sent = sent.or((of_try == 0).then_some(heard.sent));
                 if heard.word.is_final() {
-                    return Verdict { word: heard.word, at: heard.heard, sent };
+                    return Verdict {
+                        word: heard.word,
+                        at: heard.heard,
+                        sent,
+                    };
                 }
                 if of_try == number && !matches!(heard.word, Word::Pending | Word::Silent) {
-                    (resend_at, silent, backoff) = (heard.heard + backoff, false, patience.min(2 * backoff));
+                    (resend_at, silent, backoff) =
+                        (heard.heard + backoff, false, patience.min(2 * backoff));
                 }
             }
             if resend_at >= give_up_at {
@@ -150,26 +210,50 @@ impl Clients {
             }
             node = self.entrances.fresh(phase, &mut rng);
         }
-        Verdict { word: Word::Silent, at: give_up_at, sent }
+        Verdict {
+            word: Word::Silent,
+            at: give_up_at,
+            sent,
+        }
     }
 
     fn plan_echoes(self: &Arc<Self>, phase: usize, signed: &Signed, rng: &mut SmallRng) {
         let mix = &self.mixes[phase];
-        for (ask, count) in [(Ask::Duplicate, &mix.duplicates), (Ask::Status, &mix.status_reads)] {
+        for (ask, count) in [
+            (Ask::Duplicate, &mix.duplicates),
+            (Ask::Status, &mix.status_reads),
+        ] {
             for _ in 0..count.draw(rng) {
-                let (clients, signed, mut rng) = (self.clone(), signed.clone(), SmallRng::from_rng(rng));
+                let (clients, signed, mut rng) =
+                    (self.clone(), signed.clone(), SmallRng::from_rng(rng));
                 let at = self.clock.now() + rng.random_range(0..ECHO_WITHIN);
                 tokio::spawn(async move {
                     clients.clock.until(at).await;
-                    clients.ask_once(ask, &signed, clients.entrances.fresh(phase, &mut rng), phase).await;
+                    clients
+                        .ask_once(
+                            ask,
+                            &signed,
+                            clients.entrances.fresh(phase, &mut rng),
+                            phase,
+                        )
+                        .await;
                 });
             }
         }
     }
 
-    pub async fn send_invalid(self: Arc<Self>, order: Order, flaw: Flaw, node: usize, phase: usize) {
-        let signed = self.mint.sign_flawed(&order, flaw, self.clock.unix_ms(self.clock.now()));
-        self.ask_once(Ask::Invalid(flaw), &signed, node, phase).await;
+    pub async fn send_invalid(
+        self: Arc<Self>,
+        order: Order,
+        flaw: Flaw,
+        node: usize,
+        phase: usize,
+    ) {
+        let signed = self
+            .mint
+            .sign_flawed(&order, flaw, self.clock.unix_ms(self.clock.now()));
+        self.ask_once(Ask::Invalid(flaw), &signed, node, phase)
+            .await;
     }
 
     /// Waits only so that the run does not end before the answer can be in the record.

@@ -52,7 +52,10 @@ struct Change {
 impl Books {
     /// Room that is never used is never touched, while growing would hold up the load.
     pub fn with_room_for(errands: usize) -> Books {
-        Books { errands: Vec::with_capacity(errands), ..Books::default() }
+        Books {
+            errands: Vec::with_capacity(errands),
+            ..Books::default()
+        }
     }
 }
 
@@ -70,7 +73,9 @@ impl Dispatcher<'_> {
                 Err(_) if now >= due => return,
                 Err(_) => {
                     self.show(now);
-                    std::thread::sleep(Duration::from_micros(due - now).clamp(SHORTEST_SLEEP, LONGEST_SLEEP));
+                    std::thread::sleep(
+                        Duration::from_micros(due - now).clamp(SHORTEST_SLEEP, LONGEST_SLEEP),
+                    );
                 }
             }
             booked += 1;
@@ -86,7 +91,12 @@ impl Dispatcher<'_> {
         self.books
     }
 
-    pub fn dispatch(&mut self, clients: &Arc<Clients>, phase: usize, due: Micros) -> Result<(), Void> {
+    pub fn dispatch(
+        &mut self,
+        clients: &Arc<Clients>,
+        phase: usize,
+        due: Micros,
+    ) -> Result<(), Void> {
         let (mix, serial) = (&clients.mixes[phase], self.books.due);
         let mut node = clients.entrances.first(phase, &mut self.rng);
         let mut parent = None;
@@ -109,11 +119,31 @@ impl Dispatcher<'_> {
             None => self.spender.order(mix)?,
         };
         let rival = self.rival(mix, &order)?;
-        if let Some(coin) = order.change().filter(|coin| rival.is_none() && !Coin::is_dust(coin.amount)) {
-            self.books.unanswered.insert(serial, Change { owner: order.sender, coin, node });
+        if let Some(coin) = order
+            .change()
+            .filter(|coin| rival.is_none() && !Coin::is_dust(coin.amount))
+        {
+            self.books.unanswered.insert(
+                serial,
+                Change {
+                    owner: order.sender,
+                    coin,
+                    node,
+                },
+            );
         }
         let spoiled_copies = self.send_invalid(clients, phase)?;
-        let task = Task { serial, phase, due, node, order, rival, parent, spoiled_copies, seed: self.rng.random() };
+        let task = Task {
+            serial,
+            phase,
+            due,
+            node,
+            order,
+            rival,
+            parent,
+            spoiled_copies,
+            seed: self.rng.random(),
+        };
         tokio::spawn(clients.clone().pay(task));
         self.books.due += 1;
         Ok(())
@@ -121,7 +151,9 @@ impl Dispatcher<'_> {
 
     fn rival(&mut self, mix: &Mix, order: &Order) -> Result<Option<Order>, Void> {
         let has_one = self.rng.random_bool(mix.traffic.double_spend);
-        has_one.then(|| self.spender.spend_one(mix, order.sender, order.inputs[0])).transpose()
+        has_one
+            .then(|| self.spender.spend_one(mix, order.sender, order.inputs[0]))
+            .transpose()
     }
 
     /// Sends the invalid submissions that go with one payment, except spoiled copies of it, whose number it returns.
@@ -147,14 +179,27 @@ impl Dispatcher<'_> {
         Ok(spoiled_copies)
     }
 
-    fn book(&mut self, Ending { serial, errand, confirmed, outbid }: Ending) {
+    fn book(
+        &mut self,
+        Ending {
+            serial,
+            errand,
+            confirmed,
+            outbid,
+        }: Ending,
+    ) {
         self.books.errands.push(errand);
         self.books.unanswered.remove(&serial);
         let heir = self.books.heirs.remove(&serial);
         if let Some(Order { sender, inputs, .. }) = outbid {
-            inputs.into_iter().skip(1).for_each(|coin| self.spender.purses().put(sender, coin));
+            inputs
+                .into_iter()
+                .skip(1)
+                .for_each(|coin| self.spender.purses().put(sender, coin));
         }
-        let Some((order, first_output)) = confirmed else { return };
+        let Some((order, first_output)) = confirmed else {
+            return;
+        };
         self.books.confirmed += 1;
         self.spender.settle(&order, first_output);
         if let Some((heir, (owner, change))) = heir.zip(order.outputs(first_output).next_back()) {
@@ -166,7 +211,10 @@ impl Dispatcher<'_> {
     fn show(&self, now: Micros) {
         if self.progress.position() != now / SECOND {
             self.progress.set_position(now / SECOND);
-            self.progress.set_message(format!("{} due, {} confirmed", self.books.due, self.books.confirmed));
+            self.progress.set_message(format!(
+                "{} due, {} confirmed",
+                self.books.due, self.books.confirmed
+            ));
         }
     }
 }

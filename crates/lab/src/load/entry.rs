@@ -26,12 +26,23 @@ impl EntryShares {
             let entry = &phase.traffic.entry;
             // Seeded afresh, so that phases which share a selector share its picks.
             let mut rng = SmallRng::seed_from_u64(workload.seed);
-            let hot = entry.hot.as_ref().map(|hot| hot.firms(network, &mut rng)).transpose()?.unwrap_or_default();
+            let hot = entry
+                .hot
+                .as_ref()
+                .map(|hot| hot.firms(network, &mut rng))
+                .transpose()?
+                .unwrap_or_default();
             let hot_share = if hot.is_empty() { 0.0 } else { entry.hot_share };
-            let zipf: Vec<f64> = (1..=network.file.firms.len()).map(|rank| (rank as f64).powf(-entry.zipf)).collect();
+            let zipf: Vec<f64> = (1..=network.file.firms.len())
+                .map(|rank| (rank as f64).powf(-entry.zipf))
+                .collect();
             let total: f64 = zipf.iter().sum();
             let share = |(firm, weight): (usize, &f64)| {
-                let hot = if hot.contains(&firm) { hot_share / hot.len() as f64 } else { 0.0 };
+                let hot = if hot.contains(&firm) {
+                    hot_share / hot.len() as f64
+                } else {
+                    0.0
+                };
                 hot + (1.0 - hot_share) * weight / total
             };
             Ok(zipf.iter().enumerate().map(share).collect())
@@ -45,7 +56,10 @@ impl EntryShares {
 
     /// The share that enters at `firms`, as a mean over the phases.
     pub fn mean_of_firms(&self, firms: &[usize]) -> f64 {
-        (0..self.0.len()).map(|phase| self.of_firms(phase, firms)).sum::<f64>() / self.0.len() as f64
+        (0..self.0.len())
+            .map(|phase| self.of_firms(phase, firms))
+            .sum::<f64>()
+            / self.0.len() as f64
     }
 }
 
@@ -66,17 +80,35 @@ struct Odds {
 }
 
 impl Entrances {
-    pub fn new(network: &Network, shares: &EntryShares, home: &[usize], schedule: Arc<Schedule>, clock: Clock) -> Self {
+    pub fn new(
+        network: &Network,
+        shares: &EntryShares,
+        home: &[usize],
+        schedule: Arc<Schedule>,
+        clock: Clock,
+    ) -> Self {
         let firm_of: Vec<usize> = network.nodes.iter().map(|node| node.firm).collect();
         let odds = |of_firms: &Vec<f64>| {
-            let shares: Vec<f64> =
-                firm_of.iter().map(|firm| of_firms[*firm] / network.nodes_of(*firm).count() as f64).collect();
+            let shares: Vec<f64> = firm_of
+                .iter()
+                .map(|firm| of_firms[*firm] / network.nodes_of(*firm).count() as f64)
+                .collect();
             let nodes = || shares.iter().copied().enumerate();
             let anywhere = Weighted::new(nodes()).expect("the shares add up to 1");
-            Odds { anywhere, home: Weighted::new(nodes().filter(|(node, _)| home.contains(&firm_of[*node]))), shares }
+            Odds {
+                anywhere,
+                home: Weighted::new(nodes().filter(|(node, _)| home.contains(&firm_of[*node]))),
+                shares,
+            }
         };
         let avoided_until = firm_of.iter().map(|_| AtomicU64::new(0)).collect();
-        Entrances { phases: shares.0.iter().map(odds).collect(), firm_of, avoided_until, schedule, clock }
+        Entrances {
+            phases: shares.0.iter().map(odds).collect(),
+            firm_of,
+            avoided_until,
+            schedule,
+            clock,
+        }
     }
 
     pub fn firm_of(&self, node: usize) -> usize {
@@ -91,7 +123,11 @@ impl Entrances {
     }
 
     pub fn unless_avoided(&self, node: usize, phase: usize, rng: &mut impl Rng) -> usize {
-        if self.is_welcome(node) { node } else { self.fresh(phase, rng) }
+        if self.is_welcome(node) {
+            node
+        } else {
+            self.fresh(phase, rng)
+        }
     }
 
     pub fn fresh(&self, phase: usize, rng: &mut impl Rng) -> usize {
@@ -110,12 +146,19 @@ impl Entrances {
     fn draw(&self, phase: usize, rng: &mut impl Rng, fits: impl Fn(usize) -> bool) -> usize {
         let odds = &self.phases[phase];
         let best = |node: usize| fits(node) && self.is_welcome(node);
-        if let Some(node) = (0..QUICK_DRAWS).map(|_| odds.anywhere.draw(rng)).find(|node| best(*node)) {
+        if let Some(node) = (0..QUICK_DRAWS)
+            .map(|_| odds.anywhere.draw(rng))
+            .find(|node| best(*node))
+        {
             return node;
         }
         // A node that no traffic enters at is still better than one to be avoided.
         let among = |left: &dyn Fn(usize) -> bool| {
-            let nodes = odds.shares.iter().enumerate().filter(|(node, _)| left(*node));
+            let nodes = odds
+                .shares
+                .iter()
+                .enumerate()
+                .filter(|(node, _)| left(*node));
             Weighted::new(nodes.map(|(node, share)| (node, share + f64::EPSILON)))
         };
         let left = among(&best).or_else(|| among(&|node| fits(node) && !self.is_lying(node)));

@@ -54,8 +54,13 @@ impl Log {
     }
 
     pub fn move_to(&self, record: &mut Record) {
-        record.exchanges.extend(self.exchanges.lock().drain(..).flatten());
-        self.breaks.lock().drain(..).for_each(|cause| *record.breaks.entry(cause).or_default() += 1);
+        record
+            .exchanges
+            .extend(self.exchanges.lock().drain(..).flatten());
+        self.breaks
+            .lock()
+            .drain(..)
+            .for_each(|cause| *record.breaks.entry(cause).or_default() += 1);
     }
 }
 
@@ -75,7 +80,14 @@ impl Line {
         log: Arc<Log>,
         marks_retries: bool,
     ) -> Line {
-        let end = Arc::new(End { node, client, clock, entrances, log, marks_retries });
+        let end = Arc::new(End {
+            node,
+            client,
+            clock,
+            entrances,
+            log,
+            marks_retries,
+        });
         let (queue, questions) = mpsc::unbounded_channel();
         tokio::spawn(gather(end.clone(), questions));
         Line { end, queue }
@@ -84,11 +96,19 @@ impl Line {
     /// Sends at once. The answer is recorded whether or not anyone waits for it.
     pub fn ask(&self, ask: Ask, signed: &Signed) -> oneshot::Receiver<Exchange> {
         let (reply, answer) = oneshot::channel();
-        let question = Question { signed: signed.clone(), ask, reply };
+        let question = Question {
+            signed: signed.clone(),
+            ask,
+            reply,
+        };
         match ask {
-            Ask::Status => drop(tokio::spawn(Request::new(&self.end, vec![question]).look_up())),
+            Ask::Status => drop(tokio::spawn(
+                Request::new(&self.end, vec![question]).look_up(),
+            )),
             // Bytes that are no payment would spoil a request that they shared.
-            Ask::Invalid(Flaw::Malformed) => drop(tokio::spawn(Request::new(&self.end, vec![question]).submit())),
+            Ask::Invalid(Flaw::Malformed) => drop(tokio::spawn(
+                Request::new(&self.end, vec![question]).submit(),
+            )),
             _ => drop(self.queue.send(question)),
         }
         answer
@@ -131,11 +151,17 @@ impl Request {
             // The API takes retries at the front.
             questions.sort_by_key(|question| question.ask != Ask::Retry);
         }
-        Request { end: end.clone(), sent: end.clock.now(), questions: questions.into_iter().map(Some).collect() }
+        Request {
+            end: end.clone(),
+            sent: end.clock.now(),
+            questions: questions.into_iter().map(Some).collect(),
+        }
     }
 
     async fn look_up(mut self) {
-        let Some(Some(question)) = self.questions.first() else { return };
+        let Some(Some(question)) = self.questions.first() else {
+            return;
+        };
         // Boxed so that the task is small; there can be very many.
         let answer = Box::pin(self.end.client.status(&question.signed.id, Duration::ZERO)).await;
         self.hear(0, answer);
@@ -151,10 +177,25 @@ impl Request {
     }
 
     async fn read_answers(&mut self) -> Result<(), ClientError> {
-        let payments: Vec<&[u8]> = self.questions.iter().flatten().map(|asked| &asked.signed.bytes[..]).collect();
+        let payments: Vec<&[u8]> = self
+            .questions
+            .iter()
+            .flatten()
+            .map(|asked| &asked.signed.bytes[..])
+            .collect();
         let is_marked = |asked: &&Question| self.end.marks_retries && asked.ask == Ask::Retry;
-        let retried = self.questions.iter().flatten().take_while(is_marked).count();
-        let reply = Box::pin(self.end.client.submit_bytes(payments.concat().into(), payments.len(), retried, WAIT));
+        let retried = self
+            .questions
+            .iter()
+            .flatten()
+            .take_while(is_marked)
+            .count();
+        let reply = Box::pin(self.end.client.submit_bytes(
+            payments.concat().into(),
+            payments.len(),
+            retried,
+            WAIT,
+        ));
         let mut answers = reply.await?;
         while let Some((place, answer)) = answers.next().await? {
             self.hear(place, answer.map_err(ClientError::Api));
@@ -163,7 +204,9 @@ impl Request {
     }
 
     fn hear(&mut self, place: usize, answer: Result<Answer, ClientError>) {
-        let Some(question) = self.questions[place].take() else { return };
+        let Some(question) = self.questions[place].take() else {
+            return;
+        };
         let as_of = answer.as_ref().ok().and_then(|answer| answer.as_of);
         let word = word(&question.signed, answer);
         if word == Word::Broken {
@@ -174,7 +217,15 @@ impl Request {
 
     fn record(&self, Question { signed, ask, reply }: Question, as_of: Option<u64>, word: Word) {
         let (node, heard) = (self.end.node as u16, self.end.clock.now());
-        let exchange = Exchange { node, id: signed.id, ask, sent: self.sent, heard, as_of, word };
+        let exchange = Exchange {
+            node,
+            id: signed.id,
+            ask,
+            sent: self.sent,
+            heard,
+            as_of,
+            word,
+        };
         self.end.log.push(exchange);
         _ = reply.send(exchange);
     }
@@ -193,9 +244,17 @@ fn word(asked: &Signed, answer: Result<Answer, ClientError>) -> Word {
     match answer {
         Ok(answer) if answer.id != asked.id => Word::Garbled,
         Ok(answer) => match answer.status {
-            PaymentStatus::Confirmed { ledger, first_output } => Word::Confirmed { ledger, first_output },
+            PaymentStatus::Confirmed {
+                ledger,
+                first_output,
+            } => Word::Confirmed {
+                ledger,
+                first_output,
+            },
             PaymentStatus::Rejected { rejection, .. } => Word::Rejected(rejection),
-            PaymentStatus::Expired => Word::Expired { expiry_ms: asked.expiry_ms },
+            PaymentStatus::Expired => Word::Expired {
+                expiry_ms: asked.expiry_ms,
+            },
             PaymentStatus::Pending => Word::Pending,
             PaymentStatus::Unknown { .. } => Word::Unknown,
             PaymentStatus::TryLater { reason, .. } => Word::TryLater(Some(reason)),

@@ -42,7 +42,9 @@ impl Mix {
 
     /// The invalid submissions that go with one payment.
     pub fn flaws(&self, rng: &mut impl Rng) -> Vec<Flaw> {
-        (0..self.flaw_count.draw(rng)).filter_map(|_| Some(self.flaws.as_ref()?.draw(rng))).collect()
+        (0..self.flaw_count.draw(rng))
+            .filter_map(|_| Some(self.flaws.as_ref()?.draw(rng)))
+            .collect()
     }
 }
 
@@ -54,7 +56,11 @@ pub struct Crowd {
 
 impl Crowd {
     fn new(popularity: Popularity, wallets: u32) -> Crowd {
-        Crowd { popularity, zipf: Zipf::new(wallets.into(), popularity.zipf).expect(CHECKED), wallets }
+        Crowd {
+            popularity,
+            zipf: Zipf::new(wallets.into(), popularity.zipf).expect(CHECKED),
+            wallets,
+        }
     }
 
     pub fn draw(&self, rng: &mut impl Rng) -> Wallet {
@@ -88,7 +94,10 @@ impl<T: Copy> Weighted<T> {
     /// `None` if nothing has any weight.
     pub fn new(weights: impl IntoIterator<Item = (T, f64)>) -> Option<Weighted<T>> {
         let (items, weights): (Vec<T>, Vec<f64>) = weights.into_iter().unzip();
-        Some(Weighted { items, index: WeightedIndex::new(weights).ok()? })
+        Some(Weighted {
+            items,
+            index: WeightedIndex::new(weights).ok()?,
+        })
     }
 
     pub fn draw(&self, rng: &mut impl Rng) -> T {

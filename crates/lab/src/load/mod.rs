@@ -73,33 +73,70 @@ impl Load {
         let logs: Vec<Arc<Log>> = self.urls.iter().map(|_| Arc::default()).collect();
         let (clients, endings) = self.clients(clock, &logs)?;
         let (mut rng, progress) = (SmallRng::seed_from_u64(self.seed), self.progress_bar()?);
-        let most: f64 = self.workload.phases.iter().map(|phase| phase.highest_rate() * phase.duration_s).sum();
-        let (spender, books) = (&mut self.spender, Books::with_room_for(MOST_ROOM.min((1.01 * most) as usize)));
-        let mut dispatcher = Dispatcher { spender, endings, rng: SmallRng::from_rng(&mut rng), progress, books };
+        let most: f64 = self
+            .workload
+            .phases
+            .iter()
+            .map(|phase| phase.highest_rate() * phase.duration_s)
+            .sum();
+        let (spender, books) = (
+            &mut self.spender,
+            Books::with_room_for(MOST_ROOM.min((1.01 * most) as usize)),
+        );
+        let mut dispatcher = Dispatcher {
+            spender,
+            endings,
+            rng: SmallRng::from_rng(&mut rng),
+            progress,
+            books,
+        };
 
-        let void = self.workload.timed_phases().enumerate().try_for_each(|(number, (start_s, phase))| {
-            dispatcher.progress.set_prefix(phase.name.clone());
-            arrivals(phase, start_s, self.shares.of_firms(number, &self.firms), rng.random()).try_for_each(|due| {
-                dispatcher.wait_for(&clients, due.max(1));
-                dispatcher.dispatch(&clients, number, due)
-            })
-        });
+        let void =
+            self.workload
+                .timed_phases()
+                .enumerate()
+                .try_for_each(|(number, (start_s, phase))| {
+                    dispatcher.progress.set_prefix(phase.name.clone());
+                    arrivals(
+                        phase,
+                        start_s,
+                        self.shares.of_firms(number, &self.firms),
+                        rng.random(),
+                    )
+                    .try_for_each(|due| {
+                        dispatcher.wait_for(&clients, due.max(1));
+                        dispatcher.dispatch(&clients, number, due)
+                    })
+                });
         drop(clients);
         let errands = dispatcher.finish().errands;
         // This ends the requests that nobody waits for any more, which puts them in the logs.
         drop(entered);
         drop(runtime);
-        let mut record = Record { errands, ..Record::default() };
+        let mut record = Record {
+            errands,
+            ..Record::default()
+        };
         logs.iter().for_each(|log| log.move_to(&mut record));
         Ok((record, void.err()))
     }
 
     fn runtime(&self) -> std::io::Result<tokio::runtime::Runtime> {
         let phases = self.workload.phases.iter().enumerate();
-        let rates = phases.map(|(number, phase)| phase.highest_rate() * self.shares.of_firms(number, &self.firms));
+        let rates = phases.map(|(number, phase)| {
+            phase.highest_rate() * self.shares.of_firms(number, &self.firms)
+        });
         let wanted = 1 + (rates.fold(0.0, f64::max) / RATE_PER_THREAD).ceil() as usize;
-        let threads = wanted.min(std::thread::available_parallelism()?.get().min(MOST_THREADS));
-        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name("load").enable_all().build()
+        let threads = wanted.min(
+            std::thread::available_parallelism()?
+                .get()
+                .min(MOST_THREADS),
+        );
+        tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("load")
+            .enable_all()
+            .build()
     }
 
     fn clients(
@@ -107,16 +144,48 @@ impl Load {
         clock: Clock,
         logs: &[Arc<Log>],
     ) -> anyhow::Result<(Arc<Clients>, mpsc::Receiver<client::Ending>)> {
-        let entrances =
-            Arc::new(Entrances::new(&self.network, &self.shares, &self.firms, self.schedule.clone(), clock));
+        let entrances = Arc::new(Entrances::new(
+            &self.network,
+            &self.shares,
+            &self.firms,
+            self.schedule.clone(),
+            clock,
+        ));
         let line = |(node, url): (usize, &String)| {
-            Ok(Line::open(node, Client::new(url)?, clock, entrances.clone(), logs[node].clone(), self.marks_retries))
+            Ok(Line::open(
+                node,
+                Client::new(url)?,
+                clock,
+                entrances.clone(),
+                logs[node].clone(),
+                self.marks_retries,
+            ))
         };
-        let lines = self.urls.iter().enumerate().map(line).collect::<anyhow::Result<_>>()?;
+        let lines = self
+            .urls
+            .iter()
+            .enumerate()
+            .map(line)
+            .collect::<anyhow::Result<_>>()?;
         let wallets = self.workload.wallets.count;
-        let mixes = self.workload.phases.iter().map(|phase| Mix::new(&phase.traffic, wallets)).collect();
+        let mixes = self
+            .workload
+            .phases
+            .iter()
+            .map(|phase| Mix::new(&phase.traffic, wallets))
+            .collect();
         let (endings, ended) = mpsc::channel();
-        Ok((Arc::new(Clients { clock, mint: self.mint.clone(), mixes, entrances, lines, endings }), ended))
+        Ok((
+            Arc::new(Clients {
+                clock,
+                mint: self.mint.clone(),
+                mixes,
+                entrances,
+                lines,
+                endings,
+            }),
+            ended,
+        ))
     }
 
     fn progress_bar(&self) -> anyhow::Result<ProgressBar> {

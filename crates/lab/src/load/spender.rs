@@ -20,9 +20,13 @@ const SLICE_DRAWS: usize = 100_000;
 /// The run cannot go on as the workload describes it, so it shows nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Void {
-    #[error("the run is void: no business has {0} free outputs of one currency; give it more wallets or a lower rate")]
+    #[error(
+        "the run is void: no business has {0} free outputs of one currency; give it more wallets or a lower rate"
+    )]
     NoOutputs(u8),
-    #[error("the run is void: this host has none of the wallets that the traffic names; use fewer load hosts")]
+    #[error(
+        "the run is void: this host has none of the wallets that the traffic names; use fewer load hosts"
+    )]
     NoWallets,
 }
 
@@ -39,7 +43,9 @@ pub struct Spender {
 impl Spender {
     pub fn new(wallets: Arc<Wallets>, slice: Slice, seed: u64) -> Spender {
         Spender {
-            businesses: (0..wallets.businesses).filter(|wallet| slice.has(*wallet)).collect(),
+            businesses: (0..wallets.businesses)
+                .filter(|wallet| slice.has(*wallet))
+                .collect(),
             purses: Purses::new(wallets),
             slice,
             recent: VecDeque::new(),
@@ -52,7 +58,10 @@ impl Spender {
     pub fn order(&mut self, mix: &Mix) -> Result<Order, Void> {
         let shape = mix.shape(&mut self.rng);
         let order = self.draft(mix, shape)?;
-        order.inputs.iter().for_each(|coin| _ = self.purses.take(order.sender, coin));
+        order
+            .inputs
+            .iter()
+            .for_each(|coin| _ = self.purses.take(order.sender, coin));
         Ok(order)
     }
 
@@ -69,7 +78,8 @@ impl Spender {
 
     /// Takes the most recently confirmed output that its payee still has free.
     pub fn take_newest(&mut self) -> Option<(Wallet, Coin)> {
-        std::iter::from_fn(|| self.recent.pop_back()).find(|(payee, coin)| self.purses.take(*payee, coin))
+        std::iter::from_fn(|| self.recent.pop_back())
+            .find(|(payee, coin)| self.purses.take(*payee, coin))
     }
 
     pub fn last_spent(&self) -> Option<(Wallet, Coin)> {
@@ -98,13 +108,23 @@ impl Spender {
         self.purses
     }
 
-    fn spend(&mut self, mix: &Mix, sender: Wallet, inputs: Vec<Coin>, outputs: u8) -> Result<Order, Void> {
+    fn spend(
+        &mut self,
+        mix: &Mix,
+        sender: Wallet,
+        inputs: Vec<Coin>,
+        outputs: u8,
+    ) -> Result<Order, Void> {
         let mut payees = Vec::with_capacity(outputs.into());
         for _ in 0..(outputs - 1).max(1) {
             payees.push(self.draw(&mix.receivers)?);
         }
         payees.resize(outputs.into(), sender);
-        Ok(Order { sender, inputs, payees })
+        Ok(Order {
+            sender,
+            inputs,
+            payees,
+        })
     }
 
     fn sender(&mut self, mix: &Mix, inputs: u8) -> Result<(Wallet, Vec<Coin>), Void> {
@@ -114,9 +134,16 @@ impl Spender {
                 return Ok((sender, coins));
             }
         }
-        let (before, after) = self.businesses.split_at(self.rng.random_range(0..=self.businesses.len()));
-        let funded = |business: &Wallet| Some((*business, self.purses.find(*business, inputs.into())?));
-        after.iter().chain(before).find_map(funded).ok_or(Void::NoOutputs(inputs))
+        let (before, after) = self
+            .businesses
+            .split_at(self.rng.random_range(0..=self.businesses.len()));
+        let funded =
+            |business: &Wallet| Some((*business, self.purses.find(*business, inputs.into())?));
+        after
+            .iter()
+            .chain(before)
+            .find_map(funded)
+            .ok_or(Void::NoOutputs(inputs))
     }
 
     /// Each host keeps to its slice, and as that is as large as its share of the rate, together they draw as one would.

@@ -20,7 +20,9 @@ impl Default for Latencies {
 
 impl Latencies {
     pub fn record(&mut self, wait: Micros) {
-        self.0.record(wait.div_ceil(1_000)).expect("the histogram grows as needed");
+        self.0
+            .record(wait.div_ceil(1_000))
+            .expect("the histogram grows as needed");
     }
 
     pub fn add(&mut self, other: &Latencies) {
@@ -48,7 +50,9 @@ impl<'a> std::iter::Sum<&'a Latencies> for Latencies {
 impl From<Latencies> for String {
     fn from(latencies: Latencies) -> String {
         let mut bytes = Vec::new();
-        V2Serializer::new().serialize(&latencies.0, &mut bytes).expect("writing to memory cannot fail");
+        V2Serializer::new()
+            .serialize(&latencies.0, &mut bytes)
+            .expect("writing to memory cannot fail");
         BASE64_STANDARD.encode(bytes)
     }
 }
@@ -57,7 +61,8 @@ impl TryFrom<String> for Latencies {
     type Error = anyhow::Error;
 
     fn try_from(text: String) -> anyhow::Result<Latencies> {
-        let mut histogram: Histogram<u64> = Deserializer::new().deserialize(&mut &BASE64_STANDARD.decode(text)?[..])?;
+        let mut histogram: Histogram<u64> =
+            Deserializer::new().deserialize(&mut &BASE64_STANDARD.decode(text)?[..])?;
         histogram.auto(true);
         Ok(Latencies(histogram))
     }

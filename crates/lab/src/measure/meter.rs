@@ -39,13 +39,19 @@ impl Usage {
 
     /// By thread name, less any number that it ends in.
     pub fn threads_cpu_s(&self) -> impl Iterator<Item = (&str, f64)> {
-        self.grown.iter().filter_map(|(name, cpu_s)| Some((name.strip_prefix(THREAD)?, *cpu_s)))
+        self.grown
+            .iter()
+            .filter_map(|(name, cpu_s)| Some((name.strip_prefix(THREAD)?, *cpu_s)))
     }
 
     /// One of the node's counters, by its name without `trellis_` and `_total`, summed over its labels.
     pub fn counted(&self, name: &str) -> f64 {
         let name = format!("trellis_{name}_total");
-        self.grown.iter().filter(|(key, _)| key.split('{').next() == Some(&name)).map(|(_, grown)| grown).sum()
+        self.grown
+            .iter()
+            .filter(|(key, _)| key.split('{').next() == Some(&name))
+            .map(|(_, grown)| grown)
+            .sum()
     }
 }
 
@@ -56,41 +62,72 @@ impl Meter {
         if self.pid.replace(pid) != Some(pid) {
             self.last.clear();
         }
-        self.usage.peak_anonymous_mb = self.usage.peak_anonymous_mb.max(anonymous_mb(pid).unwrap_or(0.0));
+        self.usage.peak_anonymous_mb = self
+            .usage
+            .peak_anonymous_mb
+            .max(anonymous_mb(pid).unwrap_or(0.0));
         self.note(kernel_readings(pid), is_first);
 
-        let Ok(text) = client.metrics().await else { return };
-        let metrics = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| {
-            let (name, value) = line.rsplit_once(' ')?;
-            Some((name.to_owned(), value.parse().ok()?))
-        });
+        let Ok(text) = client.metrics().await else {
+            return;
+        };
+        let metrics = text
+            .lines()
+            .filter(|line| !line.starts_with('#'))
+            .filter_map(|line| {
+                let (name, value) = line.rsplit_once(' ')?;
+                Some((name.to_owned(), value.parse().ok()?))
+            });
         let mut metrics: Readings = metrics.collect();
-        if let Some(applied) = metrics.get("trellis_ledger_sequence").map(|sequence| *sequence as u64) {
+        if let Some(applied) = metrics
+            .get("trellis_ledger_sequence")
+            .map(|sequence| *sequence as u64)
+        {
             self.usage.ledgers.get_or_insert((applied, applied)).1 = applied;
         }
         metrics.retain(|name, _| name.contains("_total"));
         self.note(metrics, is_first);
         let sent = self.usage.counted("sent_bytes");
-        if let Some((before_s, before)) = self.sent.replace((at_s, sent)).filter(|(before_s, _)| at_s > *before_s) {
-            self.usage.peak_sent_bytes_per_s =
-                self.usage.peak_sent_bytes_per_s.max((sent - before) / (at_s - before_s));
+        if let Some((before_s, before)) = self
+            .sent
+            .replace((at_s, sent))
+            .filter(|(before_s, _)| at_s > *before_s)
+        {
+            self.usage.peak_sent_bytes_per_s = self
+                .usage
+                .peak_sent_bytes_per_s
+                .max((sent - before) / (at_s - before_s));
         }
     }
 
     fn note(&mut self, readings: Readings, is_first: bool) {
         for (name, reading) in readings {
-            let last = self.last.insert(name.clone(), reading).unwrap_or(if is_first { reading } else { 0.0 });
+            let last = self
+                .last
+                .insert(name.clone(), reading)
+                .unwrap_or(if is_first { reading } else { 0.0 });
             *self.usage.grown.entry(name).or_default() += (reading - last).max(0.0);
         }
     }
 }
 
 fn kernel_readings(pid: u32) -> Readings {
-    let mut readings: Readings = cpu_s(pid).map(|cpu_s| (CPU.into(), cpu_s)).into_iter().collect();
-    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
-        if let Some((name, cpu_s)) = fs::read_to_string(thread.path().join("stat")).ok().as_deref().and_then(parse_stat)
+    let mut readings: Readings = cpu_s(pid)
+        .map(|cpu_s| (CPU.into(), cpu_s))
+        .into_iter()
+        .collect();
+    for thread in fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten()
+        .flatten()
+    {
+        if let Some((name, cpu_s)) = fs::read_to_string(thread.path().join("stat"))
+            .ok()
+            .as_deref()
+            .and_then(parse_stat)
         {
-            let name = name.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '-');
+            let name =
+                name.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '-');
             *readings.entry(format!("{THREAD}{name}")).or_default() += cpu_s;
         }
     }
@@ -105,12 +142,26 @@ pub fn cpu_s(pid: u32) -> Option<f64> {
 /// The name, and the sum of fields 14 and 15, of a `stat` file as proc(5) gives it.
 fn parse_stat(stat: &str) -> Option<(&str, f64)> {
     let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
-    let ticks: Option<f64> = rest.split_whitespace().skip(11).take(2).map(|field| field.parse::<f64>().ok()).sum();
-    Some((name, ticks? / rustix::param::clock_ticks_per_second() as f64))
+    let ticks: Option<f64> = rest
+        .split_whitespace()
+        .skip(11)
+        .take(2)
+        .map(|field| field.parse::<f64>().ok())
+        .sum();
+    Some((
+        name,
+        ticks? / rustix::param::clock_ticks_per_second() as f64,
+    ))
 }
 
 fn anonymous_mb(pid: u32) -> Option<f64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kib: f64 = status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()?;
+    let kib: f64 = status
+        .split_once("RssAnon:")?
+        .1
+        .split_whitespace()
+        .next()?
+        .parse()
+        .ok()?;
     Some(kib * 1024.0 / 1e6)
 }

@@ -75,12 +75,19 @@ impl Tally {
             .timed_phases()
             .map(|(start_s, phase)| micros(start_s)..micros(start_s + phase.duration_s))
             .collect();
-        let mut tally = Tally { phases: vec![PhaseTally::default(); spans.len()], ..Tally::default() };
+        let mut tally = Tally {
+            phases: vec![PhaseTally::default(); spans.len()],
+            ..Tally::default()
+        };
         let mut heard: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
         for errand in &record.errands {
             let phase = usize::from(errand.phase);
             tally.phases[phase].count(errand, errand.due.saturating_sub(spans[phase].start));
-            errand.sent.into_iter().for_each(|sent| tally.lateness.record(sent.saturating_sub(errand.timed_from)));
+            errand.sent.into_iter().for_each(|sent| {
+                tally
+                    .lateness
+                    .record(sent.saturating_sub(errand.timed_from))
+            });
             tally.tick(errand.due).due += 1;
             let Some(ledger) = errand.ledger else {
                 tally.tick(errand.ended).failed += 1;
@@ -92,11 +99,22 @@ impl Tally {
                 tally.phases[during].confirmations += 1;
             }
         }
-        tally.heard = heard.into_iter().map(|(ledger, times)| (ledger, vec![Heard::new(times)])).collect();
-        for exchange in record.exchanges.iter().filter(|exchange| matches!(exchange.ask, Ask::Payment | Ask::Retry)) {
+        tally.heard = heard
+            .into_iter()
+            .map(|(ledger, times)| (ledger, vec![Heard::new(times)]))
+            .collect();
+        for exchange in record
+            .exchanges
+            .iter()
+            .filter(|exchange| matches!(exchange.ask, Ask::Payment | Ask::Retry))
+        {
             if let Some(during) = spans.iter().position(|span| span.contains(&exchange.sent)) {
                 let firm = network.nodes[usize::from(exchange.node)].firm as u16;
-                tally.phases[during].served.entry(firm).or_default().count(exchange);
+                tally.phases[during]
+                    .served
+                    .entry(firm)
+                    .or_default()
+                    .count(exchange);
             }
         }
         tally.count_answers(record);
@@ -104,22 +122,34 @@ impl Tally {
     }
 
     pub fn add(&mut self, other: Tally) {
-        self.phases.resize_with(other.phases.len().max(self.phases.len()), PhaseTally::default);
-        self.phases.iter_mut().zip(other.phases).for_each(|(phase, other)| phase.add(other));
+        self.phases.resize_with(
+            other.phases.len().max(self.phases.len()),
+            PhaseTally::default,
+        );
+        self.phases
+            .iter_mut()
+            .zip(other.phases)
+            .for_each(|(phase, other)| phase.add(other));
         for (at, other) in (0..).step_by(TICK as usize).zip(other.ticks) {
             self.tick(at).add(&other);
         }
-        other.heard.into_iter().for_each(|(ledger, heard)| self.heard.entry(ledger).or_default().extend(heard));
+        other
+            .heard
+            .into_iter()
+            .for_each(|(ledger, heard)| self.heard.entry(ledger).or_default().extend(heard));
         for (ask, words) in other.answers {
             let counts = self.answers.entry(ask).or_default();
-            words.into_iter().for_each(|(word, count)| *counts.entry(word).or_default() += count);
+            words
+                .into_iter()
+                .for_each(|(word, count)| *counts.entry(word).or_default() += count);
         }
         self.lateness.add(&other.lateness);
     }
 
     fn tick(&mut self, at: Micros) -> &mut Tick {
         let place = (at / TICK) as usize;
-        self.ticks.resize(self.ticks.len().max(place + 1), Tick::default());
+        self.ticks
+            .resize(self.ticks.len().max(place + 1), Tick::default());
         &mut self.ticks[place]
     }
 
@@ -127,17 +157,27 @@ impl Tally {
         let mut counts: Vec<(Ask, Word, u64)> = Vec::new();
         for exchange in &record.exchanges {
             let word = kind_of(exchange.word);
-            match counts.iter_mut().find(|counted| (counted.0, counted.1) == (exchange.ask, word)) {
+            match counts
+                .iter_mut()
+                .find(|counted| (counted.0, counted.1) == (exchange.ask, word))
+            {
                 Some(counted) => counted.2 += 1,
                 None => counts.push((exchange.ask, word, 1)),
             }
-            if matches!((exchange.ask, word), (Ask::Payment | Ask::Retry, Word::TryLater(_))) {
+            if matches!(
+                (exchange.ask, word),
+                (Ask::Payment | Ask::Retry, Word::TryLater(_))
+            ) {
                 self.tick(exchange.heard).try_later += 1;
             }
         }
-        self.answers.insert("requests that broke".into(), record.breaks.clone());
+        self.answers
+            .insert("requests that broke".into(), record.breaks.clone());
         for (ask, word, count) in counts {
-            self.answers.entry(name_of(&ask)).or_default().insert(name_of(&word), count);
+            self.answers
+                .entry(name_of(&ask))
+                .or_default()
+                .insert(name_of(&word), count);
         }
     }
 }
@@ -145,7 +185,10 @@ impl Tally {
 /// The word without what is particular to one payment.
 fn kind_of(word: Word) -> Word {
     match word {
-        Word::Confirmed { .. } => Word::Confirmed { ledger: 0, first_output: 0 },
+        Word::Confirmed { .. } => Word::Confirmed {
+            ledger: 0,
+            first_output: 0,
+        },
         Word::Rejected(_) => Word::Rejected(trellis_ledger::Rejection::NoInputs),
         Word::Expired { .. } => Word::Expired { expiry_ms: 0 },
         plain => plain,
@@ -156,7 +199,9 @@ fn kind_of(word: Word) -> Word {
 fn name_of(variant: &impl Serialize) -> String {
     let json = serde_json::to_value(variant).unwrap_or_default();
     match json.as_object().and_then(|object| object.iter().next()) {
-        Some((name, inner)) => inner.as_str().map_or_else(|| name.clone(), |inner| format!("{name}: {inner}")),
+        Some((name, inner)) => inner
+            .as_str()
+            .map_or_else(|| name.clone(), |inner| format!("{name}: {inner}")),
         None => json.as_str().unwrap_or_default().into(),
     }
 }
@@ -164,11 +209,18 @@ fn name_of(variant: &impl Serialize) -> String {
 impl PhaseTally {
     fn count(&mut self, errand: &Errand, into_phase: Micros) {
         let confirmed = errand.ledger.is_some();
-        let wait = if confirmed { errand.ended.saturating_sub(errand.timed_from) } else { GIVE_UP_AFTER };
+        let wait = if confirmed {
+            errand.ended.saturating_sub(errand.timed_from)
+        } else {
+            GIVE_UP_AFTER
+        };
         let (waits, confirmations) = self.firms.entry(errand.firm).or_default();
         waits.record(wait);
         *confirmations += u64::from(confirmed);
-        self.slices.entry(into_phase / SECOND / SLICE_S).or_default().record(wait);
+        self.slices
+            .entry(into_phase / SECOND / SLICE_S)
+            .or_default()
+            .record(wait);
         self.rivals_unrejected += u64::from(confirmed && errand.loser_rejected == Some(false));
     }
 
@@ -178,21 +230,36 @@ impl PhaseTally {
             own.0.add(&waits);
             own.1 += confirmed;
         }
-        other.slices.into_iter().for_each(|(slice, waits)| self.slices.entry(slice).or_default().add(&waits));
+        other
+            .slices
+            .into_iter()
+            .for_each(|(slice, waits)| self.slices.entry(slice).or_default().add(&waits));
         self.rivals_unrejected += other.rivals_unrejected;
         self.confirmations += other.confirmations;
-        other.served.into_iter().for_each(|(firm, served)| self.served.entry(firm).or_default().add(served));
+        other
+            .served
+            .into_iter()
+            .for_each(|(firm, served)| self.served.entry(firm).or_default().add(served));
     }
 }
 
 impl Served {
     fn count(&mut self, Exchange { ask, word, .. }: &Exchange) {
         let is_refusal = match word {
-            Word::TryLater(Some(Delay::InputPending | Delay::UnknownInput | Delay::TooEarly | Delay::NotYet)) => false,
+            Word::TryLater(Some(
+                Delay::InputPending | Delay::UnknownInput | Delay::TooEarly | Delay::NotYet,
+            )) => false,
             word => matches!(word, Word::TryLater(_)),
         };
-        let (confirmed, refused) = (matches!(word, Word::Confirmed { .. }), is_refusal && *ask == Ask::Payment);
-        self.add(Served { asked: 1, confirmed: confirmed.into(), refused: refused.into() });
+        let (confirmed, refused) = (
+            matches!(word, Word::Confirmed { .. }),
+            is_refusal && *ask == Ask::Payment,
+        );
+        self.add(Served {
+            asked: 1,
+            confirmed: confirmed.into(),
+            refused: refused.into(),
+        });
     }
 
     fn add(&mut self, other: Served) {
@@ -234,6 +301,11 @@ impl Heard {
         });
         let first_ms = hosts.iter().map(|host| host.first_ms).min()?;
         let last_ms = hosts.iter().map(|host| host.last_ms).max()?;
-        Some(Heard { count, first_ms, median_ms: middle?.median_ms, last_ms })
+        Some(Heard {
+            count,
+            first_ms,
+            median_ms: middle?.median_ms,
+            last_ms,
+        })
     }
 }

@@ -42,7 +42,12 @@ pub struct Arguments {
     #[arg(long)]
     volatile_disk: bool,
     /// Change the replica's tuning, such as first_round_ms=700,cut_age_ms=100
-    #[arg(long, env = "TRELLIS_LAB_TUNE", value_name = "KEY=VALUE", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "TRELLIS_LAB_TUNE",
+        value_name = "KEY=VALUE",
+        value_delimiter = ','
+    )]
     tune: Vec<String>,
     /// Cap what the node sends to its peers
     #[arg(long, env = "TRELLIS_LAB_UPLOAD_MBIT_S", value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
@@ -53,13 +58,25 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    arguments.cores.map(crate::cores::keep_to_the_nodes).transpose().context("cannot keep to fewer cores")?;
+    arguments
+        .cores
+        .map(crate::cores::keep_to_the_nodes)
+        .transpose()
+        .context("cannot keep to fewer cores")?;
     let config = NodeConfig::load(&arguments.config)?;
-    let network = std::fs::read_to_string(&arguments.network).context("cannot read the network file")?;
+    let network =
+        std::fs::read_to_string(&arguments.network).context("cannot read the network file")?;
     let key = key_file::read(&config.key_file)?;
-    let weather = Arc::new(Weather::new(&Network::parse(&network)?, config.network, key, !arguments.no_link_delay)?);
+    let weather = Arc::new(Weather::new(
+        &Network::parse(&network)?,
+        config.network,
+        key,
+        !arguments.no_link_delay,
+    )?);
     let disk: Option<Arc<dyn Disk>> = if arguments.volatile_disk {
-        Some(Arc::new(VolatileDisk::over(Folder::new(DataFolder::store_in(&config.data))?)?))
+        Some(Arc::new(VolatileDisk::over(Folder::new(
+            DataFolder::store_in(&config.data),
+        )?)?))
     } else {
         None
     };

@@ -33,10 +33,25 @@ impl NodeProcess {
     /// With `volatile_disk`, killing it loses whatever it has not synced.
     pub fn start(launch: &Launch, volatile_disk: bool) -> io::Result<NodeProcess> {
         let mut command = Command::new(&launch.program);
-        command.arg("node").arg("--config").arg(&launch.config).arg("--network").arg(&launch.network_file);
-        command.args(&launch.arguments).args(volatile_disk.then_some("--volatile-disk"));
-        let log = File::options().create(true).append(true).open(&launch.log)?;
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn().map(NodeProcess)
+        command
+            .arg("node")
+            .arg("--config")
+            .arg(&launch.config)
+            .arg("--network")
+            .arg(&launch.network_file);
+        command
+            .args(&launch.arguments)
+            .args(volatile_disk.then_some("--volatile-disk"));
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(&launch.log)?;
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(log)
+            .spawn()
+            .map(NodeProcess)
     }
 
     pub fn id(&self) -> u32 {
@@ -50,7 +65,11 @@ impl NodeProcess {
 
     pub fn set_conditions(&mut self, conditions: &Conditions) -> io::Result<()> {
         let line = serde_json::to_string(conditions)? + "\n";
-        self.0.stdin.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.write_all(line.as_bytes())
+        self.0
+            .stdin
+            .as_mut()
+            .ok_or(io::ErrorKind::BrokenPipe)?
+            .write_all(line.as_bytes())
     }
 
     pub fn set_paused(&mut self, paused: bool) -> io::Result<()> {

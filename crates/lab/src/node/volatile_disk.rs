@@ -35,7 +35,10 @@ impl VolatileDisk {
                 names.files.insert(name, VolatileFile::over(file)?);
             }
         }
-        Ok(VolatileDisk { real, names: Mutex::new(names) })
+        Ok(VolatileDisk {
+            real,
+            names: Mutex::new(names),
+        })
     }
 }
 
@@ -54,7 +57,12 @@ impl Disk for VolatileDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        Ok(self.names.lock().files.get(name).map(|file| file.clone() as Arc<dyn File>))
+        Ok(self
+            .names
+            .lock()
+            .files
+            .get(name)
+            .map(|file| file.clone() as Arc<dyn File>))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -78,10 +86,14 @@ impl Disk for VolatileDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.names.lock().unsynced.drain(..).try_for_each(|(from, to)| match to {
-            Some(to) => self.real.rename(&from, &to),
-            None => self.real.remove(&from),
-        })?;
+        self.names
+            .lock()
+            .unsynced
+            .drain(..)
+            .try_for_each(|(from, to)| match to {
+                Some(to) => self.real.rename(&from, &to),
+                None => self.real.remove(&from),
+            })?;
         self.real.sync_names()
     }
 }
@@ -103,7 +115,11 @@ impl VolatileFile {
         let size = real.size()?;
         Ok(Arc::new(VolatileFile {
             real,
-            content: RwLock::new(Content { real_size: size, size, unsynced: Vec::new() }),
+            content: RwLock::new(Content {
+                real_size: size,
+                size,
+                unsynced: Vec::new(),
+            }),
         }))
     }
 }
@@ -115,9 +131,12 @@ impl File for VolatileFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let content = self.content.read();
-        let end = offset.checked_add(buffer.len() as u64).filter(|end| *end <= content.size);
+        let end = offset
+            .checked_add(buffer.len() as u64)
+            .filter(|end| *end <= content.size);
         let end = end.ok_or(ErrorKind::UnexpectedEof)?;
-        let (real, beyond) = buffer.split_at_mut((content.real_size.clamp(offset, end) - offset) as usize);
+        let (real, beyond) =
+            buffer.split_at_mut((content.real_size.clamp(offset, end) - offset) as usize);
         self.real.read_at(offset, real)?;
         beyond.fill(0);
         for (at, bytes) in &content.unsynced {
@@ -141,7 +160,10 @@ impl File for VolatileFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut content = self.content.write();
-        content.unsynced.iter().try_for_each(|(offset, bytes)| self.real.write_at(*offset, bytes))?;
+        content
+            .unsynced
+            .iter()
+            .try_for_each(|(offset, bytes)| self.real.write_at(*offset, bytes))?;
         (content.real_size, content.unsynced) = (content.size, Vec::new());
         drop(content);
         self.real.sync()

@@ -34,22 +34,52 @@ struct Current {
 }
 
 impl Weather {
-    pub fn new(network: &Network, hash: Hash, key: SecretKey, link_delay: bool) -> anyhow::Result<Weather> {
-        let keys: Vec<PublicKey> = network.nodes.iter().map(|node| test_key(&node.name).public()).collect();
-        let me =
-            keys.iter().position(|known| *known == key.public()).context("the key is of no node in the network")?;
-        let round_trip = |peer: usize| network.file.round_trip_ms(network.nodes[me].firm, network.nodes[peer].firm);
+    pub fn new(
+        network: &Network,
+        hash: Hash,
+        key: SecretKey,
+        link_delay: bool,
+    ) -> anyhow::Result<Weather> {
+        let keys: Vec<PublicKey> = network
+            .nodes
+            .iter()
+            .map(|node| test_key(&node.name).public())
+            .collect();
+        let me = keys
+            .iter()
+            .position(|known| *known == key.public())
+            .context("the key is of no node in the network")?;
+        let round_trip = |peer: usize| {
+            network
+                .file
+                .round_trip_ms(network.nodes[me].firm, network.nodes[peer].firm)
+        };
         let delay = |peer| Duration::from_millis(if link_delay { round_trip(peer) } else { 0 }) / 2;
-        let peers = keys.into_iter().enumerate().map(|(peer, key)| (key, (peer, delay(peer)))).collect();
-        let calm = Current { conditions: Conditions::default(), dice: ChaCha8Rng::seed_from_u64(0).into(), liar: None };
-        Ok(Weather { network: hash, key, peers, now: RwLock::new(calm), lag_ms: AtomicU64::new(0) })
+        let peers = keys
+            .into_iter()
+            .enumerate()
+            .map(|(peer, key)| (key, (peer, delay(peer))))
+            .collect();
+        let calm = Current {
+            conditions: Conditions::default(),
+            dice: ChaCha8Rng::seed_from_u64(0).into(),
+            liar: None,
+        };
+        Ok(Weather {
+            network: hash,
+            key,
+            peers,
+            now: RwLock::new(calm),
+            lag_ms: AtomicU64::new(0),
+        })
     }
 
     pub fn set(&self, conditions: Conditions) {
         tracing::info!("the lab sets {conditions:?}");
         let mut now = self.now.write();
         if conditions.lie != now.conditions.lie {
-            let lying = |mode| Lying::new(lie(mode), self.network, self.key.clone(), conditions.seed);
+            let lying =
+                |mode| Lying::new(lie(mode), self.network, self.key.clone(), conditions.seed);
             now.liar = conditions.lie.map(lying).map(Mutex::new);
         }
         now.dice = ChaCha8Rng::seed_from_u64(conditions.seed).into();
@@ -58,7 +88,9 @@ impl Weather {
     }
 
     fn is_across(&self, cut: &Cut, peer: &PublicKey) -> bool {
-        self.peers.get(peer).is_none_or(|(number, _)| !cut.side.contains(number))
+        self.peers
+            .get(peer)
+            .is_none_or(|(number, _)| !cut.side.contains(number))
     }
 
     fn transmit(&self, now: &Current, Outgoing { mut to, message }: Outgoing, send: Sender) {
@@ -77,22 +109,38 @@ impl Interceptor for Weather {
         let now = self.now.read();
         match &now.liar {
             None => self.transmit(&now, Outgoing { to, message }, send),
-            Some(liar) => liar.lock().outgoing(&to, message).into_iter().for_each(|lie| self.transmit(&now, lie, send)),
+            Some(liar) => liar
+                .lock()
+                .outgoing(&to, message)
+                .into_iter()
+                .for_each(|lie| self.transmit(&now, lie, send)),
         }
     }
 
     fn incoming(&self, from: PublicKey, message: &Message, send: Sender) -> bool {
         let now = self.now.read();
-        if now.conditions.cuts.iter().any(|cut| !cut.one_way && self.is_across(cut, &from)) {
+        if now
+            .conditions
+            .cuts
+            .iter()
+            .any(|cut| !cut.one_way && self.is_across(cut, &from))
+        {
             return false;
         }
-        let Some(mut liar) = now.liar.as_ref().map(Mutex::lock) else { return true };
-        liar.incoming(from, message).into_iter().for_each(|lie| self.transmit(&now, lie, send));
+        let Some(mut liar) = now.liar.as_ref().map(Mutex::lock) else {
+            return true;
+        };
+        liar.incoming(from, message)
+            .into_iter()
+            .for_each(|lie| self.transmit(&now, lie, send));
         !liar.hides(message)
     }
 
     fn delay(&self, to: &PublicKey) -> Duration {
-        let distance = self.peers.get(to).map_or(Duration::ZERO, |(_, delay)| *delay);
+        let distance = self
+            .peers
+            .get(to)
+            .map_or(Duration::ZERO, |(_, delay)| *delay);
         distance + Duration::from_millis(self.lag_ms.load(Ordering::Relaxed))
     }
 }

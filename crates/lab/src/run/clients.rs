@@ -20,7 +20,8 @@ const SETTLE_S: f64 = 120.0;
 
 /// The host's share of the plan's load, with wallets as the genesis, or the prepared history, left them.
 pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
-    let seed = |purpose: u64| setting.workload.seed.rotate_left(32) ^ ((host as u64) << 1) ^ purpose;
+    let seed =
+        |purpose: u64| setting.workload.seed.rotate_left(32) ^ ((host as u64) << 1) ^ purpose;
     let mut spender = Spender::new(setting.wallets.clone(), setting.slice(host), seed(0));
     if let Some(purses) = site.purses.lock().take() {
         *spender.purses() = purses;
@@ -31,7 +32,9 @@ pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
         schedule: setting.schedule.clone(),
         shares: setting.shares.clone(),
         firms: setting.plan.hosts[host].firms.clone(),
-        urls: (0..setting.network.nodes.len()).map(|node| setting.url(node)).collect(),
+        urls: (0..setting.network.nodes.len())
+            .map(|node| setting.url(node))
+            .collect(),
         spender,
         mint: Mint::new(setting.wallets.clone(), &site.genesis),
         seed: seed(1),
@@ -45,66 +48,149 @@ pub async fn carry(
     load: Load,
     clock: Clock,
 ) -> anyhow::Result<(ClientSummary, Record)> {
-    let watched: Vec<usize> = load.firms.iter().flat_map(|firm| setting.network.nodes_of(*firm)).collect();
-    let pollers = watched.iter().map(|node| Ok((*node, impatient_client(&setting.url(*node))?)));
+    let watched: Vec<usize> = load
+        .firms
+        .iter()
+        .flat_map(|firm| setting.network.nodes_of(*firm))
+        .collect();
+    let pollers = watched
+        .iter()
+        .map(|node| Ok((*node, impatient_client(&setting.url(*node))?)));
     let watch = Watch::start(pollers.collect::<anyhow::Result<_>>()?, clock);
 
-    let (own_cpu_s, (done, outcome)) = (|| cpu_s(std::process::id()).unwrap_or(0.0), tokio::sync::oneshot::channel());
+    let (own_cpu_s, (done, outcome)) = (
+        || cpu_s(std::process::id()).unwrap_or(0.0),
+        tokio::sync::oneshot::channel(),
+    );
     let cpu_before_s = own_cpu_s();
     let nodes_cores = setting.plan.options.cores;
     let run = move || {
-        nodes_cores.map(|count| crate::cores::keep_off_the_nodes(count.get())).transpose()?;
+        nodes_cores
+            .map(|count| crate::cores::keep_off_the_nodes(count.get()))
+            .transpose()?;
         load.run(clock)
     };
-    std::thread::Builder::new().name("dispatcher".into()).spawn(move || _ = done.send(run()))?;
+    std::thread::Builder::new()
+        .name("dispatcher".into())
+        .spawn(move || _ = done.send(run()))?;
     let (mut record, void) = outcome.await??;
-    let mut summary = ClientSummary { cpu_s: own_cpu_s() - cpu_before_s, ..ClientSummary::default() };
-    summary.findings.misses.extend(void.map(|void| void.to_string()));
+    let mut summary = ClientSummary {
+        cpu_s: own_cpu_s() - cpu_before_s,
+        ..ClientSummary::default()
+    };
+    summary
+        .findings
+        .misses
+        .extend(void.map(|void| void.to_string()));
 
     clock.until(micros(setting.workload.duration_s())).await;
-    let highest = record.exchanges.iter().filter(|said| !lied(setting, said.node, said.sent, said.heard));
-    let highest = highest.filter_map(|exchange| exchange.as_of).max().unwrap_or(0);
-    let catch_ups = setting.schedule.episodes.iter().filter_map(|episode| Some(episode.until_s + episode.catch_up_s?));
-    if !watch.settle(highest, micros(catch_ups.fold(seconds(clock.now()) + SETTLE_S, f64::max))).await {
-        summary.findings.miss("no ledger closed after the run, though every fault had ended");
+    let highest = record
+        .exchanges
+        .iter()
+        .filter(|said| !lied(setting, said.node, said.sent, said.heard));
+    let highest = highest
+        .filter_map(|exchange| exchange.as_of)
+        .max()
+        .unwrap_or(0);
+    let catch_ups = setting
+        .schedule
+        .episodes
+        .iter()
+        .filter_map(|episode| Some(episode.until_s + episode.catch_up_s?));
+    if !watch
+        .settle(
+            highest,
+            micros(catch_ups.fold(seconds(clock.now()) + SETTLE_S, f64::max)),
+        )
+        .await
+    {
+        summary
+            .findings
+            .miss("no ledger closed after the run, though every fault had ended");
     }
     let tips;
     (record.polls, tips) = watch.stop().await;
     summary.tally = Tally::new(&setting.network, &setting.workload, &record);
-    record.exchanges.retain(|exchange| !lied(setting, exchange.node, exchange.sent, exchange.heard));
-    record.polls.retain(|poll| !lied(setting, poll.node, poll.sent, poll.heard));
+    record
+        .exchanges
+        .retain(|exchange| !lied(setting, exchange.node, exchange.sent, exchange.heard));
+    record
+        .polls
+        .retain(|poll| !lied(setting, poll.node, poll.sent, poll.heard));
     summary.sightings = check::sightings(&record.polls);
 
     let silent = watched.iter().filter(|node| !tips.contains_key(node));
-    summary.unread = silent.map(|node| (*node, "it serves nothing".into())).collect();
-    let readers = tips.into_iter().map(|(node, tip)| Ok((node, (Client::new(&setting.url(node))?, tip))));
-    match check::gather(genesis, &setting.wallets, &readers.collect::<anyhow::Result<_>>()?).await {
+    summary.unread = silent
+        .map(|node| (*node, "it serves nothing".into()))
+        .collect();
+    let readers = tips
+        .into_iter()
+        .map(|(node, tip)| Ok((node, (Client::new(&setting.url(node))?, tip))));
+    match check::gather(
+        genesis,
+        &setting.wallets,
+        &readers.collect::<anyhow::Result<_>>()?,
+    )
+    .await
+    {
         Ok(evidence) => examine(setting, genesis, &record, evidence, &mut summary),
-        Err(error) => summary.findings.miss(format!("the record was not checked: {error:#}")),
+        Err(error) => summary
+            .findings
+            .miss(format!("the record was not checked: {error:#}")),
     }
     Ok((summary, record))
 }
 
 fn lied(setting: &Setting, node: u16, sent: u64, heard: u64) -> bool {
-    [sent, heard].into_iter().any(|at| setting.schedule.is_lying(node.into(), seconds(at)))
+    [sent, heard]
+        .into_iter()
+        .any(|at| setting.schedule.is_lying(node.into(), seconds(at)))
 }
 
-fn examine(setting: &Setting, genesis: &Genesis, record: &Record, evidence: Evidence, summary: &mut ClientSummary) {
-    let (Evidence { replay, headers, maps }, network) = (evidence, &setting.network);
+fn examine(
+    setting: &Setting,
+    genesis: &Genesis,
+    record: &Record,
+    evidence: Evidence,
+    summary: &mut ClientSummary,
+) {
+    let (
+        Evidence {
+            replay,
+            headers,
+            maps,
+        },
+        network,
+    ) = (evidence, &setting.network);
     let findings: &mut Findings = &mut summary.findings;
     check::check_answers(network, &replay, &record.exchanges, findings);
     check::check_reads(network, &replay, record, findings);
-    let confirmed = record.errands.iter().filter_map(|errand| errand.ledger).max().unwrap_or(0);
+    let confirmed = record
+        .errands
+        .iter()
+        .filter_map(|errand| errand.ledger)
+        .max()
+        .unwrap_or(0);
     for (node, headers) in headers {
         match headers {
-            Ok(headers) => check::check_headers(network.name(node), &headers, confirmed, &replay, findings),
+            Ok(headers) => {
+                check::check_headers(network.name(node), &headers, confirmed, &replay, findings)
+            }
             Err(error) => _ = summary.unread.insert(node, format!("{error:#}")),
         }
     }
     let roster = Roster::new(genesis.map.clone());
-    summary.ledgers = replay.ledgers.iter().map(|closed| LedgerDigest::new(closed, &roster)).collect();
+    summary.ledgers = replay
+        .ledgers
+        .iter()
+        .map(|closed| LedgerDigest::new(closed, &roster))
+        .collect();
     summary.ledger_findings = replay.findings;
-    let trusts =
-        maps.into_iter().map(|(sequence, map)| (sequence, map.firms.into_iter().map(|firm| firm.trusts).collect()));
+    let trusts = maps.into_iter().map(|(sequence, map)| {
+        (
+            sequence,
+            map.firms.into_iter().map(|firm| firm.trusts).collect(),
+        )
+    });
     summary.trusts = trusts.collect::<BTreeMap<_, _>>();
 }

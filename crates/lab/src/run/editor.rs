@@ -45,15 +45,32 @@ struct Editor<'a> {
 }
 
 /// The outcome of every edit, and the expectations that they missed.
-pub async fn edit(setting: &Setting, network: Hash, clock: Clock) -> anyhow::Result<(Vec<EditOutcome>, Vec<String>)> {
+pub async fn edit(
+    setting: &Setting,
+    network: Hash,
+    clock: Clock,
+) -> anyhow::Result<(Vec<EditOutcome>, Vec<String>)> {
     let clients = (0..setting.network.nodes.len()).map(|node| impatient_client(&setting.url(node)));
-    let editor = &Editor { setting, clock, clients: clients.collect::<Result<_, _>>()?, detours: AtomicUsize::new(0) };
+    let editor = &Editor {
+        setting,
+        clock,
+        clients: clients.collect::<Result<_, _>>()?,
+        detours: AtomicUsize::new(0),
+    };
     let requests = &setting.schedule.trust_requests;
     let outcomes = join_all(requests.iter().map(|request| {
-        join_all(request.edits(network).map(|(edit, admin)| editor.follow(request, edit.unsigned().signed_by(&admin))))
+        join_all(
+            request
+                .edits(network)
+                .map(|(edit, admin)| editor.follow(request, edit.unsigned().signed_by(&admin))),
+        )
     }));
     let outcomes = outcomes.await;
-    let misses = requests.iter().zip(&outcomes).flat_map(|(request, outcomes)| misses(request, outcomes)).collect();
+    let misses = requests
+        .iter()
+        .zip(&outcomes)
+        .flat_map(|(request, outcomes)| misses(request, outcomes))
+        .collect();
     Ok((outcomes.concat(), misses))
 }
 
@@ -61,17 +78,33 @@ impl Editor<'_> {
     /// A refused edit is followed to the end of the run, since it might yet take effect.
     async fn follow(&self, request: &TrustRequest, signed: SignedEdit) -> EditOutcome {
         let (firm, relies_on) = (signed.edit.firm.clone(), request.trusts.to_string());
-        let mut outcome = EditOutcome { at_s: request.at_s, firm, relies_on, ..EditOutcome::default() };
+        let mut outcome = EditOutcome {
+            at_s: request.at_s,
+            firm,
+            relies_on,
+            ..EditOutcome::default()
+        };
         let (network, end) = (&self.setting.network, micros(self.setting.measured_s()));
-        let own = network.node_named(&format!("{}-1", outcome.firm)).unwrap_or(0);
+        let own = network
+            .node_named(&format!("{}-1", outcome.firm))
+            .unwrap_or(0);
         self.clock.until(micros(request.at_s)).await;
         while self.clock.now() < end + if outcome.refusal.is_some() { 0 } else { GRACE } {
             let node = (own + self.detours.load(Ordering::Relaxed)) % self.clients.len();
-            let is_lying = self.setting.schedule.is_lying(node, seconds(self.clock.now()));
+            let is_lying = self
+                .setting
+                .schedule
+                .is_lying(node, seconds(self.clock.now()));
             match if is_lying {
                 None
             } else {
-                look(&self.clients[node], &signed, &network.file.charter, &mut outcome).await
+                look(
+                    &self.clients[node],
+                    &signed,
+                    &network.file.charter,
+                    &mut outcome,
+                )
+                .await
             } {
                 Some(true) => break,
                 Some(false) => {}
@@ -84,7 +117,12 @@ impl Editor<'_> {
 }
 
 /// Sends the edit unless the node shows it, and tells whether its outcome is final. `None` if the node is no help.
-async fn look(node: &Client, signed: &SignedEdit, charter: &Charter, outcome: &mut EditOutcome) -> Option<bool> {
+async fn look(
+    node: &Client,
+    signed: &SignedEdit,
+    charter: &Charter,
+    outcome: &mut EditOutcome,
+) -> Option<bool> {
     let (edit, edits) = (&signed.edit, node.edits().await.ok()?);
     let Some(info) = edits.find(&edit.id()) else {
         let is_replaced = edits.next_serial(&edit.firm) > edit.serial;
@@ -97,45 +135,67 @@ async fn look(node: &Client, signed: &SignedEdit, charter: &Charter, outcome: &m
     if let Some(ledger) = info.enacted_in {
         outcome.in_force_after = Some(ledger.saturating_sub(outcome.sent_after?));
         (outcome.refusal, outcome.witness_holds) = (None, false);
-    } else if let Some(refusal) = info.refusal.as_ref().filter(|refusal| outcome.refusal.as_ref() != Some(refusal)) {
+    } else if let Some(refusal) = info
+        .refusal
+        .as_ref()
+        .filter(|refusal| outcome.refusal.as_ref() != Some(refusal))
+    {
         let map = node.trust_map_after(edits.as_of).await.ok()?;
-        (outcome.refusal, outcome.witness_holds) = (Some(refusal.clone()), holds(refusal, edit, &map, charter));
+        (outcome.refusal, outcome.witness_holds) =
+            (Some(refusal.clone()), holds(refusal, edit, &map, charter));
     }
     Some(matches!(info.state, EditState::Enacted | EditState::Lapsed))
 }
 
 fn holds(refusal: &Refusal, edit: &Edit, map: &TrustMap, charter: &Charter) -> bool {
-    let Ok(roster) = edit.applied_to(map).map(Roster::new) else { return matches!(refusal, Refusal::Unusable { .. }) };
+    let Ok(roster) = edit.applied_to(map).map(Roster::new) else {
+        return matches!(refusal, Refusal::Unusable { .. });
+    };
     let fbas = roster.fbas();
     let named = |names: &[String]| -> NodeSet {
-        let is_named =
-            |node: &NodeId| names.contains(&roster.node(*node).name) || names.contains(&roster.firm(*node).name);
+        let is_named = |node: &NodeId| {
+            names.contains(&roster.node(*node).name) || names.contains(&roster.firm(*node).name)
+        };
         fbas.nodes().iter().filter(is_named).collect()
     };
     match refusal {
         Refusal::Unusable { .. } => false,
         Refusal::Split { liars, sides } => {
-            let split = Split { liars: named(liars), sides: sides.each_ref().map(|side| named(side)) };
+            let split = Split {
+                liars: named(liars),
+                sides: sides.each_ref().map(|side| named(side)),
+            };
             liars.len() <= charter.safety_margin as usize && split.holds_in(fbas)
         }
         Refusal::Capture { firms } => {
-            firms.len() <= charter.safety_margin.max(1) as usize && roster.holds_a_quorum(&named(firms))
+            firms.len() <= charter.safety_margin.max(1) as usize
+                && roster.holds_a_quorum(&named(firms))
         }
         Refusal::Stranded { firm, down, absent } => {
-            let quorum = fbas.greatest_quorum(&(fbas.nodes() - named(down) - named(absent)), &NodeSet::EMPTY);
+            let quorum = fbas.greatest_quorum(
+                &(fbas.nodes() - named(down) - named(absent)),
+                &NodeSet::EMPTY,
+            );
             down.len() <= charter.liveness_margin as usize
-                && roster.quorum_set_of(firm).is_some_and(|set| !set.is_satisfied_by(&quorum))
+                && roster
+                    .quorum_set_of(firm)
+                    .is_some_and(|set| !set.is_satisfied_by(&quorum))
         }
     }
 }
 
-fn misses(TrustRequest { at_s, expected, .. }: &TrustRequest, outcomes: &[EditOutcome]) -> Vec<String> {
+fn misses(
+    TrustRequest { at_s, expected, .. }: &TrustRequest,
+    outcomes: &[EditOutcome],
+) -> Vec<String> {
     let miss = |outcome: &EditOutcome| {
         let what = match (outcome.in_force_after, &outcome.refusal) {
             (Some(ledgers), _) if expected.within_ledgers.is_some_and(|most| ledgers > most) => {
                 format!("took {ledgers} ledgers")
             }
-            (None, Some(refusal)) if !outcome.witness_holds => format!("was refused with a false witness: {refusal}"),
+            (None, Some(refusal)) if !outcome.witness_holds => {
+                format!("was refused with a false witness: {refusal}")
+            }
             (None, Some(refusal)) if expected.must_apply => format!("was refused: {refusal}"),
             (None, None) if expected.must_apply || expected.applied.is_some() => {
                 "was neither applied nor refused".into()
@@ -144,9 +204,13 @@ fn misses(TrustRequest { at_s, expected, .. }: &TrustRequest, outcomes: &[EditOu
         };
         Some(format!("the edit of {} at {at_s} s {what}", outcome.firm))
     };
-    let applied = outcomes.iter().filter(|outcome| outcome.in_force_after.is_some()).count();
+    let applied = outcomes
+        .iter()
+        .filter(|outcome| outcome.in_force_after.is_some())
+        .count();
     let miscount = expected.applied.filter(|wanted| *wanted != applied);
-    let miscount =
-        miscount.map(|wanted| format!("{applied} of the edits at {at_s} s took effect, instead of {wanted}"));
+    let miscount = miscount.map(|wanted| {
+        format!("{applied} of the edits at {at_s} s took effect, instead of {wanted}")
+    });
     outcomes.iter().filter_map(miss).chain(miscount).collect()
 }

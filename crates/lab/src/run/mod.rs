@@ -55,21 +55,45 @@ pub struct Arguments {
     keep: bool,
 }
 
-pub fn run(Arguments { options, out, base_port, keep }: Arguments, behind: Option<Behind>) -> anyhow::Result<ExitCode> {
-    let mut setting = Setting::new(Plan { behind, ..Plan::new(options)? })?;
-    let (nodes, firms) = (setting.network.nodes.len(), setting.network.file.firms.len());
+pub fn run(
+    Arguments {
+        options,
+        out,
+        base_port,
+        keep,
+    }: Arguments,
+    behind: Option<Behind>,
+) -> anyhow::Result<ExitCode> {
+    let mut setting = Setting::new(Plan {
+        behind,
+        ..Plan::new(options)?
+    })?;
+    let (nodes, firms) = (
+        setting.network.nodes.len(),
+        setting.network.file.firms.len(),
+    );
     let ports = Ports::claim(nodes, base_port).context(BadInput)?;
     setting.plan.base_port = ports.base;
-    setting.plan.hosts =
-        vec![Host { name: "127.0.0.1".into(), nodes: (0..nodes).collect(), firms: (0..firms).collect() }];
-    std::fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display())).context(BadInput)?;
+    setting.plan.hosts = vec![Host {
+        name: "127.0.0.1".into(),
+        nodes: (0..nodes).collect(),
+        firms: (0..firms).collect(),
+    }];
+    std::fs::create_dir_all(&out)
+        .with_context(|| format!("cannot make {}", out.display()))
+        .context(BadInput)?;
     // A run that is cut short must not leave an earlier run's verdict standing.
     _ = std::fs::remove_file(out.join("report.json"));
     let logs = out.join("logs");
-    (0..nodes).for_each(|node| _ = std::fs::remove_file(logs.join(format!("{}.log", setting.network.name(node)))));
+    (0..nodes).for_each(|node| {
+        _ = std::fs::remove_file(logs.join(format!("{}.log", setting.network.name(node))))
+    });
 
-    let mut summary =
-        Summary { plan: setting.digest(), signature_floor_us: signature_floor_us(), ..Summary::default() };
+    let mut summary = Summary {
+        plan: setting.digest(),
+        signature_floor_us: signature_floor_us(),
+        ..Summary::default()
+    };
     eprintln!("making the genesis of {} wallets", setting.wallets.count);
     let site = Site::prepare(&setting, 0, &out)?;
     let record = interruptible(async {
@@ -80,7 +104,14 @@ pub fn run(Arguments { options, out, base_port, keep }: Arguments, behind: Optio
             return Ok(None);
         }
         eprintln!("running for {:.0} s", setting.workload.duration_s());
-        let record = play(&setting, &site, &ward, Clock::starting_at(unix_ms() + LEAD_MS), &mut summary).await?;
+        let record = play(
+            &setting,
+            &site,
+            &ward,
+            Clock::starting_at(unix_ms() + LEAD_MS),
+            &mut summary,
+        )
+        .await?;
         summary.troubles.extend(ward.close().await);
         Ok(record)
     })?;
@@ -108,12 +139,23 @@ pub async fn play(
         if setting.plan.hosts[host].firms.is_empty() || from_s.is_some() {
             return Ok(None);
         }
-        carry(setting, &site.genesis, load_of(setting, host, site), clock).await.map(Some)
+        carry(setting, &site.genesis, load_of(setting, host, site), clock)
+            .await
+            .map(Some)
     };
     let edits = async {
-        let is_the_editor =
-            from_s.is_none() && setting.plan.hosts.iter().position(|host| !host.firms.is_empty()) == Some(host);
-        if is_the_editor { editor::edit(setting, site.genesis.hash(), clock).await } else { Ok(Default::default()) }
+        let is_the_editor = from_s.is_none()
+            && setting
+                .plan
+                .hosts
+                .iter()
+                .position(|host| !host.firms.is_empty())
+                == Some(host);
+        if is_the_editor {
+            editor::edit(setting, site.genesis.hash(), clock).await
+        } else {
+            Ok(Default::default())
+        }
     };
     let arrival = async {
         let latecomer = setting.schedule.latecomer?;
@@ -132,7 +174,8 @@ pub async fn play(
     summary.misses.extend(misses);
     let record;
     (summary.clients, record) = clients?.unzip();
-    (summary.start_unix_ms, summary.troubles, summary.usage) = (clock.start_unix_ms, troubles, usage);
+    (summary.start_unix_ms, summary.troubles, summary.usage) =
+        (clock.start_unix_ms, troubles, usage);
     summary.troubles.extend(ward.ended());
     Ok(record)
 }
@@ -141,11 +184,23 @@ pub async fn play(
 pub fn interruptible<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     // A large network takes several connections for each node, here and in the nodes, which inherit the limit.
     let maximum = getrlimit(Resource::Nofile).maximum;
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("lab").enable_all().build()?;
+    _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .thread_name("lab")
+        .enable_all()
+        .build()?;
     runtime.block_on(async {
-        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (mut interrupt, mut terminate) = (
+            signal(SignalKind::interrupt())?,
+            signal(SignalKind::terminate())?,
+        );
         tokio::select! {
             outcome = work => outcome,
             _ = interrupt.recv() => bail!("interrupted"),

@@ -39,7 +39,12 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
     /// Changes every replica's tuning, such as first_round_ms=700,cut_age_ms=100
-    #[arg(long, env = "TRELLIS_LAB_TUNE", value_name = "KEY=VALUE", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "TRELLIS_LAB_TUNE",
+        value_name = "KEY=VALUE",
+        value_delimiter = ','
+    )]
     pub tune: Vec<String>,
     /// Caps what each of these nodes sends to its peers, such as m01=100
     #[arg(long, value_name = "SELECTOR=MBIT_S")]
@@ -79,8 +84,12 @@ pub struct Host {
 impl Plan {
     /// With no hosts yet. Everything that is wrong with the two files shows here.
     pub fn new(options: Options) -> anyhow::Result<Plan> {
-        let network = read_input(&options.network, |text| Network::parse(text).map(|_| text.into()))?;
-        let workload = read_input(&options.workload, |text| Workload::parse(text, options.scale).map(|_| text.into()))?;
+        let network = read_input(&options.network, |text| {
+            Network::parse(text).map(|_| text.into())
+        })?;
+        let workload = read_input(&options.workload, |text| {
+            Workload::parse(text, options.scale).map(|_| text.into())
+        })?;
         let founded_unix_ms = unix_ms();
         Ok(Plan {
             options,
@@ -116,11 +125,19 @@ impl Setting {
         let network = Network::parse(&plan.network)?;
         let mut workload = Workload::parse(&plan.workload, plan.options.scale)?;
         workload.seed = plan.options.seed.unwrap_or(workload.seed);
-        let latecomer = plan.behind.as_ref().map(|behind| behind.arrange(&network, &mut workload)).transpose()?;
+        let latecomer = plan
+            .behind
+            .as_ref()
+            .map(|behind| behind.arrange(&network, &mut workload))
+            .transpose()?;
         let mut node_arguments = node_arguments(&plan, &network)?;
         for (node, arguments) in node_arguments.iter_mut().enumerate() {
             let is_late = latecomer.is_some_and(|latecomer| latecomer.node == node);
-            let cores = if is_late { Some(CORES) } else { plan.options.cores.map(usize::from) };
+            let cores = if is_late {
+                Some(CORES)
+            } else {
+                plan.options.cores.map(usize::from)
+            };
             arguments.extend(cores.map(|cores| format!("--cores={cores}")));
         }
         let setting = Setting {
@@ -147,7 +164,10 @@ impl Setting {
 
     pub fn charter(&self) -> Charter {
         let charter = self.network.file.charter.clone();
-        Charter { ledger_ms: self.plan.options.ledger_ms.unwrap_or(charter.ledger_ms), ..charter }
+        Charter {
+            ledger_ms: self.plan.options.ledger_ms.unwrap_or(charter.ledger_ms),
+            ..charter
+        }
     }
 
     /// The time between the ledgers of a prepared history.
@@ -158,17 +178,25 @@ impl Setting {
     /// A prepared history ends when the plan was made.
     pub fn genesis_time_ms(&self) -> u64 {
         let ledgers = self.plan.behind.as_ref().map_or(0, |behind| behind.ledgers);
-        self.plan.founded_unix_ms.saturating_sub(ledgers.saturating_mul(self.history_step_ms()))
+        self.plan
+            .founded_unix_ms
+            .saturating_sub(ledgers.saturating_mul(self.history_step_ms()))
     }
 
     pub fn map(&self) -> anyhow::Result<TrustMap> {
-        Ok(self.network.file.to_map(test_key, |node| self.address(node))?)
+        Ok(self
+            .network
+            .file
+            .to_map(test_key, |node| self.address(node))?)
     }
 
     /// Whom the node asks for the genesis if its disk is emptied: a few others, from all over the network.
     pub fn seeds(&self, node: usize) -> Vec<String> {
         let count = self.network.nodes.len();
-        (1..count).step_by(count.div_ceil(SEEDS)).map(|step| self.address((node + step) % count)).collect()
+        (1..count)
+            .step_by(count.div_ceil(SEEDS))
+            .map(|step| self.address((node + step) % count))
+            .collect()
     }
 
     fn address(&self, node: usize) -> String {
@@ -182,16 +210,24 @@ impl Setting {
     /// Where the node listens for peers, and for clients. Only a run on loopback keeps to loopback.
     pub fn listen_at(&self, node: usize) -> (SocketAddr, SocketAddr) {
         let loopback = self.host_of(node).parse().ok().filter(IpAddr::is_loopback);
-        let (address, port) = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), self.link_port(node));
+        let (address, port) = (
+            loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
+            self.link_port(node),
+        );
         ((address, port).into(), (address, port + 1).into())
     }
 
     /// The wallets of a host's load: as large a part of all as its traffic is.
     pub fn slice(&self, host: usize) -> Slice {
         let before = |host: usize| -> f64 {
-            self.plan.hosts[..host].iter().map(|host| self.shares.mean_of_firms(&host.firms)).sum()
+            self.plan.hosts[..host]
+                .iter()
+                .map(|host| self.shares.mean_of_firms(&host.firms))
+                .sum()
         };
-        let is_last = self.plan.hosts[host + 1..].iter().all(|later| later.firms.is_empty());
+        let is_last = self.plan.hosts[host + 1..]
+            .iter()
+            .all(|later| later.firms.is_empty());
         Slice(before(host)..if is_last { 1.0 } else { before(host + 1) })
     }
 
@@ -201,7 +237,11 @@ impl Setting {
     }
 
     fn host_of(&self, node: usize) -> &str {
-        self.plan.hosts.iter().find(|host| host.nodes.contains(&node)).map_or("", |host| &host.name)
+        self.plan
+            .hosts
+            .iter()
+            .find(|host| host.nodes.contains(&node))
+            .map_or("", |host| &host.name)
     }
 
     fn link_port(&self, node: usize) -> u16 {
@@ -211,13 +251,25 @@ impl Setting {
 
 fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<String>>> {
     crate::node::tuned(&plan.options.tune)?;
-    let mut common: Vec<String> = plan.options.tune.iter().map(|setting| format!("--tune={setting}")).collect();
+    let mut common: Vec<String> = plan
+        .options
+        .tune
+        .iter()
+        .map(|setting| format!("--tune={setting}"))
+        .collect();
     common.extend((!plan.link_delay).then(|| "--no-link-delay".into()));
     let mut arguments = vec![common; network.nodes.len()];
     for cap in &plan.options.upload {
-        let parsed = cap.split_once('=').and_then(|(name, mbit_s)| Some((name, mbit_s.parse::<u32>().ok()?)));
-        let (name, mbit_s) = parsed.with_context(|| format!("--upload {cap} is not of the form m01=100"))?;
-        for node in Selector::Name(name.into()).nodes(network, &Default::default(), &mut SmallRng::seed_from_u64(0))? {
+        let parsed = cap
+            .split_once('=')
+            .and_then(|(name, mbit_s)| Some((name, mbit_s.parse::<u32>().ok()?)));
+        let (name, mbit_s) =
+            parsed.with_context(|| format!("--upload {cap} is not of the form m01=100"))?;
+        for node in Selector::Name(name.into()).nodes(
+            network,
+            &Default::default(),
+            &mut SmallRng::seed_from_u64(0),
+        )? {
             arguments[node].push(format!("--upload-mbit-s={mbit_s}"));
         }
     }

@@ -21,19 +21,33 @@ impl Ports {
     pub fn claim(nodes: usize, base: Option<u16>) -> anyhow::Result<Ports> {
         let count = 2 * nodes as u16;
         if let Some(base) = base {
-            return Ports::at(base, count).with_context(|| format!("the {count} ports from {base} are not all free"));
+            return Ports::at(base, count)
+                .with_context(|| format!("the {count} ports from {base} are not all free"));
         }
-        let draw = |_| Ports::at(rand::random_range(CHOICES.start..CHOICES.end - count) / BLOCK * BLOCK, count);
-        (0..TRIES).find_map(draw).context("there are too few free ports; give --base-port")
+        let draw = |_| {
+            Ports::at(
+                rand::random_range(CHOICES.start..CHOICES.end - count) / BLOCK * BLOCK,
+                count,
+            )
+        };
+        (0..TRIES)
+            .find_map(draw)
+            .context("there are too few free ports; give --base-port")
     }
 
     fn at(base: u16, count: u16) -> Option<Ports> {
         let mut ports = base..base.checked_add(count)?;
         // Nodes use only TCP, so a UDP socket can stand as the claim on a block.
-        let claims = ports.clone().step_by(BLOCK.into()).map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok());
+        let claims = ports
+            .clone()
+            .step_by(BLOCK.into())
+            .map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok());
         let claims = claims.collect::<Option<_>>()?;
         ports
             .all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
-            .then_some(Ports { base, _claims: claims })
+            .then_some(Ports {
+                base,
+                _claims: claims,
+            })
     }
 }

@@ -41,14 +41,20 @@ impl Site {
     /// Founds the host's nodes in a folder under `parent`, in the place of any earlier run's.
     pub fn prepare(setting: &Setting, host: usize, parent: &Path) -> anyhow::Result<Site> {
         let folder = std::path::absolute(parent.join(FOLDER))?;
-        Site::found(setting, host, &folder).with_context(|| format!("cannot prepare {}", folder.display()))
+        Site::found(setting, host, &folder)
+            .with_context(|| format!("cannot prepare {}", folder.display()))
     }
 
     /// `None` unless it was prepared in full, for this plan.
     pub fn reopen(setting: &Setting, host: usize, parent: &Path) -> Option<Site> {
         let folder = std::path::absolute(parent.join(FOLDER)).ok()?;
-        let (digest, genesis): (Hash, Genesis) = borsh::from_slice(&fs::read(folder.join("prepared")).ok()?).ok()?;
-        let site = (digest == setting.digest()).then_some(Site { folder, genesis, purses: Mutex::default() })?;
+        let (digest, genesis): (Hash, Genesis) =
+            borsh::from_slice(&fs::read(folder.join("prepared")).ok()?).ok()?;
+        let site = (digest == setting.digest()).then_some(Site {
+            folder,
+            genesis,
+            purses: Mutex::default(),
+        })?;
         site.make_history(setting, host, None).ok().map(|()| site)
     }
 
@@ -61,7 +67,9 @@ impl Site {
     }
 
     pub fn config(&self, setting: &Setting, node: usize) -> PathBuf {
-        self.folder.join(setting.network.name(node)).join("node.toml")
+        self.folder
+            .join(setting.network.name(node))
+            .join("node.toml")
     }
 
     pub fn launch(&self, setting: &Setting, node: usize, logs: &Path) -> anyhow::Result<Launch> {
@@ -85,14 +93,30 @@ impl Site {
         remove_folder(folder)?;
         fs::create_dir_all(folder)?;
         let nodes = &setting.plan.hosts[host].nodes;
-        let disk = (!nodes.is_empty()).then(|| Folder::new(folder.join("genesis"))).transpose()?;
+        let disk = (!nodes.is_empty())
+            .then(|| Folder::new(folder.join("genesis")))
+            .transpose()?;
         let writer = disk.map(|disk| GenesisWriter::new(Arc::new(disk)));
         let founded_ms = setting.genesis_time_ms();
-        let genesis = genesis::make(&setting.wallets, setting.charter(), setting.map()?, founded_ms, writer)?;
-        let site = Site { folder: folder.into(), genesis, purses: Mutex::default() };
-        let needs_history = nodes.iter().any(|node| !setting.schedule.is_latecomer(*node));
+        let genesis = genesis::make(
+            &setting.wallets,
+            setting.charter(),
+            setting.map()?,
+            founded_ms,
+            writer,
+        )?;
+        let site = Site {
+            folder: folder.into(),
+            genesis,
+            purses: Mutex::default(),
+        };
+        let needs_history = nodes
+            .iter()
+            .any(|node| !setting.schedule.is_latecomer(*node));
         site.make_history(setting, host, needs_history.then(|| folder.join("history")))?;
-        nodes.par_iter().try_for_each(|node| site.found_node(setting, *node))?;
+        nodes
+            .par_iter()
+            .try_for_each(|node| site.found_node(setting, *node))?;
         site.write("network.toml", setting.plan.network.as_bytes())?;
         site.write("prepared", &encode(&(setting.digest(), &site.genesis)))?;
         sync(folder)?;
@@ -100,11 +124,28 @@ impl Site {
     }
 
     /// Writes the plan's history, if it has one, to `folder`, and works out what the host's load may spend after it.
-    fn make_history(&self, setting: &Setting, host: usize, folder: Option<PathBuf>) -> anyhow::Result<()> {
+    fn make_history(
+        &self,
+        setting: &Setting,
+        host: usize,
+        folder: Option<PathBuf>,
+    ) -> anyhow::Result<()> {
         let has_load = !setting.plan.hosts[host].firms.is_empty();
-        let Some(behind) = setting.plan.behind.as_ref().filter(|_| has_load || folder.is_some()) else { return Ok(()) };
-        eprintln!("making a history of {} ledgers and {} payments", behind.ledgers, behind.payments);
-        folder.iter().try_for_each(|folder| link_genesis(&self.folder.join("genesis"), folder))?;
+        let Some(behind) = setting
+            .plan
+            .behind
+            .as_ref()
+            .filter(|_| has_load || folder.is_some())
+        else {
+            return Ok(());
+        };
+        eprintln!(
+            "making a history of {} ledgers and {} payments",
+            behind.ledgers, behind.payments
+        );
+        folder
+            .iter()
+            .try_for_each(|folder| link_genesis(&self.folder.join("genesis"), folder))?;
         let purses = make_history(setting, behind, &self.genesis, folder.as_deref())?;
         *self.purses.lock() = has_load.then_some(purses);
         Ok(())
@@ -124,9 +165,16 @@ impl Site {
         fs::create_dir(&home)?;
         key_file::write(&home.join(&config.key_file), &test_key(name))?;
         config.save(&self.config(setting, node))?;
-        DataFolder::init(&home.join(&config.data), config.network, &self.folder.join("genesis"))?;
+        DataFolder::init(
+            &home.join(&config.data),
+            config.network,
+            &self.folder.join("genesis"),
+        )?;
         if setting.plan.behind.is_some() && !setting.schedule.is_latecomer(node) {
-            link_history(&self.folder.join("history"), &DataFolder::store_in(&home.join(&config.data)))?;
+            link_history(
+                &self.folder.join("history"),
+                &DataFolder::store_in(&home.join(&config.data)),
+            )?;
         }
         Ok(sync(&self.config(setting, node))?)
     }
@@ -134,9 +182,17 @@ impl Site {
 
 /// Syncs a file or folder, and its name.
 fn sync(path: &Path) -> std::io::Result<()> {
-    path.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
+    path.ancestors()
+        .take(2)
+        .try_for_each(|path| File::open(path)?.sync_all())
 }
 
 pub fn remove_folder(folder: &Path) -> std::io::Result<()> {
-    fs::remove_dir_all(folder).or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    fs::remove_dir_all(folder).or_else(|error| {
+        if error.kind() == ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }

@@ -70,7 +70,10 @@ impl LedgerDigest {
         LedgerDigest {
             hash: u64::from_be_bytes(closed.hash.0.as_chunks().0[0]),
             close_time_ms: closed.header.close_time_ms,
-            proposer: closed.proposer.and_then(|key| roster.id(&key)).map(|node| node.index()),
+            proposer: closed
+                .proposer
+                .and_then(|key| roster.id(&key))
+                .map(|node| node.index()),
             batches: closed.batches,
             payments: closed.header.confirmed_count.into(),
             payment_bytes: closed.payment_bytes,
@@ -91,11 +94,16 @@ impl Summary {
         let mut packed = GzEncoder::new(Vec::new(), Compression::best());
         packed.write_all(&serde_json::to_vec(self)?)?;
         fs::write(path.with_extension("draft"), packed.finish()?)?;
-        fs::rename(path.with_extension("draft"), &path).with_context(|| format!("cannot write {}", path.display()))
+        fs::rename(path.with_extension("draft"), &path)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Summary> {
-        let read = || anyhow::Ok(serde_json::from_reader(BufReader::new(GzDecoder::new(File::open(path)?)))?);
+        let read = || {
+            anyhow::Ok(serde_json::from_reader(BufReader::new(GzDecoder::new(
+                File::open(path)?,
+            )))?)
+        };
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 }

@@ -40,27 +40,54 @@ impl Ward {
     pub fn open(setting: &Setting, host: usize, site: &Site, logs: &Path) -> anyhow::Result<Ward> {
         std::fs::create_dir_all(logs)?;
         let bed = |&node: &usize| {
-            let patient = Patient::admit(setting.schedule.clone(), node, site.launch(setting, node, logs)?)?;
-            Ok(Bed { node, client: impatient_client(&setting.url(node))?, patient: Arc::new(Mutex::new(patient)) })
+            let patient = Patient::admit(
+                setting.schedule.clone(),
+                node,
+                site.launch(setting, node, logs)?,
+            )?;
+            Ok(Bed {
+                node,
+                client: impatient_client(&setting.url(node))?,
+                patient: Arc::new(Mutex::new(patient)),
+            })
         };
-        Ok(Ward { beds: setting.plan.hosts[host].nodes.iter().map(bed).collect::<anyhow::Result<_>>()? })
+        Ok(Ward {
+            beds: setting.plan.hosts[host]
+                .nodes
+                .iter()
+                .map(bed)
+                .collect::<anyhow::Result<_>>()?,
+        })
     }
 
     /// Waits until every node serves ledgers that were agreed.
     pub async fn warm_up(&self, setting: &Setting, deadline: Instant) -> anyhow::Result<()> {
-        let warm = WARM_LEDGERS + setting.plan.behind.as_ref().map_or(0, |behind| behind.ledgers);
-        for bed in self.beds.iter().filter(|bed| !setting.schedule.is_latecomer(bed.node)) {
+        let warm = WARM_LEDGERS
+            + setting
+                .plan
+                .behind
+                .as_ref()
+                .map_or(0, |behind| behind.ledgers);
+        for bed in self
+            .beds
+            .iter()
+            .filter(|bed| !setting.schedule.is_latecomer(bed.node))
+        {
             let name = setting.network.name(bed.node);
             loop {
                 let latest = bed.client.latest_ledger().await;
-                if latest.as_ref().is_ok_and(|latest| latest.header.sequence >= warm) {
+                if latest
+                    .as_ref()
+                    .is_ok_and(|latest| latest.header.sequence >= warm)
+                {
                     break;
                 }
                 if let Some((node, trouble)) = self.ended().pop_first() {
                     bail!("{} did not start: {trouble}", setting.network.name(node));
                 }
                 if Instant::now() >= deadline {
-                    let why = latest.map_or_else(|error| error.to_string(), |_| "no ledgers close".into());
+                    let why = latest
+                        .map_or_else(|error| error.to_string(), |_| "no ledgers close".into());
                     bail!("{name} was not ready in time: {why}");
                 }
                 sleep(Duration::from_millis(100)).await;
@@ -70,7 +97,10 @@ impl Ward {
     }
 
     pub fn client(&self, node: usize) -> Option<&Client> {
-        self.beds.iter().find(|bed| bed.node == node).map(|bed| &bed.client)
+        self.beds
+            .iter()
+            .find(|bed| bed.node == node)
+            .map(|bed| &bed.client)
     }
 
     /// Carries out the faults from `from_s` on. Returns when the last has ended.
@@ -81,13 +111,23 @@ impl Ward {
 
     /// Reads each node's meter from the start of the run until `until_s`.
     pub async fn measure(&self, clock: Clock, until_s: f64) -> BTreeMap<usize, Usage> {
-        let usages = join_all(self.beds.iter().map(|bed| bed.measure(clock, micros(until_s)))).await;
+        let usages = join_all(
+            self.beds
+                .iter()
+                .map(|bed| bed.measure(clock, micros(until_s))),
+        )
+        .await;
         self.beds.iter().map(|bed| bed.node).zip(usages).collect()
     }
 
     /// The nodes that have ended by themselves.
     pub fn ended(&self) -> Troubles {
-        self.troubles(self.beds.iter().map(|bed| bed.patient.lock().check_alive()).collect())
+        self.troubles(
+            self.beds
+                .iter()
+                .map(|bed| bed.patient.lock().check_alive())
+                .collect(),
+        )
     }
 
     pub async fn close(self) -> Troubles {
@@ -96,11 +136,17 @@ impl Ward {
             let trouble = spawn_blocking(|| patient.discharge()).await.ok()?.err()?;
             Some((node, format!("{trouble:#}")))
         };
-        join_all(self.beds.into_iter().map(stop)).await.into_iter().flatten().collect()
+        join_all(self.beds.into_iter().map(stop))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     fn troubles(&self, outcomes: Vec<anyhow::Result<()>>) -> Troubles {
-        let of_bed = |(bed, outcome): (&Bed, anyhow::Result<()>)| Some((bed.node, format!("{:#}", outcome.err()?)));
+        let of_bed = |(bed, outcome): (&Bed, anyhow::Result<()>)| {
+            Some((bed.node, format!("{:#}", outcome.err()?)))
+        };
         self.beds.iter().zip(outcomes).filter_map(of_bed).collect()
     }
 }
@@ -125,7 +171,12 @@ impl Bed {
         let (mut meter, mut at) = (Meter::default(), 0);
         loop {
             clock.until(at).await;
-            let (now, pid) = (clock.now(), self.patient.try_lock().and_then(|patient| patient.process_id()));
+            let (now, pid) = (
+                clock.now(),
+                self.patient
+                    .try_lock()
+                    .and_then(|patient| patient.process_id()),
+            );
             if let Some(pid) = pid {
                 meter.read(pid, &self.client, seconds(now)).await;
             }

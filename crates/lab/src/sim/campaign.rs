@@ -58,29 +58,45 @@ pub struct Failure {
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
-    let number = |text: &str| text.parse::<u32>().map(u64::from).map_err(|error| format!("{text:?}: {error}"));
+    let number = |text: &str| {
+        text.parse::<u32>()
+            .map(u64::from)
+            .map_err(|error| format!("{text:?}: {error}"))
+    };
     let seeds = match text.split_once("..") {
         Some((from, to)) => number(from)?..number(to)?,
         None => number(text)?..number(text)? + 1,
     };
-    if seeds.is_empty() { Err("the range is empty; its end is not part of it".into()) } else { Ok(seeds) }
+    if seeds.is_empty() {
+        Err("the range is empty; its end is not part of it".into())
+    } else {
+        Ok(seeds)
+    }
 }
 
 impl Campaign {
     pub fn run(seeds: Range<u64>, graph: Option<&Graph>, threads: usize, trace: bool) -> Campaign {
         let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
         let work = || {
-            for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|it| *it < seeds.end)
+            for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
+                .take_while(|it| *it < seeds.end)
             {
                 let mut world = World::new(Plan::draw(seed, graph));
                 if trace {
                     println!("{}", world.account());
                     world.trace();
                 }
-                let verdict = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
-                    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-                    Err(Broken { promise: Promise::Survival, what: format!("panic: {}", text.unwrap_or_default()) })
-                });
+                let verdict =
+                    catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
+                        let text = panic
+                            .downcast_ref::<String>()
+                            .map(String::as_str)
+                            .or(panic.downcast_ref().copied());
+                        Err(Broken {
+                            promise: Promise::Survival,
+                            what: format!("panic: {}", text.unwrap_or_default()),
+                        })
+                    });
                 campaign.lock().add(seed, &mut world, verdict.err());
             }
         };
@@ -92,12 +108,23 @@ impl Campaign {
 
     fn add(&mut self, seed: u64, world: &mut World, broken: Option<Broken>) {
         let tally = world.tally();
-        self.unhealed_seeds.extend((tally.runs_healed == 0).then_some(seed));
+        self.unhealed_seeds
+            .extend((tally.runs_healed == 0).then_some(seed));
         self.tally.add(tally);
-        self.digest.0.iter_mut().zip(world.digest().0).for_each(|(all, one)| *all ^= one);
+        self.digest
+            .0
+            .iter_mut()
+            .zip(world.digest().0)
+            .for_each(|(all, one)| *all ^= one);
         if let Some(broken) = broken {
             eprintln!("seed {seed} FAILED. {broken}");
-            self.failures.insert(seed, Failure { broken: broken.to_string(), account: world.account() });
+            self.failures.insert(
+                seed,
+                Failure {
+                    broken: broken.to_string(),
+                    account: world.account(),
+                },
+            );
         }
     }
 }
@@ -106,29 +133,62 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let read = |path: &PathBuf| read_input(path, |text| Graph::of_network(&Network::parse(text)?));
     let graph = args.network.as_ref().map(read).transpose()?;
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-    let campaign = Campaign::run(args.seeds.clone(), graph.as_ref(), args.threads.unwrap_or_else(cores), args.trace);
+    let campaign = Campaign::run(
+        args.seeds.clone(),
+        graph.as_ref(),
+        args.threads.unwrap_or_else(cores),
+        args.trace,
+    );
     print_summary(&campaign.tally);
-    let network = args.network.map_or(String::new(), |path| format!(" --network {}", path.display()));
+    let network = args.network.map_or(String::new(), |path| {
+        format!(" --network {}", path.display())
+    });
     for (index, (seed, Failure { broken, account })) in campaign.failures.iter().enumerate() {
         if index < FULL_ACCOUNTS {
             println!("\n{account}to repeat it: trellis-lab sim --seeds {seed}{network} --trace");
         }
         println!("seed {seed} FAILED. {broken}");
     }
-    println!("{} of {} seeds failed; digest {}", campaign.failures.len(), campaign.tally.runs, campaign.digest);
+    println!(
+        "{} of {} seeds failed; digest {}",
+        campaign.failures.len(),
+        campaign.tally.runs,
+        campaign.digest
+    );
     let violations = campaign.failures.len() as u64;
-    Report { passed: violations == 0, violations, fields: campaign }.write(&args.out)
+    Report {
+        passed: violations == 0,
+        violations,
+        fields: campaign,
+    }
+    .write(&args.out)
 }
 
 fn print_summary(tally: &Tally) {
-    let Tally { runs, ledgers, faults_done, payments_confirmed, turns, messages, runs_healed, .. } = tally;
+    let Tally {
+        runs,
+        ledgers,
+        faults_done,
+        payments_confirmed,
+        turns,
+        messages,
+        runs_healed,
+        ..
+    } = tally;
     println!("{runs} runs: {ledgers} ledgers, {payments_confirmed} payments, {faults_done} faults");
     println!("{turns} turns, {messages} messages");
     let (slowest_ms, seed) = tally.slowest_recovery_ms;
-    println!("{runs_healed} runs left a quorum intact; the slowest to recover took {slowest_ms} ms (seed {seed})");
+    println!(
+        "{runs_healed} runs left a quorum intact; the slowest to recover took {slowest_ms} ms (seed {seed})"
+    );
     println!("runs that reached each rare path:");
     let never = tally.never_reached().into_iter().map(|name| (name, 0));
-    for (name, runs) in tally.paths.iter().map(|(name, runs)| (*name, *runs)).chain(never) {
+    for (name, runs) in tally
+        .paths
+        .iter()
+        .map(|(name, runs)| (*name, *runs))
+        .chain(never)
+    {
         println!("{runs:>9}  {name}");
     }
 }

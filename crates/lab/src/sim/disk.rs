@@ -56,7 +56,11 @@ fn overwrite(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 
 impl NameChange {
     fn apply(&self, names: &mut BTreeMap<String, usize>) {
-        if let Some(from) = self.from.as_ref().filter(|from| names.get(*from) == Some(&self.file)) {
+        if let Some(from) = self
+            .from
+            .as_ref()
+            .filter(|from| names.get(*from) == Some(&self.file))
+        {
             names.remove(from);
         }
         names.extend(self.to.clone().map(|to| (to, self.file)));
@@ -70,11 +74,19 @@ impl Content {
             match dice.within(0..=4) {
                 0 => {}
                 1 => overwrite(&mut self.durable, offset, &bytes),
-                2 => overwrite(&mut self.durable, offset, &bytes[..dice.count(0..=bytes.len())]),
+                2 => overwrite(
+                    &mut self.durable,
+                    offset,
+                    &bytes[..dice.count(0..=bytes.len())],
+                ),
                 3 => overwrite(&mut self.durable, offset + bytes.len(), &[]),
                 _ => {
                     let sector = dice.one_of([16, 512]);
-                    for (index, piece) in bytes.chunks(sector).enumerate().filter(|_| dice.percent(70)) {
+                    for (index, piece) in bytes
+                        .chunks(sector)
+                        .enumerate()
+                        .filter(|_| dice.percent(70))
+                    {
                         overwrite(&mut self.durable, offset + index * sector, piece);
                     }
                 }
@@ -87,11 +99,19 @@ impl Platter {
     fn burn(&mut self) -> io::Result<()> {
         self.blown |= self.fuse == Some(0);
         self.fuse = self.fuse.map(|left| left.saturating_sub(1));
-        if self.blown { Err(io::Error::other("the machine has crashed")) } else { Ok(()) }
+        if self.blown {
+            Err(io::Error::other("the machine has crashed"))
+        } else {
+            Ok(())
+        }
     }
 
     fn change_name(&mut self, file: usize, from: Option<&str>, to: Option<&str>) {
-        let change = NameChange { file, from: from.map(Into::into), to: to.map(Into::into) };
+        let change = NameChange {
+            file,
+            from: from.map(Into::into),
+            to: to.map(Into::into),
+        };
         change.apply(&mut self.names);
         self.unsynced_names.push(change);
     }
@@ -100,7 +120,12 @@ impl Platter {
 impl SimDisk {
     /// A disk of its own with the same content, as a snapshot of the volume would be.
     pub fn copy(&self) -> SimDisk {
-        SimDisk(Arc::new(Mutex::new(Platter { fuse: None, blown: false, room: None, ..self.0.lock().clone() })))
+        SimDisk(Arc::new(Mutex::new(Platter {
+            fuse: None,
+            blown: false,
+            room: None,
+            ..self.0.lock().clone()
+        })))
     }
 
     /// The process dies in the middle of a change or sync, after `writes` more of them.
@@ -135,11 +160,18 @@ impl SimDisk {
     /// Loses all that was not synced or, if `torn`, any part of it.
     pub fn cut_power(&self, dice: &mut Dice, torn: bool) {
         let platter = &mut *self.0.lock();
-        for change in std::mem::take(&mut platter.unsynced_names).iter().filter(|_| torn && dice.percent(50)) {
+        for change in std::mem::take(&mut platter.unsynced_names)
+            .iter()
+            .filter(|_| torn && dice.percent(50))
+        {
             change.apply(&mut platter.durable_names);
         }
         platter.names = platter.durable_names.clone();
-        for content in platter.files.iter_mut().filter(|content| !content.unsynced.is_empty()) {
+        for content in platter
+            .files
+            .iter_mut()
+            .filter(|content| !content.unsynced.is_empty())
+        {
             if torn {
                 content.tear(dice);
             }
@@ -152,22 +184,40 @@ impl SimDisk {
     pub fn damage(&self, dice: &mut Dice, damage: Damage) -> Option<(String, usize)> {
         let platter = &mut *self.0.lock();
         let (name, file) = dice.some_of(platter.names.clone(), 1).pop()?;
-        let Content { durable, current, .. } = &mut platter.files[file];
+        let Content {
+            durable, current, ..
+        } = &mut platter.files[file];
         let last = durable.iter().rposition(|byte| *byte != 0)?;
-        let first = if dice.percent(50) { 0 } else { last.saturating_sub(400) };
-        let (at, bit, length) = (dice.count(first..=last), 1 << dice.within(0..=7), dice.spread(2..=20_000) as usize);
+        let first = if dice.percent(50) {
+            0
+        } else {
+            last.saturating_sub(400)
+        };
+        let (at, bit, length) = (
+            dice.count(first..=last),
+            1 << dice.within(0..=7),
+            dice.spread(2..=20_000) as usize,
+        );
         for bytes in [durable, current] {
             match damage {
                 Damage::FlippedBit => bytes[at] ^= bit,
                 Damage::BlankStretch => bytes[at.saturating_sub(length)..=at].fill(0),
-                Damage::LostFile => _ = (platter.names.remove(&name), platter.durable_names.remove(&name)),
+                Damage::LostFile => {
+                    _ = (
+                        platter.names.remove(&name),
+                        platter.durable_names.remove(&name),
+                    )
+                }
             }
         }
         Some((name, at))
     }
 
     fn handle(&self, file: usize) -> Arc<dyn File> {
-        Arc::new(SimFile { disk: self.clone(), file })
+        Arc::new(SimFile {
+            disk: self.clone(),
+            file,
+        })
     }
 }
 
@@ -175,7 +225,10 @@ impl Disk for SimDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut platter = self.0.lock();
         platter.burn()?;
-        assert!(!platter.names.contains_key(name), "the store asked for {name}, which is taken");
+        assert!(
+            !platter.names.contains_key(name),
+            "the store asked for {name}, which is taken"
+        );
         if platter.room == Some(0) {
             platter.was_full = true;
             return Err(ErrorKind::StorageFull.into());
@@ -229,7 +282,10 @@ impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let platter = self.disk.0.lock();
         let rest = platter.files[self.file].current.get(offset as usize..);
-        buffer.copy_from_slice(rest.and_then(|rest| rest.get(..buffer.len())).ok_or(ErrorKind::UnexpectedEof)?);
+        buffer.copy_from_slice(
+            rest.and_then(|rest| rest.get(..buffer.len()))
+                .ok_or(ErrorKind::UnexpectedEof)?,
+        );
         Ok(())
     }
 
@@ -238,7 +294,11 @@ impl File for SimFile {
         let (was_dead, mut outcome) = (platter.blown, platter.burn());
         let content = &mut platter.files[self.file];
         // The write that the crash interrupts gets half way.
-        let mut length = if outcome.is_ok() { bytes.len() } else { usize::from(!was_dead) * bytes.len() / 2 };
+        let mut length = if outcome.is_ok() {
+            bytes.len()
+        } else {
+            usize::from(!was_dead) * bytes.len() / 2
+        };
         if let Some(room) = &mut platter.room {
             let growth = (offset + length as u64).saturating_sub(content.current.len() as u64);
             if growth > *room {
@@ -250,7 +310,9 @@ impl File for SimFile {
         }
         if length > 0 {
             overwrite(&mut content.current, offset as usize, &bytes[..length]);
-            content.unsynced.push((offset as usize, bytes[..length].to_vec()));
+            content
+                .unsynced
+                .push((offset as usize, bytes[..length].to_vec()));
         }
         outcome
     }
@@ -259,8 +321,12 @@ impl File for SimFile {
         let mut platter = self.disk.0.lock();
         platter.burn()?;
         platter.syncs += 1;
-        let Content { durable, unsynced, .. } = &mut platter.files[self.file];
-        unsynced.drain(..).for_each(|(offset, bytes)| overwrite(durable, offset, &bytes));
+        let Content {
+            durable, unsynced, ..
+        } = &mut platter.files[self.file];
+        unsynced
+            .drain(..)
+            .for_each(|(offset, bytes)| overwrite(durable, offset, &bytes));
         Ok(())
     }
 }

@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Change, Edit, Firm, Node, Role, Roster, SignedEdit, TrustSet, Verdict as GateVerdict};
+use trellis_ledger::trust::{
+    Change, Edit, Firm, Node, Role, Roster, SignedEdit, TrustSet, Verdict as GateVerdict,
+};
 use trellis_ledger::{Charter, Ledger, SecretKey};
 use trellis_quorum::{Fbas, NodeSet};
 use trellis_replica::{Desk, Input, Inquiry};
@@ -24,8 +26,15 @@ pub const MOST_UNRUN: usize = 3;
 
 /// Each firm takes turns between two admin keys.
 fn admin_keys(firm: &Firm) -> (SecretKey, SecretKey) {
-    let (first, second) = (test_key(&firm.name), test_key(&format!("{} again", firm.name)));
-    if firm.admin == first.public() { (first, second) } else { (second, first) }
+    let (first, second) = (
+        test_key(&firm.name),
+        test_key(&format!("{} again", firm.name)),
+    );
+    if firm.admin == first.public() {
+        (first, second)
+    } else {
+        (second, first)
+    }
 }
 
 impl World {
@@ -33,19 +42,44 @@ impl World {
     pub fn sign_edit(&mut self, firm: usize, change: Change, lifetime_ms: u64) -> SignedEdit {
         let firm = &self.maps.state.roster().map().firms[firm];
         let ((admin, next_admin), serial) = (admin_keys(firm), self.maps.signed.len() as u64 + 1);
-        let (rotates, expiry_ms) = (change.incoming_admin().is_some(), EPOCH_MS + self.now_ms + lifetime_ms);
-        let edit = Edit { network: self.books.network, firm: firm.name.clone(), serial, expiry_ms, change };
+        let (rotates, expiry_ms) = (
+            change.incoming_admin().is_some(),
+            EPOCH_MS + self.now_ms + lifetime_ms,
+        );
+        let edit = Edit {
+            network: self.books.network,
+            firm: firm.name.clone(),
+            serial,
+            expiry_ms,
+            change,
+        };
         self.maps.signed.insert(edit.id());
         let signed = edit.unsigned().signed_by(&admin);
-        if rotates { signed.signed_by(&next_admin) } else { signed }
+        if rotates {
+            signed.signed_by(&next_admin)
+        } else {
+            signed
+        }
     }
 
     /// Whether the machine took it on.
     pub fn submit_edit(&mut self, machine: usize, signed: SignedEdit) -> bool {
-        let (life, Edit { firm, serial, change, .. }) = (self.life(machine), signed.edit.clone());
-        let taken = self.process(life).is_some_and(|process| process.replica.submit_edit(signed).is_ok());
-        self.story
-            .tell(self.now_ms, format_args!("node {machine} takes edit {serial} of {firm}, to {change}: {taken}"));
+        let (
+            life,
+            Edit {
+                firm,
+                serial,
+                change,
+                ..
+            },
+        ) = (self.life(machine), signed.edit.clone());
+        let taken = self
+            .process(life)
+            .is_some_and(|process| process.replica.submit_edit(signed).is_ok());
+        self.story.tell(
+            self.now_ms,
+            format_args!("node {machine} takes edit {serial} of {firm}, to {change}: {taken}"),
+        );
         self.wake(life, self.now_ms);
         taken
     }
@@ -56,35 +90,60 @@ impl World {
     }
 
     pub(super) fn next_edit(&mut self) {
-        let Some(gap_ms) = self.plan.edit_gap_ms.filter(|_| !self.healing) else { return };
+        let Some(gap_ms) = self.plan.edit_gap_ms.filter(|_| !self.healing) else {
+            return;
+        };
         let firm = self.dice.count(0..=self.roster.map().firms.len() - 1);
-        let (change, lifetime_ms) = (self.draw_change(firm), self.plan.pace_ms() * self.dice.one_of([3, 10, 1_000]));
+        let (change, lifetime_ms) = (
+            self.draw_change(firm),
+            self.plan.pace_ms() * self.dice.one_of([3, 10, 1_000]),
+        );
         let signed = self.sign_edit(firm, change, lifetime_ms);
         for machine in self.dice.some_of(0..self.machines.len(), 2) {
             self.submit_edit(machine, signed.clone());
         }
-        self.agenda.add(self.now_ms + self.dice.within(0..=2 * gap_ms), Event::NextEdit);
+        self.agenda.add(
+            self.now_ms + self.dice.within(0..=2 * gap_ms),
+            Event::NextEdit,
+        );
     }
 
     fn draw_change(&mut self, index: usize) -> Change {
         let firms = &self.maps.state.roster().map().firms;
         let (firm, dice) = (&firms[index], &mut self.dice);
-        let (node, unrun) = (&firm.nodes[dice.count(0..=firm.nodes.len() - 1)], format!("{}-unrun", firm.name));
+        let (node, unrun) = (
+            &firm.nodes[dice.count(0..=firm.nodes.len() - 1)],
+            format!("{}-unrun", firm.name),
+        );
         match dice.within(0..=9) {
             0 => Change::RotateAdmin(admin_keys(firm).1.public()),
             1..=3 if firm.nodes.iter().any(|node| node.name == unrun) => Change::RetireNode(unrun),
-            1..=3 if index < MOST_UNRUN => {
-                Change::PutNode(Node::new(&firm.name, &unrun, Role::Watcher, "simulated:1", &test_key(&unrun)))
-            }
+            1..=3 if index < MOST_UNRUN => Change::PutNode(Node::new(
+                &firm.name,
+                &unrun,
+                Role::Watcher,
+                "simulated:1",
+                &test_key(&unrun),
+            )),
             4 if node.name != unrun => {
-                let role = if node.role == Role::Watcher { Role::Validator } else { Role::Watcher };
-                Change::PutNode(Node { role, ..node.clone() })
+                let role = if node.role == Role::Watcher {
+                    Role::Validator
+                } else {
+                    Role::Watcher
+                };
+                Change::PutNode(Node {
+                    role,
+                    ..node.clone()
+                })
             }
             _ => {
                 let size = dice.count(firms.len().div_ceil(2)..=firms.len());
                 let (anything, two_thirds) = (dice.count(1..=size), 2 * size / 3 + 1);
                 let need = dice.one_of([anything, two_thirds]) as u32;
-                Change::Trust(TrustSet::of_firms(need, dice.some_of(firms.iter().map(|firm| &firm.name), size)))
+                Change::Trust(TrustSet::of_firms(
+                    need,
+                    dice.some_of(firms.iter().map(|firm| &firm.name), size),
+                ))
             }
         }
     }
@@ -93,32 +152,58 @@ impl World {
     pub(super) fn inquire(&mut self, life: Life, inquiry: &Inquiry) {
         let in_time = !self.plan.hard_edits.contains(&inquiry.edit().firm)
             && (inquiry.desk == Desk::Thorough || !self.dice.percent(10));
-        let takes_ms = if in_time { self.dice.within(0..=self.plan.work_ms) } else { inquiry.allowance_ms };
-        self.agenda.add(self.now_ms + takes_ms, Event::Found(life, Box::new(Input::Found(inquiry.run(&|| in_time)))));
+        let takes_ms = if in_time {
+            self.dice.within(0..=self.plan.work_ms)
+        } else {
+            inquiry.allowance_ms
+        };
+        self.agenda.add(
+            self.now_ms + takes_ms,
+            Event::Found(life, Box::new(Input::Found(inquiry.run(&|| in_time)))),
+        );
     }
 
     /// Takes in the chain's next ledger. Whoever a new map lets the faulty mislead is from then on owed nothing.
     pub(super) fn watch_map(&mut self, at: usize, ledger: &Ledger) -> Verdict {
         let is_refused = |(_, verdict): &(_, _)| matches!(verdict, Some(GateVerdict::Refuse(_)));
-        if self.replica(at).is_some_and(|replica| replica.edits().iter().any(is_refused)) {
+        if self
+            .replica(at)
+            .is_some_and(|replica| replica.edits().iter().any(is_refused))
+        {
             self.tally.reach(Rarity::EditRefused);
         }
-        let liars: BTreeSet<_> = self.plan.liar_set().iter().map(|node| self.roster.node(node).key).collect();
+        let liars: BTreeSet<_> = self
+            .plan
+            .liar_set()
+            .iter()
+            .map(|node| self.roster.node(node).key)
+            .collect();
         if !self.maps.extend(ledger, &liars)? {
             return Ok(());
         }
-        self.tally.reach(if self.faults.is_empty() { Rarity::MapChanged } else { Rarity::MapChangedInFault });
+        self.tally.reach(if self.faults.is_empty() {
+            Rarity::MapChanged
+        } else {
+            Rarity::MapChangedInFault
+        });
         let forgetful = self.forgetful();
         self.roster = Arc::new(Roster::new(self.map_of_machines()));
         self.past_maps.push(self.roster.fbas().clone());
         if !self.plan.expect_too_much {
             let lost = self.lost_under_any_map(self.roster.fbas().nodes() - self.intertwined);
             let with_forgetful = self.lost_under_any_map(lost | forgetful);
-            self.intertwined =
-                self.roster.fbas().nodes() - if with_forgetful == lost | forgetful { lost } else { with_forgetful };
+            self.intertwined = self.roster.fbas().nodes()
+                - if with_forgetful == lost | forgetful {
+                    lost
+                } else {
+                    with_forgetful
+                };
         }
         let (sequence, owed) = (ledger.header.sequence, self.intertwined);
-        self.story.tell(self.now_ms, format_args!("ledger {sequence} changes the map; intertwined: {owed:?}"));
+        self.story.tell(
+            self.now_ms,
+            format_args!("ledger {sequence} changes the map; intertwined: {owed:?}"),
+        );
         Ok(())
     }
 
@@ -132,7 +217,14 @@ impl World {
     }
 
     fn spread(&self, faulty: NodeSet, spared: fn(&Fbas, NodeSet) -> NodeSet) -> NodeSet {
-        let more = self.past_maps.iter().fold(faulty, |faulty, fbas| fbas.nodes() - spared(fbas, faulty));
-        if more == faulty || self.past_maps.len() == 1 { more } else { self.spread(more, spared) }
+        let more = self
+            .past_maps
+            .iter()
+            .fold(faulty, |faulty, fbas| fbas.nodes() - spared(fbas, faulty));
+        if more == faulty || self.past_maps.len() == 1 {
+            more
+        } else {
+            self.spread(more, spared)
+        }
     }
 }

@@ -55,7 +55,10 @@ impl Agenda {
     }
 
     pub fn next_by(&mut self, limit_ms: u64) -> Option<(u64, Event)> {
-        let mut first = self.0.first_entry().filter(|first| *first.key() <= limit_ms)?;
+        let mut first = self
+            .0
+            .first_entry()
+            .filter(|first| *first.key() <= limit_ms)?;
         let next = (*first.key(), first.get_mut().pop_front()?);
         if first.get().is_empty() {
             first.remove();

@@ -87,13 +87,18 @@ impl Topic {
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
             | (Topic::Testimonies, Message::Testimony(_))
             | (Topic::History, Message::HistoryReply(_)) => true,
-            (Topic::AcceptedPrepares | Topic::CommitVotes | Topic::AcceptedCommits, Message::Statement(said)) => {
-                said.statement.ballot.is_some_and(|ballot| match ballot {
-                    BallotStatement::Prepare { prepared, .. } if self == Topic::AcceptedPrepares => prepared.is_some(),
-                    BallotStatement::Prepare { commit_counter, .. } => self == Topic::CommitVotes && commit_counter > 0,
-                    _ => true,
-                })
-            }
+            (
+                Topic::AcceptedPrepares | Topic::CommitVotes | Topic::AcceptedCommits,
+                Message::Statement(said),
+            ) => said.statement.ballot.is_some_and(|ballot| match ballot {
+                BallotStatement::Prepare { prepared, .. } if self == Topic::AcceptedPrepares => {
+                    prepared.is_some()
+                }
+                BallotStatement::Prepare { commit_counter, .. } => {
+                    self == Topic::CommitVotes && commit_counter > 0
+                }
+                _ => true,
+            }),
             _ => false,
         }
     }
@@ -148,46 +153,106 @@ impl FaultKind {
         let (all, machine) = (0..machine_count, dice.count(0..=machine_count - 1));
         let size = dice.spread(1..=machine_count.max(2) as u64 - 1) as usize;
         let some = dice.some_of(all.clone(), size);
-        let (powerless, noticed) = (dice.one_of([Aftermath::Synced, Aftermath::Torn]), dice.percent(50));
+        let (powerless, noticed) = (
+            dice.one_of([Aftermath::Synced, Aftermath::Torn]),
+            dice.percent(50),
+        );
         match self {
-            FaultKind::Kill => Fault::Crash { machines: vec![machine], fuse: None, disk: Aftermath::Kept },
+            FaultKind::Kill => Fault::Crash {
+                machines: vec![machine],
+                fuse: None,
+                disk: Aftermath::Kept,
+            },
             FaultKind::CrashInWrite => {
-                let disk = if dice.percent(30) { Aftermath::Kept } else { powerless };
-                Fault::Crash { machines: some, fuse: Some(dice.spread(1..=40) - 1), disk }
+                let disk = if dice.percent(30) {
+                    Aftermath::Kept
+                } else {
+                    powerless
+                };
+                Fault::Crash {
+                    machines: some,
+                    fuse: Some(dice.spread(1..=40) - 1),
+                    disk,
+                }
             }
-            FaultKind::PowerCut => Fault::Crash { machines: some, fuse: None, disk: powerless },
-            FaultKind::Blackout => Fault::Crash { machines: all.collect(), fuse: None, disk: powerless },
-            FaultKind::EmptyDisk => Fault::Crash { machines: vec![machine], fuse: None, disk: Aftermath::Empty },
+            FaultKind::PowerCut => Fault::Crash {
+                machines: some,
+                fuse: None,
+                disk: powerless,
+            },
+            FaultKind::Blackout => Fault::Crash {
+                machines: all.collect(),
+                fuse: None,
+                disk: powerless,
+            },
+            FaultKind::EmptyDisk => Fault::Crash {
+                machines: vec![machine],
+                fuse: None,
+                disk: Aftermath::Empty,
+            },
             FaultKind::OldDisk => Fault::OldDisk(machine),
-            FaultKind::FullDisk => Fault::FullDisk { machine, room: dice.spread(1..=4_000) - 1 },
+            FaultKind::FullDisk => Fault::FullDisk {
+                machine,
+                room: dice.spread(1..=4_000) - 1,
+            },
             FaultKind::FlippedBit => Fault::Damage(machine, Damage::FlippedBit),
-            FaultKind::Rot => Fault::Damage(machine, dice.one_of([Damage::BlankStretch, Damage::LostFile])),
+            FaultKind::Rot => Fault::Damage(
+                machine,
+                dice.one_of([Damage::BlankStretch, Damage::LostFile]),
+            ),
             FaultKind::Pause => Fault::Pause(machine),
-            FaultKind::Skew => {
-                Fault::Skew { machine, ahead_ms: dice.spread(50..=20_000) as i64 * dice.one_of([-1, 1]) }
-            }
+            FaultKind::Skew => Fault::Skew {
+                machine,
+                ahead_ms: dice.spread(50..=20_000) as i64 * dice.one_of([-1, 1]),
+            },
             FaultKind::Partition => Fault::partition(&some, machine_count, noticed),
             FaultKind::OneWayPartition => {
                 let inward = dice.percent(50);
-                let pairs = crossing(&some, machine_count).map(|(a, b)| if inward { (b, a) } else { (a, b) });
-                Fault::Cut { pairs: pairs.collect(), noticed: false }
+                let pairs = crossing(&some, machine_count)
+                    .map(|(a, b)| if inward { (b, a) } else { (a, b) });
+                Fault::Cut {
+                    pairs: pairs.collect(),
+                    noticed: false,
+                }
             }
             FaultKind::PartialPartition => {
                 let pairs = crossing(&some, machine_count).filter(|_| dice.percent(60));
-                Fault::Cut { pairs: pairs.flat_map(|(a, b)| [(a, b), (b, a)]).collect(), noticed }
+                Fault::Cut {
+                    pairs: pairs.flat_map(|(a, b)| [(a, b), (b, a)]).collect(),
+                    noticed,
+                }
             }
             FaultKind::Lag | FaultKind::Storm => Fault::Lag {
-                machines: if self == FaultKind::Lag { some } else { all.collect() },
+                machines: if self == FaultKind::Lag {
+                    some
+                } else {
+                    all.collect()
+                },
                 most_delay_ms: dice.spread(10..=3_000),
                 loss_percent: dice.one_of([0, 5, 30, 60]),
                 repeat_percent: dice.one_of([0, 10]),
             },
             FaultKind::Deaf => {
                 use Topic::*;
-                let topics =
-                    [Batches, Proposals, AcceptedPrepares, CommitVotes, AcceptedCommits, Seals, Testimonies, History];
-                let machines = if dice.percent(50) { some } else { all.filter(|other| *other != machine).collect() };
-                Fault::Deaf { machines, to: dice.one_of(topics) }
+                let topics = [
+                    Batches,
+                    Proposals,
+                    AcceptedPrepares,
+                    CommitVotes,
+                    AcceptedCommits,
+                    Seals,
+                    Testimonies,
+                    History,
+                ];
+                let machines = if dice.percent(50) {
+                    some
+                } else {
+                    all.filter(|other| *other != machine).collect()
+                };
+                Fault::Deaf {
+                    machines,
+                    to: dice.one_of(topics),
+                }
             }
         }
     }
@@ -196,10 +261,19 @@ impl FaultKind {
 impl Fault {
     /// Cuts `side` off from all other machines, both ways.
     pub fn partition(side: &[usize], machine_count: usize, noticed: bool) -> Fault {
-        Fault::Cut { pairs: crossing(side, machine_count).flat_map(|(a, b)| [(a, b), (b, a)]).collect(), noticed }
+        Fault::Cut {
+            pairs: crossing(side, machine_count)
+                .flat_map(|(a, b)| [(a, b), (b, a)])
+                .collect(),
+            noticed,
+        }
     }
 }
 
 fn crossing(side: &[usize], machine_count: usize) -> impl Iterator<Item = (usize, usize)> {
-    side.iter().flat_map(move |a| (0..machine_count).filter(|b| !side.contains(b)).map(move |b| (*a, b)))
+    side.iter().flat_map(move |a| {
+        (0..machine_count)
+            .filter(|b| !side.contains(b))
+            .map(move |b| (*a, b))
+    })
 }

@@ -30,12 +30,22 @@ impl Graph {
     pub fn new(shape: &'static str, firms: impl IntoIterator<Item = (usize, TrustSet)>) -> Graph {
         let firm = |(index, (validators, trusts))| {
             let name = firm_name(index);
-            let mut firm = Firm { admin: test_key(&name).public(), name, trusts, nodes: Vec::new() };
-            (1..=validators).for_each(|number| add_node(&mut firm, &number.to_string(), Role::Validator));
+            let mut firm = Firm {
+                admin: test_key(&name).public(),
+                name,
+                trusts,
+                nodes: Vec::new(),
+            };
+            (1..=validators)
+                .for_each(|number| add_node(&mut firm, &number.to_string(), Role::Validator));
             firm
         };
         let firms: Vec<Firm> = firms.into_iter().enumerate().map(firm).collect();
-        Graph { shape, one_way_ms: vec![vec![10; firms.len()]; firms.len()], map: TrustMap { firms } }
+        Graph {
+            shape,
+            one_way_ms: vec![vec![10; firms.len()]; firms.len()],
+            map: TrustMap { firms },
+        }
     }
 
     /// `count` firms of one validator, each of which needs any `need` of them.
@@ -50,14 +60,24 @@ impl Graph {
 
     pub fn of_network(network: &Network) -> anyhow::Result<Graph> {
         let firms = || 0..network.file.firms.len();
-        let from = |from| firms().map(|to| network.file.round_trip_ms(from, to) / 2).collect();
+        let from = |from| {
+            firms()
+                .map(|to| network.file.round_trip_ms(from, to) / 2)
+                .collect()
+        };
         let map = network.file.to_map(test_key, |_| "simulated:1".into())?;
-        Ok(Graph { shape: "from a file", map, one_way_ms: firms().map(from).collect() })
+        Ok(Graph {
+            shape: "from a file",
+            map,
+            one_way_ms: firms().map(from).collect(),
+        })
     }
 
     /// It need not have quorum intersection.
     pub fn draw(dice: &mut Dice) -> Graph {
-        let shapes = [flat, flat, tiers, tiers, mesh, ring, nested, lopsided, crowded];
+        let shapes = [
+            flat, flat, tiers, tiers, mesh, ring, nested, lopsided, crowded,
+        ];
         dice.one_of(shapes)(dice).scattered(dice)
     }
 
@@ -65,30 +85,58 @@ impl Graph {
     pub(super) fn scattered(mut self, dice: &mut Dice) -> Graph {
         let firms = self.map.firms.len();
         let farthest = dice.one_of([2, 30, 80, 160, 160, 400]);
-        self.one_way_ms = (0..firms).map(|_| (0..firms).map(|_| dice.within(1..=farthest)).collect()).collect();
-        if dice.percent(40) { self.with_watcher(dice.count(0..=firms - 1)) } else { self }
+        self.one_way_ms = (0..firms)
+            .map(|_| (0..firms).map(|_| dice.within(1..=farthest)).collect())
+            .collect();
+        if dice.percent(40) {
+            self.with_watcher(dice.count(0..=firms - 1))
+        } else {
+            self
+        }
     }
 }
 
 fn add_node(firm: &mut Firm, suffix: &str, role: Role) {
     let name = format!("{}-{suffix}", firm.name);
-    firm.nodes.push(Node::new(&firm.name, &name, role, "simulated:1", &test_key(&name)));
+    firm.nodes.push(Node::new(
+        &firm.name,
+        &name,
+        role,
+        "simulated:1",
+        &test_key(&name),
+    ));
 }
 
 fn flat(dice: &mut Dice) -> Graph {
-    let (need, count) = dice.one_of([(1, 1), (2, 2), (2, 3), (3, 4), (3, 4), (3, 4), (4, 5), (4, 5), (5, 7), (5, 7)]);
+    let (need, count) = dice.one_of([
+        (1, 1),
+        (2, 2),
+        (2, 3),
+        (3, 4),
+        (3, 4),
+        (3, 4),
+        (4, 5),
+        (4, 5),
+        (5, 7),
+        (5, 7),
+    ]);
     Graph::flat(need, count)
 }
 
 /// Enough firms of several validators that some are neither a batch's author nor about to lead, and so have go-betweens.
 fn crowded(dice: &mut Dice) -> Graph {
-    Graph::new("crowded", (0..6).map(|_| (dice.one_of([1, 2, 3, 3]), of_firms(5, 0..6))))
+    Graph::new(
+        "crowded",
+        (0..6).map(|_| (dice.one_of([1, 2, 3, 3]), of_firms(5, 0..6))),
+    )
 }
 
 /// A top tier that trusts itself, in which a firm may run three validators, and outer firms that trust part of it.
 fn tiers(dice: &mut Dice) -> Graph {
     let top = dice.count(4..=5);
-    let mut firms: Vec<_> = (0..top).map(|_| (1, of_firms(two_thirds(top), 0..top))).collect();
+    let mut firms: Vec<_> = (0..top)
+        .map(|_| (1, of_firms(two_thirds(top), 0..top)))
+        .collect();
     firms[0].0 = dice.one_of([1, 2, 3, 3]);
     for outer in top..top + dice.count(1..=2) {
         let mut trusted = dice.some_of(0..outer, 4);
@@ -112,17 +160,40 @@ fn mesh(dice: &mut Dice) -> Graph {
 fn ring(dice: &mut Dice) -> Graph {
     let count = dice.count(4..=7);
     let (first, span) = (dice.count(0..=1), dice.count(2..=count - 1));
-    let need = if span > 2 && dice.percent(80) { span - 1 } else { span };
-    Graph::new("ring", (0..count).map(|firm| (1, of_firms(need, (firm + first..).take(span).map(|at| at % count)))))
+    let need = if span > 2 && dice.percent(80) {
+        span - 1
+    } else {
+        span
+    };
+    Graph::new(
+        "ring",
+        (0..count).map(|firm| {
+            (
+                1,
+                of_firms(need, (firm + first..).take(span).map(|at| at % count)),
+            )
+        }),
+    )
 }
 
 fn nested(dice: &mut Dice) -> Graph {
     let group = |need, firms: std::ops::Range<usize>| Member::Group(of_firms(need, firms));
-    let inner = TrustSet { need: 2, members: vec![group(1, 3..5), Member::Firm(firm_name(5)), group(1, 6..7)] };
+    let inner = TrustSet {
+        need: 2,
+        members: vec![group(1, 3..5), Member::Firm(firm_name(5)), group(1, 6..7)],
+    };
     let named = Member::Validator("f7-1".into());
-    let members = vec![group(2, 0..2), Member::Firm(firm_name(2)), Member::Group(inner), named];
+    let members = vec![
+        group(2, 0..2),
+        Member::Firm(firm_name(2)),
+        Member::Group(inner),
+        named,
+    ];
     let trusts = [TrustSet { need: 3, members }, of_firms(6, 0..8)];
-    Graph::new("nested", (0..8).map(|_| (1, trusts[usize::from(dice.percent(20))].clone())))
+    Graph::new(
+        "nested",
+        (0..8).map(|_| (1, trusts[usize::from(dice.percent(20))].clone())),
+    )
 }
 
 /// One firm that everybody needs, one that needs everybody, and one that believes a single other.

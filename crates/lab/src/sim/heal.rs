@@ -22,10 +22,20 @@ const POLL_MS: u64 = 100;
 impl World {
     pub fn heal(&mut self) -> Verdict {
         self.healing = true;
-        self.faults.keys().copied().collect::<Vec<_>>().into_iter().for_each(|fault| self.end(fault));
-        self.machines.iter().for_each(|machine| machine.disk.set_fuse(None));
+        self.faults
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|fault| self.end(fault));
+        self.machines
+            .iter()
+            .for_each(|machine| machine.disk.set_fuse(None));
         let due = self.leave_a_quorum();
-        self.story.tell(self.now_ms, format_args!("healed; progress is due from {due:?}"));
+        self.story.tell(
+            self.now_ms,
+            format_args!("healed; progress is due from {due:?}"),
+        );
         if due.is_empty() {
             return self.run_for(5_000);
         }
@@ -33,7 +43,9 @@ impl World {
             // An edit that was still under way has changed who is intact.
             return self.heal();
         }
-        due.iter().try_for_each(|node| self.blaming(node.index(), |world| world.check_history(node.index())))?;
+        due.iter().try_for_each(|node| {
+            self.blaming(node.index(), |world| world.check_history(node.index()))
+        })?;
         let reader = self.dice.some_of(due.iter().map(NodeId::index), 1)[0];
         self.blaming(reader, |world| world.check_seals(reader))
     }
@@ -41,24 +53,44 @@ impl World {
     /// Under whatever faults there are. It gives up, and returns false, if the trust map changes.
     pub fn demand_progress(&mut self, due: NodeSet) -> Result<bool, super::Broken> {
         self.healing = true;
-        let (healed_ms, target, maps) = (self.now_ms, self.height() + FRESH_LEDGERS, self.past_maps.len());
+        let (healed_ms, target, maps) = (
+            self.now_ms,
+            self.height() + FRESH_LEDGERS,
+            self.past_maps.len(),
+        );
         let has_lane = |node: &NodeId| {
             !(self.roster.nodes_of(self.roster.firm_index(*node)) & self.roster.validators())
                 .iter()
-                .any(|validator| !self.roster.validators().contains(*node) && !due.contains(validator))
+                .any(|validator| {
+                    !self.roster.validators().contains(*node) && !due.contains(validator)
+                })
         };
-        let count = if self.plan.faults.is_empty() { due.len() } else { PROBES };
-        let probed = self.dice.some_of(due.iter().filter(has_lane).map(NodeId::index), count);
+        let count = if self.plan.faults.is_empty() {
+            due.len()
+        } else {
+            PROBES
+        };
+        let probed = self
+            .dice
+            .some_of(due.iter().filter(has_lane).map(NodeId::index), count);
         self.clients.probe(probed);
-        while let Some((at, lack)) = due.iter().find_map(|node| Some((node.0, self.lack(node, target)?))) {
-            ensure!(self.now_ms < healed_ms + RECOVERY_BOUND_MS, Progress, "node {at} {lack}, long after the healing");
+        while let Some((at, lack)) = due
+            .iter()
+            .find_map(|node| Some((node.0, self.lack(node, target)?)))
+        {
+            ensure!(
+                self.now_ms < healed_ms + RECOVERY_BOUND_MS,
+                Progress,
+                "node {at} {lack}, long after the healing"
+            );
             self.send_probes();
             self.run_for(POLL_MS)?;
             if self.past_maps.len() > maps {
                 return Ok(false);
             }
         }
-        (self.tally.runs_healed, self.tally.slowest_recovery_ms) = (1, (self.now_ms - healed_ms, self.plan.seed));
+        (self.tally.runs_healed, self.tally.slowest_recovery_ms) =
+            (1, (self.now_ms - healed_ms, self.plan.seed));
         Ok(true)
     }
 
@@ -66,17 +98,33 @@ impl World {
     fn leave_a_quorum(&mut self) -> NodeSet {
         let (fbas, drawn) = (self.roster.fbas().clone(), !self.plan.faults.is_empty());
         let (mut gone, forgetful) = (fbas.nodes() - self.intertwined, self.forgetful());
-        let mut down = if drawn && self.dice.percent(50) { self.plan.liar_set() } else { NodeSet::EMPTY };
-        let most_down = if drawn { self.dice.one_of([0, 0, 1, 3]) } else { 0 };
+        let mut down = if drawn && self.dice.percent(50) {
+            self.plan.liar_set()
+        } else {
+            NodeSet::EMPTY
+        };
+        let most_down = if drawn {
+            self.dice.one_of([0, 0, 1, 3])
+        } else {
+            0
+        };
         for node in self.dice.some_of(fbas.nodes().iter(), most_down) {
-            if !self.intact_under_every_map(gone.with(node) | forgetful).is_empty() {
+            if !self
+                .intact_under_every_map(gone.with(node) | forgetful)
+                .is_empty()
+            {
                 (gone, down) = (gone.with(node), down.with(node));
             }
         }
-        let machines: Vec<usize> =
-            (0..self.machines.len()).filter(|at| down.contains(self.machines[*at].node)).collect();
+        let machines: Vec<usize> = (0..self.machines.len())
+            .filter(|at| down.contains(self.machines[*at].node))
+            .collect();
         if !machines.is_empty() {
-            self.begin(Fault::Crash { machines, fuse: None, disk: Aftermath::Synced });
+            self.begin(Fault::Crash {
+                machines,
+                fuse: None,
+                disk: Aftermath::Synced,
+            });
         }
         // Those who lost their memory can come back only on the word of a quorum that has its own.
         let core = self.intact_under_every_map(gone | forgetful);
@@ -85,15 +133,25 @@ impl World {
         }
         core | (forgetful - gone)
             .iter()
-            .filter(|node| self.past_maps.iter().all(|fbas| fbas.satisfies(*node, &core)))
+            .filter(|node| {
+                self.past_maps
+                    .iter()
+                    .all(|fbas| fbas.satisfies(*node, &core))
+            })
             .collect()
     }
 
     /// One validator loses its links to some others, but keeps that to one which can relay.
     fn leave_links_cut(&mut self, validators: NodeSet) {
         let size = self.dice.count(3..=5);
-        if let [apart, _relay, others @ ..] = &self.dice.some_of(validators.iter().map(NodeId::index), size)[..] {
-            let pairs = others.iter().flat_map(|other| [(*apart, *other), (*other, *apart)]).collect();
+        if let [apart, _relay, others @ ..] = &self
+            .dice
+            .some_of(validators.iter().map(NodeId::index), size)[..]
+        {
+            let pairs = others
+                .iter()
+                .flat_map(|other| [(*apart, *other), (*other, *apart)])
+                .collect();
             let noticed = self.dice.percent(70);
             self.begin(Fault::Cut { pairs, noticed });
         }
@@ -102,7 +160,9 @@ impl World {
     /// What the node has yet to do.
     fn lack(&self, node: NodeId, target: u64) -> Option<String> {
         let at = node.index();
-        let Some(process) = &self.machines[at].process else { return Some("is down".into()) };
+        let Some(process) = &self.machines[at].process else {
+            return Some("is down".into());
+        };
         let tip = process.replica.state().tip().sequence;
         if tip < target || !process.replica.is_serving() {
             Some(format!("does not serve ledger {target}"))
@@ -111,8 +171,8 @@ impl World {
         } else if self.clients.is_probing(at) {
             Some("has not confirmed a fresh payment".into())
         } else {
-            let votes =
-                self.status(at)?.stage == Stage::Voting || (process.replica.may_vote() && self.only_trails(tip));
+            let votes = self.status(at)?.stage == Stage::Voting
+                || (process.replica.may_vote() && self.only_trails(tip));
             (self.roster.validators().contains(node) && !votes).then(|| "does not vote".into())
         }
     }
@@ -123,50 +183,88 @@ impl World {
     fn only_trails(&self, tip: u64) -> bool {
         let round_trip_ms = 2 * self.plan.farthest_ms();
         let age_ms = |closed_ms: &u64| self.now_ms - closed_ms;
-        let is_outrun = self.closed_ms.iter().rev().nth(20).is_some_and(|old| age_ms(old) < 10 * round_trip_ms);
+        let is_outrun = self
+            .closed_ms
+            .iter()
+            .rev()
+            .nth(20)
+            .is_some_and(|old| age_ms(old) < 10 * round_trip_ms);
         let missed = self.closed_ms.get(tip as usize + 1);
-        is_outrun && missed.is_none_or(|first| age_ms(first) <= MOST_TRAILING_ROUND_TRIPS * round_trip_ms)
+        is_outrun
+            && missed.is_none_or(|first| age_ms(first) <= MOST_TRAILING_ROUND_TRIPS * round_trip_ms)
     }
 
     /// The node can gather a receipt's worth of seals on any ledger, also on one that it or its peers had to fetch.
     /// That takes direct links to those it trusts, and whole logs. Under a changed map, other nodes may be needed.
     fn check_seals(&mut self, at: usize) -> Verdict {
-        let is_cut = self.faults.values().any(|fault| matches!(fault, Fault::Cut { .. }));
-        if is_cut || self.past_maps.len() > 1 || self.machines.iter().any(|machine| machine.trouble.damaged) {
+        let is_cut = self
+            .faults
+            .values()
+            .any(|fault| matches!(fault, Fault::Cut { .. }));
+        if is_cut
+            || self.past_maps.len() > 1
+            || self.machines.iter().any(|machine| machine.trouble.damaged)
+        {
             return Ok(());
         }
         let sequence = self.dice.within(1..=self.machines[at].record.closed);
-        let (header, roster, node) =
-            (self.books.headers[sequence as usize].clone(), self.roster.clone(), self.machines[at].node);
+        let (header, roster, node) = (
+            self.books.headers[sequence as usize].clone(),
+            self.roster.clone(),
+            self.machines[at].node,
+        );
         for _ in 0..SEAL_REQUESTS {
             let (life, network) = (self.life(at), self.books.network);
-            let Some(offset_ms) = self.process(life).map(|process| process.steady_offset_ms) else { break };
+            let Some(offset_ms) = self.process(life).map(|process| process.steady_offset_ms) else {
+                break;
+            };
             let now = self.machines[at].clock(self.now_ms, offset_ms);
             let replica = &mut self.running(at).replica;
-            let seals = replica
-                .seals(sequence)
-                .and_then(|seals| replica.want_seals(now, sequence, roster.clone()).map(|()| seals));
-            if seals.is_ok_and(|seals| roster.fbas().satisfies(node, &roster.sealers(&network, &header, &seals))) {
+            let seals = replica.seals(sequence).and_then(|seals| {
+                replica
+                    .want_seals(now, sequence, roster.clone())
+                    .map(|()| seals)
+            });
+            if seals.is_ok_and(|seals| {
+                roster
+                    .fbas()
+                    .satisfies(node, &roster.sealers(&network, &header, &seals))
+            }) {
                 return Ok(());
             }
             self.wake(life, self.now_ms);
             self.run_for(2 * self.plan.farthest_ms() + 200)?;
         }
-        ensure!(self.past_maps.len() > 1, Progress, "it gathers too few seals on ledger {sequence} for a receipt");
+        ensure!(
+            self.past_maps.len() > 1,
+            Progress,
+            "it gathers too few seals on ledger {sequence} for a receipt"
+        );
         Ok(())
     }
 
     /// Every ledger is in the node's log, whole. One with a damaged disk may not know of that yet.
     fn check_history(&mut self, at: usize) -> Verdict {
-        let (closed, damaged) = (self.machines[at].record.closed, self.machines[at].trouble.damaged);
+        let (closed, damaged) = (
+            self.machines[at].record.closed,
+            self.machines[at].trouble.damaged,
+        );
         let history: &dyn History = &*self.running(at).history.clone();
         for sequence in 1..=closed {
             match history.ledger(sequence) {
                 Ok(Some(ledger)) => {
-                    ensure!(ledger.check_body().is_ok(), Durability, "its ledger {sequence} has another's body");
+                    ensure!(
+                        ledger.check_body().is_ok(),
+                        Durability,
+                        "its ledger {sequence} has another's body"
+                    );
                     self.books.check_header(&ledger.header)?;
                 }
-                other => ensure!(damaged, Durability, "it reads its ledger {sequence} as {other:?}"),
+                other => ensure!(
+                    damaged,
+                    Durability,
+                    "it reads its ledger {sequence} as {other:?}"
+                ),
             }
         }
         Ok(())

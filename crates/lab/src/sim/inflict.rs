@@ -16,30 +16,48 @@ pub struct FaultId(u64);
 
 impl World {
     pub(super) fn next_fault(&mut self) {
-        let Some(kind) = self.dice.pick(&self.plan.faults).filter(|_| !self.healing) else { return };
+        let Some(kind) = self.dice.pick(&self.plan.faults).filter(|_| !self.healing) else {
+            return;
+        };
         let (since_ms, drawn) = self.standstill;
-        if self.faults.len() < MOST_FAULTS && u64::from(drawn) < FAULTS_A_STANDSTILL + (self.now_ms - since_ms) / 5_000
+        if self.faults.len() < MOST_FAULTS
+            && u64::from(drawn) < FAULTS_A_STANDSTILL + (self.now_ms - since_ms) / 5_000
         {
             self.standstill.1 += 1;
             let fault = kind.draw(&mut self.dice, self.machines.len());
-            let longest_ms = self.plan.pace_ms() * self.dice.one_of([2, 8, self.plan.ledgers]) + 2_000;
+            let longest_ms =
+                self.plan.pace_ms() * self.dice.one_of([2, 8, self.plan.ledgers]) + 2_000;
             let (id, lasts_ms) = (self.begin(fault), self.dice.spread(50..=longest_ms));
             self.agenda.add(self.now_ms + lasts_ms, Event::EndFault(id));
         }
-        self.agenda.add(self.now_ms + self.dice.within(0..=2 * self.plan.fault_gap_ms), Event::NextFault);
+        self.agenda.add(
+            self.now_ms + self.dice.within(0..=2 * self.plan.fault_gap_ms),
+            Event::NextFault,
+        );
     }
 
     /// The fault lasts until [`World::end`] or [`World::heal`].
     pub fn begin(&mut self, fault: Fault) -> FaultId {
         self.tally.faults_done += 1;
         let id = FaultId(self.tally.faults_done);
-        self.story.tell(self.now_ms, format_args!("fault {} begins: {fault:?}", id.0));
+        self.story.tell(
+            self.now_ms,
+            format_args!("fault {} begins: {fault:?}", id.0),
+        );
         match &fault {
-            Fault::Crash { machines, fuse: Some(writes), disk } => machines.iter().for_each(|at| {
+            Fault::Crash {
+                machines,
+                fuse: Some(writes),
+                disk,
+            } => machines.iter().for_each(|at| {
                 self.machines[*at].trouble.fused = Some(*disk);
                 self.machines[*at].disk.set_fuse(Some(*writes));
             }),
-            Fault::Crash { machines, fuse: None, disk } => machines.iter().for_each(|at| {
+            Fault::Crash {
+                machines,
+                fuse: None,
+                disk,
+            } => machines.iter().for_each(|at| {
                 let spared = *disk == Aftermath::Empty && !self.may_forget(*at);
                 self.machines[*at].trouble.held_down += 1;
                 self.crash(*at, if spared { Aftermath::Kept } else { *disk });
@@ -51,7 +69,9 @@ impl World {
             Fault::FullDisk { machine, room } => self.machines[*machine].disk.set_room(Some(*room)),
             Fault::Damage(at, damage) => self.damage(*at, *damage),
             Fault::Pause(at) => self.machines[*at].trouble.paused += 1,
-            Fault::Skew { machine, ahead_ms } => self.machines[*machine].trouble.ahead_ms += ahead_ms,
+            Fault::Skew { machine, ahead_ms } => {
+                self.machines[*machine].trouble.ahead_ms += ahead_ms
+            }
             Fault::Cut { pairs, noticed } => pairs.iter().for_each(|(from, to)| {
                 self.links.cut(*from, *to, *noticed);
                 if *noticed && from < to {
@@ -65,13 +85,26 @@ impl World {
     }
 
     pub fn end(&mut self, id: FaultId) {
-        let Some(fault) = self.faults.remove(&id) else { return };
-        self.story.tell(self.now_ms, format_args!("fault {} ends", id.0));
+        let Some(fault) = self.faults.remove(&id) else {
+            return;
+        };
+        self.story
+            .tell(self.now_ms, format_args!("fault {} ends", id.0));
         match fault {
-            Fault::Crash { machines, fuse: Some(_), .. } => {
-                machines.into_iter().for_each(|at| self.machines[at].disk.set_fuse(None));
+            Fault::Crash {
+                machines,
+                fuse: Some(_),
+                ..
+            } => {
+                machines
+                    .into_iter()
+                    .for_each(|at| self.machines[at].disk.set_fuse(None));
             }
-            Fault::Crash { machines, fuse: None, .. } => machines.into_iter().for_each(|at| {
+            Fault::Crash {
+                machines,
+                fuse: None,
+                ..
+            } => machines.into_iter().for_each(|at| {
                 self.machines[at].trouble.held_down -= 1;
                 self.start_soon(at, 1_000);
             }),
@@ -86,7 +119,9 @@ impl World {
                 self.machines[at].trouble.paused -= 1;
                 self.wake(self.life(at), self.now_ms);
             }
-            Fault::Skew { machine, ahead_ms } => self.machines[machine].trouble.ahead_ms -= ahead_ms,
+            Fault::Skew { machine, ahead_ms } => {
+                self.machines[machine].trouble.ahead_ms -= ahead_ms
+            }
             Fault::Cut { pairs, noticed } => pairs.into_iter().for_each(|(from, to)| {
                 self.links.mend(from, to, noticed);
                 if noticed && from < to {
@@ -98,9 +133,12 @@ impl World {
     }
 
     fn restore_backup(&mut self, at: usize) {
-        let Some((disk, statements)) = self.machines[at].trouble.backup.take() else { return };
+        let Some((disk, statements)) = self.machines[at].trouble.backup.take() else {
+            return;
+        };
         if self.may_forget(at) {
-            self.story.tell(self.now_ms, format_args!("node {at} gets an old disk"));
+            self.story
+                .tell(self.now_ms, format_args!("node {at} gets an old disk"));
             self.crash(at, Aftermath::Kept);
             let machine = &mut self.machines[at];
             (machine.disk, machine.record.closed) = (disk, 0);
@@ -113,12 +151,17 @@ impl World {
         if self.may_forget(at) {
             let machine = &mut self.machines[at];
             machine.trouble.damaged = true;
-            let Some((file, byte)) = machine.disk.damage(&mut self.dice, damage) else { return };
+            let Some((file, byte)) = machine.disk.damage(&mut self.dice, damage) else {
+                return;
+            };
             if damage == Damage::BlankStretch && file.starts_with("votes") {
                 // With both copies of its last writes gone, nothing tells the journal from an old one.
                 machine.record.votes.roll_back(0);
             }
-            self.story.tell(self.now_ms, format_args!("node {at} has {file} damaged at byte {byte}"));
+            self.story.tell(
+                self.now_ms,
+                format_args!("node {at} has {file} damaged at byte {byte}"),
+            );
         }
     }
 
@@ -131,11 +174,17 @@ impl World {
             || !self.intertwined.contains(node)
             || (self.lost_under_any_map(faulty) == faulty
                 && self.past_maps.iter().all(|fbas| {
-                    self.intertwined.iter().all(|node| !fbas.satisfies(node, &faulty))
+                    self.intertwined
+                        .iter()
+                        .all(|node| !fbas.satisfies(node, &faulty))
                         && fbas.satisfies(node, &self.intact_under_every_map(faulty))
                 }));
         if bearable {
-            let slot = self.machines[at].record.votes.last_slot().max(self.height() + 1);
+            let slot = self.machines[at]
+                .record
+                .votes
+                .last_slot()
+                .max(self.height() + 1);
             self.machines[at].trouble.forgot_through = Some(slot);
         } else {
             self.tally.faults_skipped += 1;
@@ -144,12 +193,25 @@ impl World {
     }
 
     pub(super) fn forgetful(&self) -> NodeSet {
-        let watched = || self.machines.iter().filter(|machine| self.intertwined.contains(machine.node));
-        let slowest = watched().map(|machine| machine.record.closed).min().unwrap_or(0);
+        let watched = || {
+            self.machines
+                .iter()
+                .filter(|machine| self.intertwined.contains(machine.node))
+        };
+        let slowest = watched()
+            .map(|machine| machine.record.closed)
+            .min()
+            .unwrap_or(0);
         let forgetful = watched().filter(|machine| {
-            let mute =
-                |slot| self.roster.validators().contains(machine.node) && machine.record.votes.last_slot() <= slot;
-            machine.trouble.damaged || machine.trouble.forgot_through.is_some_and(|slot| slowest < slot || mute(slot))
+            let mute = |slot| {
+                self.roster.validators().contains(machine.node)
+                    && machine.record.votes.last_slot() <= slot
+            };
+            machine.trouble.damaged
+                || machine
+                    .trouble
+                    .forgot_through
+                    .is_some_and(|slot| slowest < slot || mute(slot))
         });
         forgetful.map(|machine| machine.node).collect()
     }

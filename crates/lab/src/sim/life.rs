@@ -18,7 +18,10 @@ const RESTART_MS: u64 = 1_500;
 
 impl World {
     pub(super) fn start_soon(&mut self, machine: usize, within_ms: u64) {
-        self.agenda.add(self.now_ms + self.dice.spread(1..=within_ms), Event::Start(machine));
+        self.agenda.add(
+            self.now_ms + self.dice.spread(1..=within_ms),
+            Event::Start(machine),
+        );
     }
 
     pub(super) fn start(&mut self, at: usize) -> Verdict {
@@ -26,29 +29,52 @@ impl World {
         if machine.is_up() || machine.trouble.held_down > 0 {
             return Ok(());
         }
-        if !self.healing && self.plan.faults.contains(&FaultKind::CrashInWrite) && self.dice.percent(10) {
-            machine.trouble.fused = Some(self.dice.one_of([Aftermath::Kept, Aftermath::Synced, Aftermath::Torn]));
+        if !self.healing
+            && self.plan.faults.contains(&FaultKind::CrashInWrite)
+            && self.dice.percent(10)
+        {
+            machine.trouble.fused =
+                Some(
+                    self.dice
+                        .one_of([Aftermath::Kept, Aftermath::Synced, Aftermath::Torn]),
+                );
             machine.disk.set_fuse(Some(self.dice.spread(1..=20) - 1));
         }
-        let Opened { store, recovered, chores } =
-            match Store::open(Arc::new(machine.disk.clone()), Options::tiny(&machine.key)) {
-                Ok(opened) => opened,
-                Err(OpenError::NoGenesis) if machine.trouble.forgot_through.is_some() => {
-                    self.begin_joining(at);
-                    return Ok(());
-                }
-                Err(OpenError::Storage(error)) => return self.halted(at, error.into(), Rarity::CrashInRecovery),
-                Err(error) => {
-                    return Err(Broken { promise: Promise::Survival, what: format!("it cannot start: {error}") });
-                }
-            };
+        let Opened {
+            store,
+            recovered,
+            chores,
+        } = match Store::open(Arc::new(machine.disk.clone()), Options::tiny(&machine.key)) {
+            Ok(opened) => opened,
+            Err(OpenError::NoGenesis) if machine.trouble.forgot_through.is_some() => {
+                self.begin_joining(at);
+                return Ok(());
+            }
+            Err(OpenError::Storage(error)) => {
+                return self.halted(at, error.into(), Rarity::CrashInRecovery);
+            }
+            Err(error) => {
+                return Err(Broken {
+                    promise: Promise::Survival,
+                    what: format!("it cannot start: {error}"),
+                });
+            }
+        };
         let (tip, journal) = (recovered.state.tip().sequence, recovered.journal.is_some());
-        self.story.tell(self.now_ms, format_args!("node {at} starts at ledger {tip}, with a journal: {journal}"));
+        self.story.tell(
+            self.now_ms,
+            format_args!("node {at} starts at ledger {tip}, with a journal: {journal}"),
+        );
         let history = store.history();
         self.watch_recovery(at, &recovered, &*history)?;
         let machine = &mut self.machines[at];
         let (key, override_amnesia_from) = (machine.key.clone(), machine.override_amnesia_from);
-        let config = Config { key, seed: self.dice.bytes(), override_amnesia_from, tuning: self.plan.tuning };
+        let config = Config {
+            key,
+            seed: self.dice.bytes(),
+            override_amnesia_from,
+            tuning: self.plan.tuning,
+        };
         let steady_offset_ms = self.dice.one_of([0, 1_000_000_000]);
         let now = machine.clock(self.now_ms, steady_offset_ms);
         let replica = match Replica::start(config, Box::new(store), recovered, now) {
@@ -76,7 +102,8 @@ impl World {
 
     /// The process has stopped by itself, which only its own disk can excuse.
     pub(super) fn halted(&mut self, at: usize, halt: Halt, if_crashed: Rarity) -> Verdict {
-        self.story.tell(self.now_ms, format_args!("node {at} stops: {halt}"));
+        self.story
+            .tell(self.now_ms, format_args!("node {at} stops: {halt}"));
         let (machine, misled) = (&self.machines[at], !self.is_held_to_promises(at));
         let (crashed, mut aftermath) = (machine.disk.has_blown(), Aftermath::Kept);
         match halt {
@@ -109,7 +136,9 @@ impl World {
         (machine.trouble.fused, machine.record.nonce) = (None, None);
         match aftermath {
             Aftermath::Kept => {}
-            Aftermath::Synced | Aftermath::Torn => machine.disk.cut_power(&mut self.dice, aftermath == Aftermath::Torn),
+            Aftermath::Synced | Aftermath::Torn => machine
+                .disk
+                .cut_power(&mut self.dice, aftermath == Aftermath::Torn),
             Aftermath::Empty => {
                 (machine.disk, machine.record.closed) = (SimDisk::default(), 0);
                 machine.record.votes.lose();
@@ -134,8 +163,15 @@ impl World {
         }
         self.links.reset(a, b);
         for (machine, peer) in [(a, b), (b, a)] {
-            let dial_ms = 3 * self.links.link(machine, peer).one_way_ms() + self.dice.spread(1..=200);
-            self.agenda.add(self.now_ms + dial_ms, Event::NoticeLink { life: self.life(machine), peer });
+            let dial_ms =
+                3 * self.links.link(machine, peer).one_way_ms() + self.dice.spread(1..=200);
+            self.agenda.add(
+                self.now_ms + dial_ms,
+                Event::NoticeLink {
+                    life: self.life(machine),
+                    peer,
+                },
+            );
         }
     }
 
@@ -143,12 +179,22 @@ impl World {
         if !self.is_alive(life) {
             return;
         }
-        let (key, link) = (self.machines[peer].public, self.links.link(life.machine, peer));
+        let (key, link) = (
+            self.machines[peer].public,
+            self.links.link(life.machine, peer),
+        );
         let connection = link.connection().filter(|_| self.machines[peer].is_up());
         let known = std::mem::replace(&mut link.known, connection);
         if known != connection {
-            self.story.detail(self.now_ms, format_args!("{} has link {connection:?} to {peer}", life.machine));
-            for input in known.map(|_| Input::LinkDown(key)).into_iter().chain(connection.map(|_| Input::LinkUp(key))) {
+            self.story.detail(
+                self.now_ms,
+                format_args!("{} has link {connection:?} to {peer}", life.machine),
+            );
+            for input in known
+                .map(|_| Input::LinkDown(key))
+                .into_iter()
+                .chain(connection.map(|_| Input::LinkUp(key)))
+            {
                 self.input(life, input);
             }
         }

@@ -25,8 +25,14 @@ pub struct Link {
 
 impl Links {
     pub fn new(machine_count: usize, one_way_ms: impl Fn(usize, usize) -> u64) -> Links {
-        let link = |at| Link { one_way_ms: one_way_ms(at / machine_count, at % machine_count), ..Link::default() };
-        Links { machine_count, links: (0..machine_count * machine_count).map(link).collect() }
+        let link = |at| Link {
+            one_way_ms: one_way_ms(at / machine_count, at % machine_count),
+            ..Link::default()
+        };
+        Links {
+            machine_count,
+            links: (0..machine_count * machine_count).map(link).collect(),
+        }
     }
 
     pub fn link(&mut self, from: usize, to: usize) -> &mut Link {
@@ -63,20 +69,34 @@ impl Links {
         if link.cuts > 0 || link.known != Some(link.connection) {
             return [None; 2];
         }
-        let mut delays = [Some(link.one_way_ms + dice.within(0..=link.one_way_ms / 8 + 1)), None];
+        let mut delays = [
+            Some(link.one_way_ms + dice.within(0..=link.one_way_ms / 8 + 1)),
+            None,
+        ];
         for fault in faults {
             match fault {
-                Fault::Deaf { machines, to: topic } if topic.covers(message) && machines.contains(&to) => {
+                Fault::Deaf {
+                    machines,
+                    to: topic,
+                } if topic.covers(message) && machines.contains(&to) => {
                     return [None; 2];
                 }
-                Fault::Lag { machines, most_delay_ms, loss_percent, repeat_percent } if machines.contains(&from) => {
+                Fault::Lag {
+                    machines,
+                    most_delay_ms,
+                    loss_percent,
+                    repeat_percent,
+                } if machines.contains(&from) => {
                     if dice.percent(*loss_percent) {
                         return [None; 2];
                     }
                     if dice.percent(*repeat_percent) {
                         delays[1] = delays[0];
                     }
-                    delays.iter_mut().flatten().for_each(|delay| *delay += dice.spread(1..=*most_delay_ms));
+                    delays
+                        .iter_mut()
+                        .flatten()
+                        .for_each(|delay| *delay += dice.spread(1..=*most_delay_ms));
                 }
                 _ => {}
             }

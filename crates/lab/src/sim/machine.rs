@@ -91,6 +91,9 @@ impl Machine {
 
     pub fn clock(&self, now_ms: u64, steady_offset_ms: u64) -> Now {
         let wall_ms = (EPOCH_MS + now_ms).saturating_add_signed(self.trouble.ahead_ms);
-        Now { steady_ms: now_ms + steady_offset_ms, wall_ms }
+        Now {
+            steady_ms: now_ms + steady_offset_ms,
+            wall_ms,
+        }
     }
 }

@@ -55,7 +55,10 @@ impl Plan {
         Plan {
             seed,
             graph,
-            charter: Charter { ledger_ms: 500, ..Charter::default() },
+            charter: Charter {
+                ledger_ms: 500,
+                ..Charter::default()
+            },
             tuning: Tuning::default(),
             liars: Vec::new(),
             expect_too_much: false,
@@ -75,25 +78,44 @@ impl Plan {
         // Honest nodes make one withdraw a commit vote in one run of a hundred. So some runs have a liar for that, in a
         // firm that can block the one that needs everybody, and no other.
         let recants = graph.is_none() && dice.percent(RECANTING_PERCENT);
-        let draw = |dice: &mut Dice| if recants { lopsided(dice).scattered(dice) } else { draw_graph(dice) };
+        let draw = |dice: &mut Dice| {
+            if recants {
+                lopsided(dice).scattered(dice)
+            } else {
+                draw_graph(dice)
+            }
+        };
         let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw(dice)));
         plan.charter.ledger_ms = dice.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
         // Short ones make nodes forget ids, but a payment must outlive a slow slot or none could be confirmed.
         let slow_slot_ms = 2 * plan.charter.ledger_ms + 25 * plan.farthest_ms();
         plan.charter.max_lifetime_ms = dice.one_of([5_000, 15_000, 150_000]) + slow_slot_ms;
-        (plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) = (1 << 20, dice.one_of([1, 2, 32]) << 20);
+        (plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) =
+            (1 << 20, dice.one_of([1, 2, 32]) << 20);
         plan.tuning = draw_tuning(dice);
         let roster = Roster::new(plan.graph.map.clone());
         plan.liars = match recants {
-            true => roster.nodes_of(1).iter().take(1).map(|node| (node, Conduct::Lies(Lie::Recant))).collect(),
+            true => roster
+                .nodes_of(1)
+                .iter()
+                .take(1)
+                .map(|node| (node, Conduct::Lies(Lie::Recant)))
+                .collect(),
             false => draw_liars(dice, &roster),
         };
         let share = dice.one_of([15, 30, 60, 100]);
-        plan.faults = FaultKind::ALL.into_iter().filter(|_| dice.percent(share)).collect();
+        plan.faults = FaultKind::ALL
+            .into_iter()
+            .filter(|_| dice.percent(share))
+            .collect();
         plan.fault_gap_ms = plan.pace_ms() * dice.spread(3..=30) / 10;
         plan.payment_gap_ms = Some(plan.pace_ms() / dice.within(1..=5));
         plan.work_ms = dice.one_of([0, 2, 10, 40]);
-        plan.ledgers = if graph.is_none() && dice.percent(3) { 60 } else { dice.within(7..=14) };
+        plan.ledgers = if graph.is_none() && dice.percent(3) {
+            60
+        } else {
+            dice.within(7..=14)
+        };
         if dice.percent(25) && roster.node_count() + MOST_UNRUN <= MOST_EDITED_NODES {
             plan.draw_edits(dice);
         }
@@ -102,7 +124,8 @@ impl Plan {
 
     fn draw_edits(&mut self, dice: &mut Dice) {
         self.edit_gap_ms = Some(self.pace_ms() * dice.spread(3..=30) / 10);
-        (self.charter.safety_margin, self.charter.liveness_margin) = (dice.one_of([0, 1, 1]), dice.one_of([0, 0, 1]));
+        (self.charter.safety_margin, self.charter.liveness_margin) =
+            (dice.one_of([0, 1, 1]), dice.one_of([0, 0, 1]));
         if let Some((_, conduct)) = self.liars.first_mut().filter(|_| dice.percent(50)) {
             *conduct = Conduct::Lies(Lie::Meddle);
         }
@@ -114,7 +137,13 @@ impl Plan {
     }
 
     pub fn farthest_ms(&self) -> u64 {
-        self.graph.one_way_ms.iter().flatten().max().copied().unwrap_or(0)
+        self.graph
+            .one_way_ms
+            .iter()
+            .flatten()
+            .max()
+            .copied()
+            .unwrap_or(0)
     }
 
     pub fn liar_set(&self) -> NodeSet {
@@ -144,28 +173,55 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     if dice.percent(50) {
         // Timeouts that are too short for the network make leaders and ballots compete.
         let (first_round_ms, first_ballot_ms) = (dice.spread(20..=700), dice.spread(20..=1_000));
-        let (round_increment_ms, ballot_increment_ms) = (dice.spread(50..=300), dice.spread(100..=500));
-        tuning.timing =
-            Timing { first_round_ms, first_ballot_ms, round_increment_ms, ballot_increment_ms, ..tuning.timing };
+        let (round_increment_ms, ballot_increment_ms) =
+            (dice.spread(50..=300), dice.spread(100..=500));
+        tuning.timing = Timing {
+            first_round_ms,
+            first_ballot_ms,
+            round_increment_ms,
+            ballot_increment_ms,
+            ..tuning.timing
+        };
         // With fewer led rounds, more slots fall back on nomination and the timers.
-        tuning.timing.led_rounds = dice.one_of([1, 2, tuning.timing.led_rounds, tuning.timing.led_rounds]);
+        tuning.timing.led_rounds =
+            dice.one_of([1, 2, tuning.timing.led_rounds, tuning.timing.led_rounds]);
     }
     tuning
 }
 
 /// Mostly as many as leave a quorum intact. Now and then they may block it, or cut some nodes loose.
 fn draw_liars(dice: &mut Dice, roster: &Roster) -> Vec<(NodeId, Conduct)> {
-    let (fbas, wanted, may_block) = (roster.fbas(), dice.one_of([0, 0, 1, 1, 2, 4]), dice.percent(12));
+    let (fbas, wanted, may_block) = (
+        roster.fbas(),
+        dice.one_of([0, 0, 1, 1, 2, 4]),
+        dice.percent(12),
+    );
     let (mut liars, mut set) = (Vec::new(), NodeSet::EMPTY);
     // Liars of one kind work together, as flatterers must to fork anything.
     let (any, kinds) = (dice.one_of(Lie::ALL), Lie::ALL.to_vec());
-    let kinds = dice.one_of([kinds.clone(), kinds, vec![any], vec![any, Lie::Flatter, Lie::Garble]]);
+    let kinds = dice.one_of([
+        kinds.clone(),
+        kinds,
+        vec![any],
+        vec![any, Lie::Flatter, Lie::Garble],
+    ]);
     for node in dice.some_of(roster.validators().iter(), 2 * wanted) {
-        let left = if may_block { intertwined(fbas, set.with(node)) } else { intact(fbas, set.with(node)) };
+        let left = if may_block {
+            intertwined(fbas, set.with(node))
+        } else {
+            intact(fbas, set.with(node))
+        };
         if liars.len() < wanted && left.len() >= 2 {
             set.insert(node);
             let lie = kinds[dice.count(0..=kinds.len() - 1)];
-            liars.push((node, if dice.percent(12) { Conduct::Twins } else { Conduct::Lies(lie) }));
+            liars.push((
+                node,
+                if dice.percent(12) {
+                    Conduct::Twins
+                } else {
+                    Conduct::Lies(lie)
+                },
+            ));
         }
     }
     liars
@@ -174,19 +230,56 @@ fn draw_liars(dice: &mut Dice, roster: &Roster) -> Vec<(NodeId, Conduct)> {
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let roster = Roster::new(self.graph.map.clone());
-        writeln!(f, "graph: {}, {} nodes", self.graph.shape, roster.node_count())?;
+        writeln!(
+            f,
+            "graph: {}, {} nodes",
+            self.graph.shape,
+            roster.node_count()
+        )?;
         for node in roster.fbas().nodes().iter().take(12) {
             let set = roster.fbas().quorum_set(node);
             let (name, need) = (&roster.node(node).name, set.threshold);
             let of = set.nodes.len() + set.inner.len();
-            writeln!(f, "  {} is {name}, which needs {need} of {of} among {:?}", node.0, set.members())?;
+            writeln!(
+                f,
+                "  {} is {name}, which needs {need} of {of} among {:?}",
+                node.0,
+                set.members()
+            )?;
         }
-        let Tuning { timing, cut_margin_ms, .. } = self.tuning;
-        writeln!(f, "a ledger every {} ms, {timing:?}", self.charter.ledger_ms)?;
-        writeln!(f, "payments live {} ms, cut margin {cut_margin_ms} ms", self.charter.max_lifetime_ms)?;
-        writeln!(f, "batches are spread from {} bytes a second", self.tuning.spread_from_bytes_per_s)?;
+        let Tuning {
+            timing,
+            cut_margin_ms,
+            ..
+        } = self.tuning;
+        writeln!(
+            f,
+            "a ledger every {} ms, {timing:?}",
+            self.charter.ledger_ms
+        )?;
+        writeln!(
+            f,
+            "payments live {} ms, cut margin {cut_margin_ms} ms",
+            self.charter.max_lifetime_ms
+        )?;
+        writeln!(
+            f,
+            "batches are spread from {} bytes a second",
+            self.tuning.spread_from_bytes_per_s
+        )?;
         let (safety, liveness) = (self.charter.safety_margin, self.charter.liveness_margin);
-        writeln!(f, "a trust edit every {:?} ms, within margins of {safety} and {liveness}", self.edit_gap_ms)?;
-        write!(f, "liars: {:?}", self.liars.iter().map(|(node, conduct)| (node.0, conduct)).collect::<Vec<_>>())
+        writeln!(
+            f,
+            "a trust edit every {:?} ms, within margins of {safety} and {liveness}",
+            self.edit_gap_ms
+        )?;
+        write!(
+            f,
+            "liars: {:?}",
+            self.liars
+                .iter()
+                .map(|(node, conduct)| (node.0, conduct))
+                .collect::<Vec<_>>()
+        )
     }
 }

@@ -24,12 +24,22 @@ impl World {
 
     /// `None` while the machine is down.
     pub fn replica(&self, machine: usize) -> Option<&Replica> {
-        self.machines[machine].process.as_ref().map(|process| &process.replica)
+        self.machines[machine]
+            .process
+            .as_ref()
+            .map(|process| &process.replica)
     }
 
     pub fn status(&self, machine: usize) -> Option<Status> {
-        let (machine, process) = (&self.machines[machine], self.machines[machine].process.as_ref()?);
-        Some(process.replica.status(machine.clock(self.now_ms, process.steady_offset_ms)))
+        let (machine, process) = (
+            &self.machines[machine],
+            self.machines[machine].process.as_ref()?,
+        );
+        Some(
+            process
+                .replica
+                .status(machine.clock(self.now_ms, process.steady_offset_ms)),
+        )
     }
 
     /// How many different statements have left the machine, if it is held to the promises.
@@ -39,23 +49,44 @@ impl World {
 
     pub fn tally(&mut self) -> &Tally {
         (0..self.machines.len()).for_each(|machine| self.count_paths(machine));
-        (self.tally.ledgers, self.tally.payments_confirmed) = (self.height(), self.books.confirmed.len() as u64);
+        (self.tally.ledgers, self.tally.payments_confirmed) =
+            (self.height(), self.books.confirmed.len() as u64);
         &self.tally
     }
 
     pub fn digest(&self) -> Hash {
-        trellis_ledger::Domain::new("trellis-lab/run").hash_of(&(self.fingerprint, self.books.tip()))
+        trellis_ledger::Domain::new("trellis-lab/run")
+            .hash_of(&(self.fingerprint, self.books.tip()))
     }
 
     /// The plan, the last events and where each node stands.
     pub fn account(&self) -> String {
-        let mut text = format!("{}\nintertwined: {:?}\n{}", self.plan, self.intertwined, self.story);
+        let mut text = format!(
+            "{}\nintertwined: {:?}\n{}",
+            self.plan, self.intertwined, self.story
+        );
         for (at, machine) in self.machines.iter().enumerate().take(20) {
-            let standing =
-                self.status(at).map_or("down".into(), |Status { stage, serving, tip, slot, fence, .. }| {
-                    format!("{stage:?}, serving: {serving}, at ledger {}, fence {fence}, {slot:?}", tip.sequence)
-                });
-            let _ = writeln!(text, "node {at} ({} {:?}): {standing}", machine.name, machine.public);
+            let standing = self.status(at).map_or(
+                "down".into(),
+                |Status {
+                     stage,
+                     serving,
+                     tip,
+                     slot,
+                     fence,
+                     ..
+                 }| {
+                    format!(
+                        "{stage:?}, serving: {serving}, at ledger {}, fence {fence}, {slot:?}",
+                        tip.sequence
+                    )
+                },
+            );
+            let _ = writeln!(
+                text,
+                "node {at} ({} {:?}): {standing}",
+                machine.name, machine.public
+            );
         }
         text
     }

@@ -21,7 +21,8 @@ impl Story {
         if self.lines.len() == REMEMBERED_LINES {
             self.lines.pop_front();
         }
-        self.lines.push_back(format!("{now_ms:>7} {what:.300}", what = what.to_string()));
+        self.lines
+            .push_back(format!("{now_ms:>7} {what:.300}", what = what.to_string()));
     }
 
     pub fn detail(&self, now_ms: u64, what: Arguments) {
@@ -44,32 +45,71 @@ impl fmt::Display for Brief<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
             Message::Statement(said) => {
-                write!(f, "Statement of {:?} {}.{}", said.node, said.slot, said.serial)?;
+                write!(
+                    f,
+                    "Statement of {:?} {}.{}",
+                    said.node, said.slot, said.serial
+                )?;
                 statement(f, &said.statement)
             }
             Message::Proposal(proposal) => {
                 let value = &proposal.value;
-                write!(f, "Proposal {:?} for {}: {:?}", value.hash(), value.sequence, proposal.manifest)
+                write!(
+                    f,
+                    "Proposal {:?} for {}: {:?}",
+                    value.hash(),
+                    value.sequence,
+                    proposal.manifest
+                )
             }
-            Message::Closed { header, can_lead, .. } => {
-                write!(f, "Closed {} {:?}, can lead: {can_lead}", header.sequence, header.hash())
+            Message::Closed {
+                header, can_lead, ..
+            } => {
+                write!(
+                    f,
+                    "Closed {} {:?}, can lead: {can_lead}",
+                    header.sequence,
+                    header.hash()
+                )
             }
             Message::Seals { header, seals } => {
-                write!(f, "{} Seals on {} {:?}", seals.len(), header.sequence, header.hash())
+                write!(
+                    f,
+                    "{} Seals on {} {:?}",
+                    seals.len(),
+                    header.sequence,
+                    header.hash()
+                )
             }
             Message::Testimony(told) => {
                 let heard = told.heard.as_ref().map(|said| said.position());
-                write!(f, "Testimony of {:?} on {:?}: height {:?}", told.witness, told.asker, told.height)?;
+                write!(
+                    f,
+                    "Testimony of {:?} on {:?}: height {:?}",
+                    told.witness, told.asker, told.height
+                )?;
                 write!(f, ", starting: {}, heard {heard:?}", told.starting)
             }
             Message::Handoff(payments) => write!(f, "Handoff of {}", payments.len()),
             Message::HistoryReply(reply) => match &**reply {
                 HistoryReply::Headers { headers, seals } => {
                     let last = headers.last().map(|header| header.sequence);
-                    write!(f, "{} Headers up to {last:?}, {} seals", headers.len(), seals.len())
+                    write!(
+                        f,
+                        "{} Headers up to {last:?}, {} seals",
+                        headers.len(),
+                        seals.len()
+                    )
                 }
                 HistoryReply::Ledgers(ledgers) => {
-                    write!(f, "Ledgers {:?}", ledgers.iter().map(|ledger| ledger.header.sequence).collect::<Vec<_>>())
+                    write!(
+                        f,
+                        "Ledgers {:?}",
+                        ledgers
+                            .iter()
+                            .map(|ledger| ledger.header.sequence)
+                            .collect::<Vec<_>>()
+                    )
                 }
                 other => write!(f, "{:.100}", format!("{other:?}")),
             },
@@ -80,19 +120,46 @@ impl fmt::Display for Brief<'_> {
 
 fn statement(f: &mut fmt::Formatter<'_>, statement: &Statement) -> fmt::Result {
     if let Some(nomination) = &statement.nomination {
-        write!(f, " voted {:?} accepted {:?}", nomination.voted, nomination.accepted)?;
+        write!(
+            f,
+            " voted {:?} accepted {:?}",
+            nomination.voted, nomination.accepted
+        )?;
     }
-    let short = |ballot: Option<Ballot>| ballot.map_or("-".into(), |it| format!("{}:{:?}", it.counter, it.value));
+    let short = |ballot: Option<Ballot>| {
+        ballot.map_or("-".into(), |it| format!("{}:{:?}", it.counter, it.value))
+    };
     match statement.ballot {
         None => Ok(()),
-        Some(BallotStatement::Prepare { ballot, prepared, prepared_prime, commit_counter, high_counter }) => {
+        Some(BallotStatement::Prepare {
+            ballot,
+            prepared,
+            prepared_prime,
+            commit_counter,
+            high_counter,
+        }) => {
             let [b, p, prime] = [Some(ballot), prepared, prepared_prime].map(short);
-            write!(f, " PREPARE b={b} p={p} p'={prime} c={commit_counter} h={high_counter}")
+            write!(
+                f,
+                " PREPARE b={b} p={p} p'={prime} c={commit_counter} h={high_counter}"
+            )
         }
-        Some(BallotStatement::Confirm { ballot, prepared_counter, commit_counter, high_counter }) => {
-            write!(f, " CONFIRM b={} p={prepared_counter} c={commit_counter} h={high_counter}", short(Some(ballot)))
+        Some(BallotStatement::Confirm {
+            ballot,
+            prepared_counter,
+            commit_counter,
+            high_counter,
+        }) => {
+            write!(
+                f,
+                " CONFIRM b={} p={prepared_counter} c={commit_counter} h={high_counter}",
+                short(Some(ballot))
+            )
         }
-        Some(BallotStatement::Externalize { commit, high_counter }) => {
+        Some(BallotStatement::Externalize {
+            commit,
+            high_counter,
+        }) => {
             write!(f, " EXTERNALIZE c={} h={high_counter}", short(Some(commit)))
         }
     }

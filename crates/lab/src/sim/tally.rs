@@ -52,7 +52,10 @@ pub enum Rarity {
 impl Rarity {
     const NAMES: [(Rarity, &'static str); 20] = [
         (Rarity::CrashInTurn, "crash in the middle of a turn"),
-        (Rarity::CrashInRecovery, "crash while recovering from a crash"),
+        (
+            Rarity::CrashInRecovery,
+            "crash while recovering from a crash",
+        ),
         (Rarity::CrashInChore, "crash in the middle of a chore"),
         (Rarity::StoppedByFullDisk, "stopped by a full disk"),
         (Rarity::GenesisFetched, "genesis fetched by an empty node"),
@@ -70,7 +73,10 @@ impl Rarity {
         (Rarity::Befouled, "intertwined nodes that liars can block"),
         (Rarity::EditRefused, "trust edit refused"),
         (Rarity::MapChanged, "trust map changed"),
-        (Rarity::MapChangedInFault, "trust map changed during a fault"),
+        (
+            Rarity::MapChangedInFault,
+            "trust map changed during a fault",
+        ),
     ];
 }
 
@@ -84,7 +90,10 @@ impl Tally {
     }
 
     pub fn never_reached(&self) -> Vec<&'static str> {
-        let all = Path::ALL.map(Path::name).into_iter().chain(Rarity::NAMES.map(|(_, name)| name));
+        let all = Path::ALL
+            .map(Path::name)
+            .into_iter()
+            .chain(Rarity::NAMES.map(|(_, name)| name));
         all.filter(|name| !self.paths.contains_key(name)).collect()
     }
 
@@ -99,6 +108,9 @@ impl Tally {
         self.messages += other.messages;
         self.runs_healed += other.runs_healed;
         self.slowest_recovery_ms = self.slowest_recovery_ms.max(other.slowest_recovery_ms);
-        other.paths.iter().for_each(|(name, runs)| *self.paths.entry(name).or_default() += runs);
+        other
+            .paths
+            .iter()
+            .for_each(|(name, runs)| *self.paths.entry(name).or_default() += runs);
     }
 }

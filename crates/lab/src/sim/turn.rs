@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use trellis_ledger::{Payment, PublicKey, check_batches};
 use trellis_replica::{
-    Answer, Effect, Halt, HistoryReply, HistoryRequest, Input, Message, Now, StorageError, mark_funded, serve,
+    Answer, Effect, Halt, HistoryReply, HistoryRequest, Input, Message, Now, StorageError,
+    mark_funded, serve,
 };
 
 use super::event::{Event, Life};
@@ -22,7 +23,9 @@ const ENCODED_ONE_IN: u64 = 16;
 
 impl World {
     pub(super) fn wake(&mut self, life: Life, at_ms: u64) {
-        let Some(process) = self.process(life) else { return };
+        let Some(process) = self.process(life) else {
+            return;
+        };
         let at_ms = at_ms.max(process.busy_until_ms);
         if process.next_turn_ms.is_none_or(|next_ms| at_ms < next_ms) {
             process.next_turn_ms = Some(at_ms);
@@ -45,7 +48,8 @@ impl World {
     }
 
     pub fn submit(&mut self, machine: usize, payment: Payment) {
-        self.answers.sent(payment.view().id(&self.books.network), &payment);
+        self.answers
+            .sent(payment.view().id(&self.books.network), &payment);
         self.arrive(self.life(machine), Arrival::Payment(payment));
     }
 
@@ -54,19 +58,43 @@ impl World {
         if !self.is_alive(to) || (!self.is_alive(from) && self.dice.percent(50)) {
             return;
         }
-        self.story.detail(self.now_ms, format_args!("{} <- {} {}", to.machine, from.machine, Brief(&message)));
+        self.story.detail(
+            self.now_ms,
+            format_args!("{} <- {} {}", to.machine, from.machine, Brief(&message)),
+        );
         let from = self.machines[from.machine].public;
-        if let Some(lies) = self.machines[to.machine].lying.as_mut().map(|lying| lying.incoming(from, &message)) {
+        if let Some(lies) = self.machines[to.machine]
+            .lying
+            .as_mut()
+            .map(|lying| lying.incoming(from, &message))
+        {
             lies.into_iter().for_each(|lie| self.transmit(to, lie));
         }
-        if !self.machines[to.machine].lying.as_ref().is_some_and(|lying| lying.hides(&message)) {
-            self.input(to, Input::Message { from, message: Rc::unwrap_or_clone(message) });
+        if !self.machines[to.machine]
+            .lying
+            .as_ref()
+            .is_some_and(|lying| lying.hides(&message))
+        {
+            self.input(
+                to,
+                Input::Message {
+                    from,
+                    message: Rc::unwrap_or_clone(message),
+                },
+            );
         }
     }
 
     pub(super) fn turn(&mut self, life: Life) -> Verdict {
-        let (at, now_ms, paused) = (life.machine, self.now_ms, self.machines[life.machine].trouble.paused > 0);
-        let Some(process) = self.process(life).filter(|process| process.next_turn_ms == Some(now_ms)) else {
+        let (at, now_ms, paused) = (
+            life.machine,
+            self.now_ms,
+            self.machines[life.machine].trouble.paused > 0,
+        );
+        let Some(process) = self
+            .process(life)
+            .filter(|process| process.next_turn_ms == Some(now_ms))
+        else {
             return Ok(());
         };
         process.next_turn_ms = None;
@@ -74,7 +102,10 @@ impl World {
             return Ok(());
         }
         let (arrivals, offset_ms) = (std::mem::take(&mut process.inbox), process.steady_offset_ms);
-        let (now, idle) = (self.machines[at].clock(now_ms, offset_ms), arrivals.is_empty());
+        let (now, idle) = (
+            self.machines[at].clock(now_ms, offset_ms),
+            arrivals.is_empty(),
+        );
         self.tally.turns += 1;
         let replica = &self.running(at).replica;
         let before = (replica.may_vote(), replica.counters());
@@ -87,32 +118,54 @@ impl World {
             Ok(effects) => effects,
             Err(halt) => return self.halted(at, halt, Rarity::CrashInTurn),
         };
-        let (syncs, work_ms) = (self.machines[at].disk.take_syncs(), self.dice.within(0..=self.plan.work_ms));
-        self.fingerprint = (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
-            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (syncs, work_ms) = (
+            self.machines[at].disk.take_syncs(),
+            self.dice.within(0..=self.plan.work_ms),
+        );
+        self.fingerprint =
+            (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self.watch_effects(at, &effects)?;
         self.watch_acceptance(at, before)?;
         if let Err(halt) = self.watch_reads(at)? {
             return self.halted(at, halt, Rarity::CrashInTurn);
         }
         self.running(at).busy_until_ms = now_ms + syncs * work_ms;
-        effects.into_iter().for_each(|effect| self.effect(life, effect));
+        effects
+            .into_iter()
+            .for_each(|effect| self.effect(life, effect));
         if syncs > 0 {
             self.chore_soon(life);
         }
         let process = self.running(at);
         let deadline_ms = process.replica.deadline().saturating_sub(offset_ms);
-        process.idle_turns = if idle && deadline_ms <= now_ms { process.idle_turns + 1 } else { 0 };
-        ensure!(process.idle_turns < MOST_IDLE_TURNS, Survival, "its deadline stays in the past, so it spins");
+        process.idle_turns = if idle && deadline_ms <= now_ms {
+            process.idle_turns + 1
+        } else {
+            0
+        };
+        ensure!(
+            process.idle_turns < MOST_IDLE_TURNS,
+            Survival,
+            "its deadline stays in the past, so it spins"
+        );
         self.wake(life, deadline_ms.max(now_ms + 1));
         Ok(())
     }
 
     pub(super) fn running(&mut self, at: usize) -> &mut Process {
-        self.machines[at].process.as_mut().expect("only a running machine takes a turn")
+        self.machines[at]
+            .process
+            .as_mut()
+            .expect("only a running machine takes a turn")
     }
 
-    fn take_in(&mut self, at: usize, now: Now, arrival: Arrival) -> Result<Result<(), Halt>, super::Broken> {
+    fn take_in(
+        &mut self,
+        at: usize,
+        now: Now,
+        arrival: Arrival,
+    ) -> Result<Result<(), Halt>, super::Broken> {
         match arrival {
             Arrival::Input(input) => {
                 self.watch_input(at, &input);
@@ -141,13 +194,21 @@ impl World {
             Effect::Check(batch) => {
                 self.running(at).unchecked.push(batch);
                 // A node waits for more to check together, unless it is hurried.
-                self.agenda.add(done_ms + self.dice.one_of([0, 50, 400]), Event::Check(life));
+                self.agenda
+                    .add(done_ms + self.dice.one_of([0, 50, 400]), Event::Check(life));
             }
             // Ledgers that arrive just in time are never offered, so both ways are taken.
-            Effect::Prepare(fetched) => fetched.upgrade().iter().for_each(|it| it.prepare(&self.books.network)),
+            Effect::Prepare(fetched) => fetched
+                .upgrade()
+                .iter()
+                .for_each(|it| it.prepare(&self.books.network)),
             Effect::HurryChecks => self.agenda.add(done_ms, Event::Check(life)),
-            Effect::Serve { to, request } => self.agenda.add(done_ms, Event::Serve { life, to, request }),
-            Effect::Answers(answers) => answers.iter().for_each(|(id, _)| _ = self.running(at).owed.remove(id)),
+            Effect::Serve { to, request } => {
+                self.agenda.add(done_ms, Event::Serve { life, to, request })
+            }
+            Effect::Answers(answers) => answers
+                .iter()
+                .for_each(|(id, _)| _ = self.running(at).owed.remove(id)),
             Effect::Inquire(inquiry) => self.inquire(life, &inquiry),
             Effect::Closed(_) | Effect::Roster(_) => {}
         }
@@ -155,39 +216,74 @@ impl World {
 
     pub(super) fn send(&mut self, from: Life, to: Vec<PublicKey>, message: Message) {
         match self.machines[from.machine].lying.as_mut() {
-            Some(lying) => lying.outgoing(&to, message).into_iter().for_each(|lie| self.transmit(from, lie)),
+            Some(lying) => lying
+                .outgoing(&to, message)
+                .into_iter()
+                .for_each(|lie| self.transmit(from, lie)),
             None => self.transmit(from, Outgoing { to, message }),
         }
     }
 
     /// Sends a message in a machine's name that its replica knows nothing of, for a scenario to play a liar by hand.
     pub fn forge(&mut self, from: usize, to: &[usize], message: Message) {
-        let to = to.iter().map(|machine| self.machines[*machine].public).collect();
+        let to = to
+            .iter()
+            .map(|machine| self.machines[*machine].public)
+            .collect();
         self.transmit(self.life(from), Outgoing { to, message });
     }
 
     fn transmit(&mut self, from: Life, Outgoing { to, mut message }: Outgoing) {
         if self.tally.messages.is_multiple_of(ENCODED_ONE_IN) {
             let bytes = message.encode();
-            assert!(bytes.len() <= message.channel().max_message_bytes(), "too long: {}", Brief(&message));
+            assert!(
+                bytes.len() <= message.channel().max_message_bytes(),
+                "too long: {}",
+                Brief(&message)
+            );
             let decoded = Message::decode(&bytes).expect("what was encoded decodes");
             assert_eq!(std::mem::replace(&mut message, decoded), message);
         }
-        self.overheard.iter_mut().for_each(|overheard| overheard.push(message.clone()));
-        let busy_until_ms = self.process(from).map_or(0, |process| process.busy_until_ms);
+        self.overheard
+            .iter_mut()
+            .for_each(|overheard| overheard.push(message.clone()));
+        let busy_until_ms = self
+            .process(from)
+            .map_or(0, |process| process.busy_until_ms);
         let (message, leaves_ms) = (Rc::new(message), self.now_ms.max(busy_until_ms));
-        for &machine in to.iter().filter_map(|key| self.machines_of.get(key)).flatten() {
+        for &machine in to
+            .iter()
+            .filter_map(|key| self.machines_of.get(key))
+            .flatten()
+        {
             self.tally.messages += 1;
-            let delays = self.links.delays(&mut self.dice, self.faults.values(), (from.machine, machine), &message);
+            let delays = self.links.delays(
+                &mut self.dice,
+                self.faults.values(),
+                (from.machine, machine),
+                &message,
+            );
             for delay_ms in delays.into_iter().flatten() {
-                let to = Life { machine, number: self.machines[machine].lives };
-                self.agenda.add(leaves_ms + delay_ms, Event::Deliver { from, to, message: message.clone() });
+                let to = Life {
+                    machine,
+                    number: self.machines[machine].lives,
+                };
+                self.agenda.add(
+                    leaves_ms + delay_ms,
+                    Event::Deliver {
+                        from,
+                        to,
+                        message: message.clone(),
+                    },
+                );
             }
         }
     }
 
     pub(super) fn check_batches(&mut self, life: Life) {
-        let batches = self.process(life).map(|process| std::mem::take(&mut process.unchecked));
+        let batches = self
+            .process(life)
+            .map(|process| std::mem::take(&mut process.unchecked));
         for batch in batches.unwrap_or_default() {
             let (hash, network) = (batch.hash(), &self.books.network);
             let mut checked = self
@@ -198,13 +294,21 @@ impl World {
             if let Some(process) = self.process(life) {
                 mark_funded(&*process.history, &batch, &mut checked);
             }
-            self.input(life, Input::Checked { batch: hash, checked });
+            self.input(
+                life,
+                Input::Checked {
+                    batch: hash,
+                    checked,
+                },
+            );
         }
     }
 
     pub(super) fn serve(&mut self, life: Life, to: PublicKey, request: HistoryRequest) -> Verdict {
         let paused = self.machines[life.machine].trouble.paused > 0;
-        let Some(process) = self.process(life).filter(|_| !paused) else { return Ok(()) };
+        let Some(process) = self.process(life).filter(|_| !paused) else {
+            return Ok(());
+        };
         let reply = serve(&*process.history, request);
         let trouble = &self.machines[life.machine].trouble;
         ensure!(
@@ -212,18 +316,29 @@ impl World {
             Survival,
             "with a sound disk, it cannot serve {request:?}: {reply:?}"
         );
-        self.send(life, vec![to], Message::HistoryReply(Box::new(reply.unwrap_or(HistoryReply::Unavailable(request)))));
+        self.send(
+            life,
+            vec![to],
+            Message::HistoryReply(Box::new(
+                reply.unwrap_or(HistoryReply::Unavailable(request)),
+            )),
+        );
         Ok(())
     }
 
     fn chore_soon(&mut self, life: Life) {
         if !std::mem::replace(&mut self.running(life.machine).chore_scheduled, true) {
-            self.agenda.add(self.now_ms + self.dice.spread(1..=1_000), Event::Chore(life));
+            self.agenda.add(
+                self.now_ms + self.dice.spread(1..=1_000),
+                Event::Chore(life),
+            );
         }
     }
 
     pub(super) fn chore(&mut self, life: Life) -> Verdict {
-        let Some(process) = self.process(life) else { return Ok(()) };
+        let Some(process) = self.process(life) else {
+            return Ok(());
+        };
         process.chore_scheduled = false;
         if process.chores.run_one() {
             self.chore_soon(life);

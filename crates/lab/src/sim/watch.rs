@@ -10,18 +10,34 @@ use super::tally::Rarity;
 use super::world::World;
 
 impl World {
-    pub(super) fn watch_recovery(&mut self, at: usize, recovered: &Recovered, history: &dyn History) -> Verdict {
+    pub(super) fn watch_recovery(
+        &mut self,
+        at: usize,
+        recovered: &Recovered,
+        history: &dyn History,
+    ) -> Verdict {
         let tip = recovered.state.tip();
         if self.is_held_to_promises(at) {
             let machine = &mut self.machines[at];
             let (closed, damaged) = (machine.record.closed, machine.trouble.damaged);
-            ensure!(damaged || tip.sequence >= closed, Durability, "it had closed ledger {closed}, and has lost it");
-            machine.record.votes.restart(recovered.journal.as_ref(), damaged)?;
+            ensure!(
+                damaged || tip.sequence >= closed,
+                Durability,
+                "it had closed ledger {closed}, and has lost it"
+            );
+            machine
+                .record
+                .votes
+                .restart(recovered.journal.as_ref(), damaged)?;
             // It may have died between making a ledger durable and saying so.
             for sequence in self.height() + 1..=tip.sequence {
                 match history.ledger(sequence) {
                     Ok(Some(ledger)) => self.watch_ledger(at, &ledger)?,
-                    other => ensure!(false, Durability, "it is past ledger {sequence}, but reads that as {other:?}"),
+                    other => ensure!(
+                        false,
+                        Durability,
+                        "it is past ledger {sequence}, but reads that as {other:?}"
+                    ),
                 }
             }
             self.books.check_header(tip)?;
@@ -35,13 +51,21 @@ impl World {
     }
 
     pub(super) fn watch_input(&mut self, at: usize, input: &Input) {
-        let Input::Message { from, message } = input else { return };
+        let Input::Message { from, message } = input else {
+            return;
+        };
         match message {
             Message::Testimony(told) => {
                 // Only a witness that is held to the promises can be relied on to pass its word on unspoiled.
-                let honest = self.roster.id(from).is_some_and(|node| self.intertwined.contains(node));
+                let honest = self
+                    .roster
+                    .id(from)
+                    .is_some_and(|node| self.intertwined.contains(node));
                 let machine = &mut self.machines[at];
-                if let Some(shown) = told.heard.as_ref().filter(|_| honest && Some(told.nonce) == machine.record.nonce)
+                if let Some(shown) = told
+                    .heard
+                    .as_ref()
+                    .filter(|_| honest && Some(told.nonce) == machine.record.nonce)
                 {
                     machine.record.votes.show(shown);
                 }
@@ -60,32 +84,56 @@ impl World {
                 let (sequence, record) = (ledger.header.sequence, &mut self.machines[at].record);
                 let last = std::mem::replace(&mut record.closed, sequence);
                 record.ever_closed = record.ever_closed.max(sequence);
-                self.story.detail(self.now_ms, format_args!("{at} closes {sequence}"));
+                self.story
+                    .detail(self.now_ms, format_args!("{at} closes {sequence}"));
                 if checked {
-                    ensure!(sequence == last + 1, Order, "it closed ledger {sequence} right after {last}");
+                    ensure!(
+                        sequence == last + 1,
+                        Order,
+                        "it closed ledger {sequence} right after {last}"
+                    );
                     self.watch_ledger(at, ledger)?;
                 }
             }
         }
         for effect in effects.iter().filter(|_| checked) {
             match effect {
-                Effect::Send { message: Message::Statement(said), .. } if said.node == me => {
+                Effect::Send {
+                    message: Message::Statement(said),
+                    ..
+                } if said.node == me => {
                     let machine = &mut self.machines[at];
                     if machine.record.votes.record(said)? {
-                        self.story.tell(self.now_ms, format_args!("node {at}, with an old disk, contradicts itself"));
+                        self.story.tell(
+                            self.now_ms,
+                            format_args!("node {at}, with an old disk, contradicts itself"),
+                        );
                         machine.record.has_lied = true;
                     }
                 }
-                Effect::Send { message: Message::Closed { header, .. }, .. } => {
+                Effect::Send {
+                    message: Message::Closed { header, .. },
+                    ..
+                } => {
                     let closed = self.machines[at].record.closed;
-                    ensure!(header.sequence <= closed, Durability, "at {closed}, it sealed {}", header.sequence);
+                    ensure!(
+                        header.sequence <= closed,
+                        Durability,
+                        "at {closed}, it sealed {}",
+                        header.sequence
+                    );
                     self.books.check_header(header)?;
                 }
-                Effect::Send { message: Message::Ask { asker, nonce, .. }, .. } if *asker == me => {
+                Effect::Send {
+                    message: Message::Ask { asker, nonce, .. },
+                    ..
+                } if *asker == me => {
                     self.machines[at].record.nonce = Some(*nonce);
                 }
                 Effect::Answers(answers) => {
-                    answers.iter().try_for_each(|(id, answer)| self.watch_answer(at, id, *answer))?;
+                    answers
+                        .iter()
+                        .try_for_each(|(id, answer)| self.watch_answer(at, id, *answer))?;
                 }
                 _ => {}
             }
@@ -107,7 +155,8 @@ impl World {
             && counters.ledgers_fetched == before.1.ledgers_fetched;
         let journaled = replica.last_vote().is_some_and(|vote| {
             let commit = vote.statement.accepted_commit();
-            vote.slot > tip.sequence || vote.slot == tip.sequence && commit == Some(Value(tip.value.0))
+            vote.slot > tip.sequence
+                || vote.slot == tip.sequence && commit == Some(Value(tip.value.0))
         });
         ensure!(
             journaled || !agreed_one,
@@ -126,10 +175,21 @@ impl World {
         // This node is the first, so no intertwined node has sealed the ledger: it takes their word in the slot.
         let (fbas, node) = (self.roster.fbas(), self.machines[at].node);
         let unreliable = fbas.nodes() - self.intertwined;
-        let accepted = self.machines.iter().filter(|machine| machine.record.votes.accepted_commit(sequence, value));
-        let behind_it = accepted.map(|machine| machine.node).collect::<NodeSet>().with(node) | unreliable;
+        let accepted = self
+            .machines
+            .iter()
+            .filter(|machine| machine.record.votes.accepted_commit(sequence, value));
+        let behind_it = accepted
+            .map(|machine| machine.node)
+            .collect::<NodeSet>()
+            .with(node)
+            | unreliable;
         let backed = fbas.has_quorum_for(node, &behind_it, &unreliable);
-        ensure!(backed, Quorum, "it closed ledger {sequence}, though at most {behind_it:?} had accepted it");
+        ensure!(
+            backed,
+            Quorum,
+            "it closed ledger {sequence}, though at most {behind_it:?} had accepted it"
+        );
         self.books.extend(ledger)?;
         self.watch_map(at, ledger)?;
         self.standstill = (self.now_ms, 0);
@@ -138,8 +198,9 @@ impl World {
             self.tally.reach(Rarity::PaymentPassedOver);
         }
         let (hash, payments) = (ledger.header.hash(), ledger.header.confirmed_count);
-        let what =
-            format_args!("node {at} is first to close {sequence}: {hash:?}, value {value:?}, {payments} payments");
+        let what = format_args!(
+            "node {at} is first to close {sequence}: {hash:?}, value {value:?}, {payments} payments"
+        );
         self.story.tell(self.now_ms, what);
         Ok(())
     }
@@ -152,12 +213,17 @@ impl World {
             self.tally.reach(Rarity::CopyConfirmed);
         }
         let serving = self.running(at).replica.is_serving();
-        ensure!(serving || !answer.is_final(), Order, "it answered {answer:?} before it had caught up");
+        ensure!(
+            serving || !answer.is_final(),
+            Order,
+            "it answered {answer:?} before it had caught up"
+        );
         self.watch_answer(at, &id, answer)
     }
 
     fn watch_answer(&mut self, at: usize, id: &Hash, answer: Answer) -> Verdict {
-        self.story.detail(self.now_ms, format_args!("{at} answers {id:?}: {answer:?}"));
+        self.story
+            .detail(self.now_ms, format_args!("{at} answers {id:?}: {answer:?}"));
         self.tally.final_answers += u64::from(answer.is_final());
         match answer {
             Answer::Rejected(_) => self.tally.reach(Rarity::Rejected),
@@ -165,7 +231,8 @@ impl World {
             _ => {}
         }
         self.clients.hear(at, id, answer);
-        self.answers.check(&self.books, self.machines[at].record.closed, id, answer)
+        self.answers
+            .check(&self.books, self.machines[at].record.closed, id, answer)
     }
 
     /// What a client would see if it looked now. The inner error is the node's own disk failing it.
@@ -176,12 +243,25 @@ impl World {
         let tip = self.running(at).replica.state().tip().sequence;
         let record = &mut self.machines[at].record;
         let served = std::mem::replace(&mut record.ever_served, tip);
-        ensure!(tip >= served, Order, "it serves ledger {tip}, having served {served}");
-        ensure!(tip == record.closed, Durability, "it serves ledger {tip}, having closed {}", record.closed);
+        ensure!(
+            tip >= served,
+            Order,
+            "it serves ledger {tip}, having served {served}"
+        );
+        ensure!(
+            tip == record.closed,
+            Durability,
+            "it serves ledger {tip}, having closed {}",
+            record.closed
+        );
         if tip == served && !self.dice.percent(3) {
             return Ok(Ok(()));
         }
-        if let Some(id) = self.clients.any_sent(&mut self.dice).map(|payment| payment.view().id(&self.books.network)) {
+        if let Some(id) = self
+            .clients
+            .any_sent(&mut self.dice)
+            .map(|payment| payment.view().id(&self.books.network))
+        {
             let answer = self.running(at).replica.payment(&id);
             self.answers.check(&self.books, tip, &id, answer)?;
         }
@@ -194,12 +274,19 @@ impl World {
     }
 
     fn watch_evidence(&mut self, at: usize) -> Verdict {
-        let Some(process) = &self.machines[at].process else { return Ok(()) };
+        let Some(process) = &self.machines[at].process else {
+            return Ok(());
+        };
         for evidence in process.replica.evidence() {
             let accused = self.roster.id(&evidence.liar()).map(|node| node.index());
-            let blameless = |at: usize| self.is_held_to_promises(at) && !self.machines[at].record.has_lied;
+            let blameless =
+                |at: usize| self.is_held_to_promises(at) && !self.machines[at].record.has_lied;
             let just = !accused.is_some_and(blameless) && evidence.holds(&self.books.network);
-            ensure!(just, Consistency, "it wrongly accuses node {accused:?}: {evidence:?}");
+            ensure!(
+                just,
+                Consistency,
+                "it wrongly accuses node {accused:?}: {evidence:?}"
+            );
             self.tally.reach(Rarity::EvidenceKept);
         }
         Ok(())
@@ -207,16 +294,23 @@ impl World {
 
     /// A replica's counts die with it, so they are read before each crash and at the end.
     pub(super) fn count_paths(&mut self, at: usize) {
-        let Some((replica, status)) = self.replica(at).zip(self.status(at)) else { return };
+        let Some((replica, status)) = self.replica(at).zip(self.status(at)) else {
+            return;
+        };
         if !self.is_held_to_promises(at) {
             return;
         }
         let (paths, was_exposed) = (replica.paths(), self.machines[at].record.votes.is_exposed());
-        self.tally.paths.extend(paths.iter().map(|path| (path.name(), 1)));
+        self.tally
+            .paths
+            .extend(paths.iter().map(|path| (path.name(), 1)));
         for (reached, rarity) in [
             (status.counters.ledgers_fetched > 0, Rarity::LedgerFetched),
             (status.counters.batches_fetched > 0, Rarity::BatchFetched),
-            (status.fence > 0 && status.stage == Stage::Voting, Rarity::VotedAfterAmnesia),
+            (
+                status.fence > 0 && status.stage == Stage::Voting,
+                Rarity::VotedAfterAmnesia,
+            ),
             (was_exposed, Rarity::OldDiskExposed),
         ] {
             if reached {

@@ -75,12 +75,21 @@ impl World {
         let books = Books::new(genesis, &outputs);
         let machines = machines(&plan, &roster, books.network, &blank_disk, &mut dice);
         let mut machines_of: BTreeMap<_, Vec<usize>> = BTreeMap::new();
-        machines.iter().enumerate().for_each(|(at, machine)| machines_of.entry(machine.public).or_default().push(at));
+        machines
+            .iter()
+            .enumerate()
+            .for_each(|(at, machine)| machines_of.entry(machine.public).or_default().push(at));
         let firm = |machine: usize| roster.firm_index(machines[machine].node);
-        let links = Links::new(machines.len(), |from, to| plan.graph.one_way_ms[firm(from)][firm(to)]);
+        let links = Links::new(machines.len(), |from, to| {
+            plan.graph.one_way_ms[firm(from)][firm(to)]
+        });
         let (fbas, liars) = (roster.fbas(), plan.liar_set());
         let mut world = World {
-            intertwined: if plan.expect_too_much { fbas.nodes() - liars } else { intertwined(fbas, liars) },
+            intertwined: if plan.expect_too_much {
+                fbas.nodes() - liars
+            } else {
+                intertwined(fbas, liars)
+            },
             past_maps: vec![fbas.clone()],
             now_ms: 0,
             agenda: Agenda::default(),
@@ -91,7 +100,10 @@ impl World {
             checked: BTreeMap::new(),
             answers: Answers::default(),
             story: Story::default(),
-            tally: Tally { runs: 1, ..Tally::default() },
+            tally: Tally {
+                runs: 1,
+                ..Tally::default()
+            },
             fingerprint: 0,
             plan,
             dice,
@@ -109,7 +121,10 @@ impl World {
     }
 
     fn open(&mut self) {
-        if !self.intertwined.is_subset(&intact(self.roster.fbas(), self.plan.liar_set())) {
+        if !self
+            .intertwined
+            .is_subset(&intact(self.roster.fbas(), self.plan.liar_set()))
+        {
             self.tally.reach(Rarity::Befouled);
         }
         self.part_twins();
@@ -118,7 +133,8 @@ impl World {
         }
         self.agenda.add(self.plan.pace_ms(), Event::NextPayment);
         self.agenda.add(self.plan.pace_ms(), Event::NextEdit);
-        let first_fault_ms = self.dice.one_of([0, 2_000, 2_000]) + self.dice.within(0..=2 * self.plan.pace_ms());
+        let first_fault_ms =
+            self.dice.one_of([0, 2_000, 2_000]) + self.dice.within(0..=2 * self.plan.pace_ms());
         self.agenda.add(first_fault_ms, Event::NextFault);
     }
 
@@ -127,7 +143,10 @@ impl World {
         for second in self.roster.node_count()..self.machines.len() {
             let first = self.machines[second].node.index();
             for peer in 0..self.machines.len() {
-                if let Some(twin) = self.dice.one_of([Some(first), Some(first), Some(second), Some(second), None]) {
+                if let Some(twin) =
+                    self.dice
+                        .one_of([Some(first), Some(first), Some(second), Some(second), None])
+                {
                     self.links.cut(twin, peer, true);
                     self.links.cut(peer, twin, true);
                 }
@@ -152,13 +171,23 @@ impl World {
 
     /// The whole plan: faults, healing, progress.
     pub fn run(&mut self) -> Verdict {
-        let (ledgers, overdue_ms) = (self.plan.ledgers, 30_000 + 2 * self.plan.ledgers * self.plan.pace_ms());
+        let (ledgers, overdue_ms) = (
+            self.plan.ledgers,
+            30_000 + 2 * self.plan.ledgers * self.plan.pace_ms(),
+        );
         // Once an edit has left nobody intertwined, the books stand still, however many ledgers the nodes close.
-        let has_come = |world: &World, at| world.replica(at).is_some_and(|it| it.state().tip().sequence >= ledgers);
-        let unjudged = |world: &World| {
-            world.intertwined.is_empty() && (0..world.machines.len()).all(|machine| has_come(world, machine))
+        let has_come = |world: &World, at| {
+            world
+                .replica(at)
+                .is_some_and(|it| it.state().tip().sequence >= ledgers)
         };
-        self.run_until(overdue_ms, |world| world.height() >= ledgers || unjudged(world))?;
+        let unjudged = |world: &World| {
+            world.intertwined.is_empty()
+                && (0..world.machines.len()).all(|machine| has_come(world, machine))
+        };
+        self.run_until(overdue_ms, |world| {
+            world.height() >= ledgers || unjudged(world)
+        })?;
         self.heal()
     }
 
@@ -167,7 +196,11 @@ impl World {
     }
 
     /// Stops right after the event that makes `done` true, and tells whether that came within `most_ms`.
-    pub fn run_until(&mut self, most_ms: u64, mut done: impl FnMut(&World) -> bool) -> Result<bool, super::Broken> {
+    pub fn run_until(
+        &mut self,
+        most_ms: u64,
+        mut done: impl FnMut(&World) -> bool,
+    ) -> Result<bool, super::Broken> {
         let limit_ms = self.now_ms + most_ms;
         let most_messages = MOST_MESSAGES_PER_LINK * (self.machines.len() as u64).pow(2);
         while !done(self) {
@@ -177,7 +210,11 @@ impl World {
             };
             self.now_ms = at_ms;
             self.carry_out(event)?;
-            ensure!(self.tally.messages < most_messages, Survival, "the nodes have sent {most_messages} messages");
+            ensure!(
+                self.tally.messages < most_messages,
+                Survival,
+                "the nodes have sent {most_messages} messages"
+            );
         }
         Ok(true)
     }
@@ -187,7 +224,9 @@ impl World {
             Event::Start(machine) => return self.blaming(machine, |world| world.start(machine)),
             Event::Turn(life) => return self.blaming(life.machine, |world| world.turn(life)),
             Event::Chore(life) => return self.blaming(life.machine, |world| world.chore(life)),
-            Event::Serve { life, to, request } => return self.blaming(life.machine, |it| it.serve(life, to, request)),
+            Event::Serve { life, to, request } => {
+                return self.blaming(life.machine, |it| it.serve(life, to, request));
+            }
             Event::Join(life) => self.ask_for_genesis(life),
             Event::Deliver { from, to, message } => self.deliver(from, to, message),
             Event::NoticeLink { life, peer } => self.notice_link(life, peer),
@@ -202,12 +241,22 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn blaming(&mut self, machine: usize, act: impl FnOnce(&mut World) -> Verdict) -> Verdict {
-        act(self).map_err(|broken| super::Broken { what: format!("node {machine}: {}", broken.what), ..broken })
+    pub(super) fn blaming(
+        &mut self,
+        machine: usize,
+        act: impl FnOnce(&mut World) -> Verdict,
+    ) -> Verdict {
+        act(self).map_err(|broken| super::Broken {
+            what: format!("node {machine}: {}", broken.what),
+            ..broken
+        })
     }
 
     pub(super) fn life(&self, machine: usize) -> Life {
-        Life { machine, number: self.machines[machine].lives }
+        Life {
+            machine,
+            number: self.machines[machine].lives,
+        }
     }
 
     pub(super) fn is_alive(&self, life: Life) -> bool {
@@ -216,7 +265,10 @@ impl World {
 
     pub(super) fn process(&mut self, life: Life) -> Option<&mut Process> {
         let machine = &mut self.machines[life.machine];
-        machine.process.as_mut().filter(|_| machine.lives == life.number)
+        machine
+            .process
+            .as_mut()
+            .filter(|_| machine.lives == life.number)
     }
 
     pub(super) fn is_held_to_promises(&self, machine: usize) -> bool {
@@ -224,14 +276,27 @@ impl World {
     }
 }
 
-fn machines(plan: &Plan, roster: &Roster, network: Hash, blank_disk: &SimDisk, dice: &mut Dice) -> Vec<Machine> {
-    let twins = plan.liars.iter().filter(|(_, conduct)| *conduct == Conduct::Twins).map(|(node, _)| *node);
+fn machines(
+    plan: &Plan,
+    roster: &Roster,
+    network: Hash,
+    blank_disk: &SimDisk,
+    dice: &mut Dice,
+) -> Vec<Machine> {
+    let twins = plan
+        .liars
+        .iter()
+        .filter(|(_, conduct)| *conduct == Conduct::Twins)
+        .map(|(node, _)| *node);
     let machine = |node: NodeId| {
         let name = roster.node(node).name.clone();
         let (key, disk) = (test_key(&name), blank_disk.copy());
-        trellis_store::Store::init(Arc::new(disk.clone())).expect("a sound disk takes a first journal");
+        trellis_store::Store::init(Arc::new(disk.clone()))
+            .expect("a sound disk takes a first journal");
         let lying = plan.liars.iter().find_map(|(liar, conduct)| match conduct {
-            Conduct::Lies(lie) if *liar == node => Some(Lying::new(*lie, network, key.clone(), dice.seed())),
+            Conduct::Lies(lie) if *liar == node => {
+                Some(Lying::new(*lie, network, key.clone(), dice.seed()))
+            }
             _ => None,
         });
         let (public, trouble, record) = (key.public(), Default::default(), Default::default());
@@ -250,5 +315,11 @@ fn machines(plan: &Plan, roster: &Roster, network: Hash, blank_disk: &SimDisk, d
             record,
         }
     };
-    roster.fbas().nodes().iter().chain(twins).map(machine).collect()
+    roster
+        .fbas()
+        .nodes()
+        .iter()
+        .chain(twins)
+        .map(machine)
+        .collect()
 }

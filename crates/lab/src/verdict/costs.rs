@@ -45,36 +45,54 @@ pub struct NodeCosts {
 impl Costs {
     pub fn new(network: &Network, hosts: &[Summary], ledgers: &[LedgerDigest]) -> Costs {
         let usages = || hosts.iter().flat_map(|host| &host.usage);
-        let nodes: Vec<(usize, NodeCosts)> =
-            usages().map(|(node, usage)| (*node, NodeCosts::new(usage, ledgers))).collect();
+        let nodes: Vec<(usize, NodeCosts)> = usages()
+            .map(|(node, usage)| (*node, NodeCosts::new(usage, ledgers)))
+            .collect();
         let ranked = |validators_only: bool, cost: fn(&NodeCosts) -> f64| {
-            let chosen = nodes.iter().filter(|(node, _)| !validators_only || network.is_validator(*node));
-            let mut ranked: Vec<(f64, String)> =
-                chosen.map(|(node, costs)| (cost(costs), network.name(*node).into())).collect();
+            let chosen = nodes
+                .iter()
+                .filter(|(node, _)| !validators_only || network.is_validator(*node));
+            let mut ranked: Vec<(f64, String)> = chosen
+                .map(|(node, costs)| (cost(costs), network.name(*node).into()))
+                .collect();
             ranked.sort_by(|one, other| one.0.total_cmp(&other.0));
             ranked
         };
         let median = |cost| middle(&ranked(true, cost)).map_or(0.0, |(cost, _)| *cost);
         let counted = |name: &str| -> f64 {
-            usages().filter(|(node, _)| network.is_validator(**node)).map(|(_, usage)| usage.counted(name)).sum()
+            usages()
+                .filter(|(node, _)| network.is_validator(**node))
+                .map(|(_, usage)| usage.counted(name))
+                .sum()
         };
-        let mut floors: Vec<f64> =
-            hosts.iter().flat_map(|host| host.usage.keys().map(|_| host.signature_floor_us)).collect();
+        let mut floors: Vec<f64> = hosts
+            .iter()
+            .flat_map(|host| host.usage.keys().map(|_| host.signature_floor_us))
+            .collect();
         floors.sort_by(f64::total_cmp);
-        let (by_cpu, (payments, bytes)) = (ranked(true, |costs| costs.cpu_us_per_payment), totals(ledgers));
+        let (by_cpu, (payments, bytes)) = (
+            ranked(true, |costs| costs.cpu_us_per_payment),
+            totals(ledgers),
+        );
         Costs {
             cpu_us_per_payment: median(|costs| costs.cpu_us_per_payment),
             received_bytes_per_payment: median(|costs| costs.received_bytes_per_payment),
             messages_per_ledger: median(|costs| costs.messages_per_ledger),
             anonymous_rss_mb: median(|costs| costs.anonymous_rss_mb),
-            first_ballot_share: counted("first_ballot_ledgers") / counted("ledgers_agreed").max(1.0),
+            first_ballot_share: counted("first_ballot_ledgers")
+                / counted("ledgers_agreed").max(1.0),
             mean_payment_bytes: bytes / payments,
             signature_floor_us: middle(&floors).copied().unwrap_or(0.0),
             ledgers_fetched: counted("ledgers_fetched") as u64,
             median_validator: middle(&by_cpu).map(|(_, name)| name.clone()),
             busiest_validator: by_cpu.last().map(|(_, name)| name.clone()),
-            busiest_uploader: ranked(false, |costs| costs.sent_bytes_per_payment).pop().map(|(_, name)| name),
-            by_node: nodes.iter().map(|(node, costs)| (network.name(*node).into(), costs.clone())).collect(),
+            busiest_uploader: ranked(false, |costs| costs.sent_bytes_per_payment)
+                .pop()
+                .map(|(_, name)| name),
+            by_node: nodes
+                .iter()
+                .map(|(node, costs)| (network.name(*node).into(), costs.clone()))
+                .collect(),
         }
     }
 }
@@ -83,9 +101,13 @@ impl NodeCosts {
     /// Its use is divided by what the ledgers that it applied meanwhile hold.
     fn new(usage: &Usage, ledgers: &[LedgerDigest]) -> NodeCosts {
         let (first, last) = usage.ledgers.unwrap_or_default();
-        let applied = ledgers.get(first as usize + 1..ledgers.len().min(last as usize + 1)).unwrap_or_default();
+        let applied = ledgers
+            .get(first as usize + 1..ledgers.len().min(last as usize + 1))
+            .unwrap_or_default();
         let (payments, _) = totals(applied);
-        let threads = usage.threads_cpu_s().map(|(name, cpu_s)| (name.into(), cpu_s * 1e6 / payments));
+        let threads = usage
+            .threads_cpu_s()
+            .map(|(name, cpu_s)| (name.into(), cpu_s * 1e6 / payments));
         let counters = usage.grown.iter().filter(|(_, grown)| **grown > 0.0);
         NodeCosts {
             cpu_us_per_payment: usage.cpu_s() * 1e6 / payments,
@@ -105,7 +127,10 @@ impl NodeCosts {
 /// The number of payments, which is at least 1 so that it can divide, and their bytes.
 fn totals(ledgers: &[LedgerDigest]) -> (f64, f64) {
     let sum = |part: fn(&LedgerDigest) -> u64| ledgers.iter().map(part).sum::<u64>() as f64;
-    (sum(|ledger| ledger.payments).max(1.0), sum(|ledger| ledger.payment_bytes))
+    (
+        sum(|ledger| ledger.payments).max(1.0),
+        sum(|ledger| ledger.payment_bytes),
+    )
 }
 
 /// Of an even number, the worse of the two in the middle.

@@ -79,16 +79,41 @@ pub struct LedgerRow {
 }
 
 /// `outside` are faults that something other than the lab carried out. One without an end excuses its nodes.
-pub fn judge(setting: &Setting, mut hosts: Vec<Summary>, outside: &[Episode]) -> anyhow::Result<Report<Fields>> {
-    let (network, start_unix_ms) = (&setting.network, hosts.first().map_or(0, |host| host.start_unix_ms));
-    let mut clients = merge(hosts.iter_mut().filter_map(|host| host.clients.take()).collect());
+pub fn judge(
+    setting: &Setting,
+    mut hosts: Vec<Summary>,
+    outside: &[Episode],
+) -> anyhow::Result<Report<Fields>> {
+    let (network, start_unix_ms) = (
+        &setting.network,
+        hosts.first().map_or(0, |host| host.start_unix_ms),
+    );
+    let mut clients = merge(
+        hosts
+            .iter_mut()
+            .filter_map(|host| host.clients.take())
+            .collect(),
+    );
     let mut findings = std::mem::take(&mut clients.findings);
     note_troubles(setting, &hosts, &clients, outside, &mut findings);
 
-    let outside: Vec<Episode> = outside.iter().cloned().chain(restarts(setting, &hosts, outside)).collect();
-    let episodes: Vec<Episode> = setting.schedule.episodes.iter().chain(&outside).cloned().collect();
-    let closed_s: Vec<f64> =
-        clients.ledgers.iter().map(|ledger| (ledger.close_time_ms as f64 - start_unix_ms as f64) / 1e3).collect();
+    let outside: Vec<Episode> = outside
+        .iter()
+        .cloned()
+        .chain(restarts(setting, &hosts, outside))
+        .collect();
+    let episodes: Vec<Episode> = setting
+        .schedule
+        .episodes
+        .iter()
+        .chain(&outside)
+        .cloned()
+        .collect();
+    let closed_s: Vec<f64> = clients
+        .ledgers
+        .iter()
+        .map(|ledger| (ledger.close_time_ms as f64 - start_unix_ms as f64) / 1e3)
+        .collect();
     let rosters = rosters(setting, &clients, &mut findings)?;
     let timeline = Timeline {
         network,
@@ -102,11 +127,17 @@ pub fn judge(setting: &Setting, mut hosts: Vec<Summary>, outside: &[Episode]) ->
 
     let tally = &clients.tally;
     let phases = phases::figures(setting, tally, &mut findings);
-    let arrival = hosts.iter().find_map(|host| host.arrival).unwrap_or_default();
+    let arrival = hosts
+        .iter()
+        .find_map(|host| host.arrival)
+        .unwrap_or_default();
     let latecomer = catch_up::Figures::new(setting, arrival, tally, &mut findings);
     let is_done = |episode: &&Episode| {
-        let treated =
-            |node| hosts.iter().any(|host| host.usage.contains_key(node) && !host.troubles.contains_key(node));
+        let treated = |node| {
+            hosts
+                .iter()
+                .any(|host| host.usage.contains_key(node) && !host.troubles.contains_key(node))
+        };
         episode.targets.iter().all(treated)
     };
     let fields = Fields {
@@ -123,13 +154,20 @@ pub fn judge(setting: &Setting, mut hosts: Vec<Summary>, outside: &[Episode]) ->
         outside_faults: outside.len(),
         catch_ups,
         latecomer,
-        trust_edits: hosts.iter().flat_map(|host| host.trust_edits.clone()).collect(),
-        ledgers: closed_s.iter().filter(|closed_s| (0.0..setting.measured_s()).contains(*closed_s)).count(),
+        trust_edits: hosts
+            .iter()
+            .flat_map(|host| host.trust_edits.clone())
+            .collect(),
+        ledgers: closed_s
+            .iter()
+            .filter(|closed_s| (0.0..setting.measured_s()).contains(*closed_s))
+            .count(),
         costs: Costs::new(network, &hosts, &clients.ledgers),
         load: LoadFigures {
             late_p99_s: tally.lateness.quantile_s(0.99),
             late_max_s: tally.lateness.quantile_s(1.0),
-            cpu_us_per_payment: clients.cpu_s * 1e6 / phases.iter().map(|phase| phase.due).sum::<u64>().max(1) as f64,
+            cpu_us_per_payment: clients.cpu_s * 1e6
+                / phases.iter().map(|phase| phase.due).sum::<u64>().max(1) as f64,
         },
         phases,
         answers: tally.answers.clone(),
@@ -137,18 +175,26 @@ pub fn judge(setting: &Setting, mut hosts: Vec<Summary>, outside: &[Episode]) ->
         by_second: by_second(tally),
         findings,
     };
-    Ok(Report { passed: fields.findings.is_clean(), violations: fields.findings.violations(), fields })
+    Ok(Report {
+        passed: fields.findings.is_clean(),
+        violations: fields.findings.violations(),
+        fields,
+    })
 }
 
 /// All load hosts as one, with the ledgers of whichever read furthest. The others must have read the same.
 fn merge(mut hosts: Vec<ClientSummary>) -> ClientSummary {
     hosts.sort_by_key(|host| host.ledgers.len());
     let mut all = hosts.pop().unwrap_or_default();
-    all.findings.absorb(std::mem::take(&mut all.ledger_findings));
+    all.findings
+        .absorb(std::mem::take(&mut all.ledger_findings));
     for host in hosts {
         let differ = |(own, other): (&LedgerDigest, &LedgerDigest)| own.hash != other.hash;
         if let Some(sequence) = all.ledgers.iter().zip(&host.ledgers).position(differ) {
-            all.findings.violate(Promise::Agreement, format!("two load hosts read different ledgers {sequence}"));
+            all.findings.violate(
+                Promise::Agreement,
+                format!("two load hosts read different ledgers {sequence}"),
+            );
         }
         all.findings.absorb(host.findings);
         all.unread.extend(host.unread);
@@ -166,20 +212,34 @@ fn note_troubles(
     outside: &[Episode],
     findings: &mut Findings,
 ) {
-    let is_gone = |node: &usize| outside.iter().any(|lost| lost.until_s.is_infinite() && lost.targets.contains(node));
+    let is_gone = |node: &usize| {
+        outside
+            .iter()
+            .any(|lost| lost.until_s.is_infinite() && lost.targets.contains(node))
+    };
     let name = |node: &usize| setting.network.name(*node);
     for (number, host) in setting.plan.hosts.iter().enumerate() {
         let is_excused = host.firms.is_empty() && host.nodes.iter().all(is_gone);
         if !is_excused && !hosts.iter().any(|summary| summary.host == number) {
-            findings.miss(format!("host {number}, {}, handed back no summary", host.name));
+            findings.miss(format!(
+                "host {number}, {}, handed back no summary",
+                host.name
+            ));
         }
     }
     for host in hosts {
         findings.misses.extend(host.misses.iter().cloned());
-        findings.misses.extend(host.troubles.iter().map(|(node, trouble)| format!("{}: {trouble}", name(node))));
+        findings.misses.extend(
+            host.troubles
+                .iter()
+                .map(|(node, trouble)| format!("{}: {trouble}", name(node))),
+        );
     }
     for (node, why) in clients.unread.iter().filter(|(node, _)| !is_gone(node)) {
-        findings.miss(format!("the ledgers of {} could not be read at the end: {why}", name(node)));
+        findings.miss(format!(
+            "the ledgers of {} could not be read at the end: {why}",
+            name(node)
+        ));
     }
 }
 
@@ -193,10 +253,18 @@ fn restarts(setting: &Setting, hosts: &[Summary], told: &[Episode]) -> Vec<Episo
         catch_up_s: None,
     };
     let is_told = |restart: &Episode| {
-        let is_its = |outage: &Episode| restart.targets.iter().any(|node| outage.targets.contains(node));
-        told.iter().any(|outage| matches!(outage.action, Action::Kill(_)) && is_its(outage))
+        let is_its = |outage: &Episode| {
+            restart
+                .targets
+                .iter()
+                .any(|node| outage.targets.contains(node))
+        };
+        told.iter()
+            .any(|outage| matches!(outage.action, Action::Kill(_)) && is_its(outage))
     };
-    let all = hosts.iter().flat_map(|host| host.resumed_s.iter().map(move |at_s| restart(host, *at_s)));
+    let all = hosts
+        .iter()
+        .flat_map(|host| host.resumed_s.iter().map(move |at_s| restart(host, *at_s)));
     all.filter(|restart| !is_told(restart)).collect()
 }
 
@@ -210,12 +278,17 @@ fn rosters(
     let mut rosters = BTreeMap::from([(0, Roster::new(map.clone()))]);
     let firms = Parties::new(setting.network.nodes.iter().map(|node| node.firm).collect());
     for (sequence, trusts) in &clients.trusts {
-        map.firms.iter_mut().zip(trusts).for_each(|(firm, trusts)| firm.trusts = trusts.clone());
+        map.firms
+            .iter_mut()
+            .zip(trusts)
+            .for_each(|(firm, trusts)| firm.trusts = trusts.clone());
         map.check()?;
         let roster = Roster::new(map.clone());
         if find_split(roster.fbas(), &firms, 0, &|| true) != Ok(None) {
-            findings
-                .violate(Promise::Agreement, format!("the slices that ledger {sequence} left do not all intersect"));
+            findings.violate(
+                Promise::Agreement,
+                format!("the slices that ledger {sequence} left do not all intersect"),
+            );
         }
         rosters.insert(*sequence, roster);
     }
@@ -224,12 +297,18 @@ fn rosters(
 
 fn by_ledger(setting: &Setting, clients: &ClientSummary, closed_s: &[f64]) -> Vec<LedgerRow> {
     let row = |(sequence, ledger): (u64, &LedgerDigest)| {
-        let heard = clients.tally.heard.get(&sequence).and_then(|hosts| Heard::together(hosts));
+        let heard = clients
+            .tally
+            .heard
+            .get(&sequence)
+            .and_then(|hosts| Heard::together(hosts));
         let heard_s = |which: fn(Heard) -> u64| heard.map(|heard| which(heard) as f64 / 1e3);
         LedgerRow {
             sequence,
             close_s: closed_s[sequence as usize],
-            proposer: ledger.proposer.map(|node| setting.network.name(node).into()),
+            proposer: ledger
+                .proposer
+                .map(|node| setting.network.name(node).into()),
             batches: ledger.batches,
             payments: ledger.payments,
             first_heard_s: heard_s(|heard| heard.first_ms),
@@ -237,7 +316,11 @@ fn by_ledger(setting: &Setting, clients: &ClientSummary, closed_s: &[f64]) -> Ve
             last_heard_s: heard_s(|heard| heard.last_ms),
         }
     };
-    (0..).zip(&clients.ledgers).map(row).filter(|row| row.close_s >= 0.0).collect()
+    (0..)
+        .zip(&clients.ledgers)
+        .map(row)
+        .filter(|row| row.close_s >= 0.0)
+        .collect()
 }
 
 fn by_second(tally: &Tally) -> Vec<Tick> {
@@ -246,5 +329,9 @@ fn by_second(tally: &Tally) -> Vec<Tick> {
         ticks.iter().for_each(|tick| total.add(tick));
         total
     };
-    tally.ticks.chunks((crate::clock::SECOND / TICK) as usize).map(second).collect()
+    tally
+        .ticks
+        .chunks((crate::clock::SECOND / TICK) as usize)
+        .map(second)
+        .collect()
 }

@@ -51,20 +51,41 @@ pub fn figures(setting: &Setting, tally: &Tally, findings: &mut Findings) -> Vec
         check_expectations(phase, tally, &figures, findings);
         figures
     };
-    setting.workload.phases.iter().enumerate().map(of_phase).collect()
+    setting
+        .workload
+        .phases
+        .iter()
+        .enumerate()
+        .map(of_phase)
+        .collect()
 }
 
 impl PhaseFigures {
     fn new(network: &Network, phase: &Phase, entry: &[f64], tally: &PhaseTally) -> PhaseFigures {
         let all: Latencies = tally.slices.values().sum();
         let of_firm = |(firm, (waits, confirmed)): (&u16, &(Latencies, u64))| {
-            let (due, p50_s, p99_s) = (waits.count(), waits.quantile_s(0.5), waits.quantile_s(0.99));
-            let figures = FirmFigures { due, confirmed_share: *confirmed as f64 / due as f64, p50_s, p99_s };
+            let (due, p50_s, p99_s) =
+                (waits.count(), waits.quantile_s(0.5), waits.quantile_s(0.99));
+            let figures = FirmFigures {
+                due,
+                confirmed_share: *confirmed as f64 / due as f64,
+                p50_s,
+                p99_s,
+            };
             (network.file.firms[usize::from(*firm)].name.clone(), figures)
         };
         let firms: BTreeMap<String, FirmFigures> = tally.firms.iter().map(of_firm).collect();
-        let (slices, width) = ((phase.duration_s / SLICE_S as f64).ceil() as u64, WINDOW_S / SLICE_S);
-        let window = |first| tally.slices.range(first..first + width).map(|(_, waits)| waits).sum::<Latencies>();
+        let (slices, width) = (
+            (phase.duration_s / SLICE_S as f64).ceil() as u64,
+            WINDOW_S / SLICE_S,
+        );
+        let window = |first| {
+            tally
+                .slices
+                .range(first..first + width)
+                .map(|(_, waits)| waits)
+                .sum::<Latencies>()
+        };
         let names = network.file.firms.iter().map(|firm| firm.name.clone());
         PhaseFigures {
             name: phase.name.clone(),
@@ -79,35 +100,67 @@ impl PhaseFigures {
                 .fold(0.0, f64::max),
             confirmed_per_s: tally.confirmations as f64 / phase.duration_s,
             refused: tally.served.values().map(|served| served.refused).sum(),
-            fair_shares: names.zip(fairness::shares(tally, all.count(), entry)).collect(),
+            fair_shares: names
+                .zip(fairness::shares(tally, all.count(), entry))
+                .collect(),
             firms,
         }
     }
 }
 
-fn check_expectations(phase: &Phase, tally: &PhaseTally, figures: &PhaseFigures, findings: &mut Findings) {
-    let PhaseFigures { name, due, confirmed, p99_s, confirmed_per_s, refused, .. } = figures;
+fn check_expectations(
+    phase: &Phase,
+    tally: &PhaseTally,
+    figures: &PhaseFigures,
+    findings: &mut Findings,
+) {
+    let PhaseFigures {
+        name,
+        due,
+        confirmed,
+        p99_s,
+        confirmed_per_s,
+        refused,
+        ..
+    } = figures;
     if let Some(bound_s) = phase.p99_s {
         if *p99_s > bound_s {
-            findings.miss(format!("phase {name}: p99 is {p99_s} s, over the bound of {bound_s} s"));
+            findings.miss(format!(
+                "phase {name}: p99 is {p99_s} s, over the bound of {bound_s} s"
+            ));
         }
         if confirmed < due {
-            findings.miss(format!("phase {name}: {} of {due} payments were never confirmed", due - confirmed));
+            findings.miss(format!(
+                "phase {name}: {} of {due} payments were never confirmed",
+                due - confirmed
+            ));
         }
     }
     if let Some(floor) = phase.min_rate.filter(|floor| confirmed_per_s < floor) {
-        findings.miss(format!("phase {name}: {confirmed_per_s:.0} confirmations a second, under the floor of {floor}"));
+        findings.miss(format!(
+            "phase {name}: {confirmed_per_s:.0} confirmations a second, under the floor of {floor}"
+        ));
     }
-    if let Some(bound) = phase.max_refused.filter(|bound| *refused as f64 > bound * *due as f64) {
-        findings.miss(format!("phase {name}: {refused} of {due} payments were refused, over the share of {bound}"));
+    if let Some(bound) = phase
+        .max_refused
+        .filter(|bound| *refused as f64 > bound * *due as f64)
+    {
+        findings.miss(format!(
+            "phase {name}: {refused} of {due} payments were refused, over the share of {bound}"
+        ));
     }
     for (firm, share) in &figures.fair_shares {
         if let Some(floor) = phase.min_fair_share.filter(|floor| share < floor) {
-            findings.miss(format!("phase {name}: {firm} got {share:.2} of its fair share, under the floor of {floor}"));
+            findings.miss(format!(
+                "phase {name}: {firm} got {share:.2} of its fair share, under the floor of {floor}"
+            ));
         }
     }
     if tally.rivals_unrejected > 0 {
-        findings.miss(format!("phase {name}: {} double spends were never told so", tally.rivals_unrejected));
+        findings.miss(format!(
+            "phase {name}: {} double spends were never told so",
+            tally.rivals_unrejected
+        ));
     }
 }
 
@@ -117,9 +170,15 @@ fn check_stalls(workload: &Workload, tally: &Tally, findings: &mut Findings) {
     for (at, tick) in (0..).step_by(TICK as usize).zip(&tally.ticks) {
         waiting = waiting + tick.due - tick.confirmed - tick.failed;
         let mut phases = workload.timed_phases();
-        let phase = phases.find(|(start_s, phase)| seconds(at) < start_s + phase.duration_s).map(|(_, phase)| phase);
+        let phase = phases
+            .find(|(start_s, phase)| seconds(at) < start_s + phase.duration_s)
+            .map(|(_, phase)| phase);
         let Some(phase) = phase else { return };
-        quiet = if tick.confirmed > 0 || waiting == 0 || phase.may_stall { 0 } else { quiet + 1 };
+        quiet = if tick.confirmed > 0 || waiting == 0 || phase.may_stall {
+            0
+        } else {
+            quiet + 1
+        };
         if quiet == STALL_TICKS {
             findings.miss(format!(
                 "phase {}: nothing was confirmed in the 10 s up to {} s",

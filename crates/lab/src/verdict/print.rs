@@ -8,11 +8,34 @@ use crate::run::EditOutcome;
 /// The rest are in the file.
 const MISSES_SHOWN: usize = 20;
 
-pub fn print(Report { passed, violations, fields }: &Report<Fields>) {
-    let Fields { options, validators, wallets, ledgers, ledger_ms, seed, load, findings, .. } = fields;
+pub fn print(
+    Report {
+        passed,
+        violations,
+        fields,
+    }: &Report<Fields>,
+) {
+    let Fields {
+        options,
+        validators,
+        wallets,
+        ledgers,
+        ledger_ms,
+        seed,
+        load,
+        findings,
+        ..
+    } = fields;
     let scale = options.scale;
-    println!("{} with {}, seed {seed}", options.network.display(), options.workload.display());
-    println!("scale: rate {}, wallets {}, time {}", scale.rate, scale.wallets, scale.time);
+    println!(
+        "{} with {}, seed {seed}",
+        options.network.display(),
+        options.workload.display()
+    );
+    println!(
+        "scale: rate {}, wallets {}, time {}",
+        scale.rate, scale.wallets, scale.time
+    );
     println!("{validators} validators, {wallets} wallets, {ledgers} ledgers of {ledger_ms} ms\n");
     print_phases(fields);
     print_costs(&fields.costs);
@@ -24,21 +47,51 @@ pub fn print(Report { passed, violations, fields }: &Report<Fields>) {
         "faults: {} done, {} skipped, {} from outside",
         fields.faults_done, fields.faults_skipped, fields.outside_faults
     );
-    fields.skipped.iter().for_each(|skipped| println!("  skipped: {skipped}"));
+    fields
+        .skipped
+        .iter()
+        .for_each(|skipped| println!("  skipped: {skipped}"));
     fields.trust_edits.iter().for_each(print_edit);
-    if let Some(slowest_s) = fields.catch_ups.iter().filter_map(|catch_up| catch_up.took_s).reduce(f64::max) {
+    if let Some(slowest_s) = fields
+        .catch_ups
+        .iter()
+        .filter_map(|catch_up| catch_up.took_s)
+        .reduce(f64::max)
+    {
         println!("  the slowest node caught up {slowest_s:.1} s after its fault");
     }
-    fields.latecomer.iter().for_each(|latecomer| latecomer.print());
+    fields
+        .latecomer
+        .iter()
+        .for_each(|latecomer| latecomer.print());
     for (promise, breaches) in &findings.broken {
         println!("\nBROKEN {} times: {promise:?}", breaches.count);
-        breaches.examples.iter().for_each(|example| println!("  {example}"));
+        breaches
+            .examples
+            .iter()
+            .for_each(|example| println!("  {example}"));
     }
-    findings.misses.iter().take(MISSES_SHOWN).for_each(|miss| println!("MISSED: {miss}"));
-    println!("\n{}, with {violations} violations", if *passed { "PASSED" } else { "FAILED" });
+    findings
+        .misses
+        .iter()
+        .take(MISSES_SHOWN)
+        .for_each(|miss| println!("MISSED: {miss}"));
+    println!(
+        "\n{}, with {violations} violations",
+        if *passed { "PASSED" } else { "FAILED" }
+    );
 }
 
-fn print_edit(EditOutcome { at_s, firm, relies_on, in_force_after, refusal, .. }: &EditOutcome) {
+fn print_edit(
+    EditOutcome {
+        at_s,
+        firm,
+        relies_on,
+        in_force_after,
+        refusal,
+        ..
+    }: &EditOutcome,
+) {
     let outcome = match (in_force_after, refusal) {
         (Some(ledgers), _) => format!("in force after {ledgers} ledgers"),
         (None, Some(refusal)) => format!("refused, since {refusal}"),
@@ -53,10 +106,23 @@ fn print_phases(fields: &Fields) {
         "phase"
     );
     for phase in &fields.phases {
-        print!("{:<20}{:>9}{:>10}{:>10.0}", phase.name, phase.due, phase.confirmed, phase.confirmed_per_s);
-        print!("{:>8.2}{:>8.2}{:>8.2}", phase.p50_s, phase.p99_s, phase.max_s);
-        print!("{:>12.2}{:>12.2}", phase.worst_firm_p99_s, phase.worst_30s_p99_s);
-        println!("{:>9}{:>13.2}", phase.refused, phase.fair_shares.values().copied().fold(1.0, f64::min));
+        print!(
+            "{:<20}{:>9}{:>10}{:>10.0}",
+            phase.name, phase.due, phase.confirmed, phase.confirmed_per_s
+        );
+        print!(
+            "{:>8.2}{:>8.2}{:>8.2}",
+            phase.p50_s, phase.p99_s, phase.max_s
+        );
+        print!(
+            "{:>12.2}{:>12.2}",
+            phase.worst_firm_p99_s, phase.worst_30s_p99_s
+        );
+        println!(
+            "{:>9}{:>13.2}",
+            phase.refused,
+            phase.fair_shares.values().copied().fold(1.0, f64::min)
+        );
     }
 }
 
@@ -71,16 +137,36 @@ fn print_costs(costs: &Costs) {
         costs.messages_per_ledger,
         costs.anonymous_rss_mb
     );
-    for (which, name) in [("median", &costs.median_validator), ("busiest", &costs.busiest_validator)] {
-        let Some((name, node)) = name.as_ref().and_then(|name| costs.by_node.get_key_value(name)) else { continue };
-        let threads = node.thread_cpu_us_per_payment.iter().filter(|(_, cpu_us)| **cpu_us >= 0.05);
-        let threads: Vec<String> = threads.map(|(thread, cpu_us)| format!("{thread} {cpu_us:.1}")).collect();
+    for (which, name) in [
+        ("median", &costs.median_validator),
+        ("busiest", &costs.busiest_validator),
+    ] {
+        let Some((name, node)) = name
+            .as_ref()
+            .and_then(|name| costs.by_node.get_key_value(name))
+        else {
+            continue;
+        };
+        let threads = node
+            .thread_cpu_us_per_payment
+            .iter()
+            .filter(|(_, cpu_us)| **cpu_us >= 0.05);
+        let threads: Vec<String> = threads
+            .map(|(thread, cpu_us)| format!("{thread} {cpu_us:.1}"))
+            .collect();
         println!("  µs by thread, {which} ({name}): {}", threads.join(", "));
     }
-    if let Some((name, node)) = costs.busiest_uploader.as_ref().and_then(|name| costs.by_node.get_key_value(name)) {
+    if let Some((name, node)) = costs
+        .busiest_uploader
+        .as_ref()
+        .and_then(|name| costs.by_node.get_key_value(name))
+    {
         let (bytes, peak) = (node.sent_bytes_per_payment, node.peak_upload_mbit_s);
         println!("most upload ({name}): {bytes:.0} bytes a payment, {peak:.0} Mbit/s at its peak");
     }
     let first_ballot = 100.0 * costs.first_ballot_share;
-    println!("{first_ballot:.1}% of ledgers took one ballot; validators fetched {} instead", costs.ledgers_fetched);
+    println!(
+        "{first_ballot:.1}% of ledgers took one ballot; validators fetched {} instead",
+        costs.ledgers_fetched
+    );
 }

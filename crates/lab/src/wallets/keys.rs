@@ -23,18 +23,35 @@ pub struct WalletKeys {
 impl WalletKeys {
     pub fn new(count: u32) -> WalletKeys {
         let steps = |from: EdwardsPoint, step: EdwardsPoint, count: u32| {
-            std::iter::successors(Some(from), |point| Some(point + step)).take(count as usize).collect()
+            std::iter::successors(Some(from), |point| Some(point + step))
+                .take(count as usize)
+                .collect()
         };
         let first = scalar_of(&[b"trellis-lab/wallets"]);
         let row = steps(EdwardsPoint::mul_base(&first), BASE, ROW);
-        let offsets = steps(EdwardsPoint::default(), BASE * Scalar::from(ROW), count.div_ceil(ROW));
-        WalletKeys { count, first, row, offsets }
+        let offsets = steps(
+            EdwardsPoint::default(),
+            BASE * Scalar::from(ROW),
+            count.div_ceil(ROW),
+        );
+        WalletKeys {
+            count,
+            first,
+            row,
+            offsets,
+        }
     }
 
     /// Encoding a point takes an inversion, which costs twenty times the addition. These keys share one.
     pub fn public(&self, wallets: impl IntoIterator<Item = Wallet>) -> Vec<PublicKey> {
-        let points: Vec<EdwardsPoint> = wallets.into_iter().map(|wallet| self.point(wallet)).collect();
-        EdwardsPoint::compress_batch_alloc(&points).into_iter().map(|point| PublicKey(point.0)).collect()
+        let points: Vec<EdwardsPoint> = wallets
+            .into_iter()
+            .map(|wallet| self.point(wallet))
+            .collect();
+        EdwardsPoint::compress_batch_alloc(&points)
+            .into_iter()
+            .map(|point| PublicKey(point.0))
+            .collect()
     }
 
     /// Ed25519 from the raw scalar, since these keys have no seed. `public` is the wallet's own key.
@@ -42,7 +59,10 @@ impl WalletKeys {
     /// The nonce comes from the tables too, which would give a real key away. Checking it costs what any other does.
     pub fn sign(&self, wallet: Wallet, public: &PublicKey, digest: &Hash) -> Signature {
         let lender = (u32::from_le_bytes(digest.0.as_chunks().0[0]) ^ wallet) % self.count;
-        let (secret, nonce) = (self.first + Scalar::from(wallet), self.first + Scalar::from(lender));
+        let (secret, nonce) = (
+            self.first + Scalar::from(wallet),
+            self.first + Scalar::from(lender),
+        );
         let commitment = self.point(lender).compress().0;
         let response = nonce + scalar_of(&[&commitment, &public.0, &digest.0]) * secret;
         let mut signature = [0; 64];
@@ -56,6 +76,8 @@ impl WalletKeys {
 }
 
 fn scalar_of(parts: &[&[u8]]) -> Scalar {
-    let hasher = parts.iter().fold(Sha512::new(), |hasher, part| hasher.chain_update(part));
+    let hasher = parts
+        .iter()
+        .fold(Sha512::new(), |hasher, part| hasher.chain_update(part));
     Scalar::from_bytes_mod_order_wide(&hasher.finalize().into())
 }

@@ -74,7 +74,11 @@ impl Wallets {
 
     pub fn first_coins(&self, wallet: Wallet) -> impl Iterator<Item = Coin> + use<> {
         let (asset, amount) = (self.asset_of(wallet), self.amount);
-        (self.first_output(wallet)..self.first_output(wallet + 1)).map(move |number| Coin { number, asset, amount })
+        (self.first_output(wallet)..self.first_output(wallet + 1)).map(move |number| Coin {
+            number,
+            asset,
+            amount,
+        })
     }
 
     /// The outputs of the genesis that have these numbers. Many at once cost far less than one by one.
@@ -84,7 +88,11 @@ impl Wallets {
         let keys = self.keys.public(runs().map(|run| run[0]));
         let mut outputs = Vec::with_capacity(owners.len());
         for (run, owner) in runs().zip(keys) {
-            let output = Output { owner, asset: self.asset_of(run[0]), amount: self.amount };
+            let output = Output {
+                owner,
+                asset: self.asset_of(run[0]),
+                amount: self.amount,
+            };
             outputs.extend(std::iter::repeat_n(output, run.len()));
         }
         outputs
@@ -92,7 +100,8 @@ impl Wallets {
 
     fn first_output(&self, wallet: Wallet) -> u64 {
         let businesses = wallet.min(self.businesses);
-        u64::from(businesses) * self.business_outputs + u64::from(wallet - businesses) * self.outputs
+        u64::from(businesses) * self.business_outputs
+            + u64::from(wallet - businesses) * self.outputs
     }
 
     fn first_owner(&self, number: u64) -> Wallet {
@@ -112,14 +121,17 @@ impl Slice {
 
     /// Multiples of the golden ratio spread so evenly that a slice has its share even of the first few, hot, wallets.
     pub fn has(&self, wallet: Wallet) -> bool {
-        self.0.contains(&fraction(u64::from(wallet).wrapping_mul(GOLDEN)))
+        self.0
+            .contains(&fraction(u64::from(wallet).wrapping_mul(GOLDEN)))
     }
 }
 
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 fn scramble(word: u64) -> u64 {
-    (0..3).fold(word, |word, _| (word ^ (word >> 29)).wrapping_add(1).wrapping_mul(GOLDEN))
+    (0..3).fold(word, |word, _| {
+        (word ^ (word >> 29)).wrapping_add(1).wrapping_mul(GOLDEN)
+    })
 }
 
 fn fraction(word: u64) -> f64 {

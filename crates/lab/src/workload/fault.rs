@@ -23,10 +23,19 @@ pub struct Fault {
 pub enum Action {
     Kill(DiskFate),
     Pause,
-    Partition { one_way: bool },
-    Lag { delay_ms: u64, loss: f64 },
+    Partition {
+        one_way: bool,
+    },
+    Lag {
+        delay_ms: u64,
+        loss: f64,
+    },
     Lie(LieMode),
-    Trust { need: f64, trusts: Selector, expected: Expected },
+    Trust {
+        need: f64,
+        trusts: Selector,
+        expected: Expected,
+    },
 }
 
 /// What must become of the edits of one `trust` fault.
@@ -73,12 +82,28 @@ pub(super) struct FaultEntry {
 #[derive(Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 enum ActionEntry {
-    Kill { disk: Option<DiskEntry>, disk_age_s: Option<f64> },
+    Kill {
+        disk: Option<DiskEntry>,
+        disk_age_s: Option<f64>,
+    },
     Pause {},
-    Partition { one_way: Option<bool> },
-    Lag { delay_ms: Option<u64>, loss: Option<f64> },
-    Lie { mode: LieMode },
-    Trust { need: f64, trusts: Selector, must_apply: Option<bool>, applied: Option<usize>, within_ledgers: Option<u64> },
+    Partition {
+        one_way: Option<bool>,
+    },
+    Lag {
+        delay_ms: Option<u64>,
+        loss: Option<f64>,
+    },
+    Lie {
+        mode: LieMode,
+    },
+    Trust {
+        need: f64,
+        trusts: Selector,
+        must_apply: Option<bool>,
+        applied: Option<usize>,
+        within_ledgers: Option<u64>,
+    },
 }
 
 #[derive(Deserialize, PartialEq)]
@@ -93,7 +118,11 @@ enum DiskEntry {
 impl Fault {
     /// An edit is for good, but asking for it takes no time.
     pub fn lasts_s(&self) -> f64 {
-        if matches!(self.action, Action::Trust { .. }) { 0.0 } else { self.for_s.unwrap_or(f64::INFINITY) }
+        if matches!(self.action, Action::Trust { .. }) {
+            0.0
+        } else {
+            self.for_s.unwrap_or(f64::INFINITY)
+        }
     }
 }
 
@@ -101,9 +130,21 @@ impl TryFrom<FaultEntry> for Fault {
     type Error = anyhow::Error;
 
     fn try_from(entry: FaultEntry) -> anyhow::Result<Fault> {
-        let FaultEntry { at_s, target, for_s, times, every_s, catch_up_s, action } = entry;
+        let FaultEntry {
+            at_s,
+            target,
+            for_s,
+            times,
+            every_s,
+            catch_up_s,
+            action,
+        } = entry;
         let (times, every_s) = (times.unwrap_or(1), every_s.unwrap_or(0.0));
-        for (name, amount) in [("at_s", Some(at_s)), ("for_s", for_s), ("catch_up_s", catch_up_s)] {
+        for (name, amount) in [
+            ("at_s", Some(at_s)),
+            ("for_s", for_s),
+            ("catch_up_s", catch_up_s),
+        ] {
             check_amount(name, amount.unwrap_or(0.0))?;
         }
         ensure!(times > 0, "times is 0; give 1 or more, or remove the fault");
@@ -111,7 +152,15 @@ impl TryFrom<FaultEntry> for Fault {
             check_positive("every_s", every_s)?;
         }
         let action = action.try_into::<ActionEntry>()?.try_into()?;
-        Ok(Fault { at_s, action, target, for_s, times, every_s, catch_up_s })
+        Ok(Fault {
+            at_s,
+            action,
+            target,
+            for_s,
+            times,
+            every_s,
+            catch_up_s,
+        })
     }
 }
 
@@ -121,29 +170,49 @@ impl TryFrom<ActionEntry> for Action {
     fn try_from(entry: ActionEntry) -> anyhow::Result<Action> {
         Ok(match entry {
             ActionEntry::Kill { disk, disk_age_s } => {
-                ensure!(disk_age_s.is_none() || disk == Some(DiskEntry::Old), "disk_age_s needs disk = \"old\"");
+                ensure!(
+                    disk_age_s.is_none() || disk == Some(DiskEntry::Old),
+                    "disk_age_s needs disk = \"old\""
+                );
                 check_amount("disk_age_s", disk_age_s.unwrap_or(0.0))?;
                 Action::Kill(match disk.unwrap_or(DiskEntry::Kept) {
                     DiskEntry::Kept => DiskFate::Kept,
                     DiskEntry::Synced => DiskFate::Synced,
                     DiskEntry::Empty => DiskFate::Empty,
-                    DiskEntry::Old => DiskFate::Old { age_s: disk_age_s.context("disk = \"old\" needs disk_age_s")? },
+                    DiskEntry::Old => DiskFate::Old {
+                        age_s: disk_age_s.context("disk = \"old\" needs disk_age_s")?,
+                    },
                 })
             }
             ActionEntry::Pause {} => Action::Pause,
-            ActionEntry::Partition { one_way } => Action::Partition { one_way: one_way.unwrap_or(false) },
+            ActionEntry::Partition { one_way } => Action::Partition {
+                one_way: one_way.unwrap_or(false),
+            },
             ActionEntry::Lag { delay_ms, loss } => {
                 let loss = loss.unwrap_or(0.0);
                 check_share("loss", loss)?;
-                Action::Lag { delay_ms: delay_ms.unwrap_or(0), loss }
+                Action::Lag {
+                    delay_ms: delay_ms.unwrap_or(0),
+                    loss,
+                }
             }
             ActionEntry::Lie { mode } => Action::Lie(mode),
-            ActionEntry::Trust { need, trusts, must_apply, applied, within_ledgers } => {
+            ActionEntry::Trust {
+                need,
+                trusts,
+                must_apply,
+                applied,
+                within_ledgers,
+            } => {
                 check_share("need", need)?;
                 Action::Trust {
                     need,
                     trusts,
-                    expected: Expected { must_apply: must_apply.unwrap_or(false), applied, within_ledgers },
+                    expected: Expected {
+                        must_apply: must_apply.unwrap_or(false),
+                        applied,
+                        within_ledgers,
+                    },
                 }
             }
         })

@@ -56,12 +56,30 @@ struct File {
 impl Workload {
     /// Reads a workload, and applies the scale factors to it.
     pub fn parse(text: &str, scale: Scale) -> anyhow::Result<Workload> {
-        let File { seed, wallets, traffic, phase, fault } = toml::from_str(text)?;
-        let phases = phase.into_iter().map(|entry| entry.over(&traffic)).collect::<anyhow::Result<_>>()?;
-        let faults = (fault.into_iter().zip(1..))
-            .map(|(entry, number)| entry.try_into().with_context(|| format!("in [[fault]] number {number}")))
+        let File {
+            seed,
+            wallets,
+            traffic,
+            phase,
+            fault,
+        } = toml::from_str(text)?;
+        let phases = phase
+            .into_iter()
+            .map(|entry| entry.over(&traffic))
             .collect::<anyhow::Result<_>>()?;
-        let mut workload = Workload { seed, wallets, phases, faults };
+        let faults = (fault.into_iter().zip(1..))
+            .map(|(entry, number)| {
+                entry
+                    .try_into()
+                    .with_context(|| format!("in [[fault]] number {number}"))
+            })
+            .collect::<anyhow::Result<_>>()?;
+        let mut workload = Workload {
+            seed,
+            wallets,
+            phases,
+            faults,
+        };
         scale.apply(&mut workload)?;
         workload.check()?;
         Ok(workload)
@@ -82,12 +100,24 @@ impl Workload {
 
     /// The most wallets that any phase treats as hot.
     fn largest_hot(&self) -> u32 {
-        self.phases.iter().map(|phase| phase.traffic.senders.hot.max(phase.traffic.receivers.hot)).max().unwrap_or(0)
+        self.phases
+            .iter()
+            .map(|phase| phase.traffic.senders.hot.max(phase.traffic.receivers.hot))
+            .max()
+            .unwrap_or(0)
     }
 
     fn check(&self) -> anyhow::Result<()> {
-        let Wallets { count, businesses, assets, .. } = &self.wallets;
-        ensure!(!self.phases.is_empty(), "a workload needs at least one [[phase]]");
+        let Wallets {
+            count,
+            businesses,
+            assets,
+            ..
+        } = &self.wallets;
+        ensure!(
+            !self.phases.is_empty(),
+            "a workload needs at least one [[phase]]"
+        );
         ensure!(
             *count >= 2 && count >= businesses,
             "[wallets] needs a count of at least 2, and of at least businesses"
@@ -97,22 +127,36 @@ impl Workload {
 }
 
 fn check_weights(name: &str, weights: impl Iterator<Item = f64> + Clone) -> anyhow::Result<()> {
-    weights.clone().try_for_each(|weight| check_amount(name, weight))?;
-    ensure!(weights.sum::<f64>() > 0.0, "{name} needs at least one weight above 0");
+    weights
+        .clone()
+        .try_for_each(|weight| check_amount(name, weight))?;
+    ensure!(
+        weights.sum::<f64>() > 0.0,
+        "{name} needs at least one weight above 0"
+    );
     Ok(())
 }
 
 fn check_amount(name: &str, amount: f64) -> anyhow::Result<()> {
-    ensure!(amount.is_finite() && amount >= 0.0, "{name} is {amount}; give a number of 0 or more");
+    ensure!(
+        amount.is_finite() && amount >= 0.0,
+        "{name} is {amount}; give a number of 0 or more"
+    );
     Ok(())
 }
 
 fn check_positive(name: &str, amount: f64) -> anyhow::Result<()> {
-    ensure!(amount.is_finite() && amount > 0.0, "{name} is {amount}; give a number above 0");
+    ensure!(
+        amount.is_finite() && amount > 0.0,
+        "{name} is {amount}; give a number above 0"
+    );
     Ok(())
 }
 
 fn check_share(name: &str, share: f64) -> anyhow::Result<()> {
-    ensure!((0.0..=1.0).contains(&share), "{name} is {share}; give a share from 0 to 1");
+    ensure!(
+        (0.0..=1.0).contains(&share),
+        "{name} is {share}; give a share from 0 to 1"
+    );
     Ok(())
 }

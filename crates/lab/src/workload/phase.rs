@@ -53,7 +53,9 @@ impl PhaseEntry {
         let mut keys = common.clone();
         keys.extend(traffic);
         let place = format!("in phase {name:?}");
-        let traffic = keys.try_into().with_context(|| format!("in the traffic of phase {name:?}"))?;
+        let traffic = keys
+            .try_into()
+            .with_context(|| format!("in the traffic of phase {name:?}"))?;
         let phase = Phase {
             name,
             duration_s,
@@ -77,18 +79,27 @@ impl Phase {
     pub fn rate_at(&self, into_s: f64) -> f64 {
         match self.burst {
             Some(burst) if into_s % burst.every_s < burst.for_s => burst.rate,
-            _ => self.rate + (self.rate_to.unwrap_or(self.rate) - self.rate) * into_s / self.duration_s,
+            _ => {
+                self.rate
+                    + (self.rate_to.unwrap_or(self.rate) - self.rate) * into_s / self.duration_s
+            }
         }
     }
 
     pub fn highest_rate(&self) -> f64 {
-        self.rate.max(self.rate_to.unwrap_or(0.0)).max(self.burst.map_or(0.0, |burst| burst.rate))
+        self.rate
+            .max(self.rate_to.unwrap_or(0.0))
+            .max(self.burst.map_or(0.0, |burst| burst.rate))
     }
 
     fn check(&self) -> anyhow::Result<()> {
         check_positive("duration_s", self.duration_s)?;
         check_amount("rate", self.rate)?;
-        for (name, amount) in [("rate_to", self.rate_to), ("p99_s", self.p99_s), ("min_rate", self.min_rate)] {
+        for (name, amount) in [
+            ("rate_to", self.rate_to),
+            ("p99_s", self.p99_s),
+            ("min_rate", self.min_rate),
+        ] {
             check_amount(name, amount.unwrap_or(0.0))?;
         }
         check_amount("min_fair_share", self.min_fair_share.unwrap_or(0.0))?;

@@ -20,18 +20,29 @@ pub struct Scale {
 
 impl Default for Scale {
     fn default() -> Scale {
-        Scale { rate: 1.0, wallets: 1.0, time: 1.0 }
+        Scale {
+            rate: 1.0,
+            wallets: 1.0,
+            time: 1.0,
+        }
     }
 }
 
 impl Scale {
     pub(super) fn apply(self, workload: &mut Workload) -> anyhow::Result<()> {
-        for (name, factor) in [("--rate", self.rate), ("--wallets", self.wallets), ("--time", self.time)] {
+        for (name, factor) in [
+            ("--rate", self.rate),
+            ("--wallets", self.wallets),
+            ("--time", self.time),
+        ] {
             check_positive(name, factor)?;
         }
         let largest_hot = workload.largest_hot();
         let wallets = &mut workload.wallets;
-        ensure!(f64::from(wallets.count) * self.wallets < f64::from(u32::MAX), "there can be at most 2^32 wallets");
+        ensure!(
+            f64::from(wallets.count) * self.wallets < f64::from(u32::MAX),
+            "there can be at most 2^32 wallets"
+        );
         let scaled = |count: u32| (f64::from(count) * self.wallets).round() as u32;
         wallets.businesses = scaled(wallets.businesses).max(largest_hot);
         wallets.count = scaled(wallets.count).max(largest_hot);

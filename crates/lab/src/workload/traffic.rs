@@ -66,7 +66,10 @@ pub enum Flaw {
 
 impl Shape {
     /// A payee's output, and change.
-    pub const PLAIN: Shape = Shape { inputs: 1, outputs: 2 };
+    pub const PLAIN: Shape = Shape {
+        inputs: 1,
+        outputs: 2,
+    };
 }
 
 impl TryFrom<String> for Shape {
@@ -74,10 +77,17 @@ impl TryFrom<String> for Shape {
 
     fn try_from(text: String) -> Result<Shape, String> {
         let count = |text: &str| text.parse().ok().filter(|count| *count > 0);
-        let shape = text
-            .split_once('x')
-            .and_then(|(inputs, outputs)| Some(Shape { inputs: count(inputs)?, outputs: count(outputs)? }));
-        shape.ok_or_else(|| format!("{text:?} is not a shape; write inputs x outputs, each from 1 to 255, as in 1x2"))
+        let shape = text.split_once('x').and_then(|(inputs, outputs)| {
+            Some(Shape {
+                inputs: count(inputs)?,
+                outputs: count(outputs)?,
+            })
+        });
+        shape.ok_or_else(|| {
+            format!(
+                "{text:?} is not a shape; write inputs x outputs, each from 1 to 255, as in 1x2"
+            )
+        })
     }
 }
 
@@ -101,24 +111,42 @@ impl Default for Traffic {
 
 impl Traffic {
     pub(super) fn check(&self) -> anyhow::Result<()> {
-        let Traffic { senders, receivers, entry, .. } = self;
+        let Traffic {
+            senders,
+            receivers,
+            entry,
+            ..
+        } = self;
         for (name, zipf, has_hot, hot_share) in [
             ("senders", senders.zipf, senders.hot > 0, senders.hot_share),
-            ("receivers", receivers.zipf, receivers.hot > 0, receivers.hot_share),
+            (
+                "receivers",
+                receivers.zipf,
+                receivers.hot > 0,
+                receivers.hot_share,
+            ),
             ("entry", entry.zipf, entry.hot.is_some(), entry.hot_share),
         ] {
             check_amount(&format!("{name}.zipf"), zipf)?;
             check_share(&format!("{name}.hot_share"), hot_share)?;
-            ensure!(has_hot || hot_share == 0.0, "{name} has a hot_share but nothing hot; give it `hot`");
+            ensure!(
+                has_hot || hot_share == 0.0,
+                "{name} has a hot_share but nothing hot; give it `hot`"
+            );
         }
         check_weights("shapes", self.shapes.values().copied())?;
         check_share("chain_confirmed", self.chain_confirmed)?;
         check_share("chain_pending", self.chain_pending)?;
-        check_share("chain_confirmed + chain_pending", self.chain_confirmed + self.chain_pending)?;
+        check_share(
+            "chain_confirmed + chain_pending",
+            self.chain_confirmed + self.chain_pending,
+        )?;
         check_share("double_spend", self.double_spend)?;
         check_amount("duplicate", self.duplicate)?;
         check_amount("status_reads", self.status_reads)?;
-        self.invalid.values().try_for_each(|mean| check_amount("a kind of invalid", *mean))?;
+        self.invalid
+            .values()
+            .try_for_each(|mean| check_amount("a kind of invalid", *mean))?;
         check_positive("retry_s", self.retry_s)
     }
 }

@@ -23,20 +23,45 @@ impl Run {
     }
 
     pub fn passes_with_a_stall(faults: &[&str]) -> Run {
-        Run::of(&BASE.replace("may_stall = false", "may_stall = true"), faults)
+        Run::of(
+            &BASE.replace("may_stall = false", "may_stall = true"),
+            faults,
+        )
     }
 
     fn of(base: &str, faults: &[&str]) -> Run {
-        let run = Run { out: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap() };
+        let run = Run {
+            out: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+        };
         let workload = run.out.path().join("workload.toml");
-        fs::write(&workload, format!("fault = [{{ {} }}]\n{base}", faults.join(" }, { "))).unwrap();
+        fs::write(
+            &workload,
+            format!("fault = [{{ {} }}]\n{base}", faults.join(" }, { ")),
+        )
+        .unwrap();
         let mut lab = Command::new(env!("CARGO_BIN_EXE_trellis-lab"));
         lab.args(["run", "--network", NETWORK, "--ledger-ms", "1000", "--keep"]);
-        let output = lab.arg("--workload").arg(workload).arg("--out").arg(run.out.path()).output().unwrap();
-        println!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+        let output = lab
+            .arg("--workload")
+            .arg(workload)
+            .arg("--out")
+            .arg(run.out.path())
+            .output()
+            .unwrap();
+        println!(
+            "{}{}",
+            String::from_utf8_lossy(&output.stdout),
+            String::from_utf8_lossy(&output.stderr)
+        );
         assert!(output.status.success());
         let report: Value = serde_json::from_str(&run.read("report.json")).unwrap();
-        assert_eq!((report["violations"].as_u64(), report["faults_skipped"].as_u64()), (Some(0), Some(0)));
+        assert_eq!(
+            (
+                report["violations"].as_u64(),
+                report["faults_skipped"].as_u64()
+            ),
+            (Some(0), Some(0))
+        );
         run
     }
 
@@ -47,13 +72,22 @@ impl Run {
     }
 
     pub fn starts(&self, node: &str) -> usize {
-        self.read(format!("logs/{node}.log")).matches(" starting ").count()
+        self.read(format!("logs/{node}.log"))
+            .matches(" starting ")
+            .count()
     }
 
     /// How many payments fell due in one span of seconds, and had been confirmed to their clients by its end.
     pub fn confirmed_within(&self, span_s: Range<f64>) -> usize {
-        let is_within = |errand: &Value| ["due", "ended"].iter().all(|time| span_s.contains(&seconds(&errand[time])));
-        self.lines("errands.jsonl").iter().filter(|errand| is_within(errand) && !errand["ledger"].is_null()).count()
+        let is_within = |errand: &Value| {
+            ["due", "ended"]
+                .iter()
+                .all(|time| span_s.contains(&seconds(&errand[time])))
+        };
+        self.lines("errands.jsonl")
+            .iter()
+            .filter(|errand| is_within(errand) && !errand["ledger"].is_null())
+            .count()
     }
 
     /// How many ledgers further the node was seen to get in a span of seconds.
@@ -67,22 +101,41 @@ impl Run {
         let newest = self.served(node, span_s).into_iter().max().unwrap();
         let report: Value = serde_json::from_str(&self.read("report.json")).unwrap();
         // The report leaves out ledgers from before the load. For one of those, the first that it has stands in.
-        let ledger = report["by_ledger"].as_array().unwrap().iter().find(|it| it["sequence"].as_u64() >= Some(newest));
+        let ledger = report["by_ledger"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|it| it["sequence"].as_u64() >= Some(newest));
         ledger.unwrap()["close_s"].as_f64().unwrap()
     }
 
     fn served(&self, node: &str, span_s: Range<f64>) -> Vec<u64> {
-        let node = Network::parse(&fs::read_to_string(NETWORK).unwrap()).unwrap().node_named(node).unwrap();
-        let is_within = |poll: &&Value| ["sent", "heard"].iter().all(|time| span_s.contains(&seconds(&poll[time])));
+        let node = Network::parse(&fs::read_to_string(NETWORK).unwrap())
+            .unwrap()
+            .node_named(node)
+            .unwrap();
+        let is_within = |poll: &&Value| {
+            ["sent", "heard"]
+                .iter()
+                .all(|time| span_s.contains(&seconds(&poll[time])))
+        };
         let polls = self.lines("polls.jsonl");
-        let polls = polls.iter().filter(|poll| poll["node"] == node).filter(is_within);
-        let served: Vec<u64> = polls.filter_map(|poll| poll["served"]["sequence"].as_u64()).collect();
+        let polls = polls
+            .iter()
+            .filter(|poll| poll["node"] == node)
+            .filter(is_within);
+        let served: Vec<u64> = polls
+            .filter_map(|poll| poll["served"]["sequence"].as_u64())
+            .collect();
         assert!(!served.is_empty(), "it served nothing in that span");
         served
     }
 
     fn lines(&self, name: &str) -> Vec<Value> {
-        self.read(name).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+        self.read(name)
+            .lines()
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
     }
 
     fn read(&self, name: impl AsRef<Path>) -> String {
@@ -94,7 +147,10 @@ impl Drop for Run {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.out.disable_cleanup(true);
-            println!("the logs and the record are in {}", self.out.path().display());
+            println!(
+                "the logs and the record are in {}",
+                self.out.path().display()
+            );
         }
     }
 }

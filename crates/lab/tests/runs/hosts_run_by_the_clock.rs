@@ -50,23 +50,43 @@ fn place(host: usize) -> String {
 }
 
 fn start(host: usize, start_s: u64, folder: &Path) -> Host {
-    let arguments = format!("host {} --out DIR/collected/{host} --start {start_s} --linger-s 200", place(host));
+    let arguments = format!(
+        "host {} --out DIR/collected/{host} --start {start_s} --linger-s 200",
+        place(host)
+    );
     Host(lab(&arguments, folder).spawn().unwrap())
 }
 
 fn sleep_until(unix_s: u64) {
-    sleep(Duration::from_millis((1_000 * unix_s).saturating_sub(unix_ms())));
+    sleep(Duration::from_millis(
+        (1_000 * unix_s).saturating_sub(unix_ms()),
+    ));
 }
 
 #[test]
 fn a_plan_for_several_hosts_is_carried_out_and_checked_through_a_loss_of_power() {
-    let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::claim(15, None).unwrap());
+    let (folder, ports) = (
+        tempfile::tempdir().unwrap(),
+        Ports::claim(15, None).unwrap(),
+    );
     let folder = folder.path();
-    let traffic = include_str!("../../../../workloads/smoke.toml").split("[[phase]]").next().unwrap();
-    fs::write(folder.join("workload.toml"), format!("{traffic}{PHASE_AND_FAULT}")).unwrap();
+    let traffic = include_str!("../../../../workloads/smoke.toml")
+        .split("[[phase]]")
+        .next()
+        .unwrap();
+    fs::write(
+        folder.join("workload.toml"),
+        format!("{traffic}{PHASE_AND_FAULT}"),
+    )
+    .unwrap();
     fs::write(folder.join("hosts"), HOSTS).unwrap();
-    let files = "--network networks/small.toml --workload DIR/workload.toml --hosts DIR/hosts --out DIR";
-    expect_exit(0, &format!("plan {files} --ledger-ms 500 --base-port {}", ports.base), folder);
+    let files =
+        "--network networks/small.toml --workload DIR/workload.toml --hosts DIR/hosts --out DIR";
+    expect_exit(
+        0,
+        &format!("plan {files} --ledger-ms 500 --base-port {}", ports.base),
+        folder,
+    );
     (0..5).for_each(|host| _ = expect_exit(0, &format!("prepare {}", place(host)), folder));
 
     let start_s = unix_ms() / 1_000 + LEAD_S;
@@ -76,24 +96,45 @@ fn a_plan_for_several_hosts_is_carried_out_and_checked_through_a_loss_of_power()
     let lost_s = unix_ms() / 1_000 + 1;
     sleep_until(lost_s + 4);
     hosts.insert(LOSES_POWER, start(LOSES_POWER, start_s, folder));
-    assert!(hosts[3..].iter_mut().all(|load| load.0.wait().unwrap().success()));
-    let summary = |host: usize| folder.join(format!("collected/{host}/host-{host}.summary.json.gz"));
-    (0..600).take_while(|_| !(0..5).all(|host| summary(host).exists())).for_each(|_| sleep(Duration::from_millis(100)));
+    assert!(
+        hosts[3..]
+            .iter_mut()
+            .all(|load| load.0.wait().unwrap().success())
+    );
+    let summary =
+        |host: usize| folder.join(format!("collected/{host}/host-{host}.summary.json.gz"));
+    (0..600)
+        .take_while(|_| !(0..5).all(|host| summary(host).exists()))
+        .for_each(|_| sleep(Duration::from_millis(100)));
     drop(hosts);
 
     let check = |code: i32| {
-        let outage = format!("from_unix_s = {lost_s}\nuntil_unix_s = {}\ncatch_up_s = 60", lost_s + 4);
+        let outage = format!(
+            "from_unix_s = {lost_s}\nuntil_unix_s = {}\ncatch_up_s = 60",
+            lost_s + 4
+        );
         fs::write(
             folder.join("outside"),
             format!("[[fault]]\naction = 'power_loss'\nhosts = ['{LOSES_POWER}']\n{outage}"),
         )
         .unwrap();
-        expect_exit(code, "check --plan DIR/plan.json --outside DIR/outside --out DIR DIR/collected", folder)
+        expect_exit(
+            code,
+            "check --plan DIR/plan.json --outside DIR/outside --out DIR DIR/collected",
+            folder,
+        )
     };
     check(0);
     let report = report_in(folder);
-    assert!(report["hosts"] == 5 && report["faults_done"] == 1 && report["outside_faults"] == 1, "{report}");
-    assert!(report["phases"][0]["due"].as_u64().is_some_and(|due| (1_050..1_350).contains(&due)));
+    assert!(
+        report["hosts"] == 5 && report["faults_done"] == 1 && report["outside_faults"] == 1,
+        "{report}"
+    );
+    assert!(
+        report["phases"][0]["due"]
+            .as_u64()
+            .is_some_and(|due| (1_050..1_350).contains(&due))
+    );
     assert_eq!(report["catch_ups"].as_array().unwrap().len(), 2);
 
     fs::remove_file(summary(3)).unwrap();

@@ -11,7 +11,11 @@ use std::process::Command;
 fn lab(arguments: &str, folder: &Path) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_trellis-lab"));
     command.current_dir(PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../.."));
-    command.args(arguments.split_whitespace().map(|word| word.replace("DIR", folder.to_str().unwrap())));
+    command.args(
+        arguments
+            .split_whitespace()
+            .map(|word| word.replace("DIR", folder.to_str().unwrap())),
+    );
     command
 }
 

@@ -3,7 +3,9 @@ use trellis_lab::sim::{Aftermath, Damage, Fault, Graph, Plan, Rarity, Topic, Wor
 use crate::stage::{Scene, TWO_SEEDS, crash, play};
 
 fn statements(world: &World) -> u64 {
-    (0..world.machine_count()).map(|machine| world.statements_of(machine)).sum()
+    (0..world.machine_count())
+        .map(|machine| world.statements_of(machine))
+        .sum()
 }
 
 #[test]
@@ -14,7 +16,10 @@ fn power_lost_everywhere_between_any_two_statements_of_a_slot() {
             play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
                 let target = statements(world) + count;
                 world.wait_for("the statements", |world| statements(world) >= target)?;
-                world.restart(0..4, [Aftermath::Synced, Aftermath::Torn][count as usize % 2]);
+                world.restart(
+                    0..4,
+                    [Aftermath::Synced, Aftermath::Torn][count as usize % 2],
+                );
                 world.heal()
             });
         }
@@ -25,8 +30,14 @@ fn power_lost_everywhere_between_any_two_statements_of_a_slot() {
 fn every_node_crashes_at_each_write_of_a_slot() {
     for writes in 0..30 {
         play(Plan::calm(writes, Graph::flat(3, 4)), |world| {
-            world.begin(Fault::Crash { machines: (0..4).collect(), fuse: Some(writes), disk: Aftermath::Torn });
-            world.wait_for("a crash", |world| (0..4).any(|machine| world.replica(machine).is_none()))?;
+            world.begin(Fault::Crash {
+                machines: (0..4).collect(),
+                fuse: Some(writes),
+                disk: Aftermath::Torn,
+            });
+            world.wait_for("a crash", |world| {
+                (0..4).any(|machine| world.replica(machine).is_none())
+            })?;
             world.run_for(500)?;
             world.heal()
         });
@@ -37,8 +48,12 @@ fn every_node_crashes_at_each_write_of_a_slot() {
 fn a_value_that_was_committed_keeps_its_body_when_its_proposer_never_comes_back() {
     for gone in 0..4 {
         play(Plan::calm(0, Graph::flat(3, 4)), |world| {
-            let deaf = [Topic::AcceptedCommits, Topic::Seals]
-                .map(|to| world.begin(Fault::Deaf { machines: (0..4).collect(), to }));
+            let deaf = [Topic::AcceptedCommits, Topic::Seals].map(|to| {
+                world.begin(Fault::Deaf {
+                    machines: (0..4).collect(),
+                    to,
+                })
+            });
             world.run_for(1_500)?;
             world.restart(0..4, Aftermath::Synced);
             world.begin(crash([gone], Aftermath::Synced));
@@ -51,7 +66,10 @@ fn a_value_that_was_committed_keeps_its_body_when_its_proposer_never_comes_back(
 #[test]
 fn a_full_disk_stops_a_node_and_with_room_it_goes_on() {
     play(Plan::calm(0, Graph::flat(3, 4)), |world| {
-        world.begin(Fault::FullDisk { machine: 0, room: 100 });
+        world.begin(Fault::FullDisk {
+            machine: 0,
+            room: 100,
+        });
         world.close_ledgers(6)?;
         assert!(world.tally().has_reached(Rarity::StoppedByFullDisk));
         world.heal()
@@ -82,10 +100,20 @@ fn a_validator_that_is_its_own_quorum_ends_its_turns_with_ledgers_back_to_back()
 #[test]
 fn a_leader_does_not_stand_by_a_proposal_whose_batch_was_torn_off() {
     for seed in 0..600 {
-        play(Plan { payment_gap_ms: Some(100), ..Plan::calm(seed, Graph::flat(1, 1)) }, |world| {
-            world.begin(Fault::Crash { machines: vec![0], fuse: Some(seed % 10), disk: Aftermath::Torn });
-            world.wait_for("a crash", |world| world.replica(0).is_none())?;
-            world.heal()
-        });
+        play(
+            Plan {
+                payment_gap_ms: Some(100),
+                ..Plan::calm(seed, Graph::flat(1, 1))
+            },
+            |world| {
+                world.begin(Fault::Crash {
+                    machines: vec![0],
+                    fuse: Some(seed % 10),
+                    disk: Aftermath::Torn,
+                });
+                world.wait_for("a crash", |world| world.replica(0).is_none())?;
+                world.heal()
+            },
+        );
     }
 }

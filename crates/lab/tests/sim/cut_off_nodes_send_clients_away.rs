@@ -16,8 +16,14 @@ const STEP_MS: u64 = 250;
 
 fn plan() -> Plan {
     let trusts = TrustSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")));
-    let graph = Graph::new("firms", [2, 1, 1, 1, 1, 1, 1].map(|validators| (validators, trusts.clone())));
-    let mut plan = Plan { payment_gap_ms: None, ..Plan::calm(0, graph.with_watcher(0)) };
+    let graph = Graph::new(
+        "firms",
+        [2, 1, 1, 1, 1, 1, 1].map(|validators| (validators, trusts.clone())),
+    );
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, graph.with_watcher(0))
+    };
     plan.charter.ledger_ms = 3_000;
     plan
 }
@@ -32,22 +38,45 @@ fn pay(world: &mut World, machine: usize) -> Payment {
 fn assert_serves(world: &mut World, machine: usize) -> Result<(), Broken> {
     for _ in 0..3 {
         let payment = pay(world, machine);
-        let answer = |world: &World| world.last_answer(machine, &payment).filter(|it| *it != Answer::Pending);
+        let answer = |world: &World| {
+            world
+                .last_answer(machine, &payment)
+                .filter(|it| *it != Answer::Pending)
+        };
         world.wait_for("an answer", |world| answer(world).is_some())?;
-        assert!(matches!(answer(world), Some(Answer::Confirmed { .. })), "{:?}", answer(world));
+        assert!(
+            matches!(answer(world), Some(Answer::Confirmed { .. })),
+            "{:?}",
+            answer(world)
+        );
     }
     Ok(())
 }
 
 #[test]
 fn a_firm_that_is_cut_off_or_unheard_says_so_before_the_next_ledger_and_serves_again_afterwards() {
-    for (both_ways, machine) in [true, false].into_iter().flat_map(|both_ways| [(both_ways, 0), (both_ways, 2)]) {
+    for (both_ways, machine) in [true, false]
+        .into_iter()
+        .flat_map(|both_ways| [(both_ways, 0), (both_ways, 2)])
+    {
         play(plan(), |world| {
             assert_serves(world, machine)?;
             world.close_ledgers(1)?;
-            let mut pairs = Vec::from_iter(FIRM.into_iter().flat_map(|ours| OTHERS.map(|other| (ours, other))));
-            pairs.extend(pairs.clone().into_iter().filter(|_| both_ways).map(|(ours, other)| (other, ours)));
-            let cut = world.begin(Fault::Cut { pairs, noticed: false });
+            let mut pairs = Vec::from_iter(
+                FIRM.into_iter()
+                    .flat_map(|ours| OTHERS.map(|other| (ours, other))),
+            );
+            pairs.extend(
+                pairs
+                    .clone()
+                    .into_iter()
+                    .filter(|_| both_ways)
+                    .map(|(ours, other)| (other, ours)),
+            );
+            let cut = world.begin(Fault::Cut {
+                pairs,
+                noticed: false,
+            });
             let waiting = pay(world, machine);
             world.run_for(6 * STEP_MS)?;
             assert_eq!(world.last_answer(machine, &waiting), STALLED);
@@ -76,7 +105,9 @@ fn a_node_that_gets_through_only_by_relays_takes_payments_again() {
     play(plan(), |world| {
         world.begin(apart(3, [0, 1, 4, 5, 6, 7], false));
         let first = pay(world, 3);
-        world.wait_for("the refusal", |world| world.last_answer(3, &first) == STALLED)?;
+        world.wait_for("the refusal", |world| {
+            world.last_answer(3, &first) == STALLED
+        })?;
         world.close_ledgers(8)?;
         assert_serves(world, 3)
     });
@@ -86,7 +117,12 @@ fn a_node_that_gets_through_only_by_relays_takes_payments_again() {
 fn slow_links_are_soon_told_from_cut_ones() {
     play(plan(), |world| {
         let machines = Vec::from_iter(0..world.machine_count());
-        world.begin(Fault::Lag { machines, most_delay_ms: 900, loss_percent: 0, repeat_percent: 0 });
+        world.begin(Fault::Lag {
+            machines,
+            most_delay_ms: 900,
+            loss_percent: 0,
+            repeat_percent: 0,
+        });
         pay(world, 0);
         world.close_ledgers(3)?;
         assert_serves(world, 0)
@@ -98,8 +134,14 @@ fn slow_links_are_soon_told_from_cut_ones() {
 fn a_node_serves_again_as_soon_as_its_peers_answer() {
     play(plan(), |world| {
         assert_serves(world, 0)?;
-        let pairs = FIRM.into_iter().flat_map(|ours| OTHERS.map(|other| (ours, other))).collect();
-        let cut = world.begin(Fault::Cut { pairs, noticed: false });
+        let pairs = FIRM
+            .into_iter()
+            .flat_map(|ours| OTHERS.map(|other| (ours, other)))
+            .collect();
+        let cut = world.begin(Fault::Cut {
+            pairs,
+            noticed: false,
+        });
         let waiting = pay(world, 0);
         world.close_ledgers(2)?;
         assert_eq!(world.last_answer(0, &waiting), STALLED);
@@ -113,8 +155,14 @@ fn a_node_serves_again_as_soon_as_its_peers_answer() {
 fn a_node_that_was_held_up_a_moment_finds_again_that_it_is_unheard() {
     play(plan(), |world| {
         assert_serves(world, 0)?;
-        let pairs = FIRM.into_iter().flat_map(|ours| OTHERS.map(|other| (ours, other))).collect();
-        world.begin(Fault::Cut { pairs, noticed: false });
+        let pairs = FIRM
+            .into_iter()
+            .flat_map(|ours| OTHERS.map(|other| (ours, other)))
+            .collect();
+        world.begin(Fault::Cut {
+            pairs,
+            noticed: false,
+        });
         pay(world, 0);
         world.run_for(6 * STEP_MS)?;
         let pause = world.begin(Fault::Pause(0));
@@ -137,17 +185,37 @@ fn an_unheard_watcher_says_so_promptly_each_time_and_keeps_what_it_took() {
         play(plan, |world| {
             for cut_ms in [8_000, 2_000, 8_000] {
                 assert_serves(world, 2)?;
-                let others = || FIRM.into_iter().chain(OTHERS).filter(|other| !side.contains(other));
-                let pairs = side.iter().flat_map(|ours| others().map(|other| (*ours, other))).collect();
-                let (cut, waiting) = (world.begin(Fault::Cut { pairs, noticed: false }), pay(world, 2));
+                let others = || {
+                    FIRM.into_iter()
+                        .chain(OTHERS)
+                        .filter(|other| !side.contains(other))
+                };
+                let pairs = side
+                    .iter()
+                    .flat_map(|ours| others().map(|other| (*ours, other)))
+                    .collect();
+                let (cut, waiting) = (
+                    world.begin(Fault::Cut {
+                        pairs,
+                        noticed: false,
+                    }),
+                    pay(world, 2),
+                );
                 world.run_for(2_000)?;
                 assert_eq!(world.last_answer(2, &waiting), STALLED);
                 world.run_for(cut_ms - 2_000)?;
                 let watcher = world.replica(2).unwrap();
-                assert_eq!(watcher.payment(&waiting.view().id(&watcher.state().network())), Answer::Pending);
+                assert_eq!(
+                    watcher.payment(&waiting.view().id(&watcher.state().network())),
+                    Answer::Pending
+                );
                 world.end(cut);
-                let is_confirmed =
-                    |world: &World| matches!(world.last_answer(2, &waiting), Some(Answer::Confirmed { .. }));
+                let is_confirmed = |world: &World| {
+                    matches!(
+                        world.last_answer(2, &waiting),
+                        Some(Answer::Confirmed { .. })
+                    )
+                };
                 world.wait_for("its confirmation", is_confirmed)?;
             }
             Ok(())
@@ -160,7 +228,9 @@ fn late_turns_do_not_make_a_node_forget_that_relays_carry_its_payments() {
     play(plan(), |world| {
         world.begin(apart(3, [0, 1, 4, 5, 6, 7], false));
         let first = pay(world, 3);
-        world.wait_for("the refusal", |world| world.last_answer(3, &first) == STALLED)?;
+        world.wait_for("the refusal", |world| {
+            world.last_answer(3, &first) == STALLED
+        })?;
         world.close_ledgers(8)?;
         let pause = world.begin(Fault::Pause(3));
         world.run_for(1_500)?;

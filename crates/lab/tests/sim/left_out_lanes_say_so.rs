@@ -20,8 +20,14 @@ const LEFT_OUT: Option<Answer> = Some(Answer::TryLater(TryLater::LeftOut));
 
 fn plan() -> Plan {
     let trusts = TrustSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
-    let graph = Graph::new("firms", [3, 1, 1, 1, 1, 3].map(|validators| (validators, trusts.clone())));
-    Plan { payment_gap_ms: None, ..Plan::calm(0, graph.with_watcher(0)) }
+    let graph = Graph::new(
+        "firms",
+        [3, 1, 1, 1, 1, 3].map(|validators| (validators, trusts.clone())),
+    );
+    Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, graph.with_watcher(0))
+    }
 }
 
 /// Two lies, which keep a lane out for 17 ledgers. From then on its author is as honest as any.
@@ -38,7 +44,11 @@ fn send_bad_signature(world: &mut World, number: u64) {
     *bytes.iter_mut().nth_back(20).unwrap() ^= 1;
     let network = world.replica(MENDED).unwrap().state().network();
     let batch = Batch::sign(&network, &test_key("f0-1"), number, Vec::new(), bytes).unwrap();
-    world.forge(MENDED, &Vec::from_iter(1..world.machine_count()), Message::Batch(batch));
+    world.forge(
+        MENDED,
+        &Vec::from_iter(1..world.machine_count()),
+        Message::Batch(batch),
+    );
 }
 
 /// Submits a fresh payment, and gives the node time for one turn and no ledger.
@@ -55,14 +65,20 @@ fn first_answer(world: &mut World, machine: usize) -> Result<Option<Answer>, Bro
 #[track_caller]
 fn assert_confirms_promptly(world: &mut World, machine: usize) -> Result<(), Broken> {
     let (payment, height) = (pay(world, machine)?, world.height());
-    world.wait_for("an answer", |world| world.last_answer(machine, &payment) != Some(Answer::Pending))?;
+    world.wait_for("an answer", |world| {
+        world.last_answer(machine, &payment) != Some(Answer::Pending)
+    })?;
     let answer = world.last_answer(machine, &payment);
-    assert!(matches!(answer, Some(Answer::Confirmed { ledger, .. }) if ledger <= height + 2), "{answer:?} at {height}");
+    assert!(
+        matches!(answer, Some(Answer::Confirmed { ledger, .. }) if ledger <= height + 2),
+        "{answer:?} at {height}"
+    );
     Ok(())
 }
 
 fn is_passed_over(world: &World) -> bool {
-    let mut all = (0..world.machine_count()).flat_map(|machine| world.status(machine).unwrap().passed_over);
+    let mut all =
+        (0..world.machine_count()).flat_map(|machine| world.status(machine).unwrap().passed_over);
     all.any(|(name, why)| name == "f0-1" && why.contains("lane"))
 }
 
@@ -73,10 +89,16 @@ fn a_lane_that_is_left_out_turns_clients_away_at_once_until_it_is_taken_back() {
         let spoiled_at = world.height();
         while is_passed_over(world) {
             assert_eq!(first_answer(world, MENDED)?, LEFT_OUT);
-            assert!(world.height() < spoiled_at + 20, "the lane is never taken back");
+            assert!(
+                world.height() < spoiled_at + 20,
+                "the lane is never taken back"
+            );
             world.close_ledgers(1)?;
         }
-        assert!(world.height() > spoiled_at + 12, "the lane was hardly left out");
+        assert!(
+            world.height() > spoiled_at + 12,
+            "the lane was hardly left out"
+        );
         world.close_ledgers(3)?;
         assert_confirms_promptly(world, MENDED)
     });
@@ -126,10 +148,18 @@ fn a_blocking_sets_word_releases_the_clients_that_wait_and_lapses_unless_it_is_r
             world.forge(peer, &[MENDED], Message::LeavingOut);
         }
         world.run_for(50)?;
-        assert_eq!((world.last_answer(MENDED, &waiting), first_answer(world, MENDED)?), (LEFT_OUT, LEFT_OUT));
+        assert_eq!(
+            (
+                world.last_answer(MENDED, &waiting),
+                first_answer(world, MENDED)?
+            ),
+            (LEFT_OUT, LEFT_OUT)
+        );
         world.close_ledgers(3)?;
         // What the other firm said before must not add up with this.
-        ONE_FIRM.into_iter().for_each(|liar| world.forge(liar, &[MENDED], Message::LeavingOut));
+        ONE_FIRM
+            .into_iter()
+            .for_each(|liar| world.forge(liar, &[MENDED], Message::LeavingOut));
         world.run_for(50)?;
         assert_confirms_promptly(world, MENDED)
     });

@@ -13,7 +13,10 @@ use crate::stage::{play, with_liars};
 const FIRMS: usize = 7;
 
 fn plan(seed: u64, liars: &[(u16, Lie)]) -> Plan {
-    let graph = Graph { one_way_ms: vec![vec![100; FIRMS]; FIRMS], ..Graph::flat(5, FIRMS) };
+    let graph = Graph {
+        one_way_ms: vec![vec![100; FIRMS]; FIRMS],
+        ..Graph::flat(5, FIRMS)
+    };
     let mut plan = with_liars(seed, graph, liars);
     // The leaders' schedule is drawn from the genesis, so this gives each seed another.
     (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (3_000, 150_000 + seed);
@@ -26,7 +29,12 @@ fn slowest_slot(world: &mut World, slots: usize) -> Result<u64, Broken> {
 
 #[test]
 fn two_lying_leaders_in_a_row_leave_a_slot_within_two_seconds() {
-    for lie in [Lie::Equivocate, Lie::Withhold, Lie::BadProposal, Lie::Straddle] {
+    for lie in [
+        Lie::Equivocate,
+        Lie::Withhold,
+        Lie::BadProposal,
+        Lie::Straddle,
+    ] {
         for seed in 0..12 {
             let mut world = World::new(plan(seed, &[(0, lie), (1, lie)]));
             world.time_a_slot().unwrap();
@@ -39,15 +47,24 @@ fn two_lying_leaders_in_a_row_leave_a_slot_within_two_seconds() {
 #[test]
 fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
     let passes_over_the_liar = |world: &World, machine| {
-        let passed_over = world.status(machine).map(|status| status.passed_over).unwrap_or_default();
-        passed_over.iter().any(|(name, why)| name == "f0-1" && why.contains("two proposals"))
+        let passed_over = world
+            .status(machine)
+            .map(|status| status.passed_over)
+            .unwrap_or_default();
+        passed_over
+            .iter()
+            .any(|(name, why)| name == "f0-1" && why.contains("two proposals"))
     };
     for seed in 0..6 {
         let mut world = World::new(plan(seed, &[(0, Lie::Equivocate)]));
-        let is_seen = |world: &World| (1..FIRMS).any(|machine| passes_over_the_liar(world, machine));
+        let is_seen =
+            |world: &World| (1..FIRMS).any(|machine| passes_over_the_liar(world, machine));
         assert!(world.run_until(300_000, is_seen).unwrap());
         world.run_for(1_000).unwrap();
-        assert!((1..FIRMS).all(|machine| passes_over_the_liar(&world, machine)), "seed {seed}");
+        assert!(
+            (1..FIRMS).all(|machine| passes_over_the_liar(&world, machine)),
+            "seed {seed}"
+        );
     }
 }
 
@@ -56,12 +73,21 @@ fn a_batch_for_each_leader_alone_spoils_two_rounds_and_no_more() {
     for seed in 0..6 {
         play(plan(seed, &[]), |world| {
             world.time_a_slot()?;
-            world.begin(Fault::Deaf { machines: (0..FIRMS).collect(), to: Topic::Fetches });
+            world.begin(Fault::Deaf {
+                machines: (0..FIRMS).collect(),
+                to: Topic::Fetches,
+            });
             let state = world.replica(1).unwrap().state();
             let (network, number) = (state.network(), state.tip().close_time_ms + 60_000);
             for victim in 1..FIRMS {
                 let bytes = world.sound_payment().bytes().to_vec();
-                let batch = Batch::sign(&network, &test_key("f0-1"), number + victim as u64, Vec::new(), bytes);
+                let batch = Batch::sign(
+                    &network,
+                    &test_key("f0-1"),
+                    number + victim as u64,
+                    Vec::new(),
+                    bytes,
+                );
                 world.forge(0, &[victim], Message::Batch(batch.unwrap()));
             }
             let took_ms = world.time_a_slot()?;

@@ -31,38 +31,69 @@ enum Blow {
 /// Returns how many changes the map will have had with this edit.
 fn propose_and_reach(it: &mut Consortium, edit: Edit, moment: Moment) -> Result<usize, Broken> {
     let (changes, machines) = (it.propose(edit), it.members());
-    let is_pending = |world: &World| !world.replica(machines[0]).unwrap().state().governance().pending().is_empty();
+    let is_pending = |world: &World| {
+        !world
+            .replica(machines[0])
+            .unwrap()
+            .state()
+            .governance()
+            .pending()
+            .is_empty()
+    };
     it.world.wait_for("the edit's pending", is_pending)?;
     match moment {
         Moment::Pending => {}
         Moment::Undecided => {
             it.world.run_for(100)?;
-            let deafness = it.world.begin(Fault::Deaf { machines, to: Topic::AcceptedCommits });
+            let deafness = it.world.begin(Fault::Deaf {
+                machines,
+                to: Topic::AcceptedCommits,
+            });
             it.world.run_for(800)?;
             it.world.end(deafness);
         }
         Moment::FirstClose => drop(it.await_change(changes)?),
         Moment::Unsealed => {
             it.world.run_for(100)?;
-            let deafness = it.world.begin(Fault::Deaf { machines: machines.clone(), to: Topic::Seals });
+            let deafness = it.world.begin(Fault::Deaf {
+                machines: machines.clone(),
+                to: Topic::Seals,
+            });
             let change = Some(it.await_change(changes)?);
-            it.world.run_until(100, |world| machines.iter().all(|machine| world.tip_of(*machine) >= change))?;
+            it.world.run_until(100, |world| {
+                machines
+                    .iter()
+                    .all(|machine| world.tip_of(*machine) >= change)
+            })?;
             it.world.restart(machines, Aftermath::Synced);
             it.world.end(deafness);
         }
-        Moment::NextLedger => drop(it.await_change(changes).and_then(|_| it.world.close_ledgers(1))?),
+        Moment::NextLedger => drop(
+            it.await_change(changes)
+                .and_then(|_| it.world.close_ledgers(1))?,
+        ),
     }
     it.follow_map();
     Ok(changes)
 }
 
-fn survives(it: &mut Consortium, edit: Edit, moment: Moment, blow: Blow, victim: usize) -> Result<(), Broken> {
+fn survives(
+    it: &mut Consortium,
+    edit: Edit,
+    moment: Moment,
+    blow: Blow,
+    victim: usize,
+) -> Result<(), Broken> {
     let count = it.world.machine_count();
     let backup = (blow == Blow::OldDisk).then(|| it.world.begin(Fault::OldDisk(victim)));
     let changes = propose_and_reach(it, edit, moment)?;
     let fault = match blow {
         Blow::Blackout => it.world.begin(crash(0..count, Aftermath::Torn)),
-        Blow::Split => it.world.begin(Fault::partition(&[victim, it.validator(3), count - 1], count, true)),
+        Blow::Split => it.world.begin(Fault::partition(
+            &[victim, it.validator(3), count - 1],
+            count,
+            true,
+        )),
         Blow::Crash => it.world.begin(crash([victim], Aftermath::Torn)),
         Blow::EmptyDisk => it.world.begin(crash([victim], Aftermath::Empty)),
         Blow::OldDisk => backup.unwrap(),
@@ -75,7 +106,11 @@ fn survives(it: &mut Consortium, edit: Edit, moment: Moment, blow: Blow, victim:
     let change = it.settle(changes)?;
     it.world.run_for(2_000)?;
     for machine in it.members() {
-        assert!(it.world.can_prove(machine, change), "{}node {machine} lacks seals", it.world.account());
+        assert!(
+            it.world.can_prove(machine, change),
+            "{}node {machine} lacks seals",
+            it.world.account()
+        );
     }
     Ok(())
 }
@@ -93,8 +128,15 @@ fn uses_up_the_margin(edit: Edit, moment: Moment) -> bool {
 /// A lost memory takes some margin too. It is tried on five of seven, and on four of five wherever they can bear it.
 fn survives_every_blow(edit: fn(usize) -> Edit) {
     use Moment::*;
-    let blows = [Blow::Blackout, Blow::Split, Blow::Crash, Blow::OldDisk, Blow::EmptyDisk];
-    let cases = [Pending, Undecided, FirstClose, Unsealed, NextLedger].map(|moment| blows.map(|blow| (moment, blow)));
+    let blows = [
+        Blow::Blackout,
+        Blow::Split,
+        Blow::Crash,
+        Blow::OldDisk,
+        Blow::EmptyDisk,
+    ];
+    let cases = [Pending, Undecided, FirstClose, Unsealed, NextLedger]
+        .map(|moment| blows.map(|blow| (moment, blow)));
     for (seed, (moment, blow)) in (0..).zip(cases.concat()) {
         let forgets = matches!(blow, Blow::OldDisk | Blow::EmptyDisk);
         let small = (!forgets || !uses_up_the_margin(edit(5), moment)).then_some((4, 5));
@@ -104,7 +146,13 @@ fn survives_every_blow(edit: fn(usize) -> Edit) {
                 if let Edit::Admit(firm) = edit(core) {
                     it.enact(Edit::Expel(firm))?;
                 }
-                survives(it, edit(core), moment, blow, it.validator(seed as usize % 3))
+                survives(
+                    it,
+                    edit(core),
+                    moment,
+                    blow,
+                    it.validator(seed as usize % 3),
+                )
             });
         }
     }
@@ -132,7 +180,10 @@ fn a_change_whose_seals_were_all_lost_can_be_followed_after_its_sealers_have_lef
         it.enact(Edit::Expel(7))?;
         let changes = propose_and_reach(it, Edit::Expel(6), Moment::Unsealed)?;
         // A node that starts sends its seal on its tip again, so those have to be lost too.
-        let loss = it.world.begin(Fault::Deaf { machines: it.members(), to: Topic::Seals });
+        let loss = it.world.begin(Fault::Deaf {
+            machines: it.members(),
+            to: Topic::Seals,
+        });
         it.world.close_ledgers(2)?;
         it.world.end(loss);
         it.settle(changes)?;
@@ -169,10 +220,16 @@ fn an_expelled_firm_is_served_until_it_has_sealed_its_leaving_and_not_afterwards
             let request = HistoryRequest::Ledgers { from: 1, count: 1 };
             world.forge(leaving, &[peer], Message::HistoryRequest(request));
             world.run_for(100)?;
-            Ok(world.overhear().iter().any(|message| matches!(message, Message::HistoryReply(_))))
+            Ok(world
+                .overhear()
+                .iter()
+                .any(|message| matches!(message, Message::HistoryReply(_))))
         };
         let changes = it.propose(Edit::Expel(3));
-        let unsealed = it.world.begin(Fault::Deaf { machines: vec![peer], to: Topic::Seals });
+        let unsealed = it.world.begin(Fault::Deaf {
+            machines: vec![peer],
+            to: Topic::Seals,
+        });
         it.await_change(changes)?;
         it.world.close_ledgers(3)?;
         assert!(is_served(it.world)?);

@@ -19,20 +19,44 @@ fn plan(seed: u64, last_firm: usize) -> Plan {
 
 /// Makes a watcher of machine 5 while the last firm is away, and restarts everyone else.
 fn demote_behind_its_back(world: &mut World) -> Result<(), Broken> {
-    let validator = world.replica(0).unwrap().state().roster().node(NodeId(5)).clone();
-    let demotion = world.sign_edit(4, Change::PutNode(Node { role: Role::Watcher, ..validator }), 60_000);
+    let validator = world
+        .replica(0)
+        .unwrap()
+        .state()
+        .roster()
+        .node(NodeId(5))
+        .clone();
+    let demotion = world.sign_edit(
+        4,
+        Change::PutNode(Node {
+            role: Role::Watcher,
+            ..validator
+        }),
+        60_000,
+    );
     assert!(world.submit_edit(0, demotion));
     // An edit that strands a firm among those present is refused, so they go only once it is under way.
     world.close_ledgers(1)?;
     world.run_for(200)?;
     let others = world.begin(crash(5..world.machine_count(), Aftermath::Synced));
-    let is_done = |world: &World| world.replica(0).unwrap().state().roster().node(NodeId(5)).role == Role::Watcher;
+    let is_done = |world: &World| {
+        world
+            .replica(0)
+            .unwrap()
+            .state()
+            .roster()
+            .node(NodeId(5))
+            .role
+            == Role::Watcher
+    };
     world.wait_for("the demotion", is_done)?;
     world.close_ledgers(8)?;
     let away = world.begin(crash(6..world.machine_count(), Aftermath::Synced));
     world.end(others);
     // It replays those ledgers, so nobody holds its seal on them.
-    world.wait_for("its return", |world| world.tip_of(5) == Some(world.height()))?;
+    world.wait_for("its return", |world| {
+        world.tip_of(5) == Some(world.height())
+    })?;
     world.close_ledgers(2)?;
     world.end(away);
     Ok(())
@@ -43,7 +67,9 @@ fn a_validator_that_became_a_watcher_still_testifies_and_seals_for_those_who_nee
     for last_firm in [1, 2] {
         play(plan(0, last_firm), |world| {
             demote_behind_its_back(world)?;
-            world.demand_progress(nodes(0..6 + last_firm as u16)).map(drop)
+            world
+                .demand_progress(nodes(0..6 + last_firm as u16))
+                .map(drop)
         });
     }
 }

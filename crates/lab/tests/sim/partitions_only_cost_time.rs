@@ -45,25 +45,45 @@ fn a_quorum_that_is_connected_only_through_one_node_goes_on() {
 
 #[test]
 fn the_lane_of_a_validator_with_one_link_left_reaches_the_next_few_ledgers() {
-    play(Plan { payment_gap_ms: None, ..Plan::calm(0, Graph::flat(7, 10)) }, |world| {
-        world.begin(apart(0, 2..10, true));
-        world.run_for(5_000)?;
-        for _ in 0..8 {
-            let (payment, height) = (world.sound_payment(), world.height());
-            let id = payment.view().id(&world.replica(0).unwrap().state().network());
-            world.submit(0, payment);
-            let answer = |world: &World| world.replica(0).unwrap().payment(&id);
-            world.wait_for("an answer", |world| answer(world).is_final())?;
-            assert!(matches!(answer(world), Answer::Confirmed { ledger, .. } if ledger <= height + 5));
-        }
-        Ok(())
-    });
+    play(
+        Plan {
+            payment_gap_ms: None,
+            ..Plan::calm(0, Graph::flat(7, 10))
+        },
+        |world| {
+            world.begin(apart(0, 2..10, true));
+            world.run_for(5_000)?;
+            for _ in 0..8 {
+                let (payment, height) = (world.sound_payment(), world.height());
+                let id = payment
+                    .view()
+                    .id(&world.replica(0).unwrap().state().network());
+                world.submit(0, payment);
+                let answer = |world: &World| world.replica(0).unwrap().payment(&id);
+                world.wait_for("an answer", |world| answer(world).is_final())?;
+                assert!(
+                    matches!(answer(world), Answer::Confirmed { ledger, .. } if ledger <= height + 5)
+                );
+            }
+            Ok(())
+        },
+    );
 }
 
 /// Three firms that need only each other, and three that need everyone.
 fn dependent_firms() -> Graph {
-    let (top, outer) = (TrustSet::of_firms(3, ["f0", "f1", "f2"]), ["f0", "f1", "f2", "f3", "f4", "f5"]);
-    Graph::new("dependent", [vec![(1, top); 3], vec![(1, TrustSet::of_firms(6, outer)); 3]].concat())
+    let (top, outer) = (
+        TrustSet::of_firms(3, ["f0", "f1", "f2"]),
+        ["f0", "f1", "f2", "f3", "f4", "f5"],
+    );
+    Graph::new(
+        "dependent",
+        [
+            vec![(1, top); 3],
+            vec![(1, TrustSet::of_firms(6, outer)); 3],
+        ]
+        .concat(),
+    )
 }
 
 #[test]
@@ -83,7 +103,11 @@ fn nodes_that_need_each_other_catch_up_together_also_through_relays() {
 fn a_node_that_those_ahead_cannot_block_does_not_hold_back_one_that_needs_it() {
     let of = |need, firms: &[&str]| (1, TrustSet::of_firms(need, firms.iter().copied()));
     let mut firms = vec![of(3, &["f0", "f1", "f2"]); 3];
-    firms.extend([of(5, &["f0", "f1", "f2", "f3", "f4"]), of(2, &["f0", "f3", "f5"]), of(3, &["f0", "f1", "f2"])]);
+    firms.extend([
+        of(5, &["f0", "f1", "f2", "f3", "f4"]),
+        of(2, &["f0", "f3", "f5"]),
+        of(3, &["f0", "f1", "f2"]),
+    ]);
     play(Plan::calm(0, Graph::new("dependent", firms)), |world| {
         world.begin(crash([5], Aftermath::Synced));
         let away = world.begin(crash(3..5, Aftermath::Synced));
@@ -120,8 +144,12 @@ fn a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue() 
     let mut plan = Plan::calm(0, Graph::flat(2, 3));
     plan.charter.ledger_ms = 1_000;
     play(plan, |world| {
-        let [leader, lane] = ["f1-1", "f2-1"].map(|name| trellis_lab::network::test_key(name).public());
-        world.begin(Fault::Cut { pairs: vec![(1, 2), (2, 1)], noticed: true });
+        let [leader, lane] =
+            ["f1-1", "f2-1"].map(|name| trellis_lab::network::test_key(name).public());
+        world.begin(Fault::Cut {
+            pairs: vec![(1, 2), (2, 1)],
+            noticed: true,
+        });
         world.close_ledgers(3)?;
         world.overhear();
         world.close_ledgers(40)?;
@@ -129,7 +157,9 @@ fn a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue() 
         for message in world.overhear() {
             match message {
                 Message::Batch(batch) if batch.lane() == lane => batches.push(batch.hash()),
-                Message::Proposal(proposal) if proposal.value.proposer == leader => listed.extend(proposal.manifest),
+                Message::Proposal(proposal) if proposal.value.proposer == leader => {
+                    listed.extend(proposal.manifest)
+                }
                 _ => {}
             }
         }

@@ -31,7 +31,10 @@ fn once_the_faults_are_over_ledgers_come_on_time_again() {
         let began_ms = world.now_ms();
         world.close_ledgers(20).unwrap();
         let took_ms = world.now_ms() - began_ms;
-        assert!(took_ms < 24_000, "after {kinds:?}, 20 ledgers took {took_ms} ms");
+        assert!(
+            took_ms < 24_000,
+            "after {kinds:?}, 20 ledgers took {took_ms} ms"
+        );
     }
 }
 
@@ -39,18 +42,30 @@ fn once_the_faults_are_over_ledgers_come_on_time_again() {
 #[test]
 fn one_slow_slot_gets_no_relays_for_nodes_that_merely_had_nothing_to_say() {
     let top = TrustSet::of_firms(3, (0..4).map(|firm| format!("f{firm}")));
-    let mut plan = Plan { payment_gap_ms: None, ..Plan::calm(0, Graph::new("tiers", vec![(1, top); 8])) };
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::new("tiers", vec![(1, top); 8]))
+    };
     plan.charter.ledger_ms = 3_000;
     play(plan, |world| {
         world.run_for(500)?;
         world.overhear();
-        let fault = world.begin(Fault::Deaf { machines: (0..8).collect(), to: Topic::AcceptedCommits });
-        let seals = world.begin(Fault::Deaf { machines: (0..8).collect(), to: Topic::Seals });
-        world.run_for(5_000)?;
-        let reminders = world.overhear().into_iter().filter_map(|message| match message {
-            Message::Waiting { unheard, .. } => Some(unheard.len()),
-            _ => None,
+        let fault = world.begin(Fault::Deaf {
+            machines: (0..8).collect(),
+            to: Topic::AcceptedCommits,
         });
+        let seals = world.begin(Fault::Deaf {
+            machines: (0..8).collect(),
+            to: Topic::Seals,
+        });
+        world.run_for(5_000)?;
+        let reminders = world
+            .overhear()
+            .into_iter()
+            .filter_map(|message| match message {
+                Message::Waiting { unheard, .. } => Some(unheard.len()),
+                _ => None,
+            });
         assert_eq!(reminders.max(), Some(0));
         world.end(fault);
         world.end(seals);

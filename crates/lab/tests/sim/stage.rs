@@ -9,8 +9,14 @@ use trellis_replica::Stage;
 pub const TWO_SEEDS: [u64; 2] = [0, 1];
 
 pub fn with_liars(seed: u64, graph: Graph, liars: &[(u16, Lie)]) -> Plan {
-    let liars = liars.iter().map(|(node, lie)| (NodeId(*node), Conduct::Lies(*lie))).collect();
-    Plan { liars, ..Plan::calm(seed, graph) }
+    let liars = liars
+        .iter()
+        .map(|(node, lie)| (NodeId(*node), Conduct::Lies(*lie)))
+        .collect();
+    Plan {
+        liars,
+        ..Plan::calm(seed, graph)
+    }
 }
 
 pub fn nodes(numbers: impl IntoIterator<Item = u16>) -> NodeSet {
@@ -18,11 +24,21 @@ pub fn nodes(numbers: impl IntoIterator<Item = u16>) -> NodeSet {
 }
 
 pub fn crash(machines: impl IntoIterator<Item = usize>, disk: Aftermath) -> Fault {
-    Fault::Crash { machines: machines.into_iter().collect(), fuse: None, disk }
+    Fault::Crash {
+        machines: machines.into_iter().collect(),
+        fuse: None,
+        disk,
+    }
 }
 
 pub fn apart(machine: usize, from: impl IntoIterator<Item = usize>, noticed: bool) -> Fault {
-    Fault::Cut { pairs: from.into_iter().flat_map(|other| [(machine, other), (other, machine)]).collect(), noticed }
+    Fault::Cut {
+        pairs: from
+            .into_iter()
+            .flat_map(|other| [(machine, other), (other, machine)])
+            .collect(),
+        noticed,
+    }
 }
 
 /// Plays `scenario` on a network that has closed a few ledgers, and tells the story if a promise is broken.
@@ -44,7 +60,11 @@ pub trait Scene {
 
 impl Scene for World {
     fn wait_for(&mut self, what: &str, done: impl FnMut(&World) -> bool) -> Result<(), Broken> {
-        assert!(self.run_until(120_000, done)?, "{}two minutes passed without {what}", self.account());
+        assert!(
+            self.run_until(120_000, done)?,
+            "{}two minutes passed without {what}",
+            self.account()
+        );
         Ok(())
     }
 
@@ -59,10 +79,12 @@ impl Scene for World {
     }
 
     fn tip_of(&self, machine: usize) -> Option<u64> {
-        self.replica(machine).map(|replica| replica.state().tip().sequence)
+        self.replica(machine)
+            .map(|replica| replica.state().tip().sequence)
     }
 
     fn is_at(&self, machine: usize, stage: Stage) -> bool {
-        self.status(machine).is_some_and(|status| status.stage == stage)
+        self.status(machine)
+            .is_some_and(|status| status.stage == stage)
     }
 }

@@ -9,7 +9,9 @@ use utoipa::ToSchema;
 use super::{Edit, EditError, Firm, Member, Node, Role, TrustMap, TrustSet};
 use crate::PublicKey;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
     /// The firm's new quorum set.
@@ -42,27 +44,46 @@ impl Edit {
     /// The well-formed map that this edit makes of `map`. Whether that one is safe is for the gate to say.
     pub fn applied_to(&self, map: &TrustMap) -> Result<TrustMap, EditError> {
         let position = |name: &String| {
-            map.firms.iter().position(|firm| firm.name == *name).ok_or_else(|| EditError::UnknownFirm(name.clone()))
+            map.firms
+                .iter()
+                .position(|firm| firm.name == *name)
+                .ok_or_else(|| EditError::UnknownFirm(name.clone()))
         };
         let mut edited = map.clone();
         let firm = &mut edited.firms[position(&self.firm)?];
         match &self.change {
             Change::Trust(trusts) => firm.trusts = trusts.clone(),
-            Change::PutNode(node) => match firm.nodes.iter_mut().find(|old| old.name == node.name) {
-                Some(old) => *old = node.clone(),
-                None => firm.nodes.push(node.clone()),
-            },
+            Change::PutNode(node) => {
+                match firm.nodes.iter_mut().find(|old| old.name == node.name) {
+                    Some(old) => *old = node.clone(),
+                    None => firm.nodes.push(node.clone()),
+                }
+            }
             Change::RetireNode(name) => {
-                let unknown = || EditError::UnknownNode { firm: self.firm.clone(), node: name.clone() };
-                firm.nodes.remove(firm.nodes.iter().position(|node| node.name == *name).ok_or_else(unknown)?);
-                edited.firms.iter_mut().for_each(|firm| firm.trusts.forget(name));
+                let unknown = || EditError::UnknownNode {
+                    firm: self.firm.clone(),
+                    node: name.clone(),
+                };
+                firm.nodes.remove(
+                    firm.nodes
+                        .iter()
+                        .position(|node| node.name == *name)
+                        .ok_or_else(unknown)?,
+                );
+                edited
+                    .firms
+                    .iter_mut()
+                    .for_each(|firm| firm.trusts.forget(name));
             }
             Change::RotateAdmin(key) => firm.admin = *key,
             Change::Admit(newcomer) => edited.firms.push(newcomer.clone()),
             Change::Expel(name) => {
                 let expelled = edited.firms.remove(position(name)?);
                 for name in expelled.nodes.iter().map(|node| &node.name).chain([name]) {
-                    edited.firms.iter_mut().for_each(|firm| firm.trusts.forget(name));
+                    edited
+                        .firms
+                        .iter_mut()
+                        .for_each(|firm| firm.trusts.forget(name));
                 }
             }
         }
@@ -93,7 +114,16 @@ impl fmt::Display for TrustSet {
             Member::Firm(name) | Member::Validator(name) => name.clone(),
             Member::Group(group) => group.to_string(),
         };
-        write!(f, "{} of ({})", self.need, self.members.iter().map(member).collect::<Vec<_>>().join(", "))
+        write!(
+            f,
+            "{} of ({})",
+            self.need,
+            self.members
+                .iter()
+                .map(member)
+                .collect::<Vec<_>>()
+                .join(", ")
+        )
     }
 }
 
@@ -101,15 +131,35 @@ impl fmt::Display for Change {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Change::Trust(trusts) => write!(f, "rely on {trusts}"),
-            Change::PutNode(Node { name, role, key, address, .. }) => {
-                let role = if *role == Role::Validator { "validator" } else { "watcher" };
+            Change::PutNode(Node {
+                name,
+                role,
+                key,
+                address,
+                ..
+            }) => {
+                let role = if *role == Role::Validator {
+                    "validator"
+                } else {
+                    "watcher"
+                };
                 write!(f, "run {role} {name} at {address} with key {key}")
             }
             Change::RetireNode(name) => write!(f, "retire {name}"),
             Change::RotateAdmin(key) => write!(f, "make {key} its admin key"),
-            Change::Admit(Firm { name, admin, trusts, nodes }) => {
-                write!(f, "admit {name}, with admin key {admin}, to rely on {trusts}")?;
-                nodes.iter().try_for_each(|node| write!(f, " and {}", Change::PutNode(node.clone())))
+            Change::Admit(Firm {
+                name,
+                admin,
+                trusts,
+                nodes,
+            }) => {
+                write!(
+                    f,
+                    "admit {name}, with admin key {admin}, to rely on {trusts}"
+                )?;
+                nodes
+                    .iter()
+                    .try_for_each(|node| write!(f, " and {}", Change::PutNode(node.clone())))
             }
             Change::Expel(name) => write!(f, "expel {name}"),
         }

@@ -15,7 +15,9 @@ pub const MAX_EDIT_BYTES: usize = 48 * 1024;
 
 const EDIT: Domain = Domain::new("trellis/trust-edit");
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Edit {
     pub network: Hash,
@@ -29,13 +31,26 @@ pub struct Edit {
 }
 
 /// An admin key's signature on an edit's id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
 pub struct Approval {
     pub signer: PublicKey,
     pub signature: Signature,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct SignedEdit {
     pub edit: Edit,
@@ -46,7 +61,9 @@ pub struct SignedEdit {
 pub enum EditError {
     #[error("the edit was made for another network; make it again for this one")]
     Network,
-    #[error("the edit is over the limit of {MAX_EDIT_BYTES} bytes, or its groups are nested too deep; simplify it")]
+    #[error(
+        "the edit is over the limit of {MAX_EDIT_BYTES} bytes, or its groups are nested too deep; simplify it"
+    )]
     TooLarge,
     #[error("the edit has expired; make it again")]
     Expired,
@@ -58,7 +75,9 @@ pub enum EditError {
     UnknownNode { firm: String, node: String },
     #[error("the edit lacks the signature of {0}; have that key sign it")]
     Unsigned(String),
-    #[error("admitting or expelling a firm needs the admin keys of a quorum of firms; collect more signatures")]
+    #[error(
+        "admitting or expelling a firm needs the admin keys of a quorum of firms; collect more signatures"
+    )]
     NoQuorumOfAdmins,
     #[error("key {0} signed twice, or has no say in this edit; remove its signature")]
     StraySigner(PublicKey),
@@ -75,22 +94,41 @@ impl Edit {
     }
 
     pub fn unsigned(self) -> SignedEdit {
-        SignedEdit { edit: self, approvals: Vec::new() }
+        SignedEdit {
+            edit: self,
+            approvals: Vec::new(),
+        }
     }
 
     /// Whether `signers` are all the keys that this edit needs under `roster`.
-    pub(super) fn check_authority(&self, roster: &Roster, signers: &BTreeSet<PublicKey>) -> Result<(), EditError> {
+    pub(super) fn check_authority(
+        &self,
+        roster: &Roster,
+        signers: &BTreeSet<PublicKey>,
+    ) -> Result<(), EditError> {
         let firms = &roster.map().firms;
-        let firm = roster.map().firm(&self.firm).ok_or_else(|| EditError::UnknownFirm(self.firm.clone()))?;
+        let firm = roster
+            .map()
+            .firm(&self.firm)
+            .ok_or_else(|| EditError::UnknownFirm(self.firm.clone()))?;
         if !signers.contains(&firm.admin) {
-            return Err(EditError::Unsigned(format!("the admin key of {}", firm.name)));
+            return Err(EditError::Unsigned(format!(
+                "the admin key of {}",
+                firm.name
+            )));
         }
-        if self.change.incoming_admin().is_some_and(|key| !signers.contains(&key)) {
+        if self
+            .change
+            .incoming_admin()
+            .is_some_and(|key| !signers.contains(&key))
+        {
             return Err(EditError::Unsigned("the new admin key".into()));
         }
         if self.change.needs_the_members() {
             let approving = (0..firms.len()).filter(|index| signers.contains(&firms[*index].admin));
-            if !roster.holds_a_quorum(&approving.fold(NodeSet::EMPTY, |nodes, index| nodes | roster.nodes_of(index))) {
+            if !roster.holds_a_quorum(&approving.fold(NodeSet::EMPTY, |nodes, index| {
+                nodes | roster.nodes_of(index)
+            })) {
                 return Err(EditError::NoQuorumOfAdmins);
             }
         }
@@ -98,8 +136,11 @@ impl Edit {
     }
 
     fn gives_a_say_to(&self, roster: &Roster, key: PublicKey) -> bool {
-        let mut with_a_say =
-            roster.map().firms.iter().filter(|firm| firm.name == self.firm || self.change.needs_the_members());
+        let mut with_a_say = roster
+            .map()
+            .firms
+            .iter()
+            .filter(|firm| firm.name == self.firm || self.change.needs_the_members());
         self.change.incoming_admin() == Some(key) || with_a_say.any(|firm| firm.admin == key)
     }
 }
@@ -107,8 +148,12 @@ impl Edit {
 impl SignedEdit {
     /// Adds `admin`'s signature, in place of any that it gave before.
     pub fn signed_by(mut self, admin: &SecretKey) -> SignedEdit {
-        self.approvals.retain(|approval| approval.signer != admin.public());
-        self.approvals.push(Approval { signer: admin.public(), signature: admin.sign(&self.edit.id()) });
+        self.approvals
+            .retain(|approval| approval.signer != admin.public());
+        self.approvals.push(Approval {
+            signer: admin.public(),
+            signature: admin.sign(&self.edit.id()),
+        });
         self
     }
 
@@ -119,7 +164,14 @@ impl SignedEdit {
         if bytes.len() > MAX_EDIT_BYTES || Edit::try_from_slice(&bytes).is_err() {
             return Err(EditError::TooLarge);
         }
-        self.edit.check_authority(roster, &self.approvals.iter().map(|approval| approval.signer).collect())?;
+        self.edit.check_authority(
+            roster,
+            &self
+                .approvals
+                .iter()
+                .map(|approval| approval.signer)
+                .collect(),
+        )?;
         let (id, mut signers) = (self.edit.id(), BTreeSet::new());
         for Approval { signer, signature } in &self.approvals {
             if !self.edit.gives_a_say_to(roster, *signer) || !signers.insert(*signer) {

@@ -36,9 +36,13 @@ pub enum FollowError {
     Stale(u64),
     #[error("firm {0} is not in the trust map at this point; rely on a firm that is")]
     UnknownFirm(String),
-    #[error("the map change in ledger {0} lacks the seals that the reader's quorum set needs; ask another node")]
+    #[error(
+        "the map change in ledger {0} lacks the seals that the reader's quorum set needs; ask another node"
+    )]
     TooFewSeals(u64),
-    #[error("the edit given for ledger {0} does not lead to the map in its header; ask another node")]
+    #[error(
+        "the edit given for ledger {0} does not lead to the map in its header; ask another node"
+    )]
     WrongEdit(u64),
 }
 
@@ -54,16 +58,27 @@ impl Follower {
     }
 
     /// Moves on to the next map, or stays where it is.
-    pub fn follow(&mut self, MapChange { header, edit, seals }: &MapChange) -> Result<(), FollowError> {
+    pub fn follow(
+        &mut self,
+        MapChange {
+            header,
+            edit,
+            seals,
+        }: &MapChange,
+    ) -> Result<(), FollowError> {
         if header.sequence <= self.sequence {
             return Err(FollowError::Stale(header.sequence));
         }
-        let relied_on =
-            self.roster.quorum_set_of(&self.firm).ok_or_else(|| FollowError::UnknownFirm(self.firm.clone()))?;
+        let relied_on = self
+            .roster
+            .quorum_set_of(&self.firm)
+            .ok_or_else(|| FollowError::UnknownFirm(self.firm.clone()))?;
         if !relied_on.is_satisfied_by(&self.roster.sealers(&self.network, header, seals)) {
             return Err(FollowError::TooFewSeals(header.sequence));
         }
-        let map = edit.leading_to(self.roster.map(), header).ok_or(FollowError::WrongEdit(header.sequence))?;
+        let map = edit
+            .leading_to(self.roster.map(), header)
+            .ok_or(FollowError::WrongEdit(header.sequence))?;
         (self.sequence, self.roster) = (header.sequence, Roster::new(map).into());
         Ok(())
     }
@@ -72,6 +87,8 @@ impl Follower {
 impl Edit {
     /// The map that `header` commits to, if this edit makes it of `map`.
     pub fn leading_to(&self, map: &TrustMap, header: &Header) -> Option<TrustMap> {
-        self.applied_to(map).ok().filter(|map| map.hash() == header.trust_map)
+        self.applied_to(map)
+            .ok()
+            .filter(|map| map.hash() == header.trust_map)
     }
 }

@@ -52,7 +52,12 @@ impl Gate<'_> {
     pub fn judge(&self, before: &Roster, edit: &Edit, present: &NodeSet) -> Verdict {
         let after = match edit.applied_to(before.map()) {
             Ok(map) => Roster::new(map),
-            Err(error) => return Refusal::Unusable { reason: error.to_string() }.into(),
+            Err(error) => {
+                return Refusal::Unusable {
+                    reason: error.to_string(),
+                }
+                .into();
+            }
         };
         let checks = || {
             self.check_safety(&after)?;
@@ -63,13 +68,30 @@ impl Gate<'_> {
     }
 
     /// For an edit to a quorum set: the threshold closest to its own with which it would be endorsed.
-    pub fn nearest_threshold(&self, before: &Roster, edit: &Edit, present: &NodeSet) -> Result<Option<u32>, OutOfTime> {
-        let Change::Trust(asked) = &edit.change else { return Ok(None) };
+    pub fn nearest_threshold(
+        &self,
+        before: &Roster,
+        edit: &Edit,
+        present: &NodeSet,
+    ) -> Result<Option<u32>, OutOfTime> {
+        let Change::Trust(asked) = &edit.change else {
+            return Ok(None);
+        };
         let mut thresholds: Vec<u32> = (1..=asked.members.len() as u32).rev().collect();
         thresholds.sort_by_key(|need| need.abs_diff(asked.need));
         for need in thresholds {
-            let change = Change::Trust(TrustSet { need, ..asked.clone() });
-            match self.judge(before, &Edit { change, ..edit.clone() }, present) {
+            let change = Change::Trust(TrustSet {
+                need,
+                ..asked.clone()
+            });
+            match self.judge(
+                before,
+                &Edit {
+                    change,
+                    ..edit.clone()
+                },
+                present,
+            ) {
                 Verdict::Endorse => return Ok(Some(need)),
                 Verdict::Unknown => return Err(OutOfTime),
                 Verdict::Refuse(_) => {}
@@ -82,49 +104,85 @@ impl Gate<'_> {
         let (firms, margin) = (roster.parties(), self.charter.safety_margin as usize);
         if let Some(split) = analysis::find_split(roster.fbas(), &firms, margin, self.keep_going)? {
             let sides = split.sides.map(|side| roster.names(&side));
-            return Err(Refusal::Split { liars: roster.firm_names(&split.liars), sides }.into());
+            return Err(Refusal::Split {
+                liars: roster.firm_names(&split.liars),
+                sides,
+            }
+            .into());
         }
-        self.quorum_within(roster, margin)?.map_or(Ok(()), |firms| Err(Refusal::Capture { firms }.into()))
+        self.quorum_within(roster, margin)?
+            .map_or(Ok(()), |firms| Err(Refusal::Capture { firms }.into()))
     }
 
     /// Even under a charter that fears no liar, no firm may become a quorum by itself. Its one admin key could then
     /// admit and expel firms, and it could close ledgers faster than the others can follow.
     fn check_no_firm_takes_over(&self, before: &Roster, after: &Roster) -> Passed {
         match self.quorum_within(after, 1)? {
-            Some(firms) if after.map().firms.len() > 1 && self.quorum_within(before, 1)?.is_none() => {
+            Some(firms)
+                if after.map().firms.len() > 1 && self.quorum_within(before, 1)?.is_none() =>
+            {
                 Err(Refusal::Capture { firms }.into())
             }
             _ => Ok(()),
         }
     }
 
-    fn quorum_within(&self, roster: &Roster, firms: usize) -> Result<Option<Vec<String>>, OutOfTime> {
-        let quorum = analysis::find_small_quorum(roster.fbas(), &roster.parties(), firms, self.keep_going)?;
+    fn quorum_within(
+        &self,
+        roster: &Roster,
+        firms: usize,
+    ) -> Result<Option<Vec<String>>, OutOfTime> {
+        let quorum =
+            analysis::find_small_quorum(roster.fbas(), &roster.parties(), firms, self.keep_going)?;
         Ok(quorum.map(|quorum| roster.firm_names(&quorum)))
     }
 
     /// Every firm keeps what it had of the liveness margin, and one that picks a quorum set gets all of it. Asking
     /// for no more than that lets a firm replace a dead validator while the network is short of its margin.
-    fn check_nobody_is_worse_off(&self, before: &Roster, after: &Roster, edit: &Edit, present: &NodeSet) -> Passed {
+    fn check_nobody_is_worse_off(
+        &self,
+        before: &Roster,
+        after: &Roster,
+        edit: &Edit,
+        present: &NodeSet,
+    ) -> Passed {
         let margin = self.charter.liveness_margin as usize;
         let carried_over = |same: fn(&Node, &Node) -> bool| -> NodeSet {
-            let was_present = |node: &NodeId| present.iter().any(|old| same(before.node(old), after.node(*node)));
+            let was_present = |node: &NodeId| {
+                present
+                    .iter()
+                    .any(|old| same(before.node(old), after.node(*node)))
+            };
             after.validators().iter().filter(was_present).collect()
         };
         // As the map is meant to run; as it runs today; and while a node restarts with its new key or address.
         let views = [
             (before.validators(), after.validators(), margin, margin + 1),
-            (*present, carried_over(|old, new| old.name == new.name), margin, 0),
-            (*present, carried_over(|old, new| (old.key, &old.address) == (new.key, &new.address)), 0, 0),
+            (
+                *present,
+                carried_over(|old, new| old.name == new.name),
+                margin,
+                0,
+            ),
+            (
+                *present,
+                carried_over(|old, new| (old.key, &old.address) == (new.key, &new.address)),
+                0,
+                0,
+            ),
         ];
         for (present_before, present_after, margin, owed_to_newcomer) in views {
             let (fbas, firms) = (before.fbas(), before.parties());
-            let outages = analysis::halting_outages(fbas, &firms, &present_before, margin, self.keep_going)?;
-            let owed = |name: &str| match before.map().firms.iter().position(|firm| firm.name == name) {
-                Some(_) if name == edit.firm && matches!(edit.change, Change::Trust(_)) => margin + 1,
-                Some(firm) => outages[firm].map_or(margin + 1, |down| firms.among(&down).len()),
-                None => owed_to_newcomer,
-            };
+            let outages =
+                analysis::halting_outages(fbas, &firms, &present_before, margin, self.keep_going)?;
+            let owed =
+                |name: &str| match before.map().firms.iter().position(|firm| firm.name == name) {
+                    Some(_) if name == edit.firm && matches!(edit.change, Change::Trust(_)) => {
+                        margin + 1
+                    }
+                    Some(firm) => outages[firm].map_or(margin + 1, |down| firms.among(&down).len()),
+                    None => owed_to_newcomer,
+                };
             self.check_liveness(after, &present_after, margin, owed)?;
         }
         Ok(())
@@ -138,12 +196,23 @@ impl Gate<'_> {
         margin: usize,
         owed: impl Fn(&str) -> usize,
     ) -> Passed {
-        let outages = analysis::halting_outages(roster.fbas(), &roster.parties(), present, margin, self.keep_going)?;
+        let outages = analysis::halting_outages(
+            roster.fbas(),
+            &roster.parties(),
+            present,
+            margin,
+            self.keep_going,
+        )?;
         for (firm, outage) in roster.map().firms.iter().zip(outages) {
             let down = outage.map(|down| roster.firm_names(&down));
             if let Some(down) = down.filter(|down| down.len() < owed(&firm.name)) {
                 let absent = roster.names(&(roster.validators() - *present));
-                return Err(Refusal::Stranded { firm: firm.name.clone(), down, absent }.into());
+                return Err(Refusal::Stranded {
+                    firm: firm.name.clone(),
+                    down,
+                    absent,
+                }
+                .into());
             }
         }
         Ok(())

@@ -80,7 +80,10 @@ pub struct Governance {
 
 impl Governance {
     pub(crate) fn new(map: TrustMap) -> Governance {
-        Governance { roster: Arc::new(Roster::new(map)), motions: BTreeMap::new() }
+        Governance {
+            roster: Arc::new(Roster::new(map)),
+            motions: BTreeMap::new(),
+        }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -94,18 +97,33 @@ impl Governance {
 
     /// The pending edits, oldest first.
     pub fn pending(&self) -> Vec<&Motion> {
-        let mut pending: Vec<&Motion> = self.motions.values().filter(|motion| motion.stage == Stage::Pending).collect();
+        let mut pending: Vec<&Motion> = self
+            .motions
+            .values()
+            .filter(|motion| motion.stage == Stage::Pending)
+            .collect();
         pending.sort_by_key(|motion| motion.taken_in);
         pending
     }
 
     /// Whether `edit` is for this network, in time, and newer than its firm's last. This checks no signature.
-    pub fn check_fresh(&self, network: &Hash, close_time_ms: u64, edit: &Edit) -> Result<(), EditError> {
-        let latest = self.motions.get(&edit.firm).map_or(0, |motion| motion.edit.serial);
+    pub fn check_fresh(
+        &self,
+        network: &Hash,
+        close_time_ms: u64,
+        edit: &Edit,
+    ) -> Result<(), EditError> {
+        let latest = self
+            .motions
+            .get(&edit.firm)
+            .map_or(0, |motion| motion.edit.serial);
         if edit.network != *network {
             Err(EditError::Network)
         } else if edit.serial <= latest {
-            Err(EditError::Serial { firm: edit.firm.clone(), latest })
+            Err(EditError::Serial {
+                firm: edit.firm.clone(),
+                latest,
+            })
         } else if edit.expiry_ms < close_time_ms {
             Err(EditError::Expired)
         } else {
@@ -114,13 +132,24 @@ impl Governance {
     }
 
     /// Whether a ledger that closes at `close_time_ms` would take `signed` as pending.
-    pub fn check_edit(&self, network: &Hash, close_time_ms: u64, signed: &SignedEdit) -> Result<(), EditError> {
+    pub fn check_edit(
+        &self,
+        network: &Hash,
+        close_time_ms: u64,
+        signed: &SignedEdit,
+    ) -> Result<(), EditError> {
         self.check_fresh(network, close_time_ms, &signed.edit)?;
         signed.verify(&self.roster).map(drop)
     }
 
     /// Takes in the notices of one ledger. At most one edit takes effect.
-    pub(crate) fn apply(&mut self, network: &Hash, sequence: u64, close_time_ms: u64, batches: &[Batch]) {
+    pub(crate) fn apply(
+        &mut self,
+        network: &Hash,
+        sequence: u64,
+        close_time_ms: u64,
+        batches: &[Batch],
+    ) {
         self.lapse(|motion| motion.lapses_ms < close_time_ms);
         self.take_edits(network, sequence, close_time_ms, batches);
         self.count_endorsements(batches);
@@ -128,25 +157,39 @@ impl Governance {
     }
 
     fn lapse(&mut self, is_over: impl Fn(&Motion) -> bool) {
-        let over = self.motions.values_mut().filter(|motion| motion.stage == Stage::Pending && is_over(motion));
+        let over = self
+            .motions
+            .values_mut()
+            .filter(|motion| motion.stage == Stage::Pending && is_over(motion));
         over.for_each(|motion| motion.end(Stage::Lapsed));
     }
 
     fn take_edits(&mut self, network: &Hash, sequence: u64, close_time_ms: u64, batches: &[Batch]) {
         let mut looked_at: BTreeMap<PublicKey, usize> = BTreeMap::new();
         for (lane, notice) in notices(batches) {
-            let Notice::Edit(signed) = notice else { continue };
+            let Notice::Edit(signed) = notice else {
+                continue;
+            };
             let looked_at = looked_at.entry(lane).or_default();
-            if *looked_at == MAX_LANE_EDITS || self.check_fresh(network, close_time_ms, &signed.edit).is_err() {
+            if *looked_at == MAX_LANE_EDITS
+                || self
+                    .check_fresh(network, close_time_ms, &signed.edit)
+                    .is_err()
+            {
                 continue;
             }
             *looked_at += 1;
-            let Ok(signers) = signed.verify(&self.roster) else { continue };
+            let Ok(signers) = signed.verify(&self.roster) else {
+                continue;
+            };
             let motion = Motion {
                 id: signed.edit.id(),
                 edit: Arc::new(signed.edit.clone()),
                 taken_in: sequence,
-                lapses_ms: signed.edit.expiry_ms.min(close_time_ms.saturating_add(MAX_PENDING_MS)),
+                lapses_ms: signed
+                    .edit
+                    .expiry_ms
+                    .min(close_time_ms.saturating_add(MAX_PENDING_MS)),
                 stage: Stage::Pending,
                 signers,
                 endorsers: BTreeSet::new(),
@@ -156,30 +199,50 @@ impl Governance {
     }
 
     fn count_endorsements(&mut self, batches: &[Batch]) {
-        let pending = self.motions.values_mut().filter(|motion| motion.stage == Stage::Pending);
-        let mut pending: BTreeMap<Hash, &mut Motion> = pending.map(|motion| (motion.id, motion)).collect();
+        let pending = self
+            .motions
+            .values_mut()
+            .filter(|motion| motion.stage == Stage::Pending);
+        let mut pending: BTreeMap<Hash, &mut Motion> =
+            pending.map(|motion| (motion.id, motion)).collect();
         for (lane, notice) in notices(batches) {
             if let Notice::Endorsement { edit, map } = notice
                 && *map == self.roster.hash()
                 && let Some(motion) = pending.get_mut(edit)
             {
-                motion.endorsers.extend(self.roster.validator(&lane).map(|validator| validator.0));
+                motion
+                    .endorsers
+                    .extend(self.roster.validator(&lane).map(|validator| validator.0));
             }
         }
     }
 
     fn enact_oldest_endorsed(&mut self, sequence: u64) {
-        let pending = self.motions.values_mut().filter(|motion| motion.stage == Stage::Pending);
+        let pending = self
+            .motions
+            .values_mut()
+            .filter(|motion| motion.stage == Stage::Pending);
         let endorsed = pending.filter(|motion| self.roster.holds_a_quorum(&motion.endorsers()));
-        let Some(motion) = endorsed.min_by_key(|motion| motion.taken_in) else { return };
-        let Ok(map) = motion.edit.applied_to(self.roster.map()) else { return motion.end(Stage::Lapsed) };
+        let Some(motion) = endorsed.min_by_key(|motion| motion.taken_in) else {
+            return;
+        };
+        let Ok(map) = motion.edit.applied_to(self.roster.map()) else {
+            return motion.end(Stage::Lapsed);
+        };
         motion.end(Stage::Enacted { ledger: sequence });
         if map == *self.roster.map() {
             return;
         }
         let roster = Arc::new(Roster::new(map));
-        self.motions.values_mut().for_each(|motion| motion.endorsers.clear());
-        self.lapse(|motion| motion.edit.check_authority(&roster, &motion.signers).is_err());
+        self.motions
+            .values_mut()
+            .for_each(|motion| motion.endorsers.clear());
+        self.lapse(|motion| {
+            motion
+                .edit
+                .check_authority(&roster, &motion.signers)
+                .is_err()
+        });
         self.roster = roster;
     }
 
@@ -190,7 +253,9 @@ impl Governance {
 }
 
 fn notices(batches: &[Batch]) -> impl Iterator<Item = (PublicKey, &Notice)> {
-    batches.iter().flat_map(|batch| batch.notices().iter().map(|notice| (batch.lane(), notice)))
+    batches
+        .iter()
+        .flat_map(|batch| batch.notices().iter().map(|notice| (batch.lane(), notice)))
 }
 
 impl BorshSerialize for Governance {
@@ -203,6 +268,9 @@ impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Governance> {
         let (map, motions) = <(TrustMap, _)>::deserialize_reader(reader)?;
         map.check().map_err(io::Error::other)?;
-        Ok(Governance { motions, ..Governance::new(map) })
+        Ok(Governance {
+            motions,
+            ..Governance::new(map)
+        })
     }
 }

@@ -18,12 +18,16 @@ const MAX_ADDRESS_BYTES: usize = 255;
 const MAP: Domain = Domain::new("trellis/trust-map");
 const POSSESSION: Domain = Domain::new("trellis/key-possession");
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct TrustMap {
     pub firms: Vec<Firm>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Firm {
     pub name: String,
     /// Signs the firm's edits to this entry.
@@ -33,7 +37,18 @@ pub struct Firm {
     pub nodes: Vec<Node>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Validator,
@@ -41,7 +56,9 @@ pub enum Role {
     Watcher,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Node {
     pub name: String,
     pub role: Role,
@@ -74,21 +91,29 @@ pub enum Member {
 pub enum MapError {
     #[error("a network needs at least one firm, and has at most {MAX_NODES} nodes")]
     Size,
-    #[error("{0:?} cannot be a name; use 1 to 32 small letters, digits and hyphens, and use each name once")]
+    #[error(
+        "{0:?} cannot be a name; use 1 to 32 small letters, digits and hyphens, and use each name once"
+    )]
     Name(String),
     #[error("firm {0} needs at least one validator, and can have at most {MAX_FIRM_NODES} nodes")]
     NodeCount(String),
     #[error("the key of {0} is used twice; give each node and each admin a key of its own")]
     RepeatedKey(String),
-    #[error("node {0} has not proved that it holds its key; make its entry again from the key file")]
+    #[error(
+        "node {0} has not proved that it holds its key; make its entry again from the key file"
+    )]
     Possession(String),
     #[error("node {0} needs an address of the form host:port")]
     Address(String),
     #[error("firm {firm} trusts {name:?}, which is no firm or validator of this network")]
     UnknownMember { firm: String, name: String },
-    #[error("the trust set of firm {firm} counts {name} twice; name each validator once, directly or by its firm")]
+    #[error(
+        "the trust set of firm {firm} counts {name} twice; name each validator once, directly or by its firm"
+    )]
     RepeatedMember { firm: String, name: String },
-    #[error("the trust set of firm {0} needs a threshold from 1 to its number of members, at every level")]
+    #[error(
+        "the trust set of firm {0} needs a threshold from 1 to its number of members, at every level"
+    )]
     Threshold(String),
     #[error("the trust set of firm {0} is nested more than {MAX_DEPTH} deep; flatten it")]
     Depth(String),
@@ -97,24 +122,39 @@ pub enum MapError {
 impl Node {
     pub fn new(firm: &str, name: &str, role: Role, address: &str, key: &SecretKey) -> Node {
         let possession = key.sign(&POSSESSION.hash_of(&(firm, key.public())));
-        Node { name: name.into(), role, key: key.public(), address: address.into(), possession }
+        Node {
+            name: name.into(),
+            role,
+            key: key.public(),
+            address: address.into(),
+            possession,
+        }
     }
 
     pub fn proves_possession(&self, firm: &str) -> bool {
-        self.key.verifies(&POSSESSION.hash_of(&(firm, self.key)), &self.possession)
+        self.key
+            .verifies(&POSSESSION.hash_of(&(firm, self.key)), &self.possession)
     }
 }
 
 impl Firm {
     pub fn validators(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.role == Role::Validator)
+        self.nodes
+            .iter()
+            .filter(|node| node.role == Role::Validator)
     }
 }
 
 impl TrustSet {
     /// `need` of the named firms.
     pub fn of_firms<S: AsRef<str>>(need: u32, firms: impl IntoIterator<Item = S>) -> TrustSet {
-        TrustSet { need, members: firms.into_iter().map(|firm| Member::Firm(firm.as_ref().into())).collect() }
+        TrustSet {
+            need,
+            members: firms
+                .into_iter()
+                .map(|firm| Member::Firm(firm.as_ref().into()))
+                .collect(),
+        }
     }
 
     /// Decoding counts levels as it goes, since a derived decoder would let a peer overflow the stack.
@@ -124,9 +164,14 @@ impl TrustSet {
             0 => String::deserialize_reader(reader).map(Member::Firm),
             1 => String::deserialize_reader(reader).map(Member::Validator),
             2 if depth < MAX_DEPTH => TrustSet::decode(reader, depth + 1).map(Member::Group),
-            _ => Err(io::Error::other("a trust set has an unknown kind of member, or is nested too deep")),
+            _ => Err(io::Error::other(
+                "a trust set has an unknown kind of member, or is nested too deep",
+            )),
         };
-        Ok(TrustSet { need, members: (0..count).map(member).collect::<io::Result<_>>()? })
+        Ok(TrustSet {
+            need,
+            members: (0..count).map(member).collect::<io::Result<_>>()?,
+        })
     }
 }
 
@@ -152,7 +197,14 @@ impl TrustMap {
 
     /// As [`TrustMap::check`], but without verifying again the proofs of possession that `checked` holds.
     pub(super) fn check_after(&self, checked: &TrustMap) -> Result<(), MapError> {
-        if self.firms.is_empty() || self.firms.iter().map(|firm| firm.nodes.len()).sum::<usize>() > MAX_NODES {
+        if self.firms.is_empty()
+            || self
+                .firms
+                .iter()
+                .map(|firm| firm.nodes.len())
+                .sum::<usize>()
+                > MAX_NODES
+        {
             return Err(MapError::Size);
         }
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
@@ -166,7 +218,10 @@ impl TrustMap {
                     return Err(MapError::RepeatedKey(name.clone()));
                 }
             }
-            if checked.firm(&firm.name).is_none_or(|old| old.nodes != firm.nodes) {
+            if checked
+                .firm(&firm.name)
+                .is_none_or(|old| old.nodes != firm.nodes)
+            {
                 check_nodes(firm)?;
             }
             self.check_trust_set(&firm.name, &firm.trusts, 1, &mut BTreeSet::new())?;
@@ -193,16 +248,33 @@ impl TrustMap {
                     self.check_trust_set(firm, group, depth + 1, counted)?;
                     continue;
                 }
-                Member::Firm(name) => (name, self.firm(name).into_iter().flat_map(Firm::validators).collect()),
-                Member::Validator(name) => {
-                    (name, self.firms.iter().flat_map(Firm::validators).filter(|node| node.name == *name).collect())
-                }
+                Member::Firm(name) => (
+                    name,
+                    self.firm(name)
+                        .into_iter()
+                        .flat_map(Firm::validators)
+                        .collect(),
+                ),
+                Member::Validator(name) => (
+                    name,
+                    self.firms
+                        .iter()
+                        .flat_map(Firm::validators)
+                        .filter(|node| node.name == *name)
+                        .collect(),
+                ),
             };
             if validators.is_empty() {
-                return Err(MapError::UnknownMember { firm: firm.into(), name: name.clone() });
+                return Err(MapError::UnknownMember {
+                    firm: firm.into(),
+                    name: name.clone(),
+                });
             }
             if !validators.iter().all(|node| counted.insert(&node.name)) {
-                return Err(MapError::RepeatedMember { firm: firm.into(), name: name.clone() });
+                return Err(MapError::RepeatedMember {
+                    firm: firm.into(),
+                    name: name.clone(),
+                });
             }
         }
         Ok(())
@@ -214,7 +286,10 @@ fn check_nodes(firm: &Firm) -> Result<(), MapError> {
         return Err(MapError::NodeCount(firm.name.clone()));
     }
     for node in &firm.nodes {
-        let has_port = node.address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let has_port = node
+            .address
+            .rsplit_once(':')
+            .is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         if !has_port || node.address.len() > MAX_ADDRESS_BYTES {
             return Err(MapError::Address(node.name.clone()));
         }
@@ -227,5 +302,7 @@ fn check_nodes(firm: &Firm) -> Result<(), MapError> {
 
 fn is_name(name: &str) -> bool {
     (1..=32).contains(&name.len())
-        && name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-')
+        && name
+            .bytes()
+            .all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-')
 }

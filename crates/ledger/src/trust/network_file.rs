@@ -70,9 +70,15 @@ impl NetworkFile {
             if firm.validators.saturating_add(firm.watchers) > MAX_FIRM_NODES {
                 return Err(MapError::NodeCount(firm.name.clone()).into());
             }
-            if let Some(other) = file.firms.iter().find(|other| file.round_trip(&firm.region, &other.region).is_none())
+            if let Some(other) = file
+                .firms
+                .iter()
+                .find(|other| file.round_trip(&firm.region, &other.region).is_none())
             {
-                return Err(NetworkFileError::RoundTrip(firm.region.clone(), other.region.clone()));
+                return Err(NetworkFileError::RoundTrip(
+                    firm.region.clone(),
+                    other.region.clone(),
+                ));
             }
         }
         Ok(file)
@@ -80,18 +86,32 @@ impl NetworkFile {
 
     /// The round trip between the regions of the firms at two positions.
     pub fn round_trip_ms(&self, from: usize, to: usize) -> u64 {
-        self.round_trip(&self.firms[from].region, &self.firms[to].region).unwrap_or_default()
+        self.round_trip(&self.firms[from].region, &self.firms[to].region)
+            .unwrap_or_default()
     }
 
     fn round_trip(&self, from: &str, to: &str) -> Option<u64> {
         let listed = |from: &str, to: &str| self.round_trip_ms.between.get(from)?.get(to).copied();
-        if from == to { Some(self.round_trip_ms.within_region) } else { listed(from, to).or_else(|| listed(to, from)) }
+        if from == to {
+            Some(self.round_trip_ms.within_region)
+        } else {
+            listed(from, to).or_else(|| listed(to, from))
+        }
     }
 
     /// Every node, in the order in which a roster numbers them.
     pub fn nodes(&self) -> Vec<NodeEntry> {
         let mut nodes = Vec::new();
-        for (firm, FirmEntry { name, validators, watchers, .. }) in self.firms.iter().enumerate() {
+        for (
+            firm,
+            FirmEntry {
+                name,
+                validators,
+                watchers,
+                ..
+            },
+        ) in self.firms.iter().enumerate()
+        {
             let entry = |name, role| NodeEntry { name, role, firm };
             nodes.extend((1..=*validators).map(|n| entry(format!("{name}-{n}"), Role::Validator)));
             nodes.extend((1..=*watchers).map(|n| entry(format!("{name}-w{n}"), Role::Watcher)));
@@ -114,7 +134,13 @@ impl NetworkFile {
         let mut firms: Vec<Firm> = self.firms.iter().map(firm).collect();
         for (number, entry) in self.nodes().into_iter().enumerate() {
             let firm = &mut firms[entry.firm];
-            firm.nodes.push(Node::new(&firm.name, &entry.name, entry.role, &address(number), &key(&entry.name)));
+            firm.nodes.push(Node::new(
+                &firm.name,
+                &entry.name,
+                entry.role,
+                &address(number),
+                &key(&entry.name),
+            ));
         }
         let map = TrustMap { firms };
         map.check().map(|()| map)

@@ -27,20 +27,40 @@ impl Roster {
         let places: Vec<(usize, usize)> = (map.firms.iter().enumerate())
             .flat_map(|(index, firm)| (0..firm.nodes.len()).map(move |place| (index, place)))
             .collect();
-        let (mut ids, mut validators, mut named) = (BTreeMap::new(), NodeSet::EMPTY, BTreeMap::new());
+        let (mut ids, mut validators, mut named) =
+            (BTreeMap::new(), NodeSet::EMPTY, BTreeMap::new());
         for (id, &(firm, place)) in (0..).map(NodeId).zip(&places) {
             let (firm, node) = (&map.firms[firm], &map.firms[firm].nodes[place]);
             ids.insert(node.key, id);
             if node.role == Role::Validator {
                 validators.insert(id);
                 for name in [&firm.name, &node.name] {
-                    named.entry(name.as_str()).or_insert(NodeSet::EMPTY).insert(id);
+                    named
+                        .entry(name.as_str())
+                        .or_insert(NodeSet::EMPTY)
+                        .insert(id);
                 }
             }
         }
-        let of_firms: Vec<QuorumSet> = map.firms.iter().map(|firm| quorum_set(&firm.trusts, &named)).collect();
-        let fbas = Arc::new(Fbas::new(places.iter().map(|(firm, _)| of_firms[*firm].clone()).collect()));
-        Roster { hash: map.hash(), map, places, ids, validators, fbas }
+        let of_firms: Vec<QuorumSet> = map
+            .firms
+            .iter()
+            .map(|firm| quorum_set(&firm.trusts, &named))
+            .collect();
+        let fbas = Arc::new(Fbas::new(
+            places
+                .iter()
+                .map(|(firm, _)| of_firms[*firm].clone())
+                .collect(),
+        ));
+        Roster {
+            hash: map.hash(),
+            map,
+            places,
+            ids,
+            validators,
+            fbas,
+        }
     }
 
     pub fn map(&self) -> &TrustMap {
@@ -88,11 +108,18 @@ impl Roster {
 
     /// The validators and watchers of the firm at `index`.
     pub fn nodes_of(&self, index: usize) -> NodeSet {
-        self.map.firms[index].nodes.iter().filter_map(|node| self.id(&node.key)).collect()
+        self.map.firms[index]
+            .nodes
+            .iter()
+            .filter_map(|node| self.id(&node.key))
+            .collect()
     }
 
     pub fn quorum_set_of(&self, firm: &str) -> Option<&QuorumSet> {
-        Some(self.fbas.quorum_set(self.id(&self.map.firm(firm)?.nodes.first()?.key)?))
+        Some(
+            self.fbas
+                .quorum_set(self.id(&self.map.firm(firm)?.nodes.first()?.key)?),
+        )
     }
 
     pub fn names(&self, nodes: &NodeSet) -> Vec<String> {
@@ -101,7 +128,11 @@ impl Roster {
 
     /// The firms with a node in `nodes`.
     pub fn firm_names(&self, nodes: &NodeSet) -> Vec<String> {
-        self.parties().among(nodes).into_iter().map(|firm| self.map.firms[firm].name.clone()).collect()
+        self.parties()
+            .among(nodes)
+            .into_iter()
+            .map(|firm| self.map.firms[firm].name.clone())
+            .collect()
     }
 
     /// The firms, in the map's order, as the analysis counts them.
@@ -110,7 +141,10 @@ impl Roster {
     }
 
     pub fn holds_a_quorum(&self, nodes: &NodeSet) -> bool {
-        !self.fbas.greatest_quorum(&(*nodes & self.validators), &NodeSet::EMPTY).is_empty()
+        !self
+            .fbas
+            .greatest_quorum(&(*nodes & self.validators), &NodeSet::EMPTY)
+            .is_empty()
     }
 
     /// The validators that have a valid seal on `header` among `seals`. Only a signer's first seal is looked at.
@@ -118,7 +152,12 @@ impl Roster {
         let digest = header.seal_digest(network);
         let (mut seen, mut valid) = (NodeSet::EMPTY, NodeSet::EMPTY);
         for seal in seals {
-            let Some(id) = self.validator(&seal.signer).filter(|id| !seen.contains(*id)) else { continue };
+            let Some(id) = self
+                .validator(&seal.signer)
+                .filter(|id| !seen.contains(*id))
+            else {
+                continue;
+            };
             seen.insert(id);
             if seal.signer.verifies(&digest, &seal.signature) {
                 valid.insert(id);
@@ -137,7 +176,9 @@ fn quorum_set(set: &TrustSet, named: &BTreeMap<&str, NodeSet>) -> QuorumSet {
             Member::Validator(name) => numbered.nodes = numbered.nodes | named[name.as_str()],
             Member::Firm(name) => {
                 let validators = named[name.as_str()];
-                numbered.inner.push(QuorumSet::flat(validators.len() / 2 + 1, validators.iter()));
+                numbered
+                    .inner
+                    .push(QuorumSet::flat(validators.len() / 2 + 1, validators.iter()));
             }
         }
     }

@@ -19,8 +19,13 @@ fn no_single_mistyped_or_missing_character_passes() {
     let address = key("alice").public().address();
     for place in 0..address.len() {
         let (before, after) = (&address[..place], &address[place + 1..]);
-        let typos = ('a'..='z').chain('0'..='9').map(|typo| format!("{before}{typo}{after}"));
-        for typo in typos.chain([format!("{before}{after}")]).filter(|typo| *typo != address) {
+        let typos = ('a'..='z')
+            .chain('0'..='9')
+            .map(|typo| format!("{before}{typo}{after}"));
+        for typo in typos
+            .chain([format!("{before}{after}")])
+            .filter(|typo| *typo != address)
+        {
             assert!(PublicKey::from_address(&typo).is_err(), "{typo}");
         }
     }
@@ -30,10 +35,22 @@ fn no_single_mistyped_or_missing_character_passes() {
 fn a_valid_checksum_alone_makes_no_address() {
     let hrp = Hrp::parse_unchecked;
     for (text, error) in [
-        (bech32::encode::<Bech32m>(hrp("bc"), &[7; 32]), AddressError::NotTrellis),
-        (bech32::encode::<Bech32m>(hrp("trl1x"), &[7; 32]), AddressError::NotTrellis),
-        (bech32::encode::<Bech32m>(hrp("trl"), &[7; 31]), AddressError::NotTrellis),
-        (bech32::encode::<Bech32>(hrp("trl"), &[7; 32]), AddressError::Checksum),
+        (
+            bech32::encode::<Bech32m>(hrp("bc"), &[7; 32]),
+            AddressError::NotTrellis,
+        ),
+        (
+            bech32::encode::<Bech32m>(hrp("trl1x"), &[7; 32]),
+            AddressError::NotTrellis,
+        ),
+        (
+            bech32::encode::<Bech32m>(hrp("trl"), &[7; 31]),
+            AddressError::NotTrellis,
+        ),
+        (
+            bech32::encode::<Bech32>(hrp("trl"), &[7; 32]),
+            AddressError::Checksum,
+        ),
     ] {
         assert_eq!(PublicKey::from_address(&text.unwrap()), Err(error));
     }

@@ -20,26 +20,52 @@ struct Model {
 }
 
 fn total<'a>(outputs: impl IntoIterator<Item = &'a Output>, asset: AssetId) -> u128 {
-    outputs.into_iter().filter(|output| output.asset == asset).map(|output| u128::from(output.amount)).sum()
+    outputs
+        .into_iter()
+        .filter(|output| output.asset == asset)
+        .map(|output| u128::from(output.amount))
+        .sum()
 }
 
 impl Model {
     fn allows(&self, payment: &PaymentBuilder, close_time_ms: u64) -> bool {
-        let distinct: BTreeSet<_> = payment.inputs.iter().filter(|input| **input < self.settled_count).collect();
-        let spent: Vec<Output> = distinct.into_iter().filter_map(|input| self.unspent.get(input).copied()).collect();
+        let distinct: BTreeSet<_> = payment
+            .inputs
+            .iter()
+            .filter(|input| **input < self.settled_count)
+            .collect();
+        let spent: Vec<Output> = distinct
+            .into_iter()
+            .filter_map(|input| self.unspent.get(input).copied())
+            .collect();
         let balances = |asset| {
-            let changes: Vec<_> = payment.supply_changes.iter().filter(|change| change.asset == asset).collect();
-            let (issued, redeemed) = changes.first().map_or((0, 0), |one| (one.issued.into(), one.redeemed.into()));
+            let changes: Vec<_> = payment
+                .supply_changes
+                .iter()
+                .filter(|change| change.asset == asset)
+                .collect();
+            let (issued, redeemed) = changes
+                .first()
+                .map_or((0, 0), |one| (one.issued.into(), one.redeemed.into()));
             changes.len() <= 1
                 && total(&spent, asset) + issued == total(&payment.outputs, asset) + redeemed
                 && total(self.unspent.values(), asset) + issued <= u64::MAX.into()
         };
         !spent.is_empty()
             && spent.len() == payment.inputs.len()
-            && spent.iter().all(|output| payment.signers.contains(&output.owner))
-            && payment.outputs.iter().all(|output| output.amount > 0 && output.asset <= KES)
-            && payment.supply_changes.iter().all(|change| change.asset <= KES)
-            && (payment.supply_changes.is_empty() || payment.signers.contains(&key("mint").public()))
+            && spent
+                .iter()
+                .all(|output| payment.signers.contains(&output.owner))
+            && payment
+                .outputs
+                .iter()
+                .all(|output| output.amount > 0 && output.asset <= KES)
+            && payment
+                .supply_changes
+                .iter()
+                .all(|change| change.asset <= KES)
+            && (payment.supply_changes.is_empty()
+                || payment.signers.contains(&key("mint").public()))
             && (close_time_ms..=close_time_ms + self.lifetime_ms).contains(&payment.expiry_ms)
             && [USD, KES].into_iter().all(balances)
     }
@@ -47,8 +73,10 @@ impl Model {
     /// Returns the number of the payment's first output.
     fn take(&mut self, payment: &PaymentBuilder) -> u64 {
         let first_output = self.output_count;
-        self.unspent.retain(|number, _| !payment.inputs.contains(number));
-        self.unspent.extend((first_output..).zip(payment.outputs.iter().copied()));
+        self.unspent
+            .retain(|number, _| !payment.inputs.contains(number));
+        self.unspent
+            .extend((first_output..).zip(payment.outputs.iter().copied()));
         self.output_count += payment.outputs.len() as u64;
         first_output
     }
@@ -89,15 +117,30 @@ fn wish() -> impl Strategy<Value = Wish> {
         1 => (-1..2i64).prop_map(ExpiresAfterClose),
         1 => (-1..2i64).prop_map(ExpiresAfterLifetime),
     ];
-    (prop::collection::vec(any::<Index>(), 1..3), select(&PEOPLE), prop::collection::vec(twist, 0..3))
-        .prop_map(|(inputs, payee, twists)| Wish { inputs, payee, twists })
+    (
+        prop::collection::vec(any::<Index>(), 1..3),
+        select(&PEOPLE),
+        prop::collection::vec(twist, 0..3),
+    )
+        .prop_map(|(inputs, payee, twists)| Wish {
+            inputs,
+            payee,
+            twists,
+        })
 }
 
 /// A payment from what was unspent before this ledger, so that those in one ledger often conflict.
 fn write(wish: &Wish, world: &World, close_time_ms: u64) -> (PaymentBuilder, Payment, bool) {
     let count = world.outputs.len() as u64;
-    let unspent: Vec<u64> = (0..count).filter(|number| !world.state.spent().is_spent(*number)).collect();
-    let mut inputs: Vec<u64> = wish.inputs.iter().filter(|_| !unspent.is_empty()).map(|at| *at.get(&unspent)).collect();
+    let unspent: Vec<u64> = (0..count)
+        .filter(|number| !world.state.spent().is_spent(*number))
+        .collect();
+    let mut inputs: Vec<u64> = wish
+        .inputs
+        .iter()
+        .filter(|_| !unspent.is_empty())
+        .map(|at| *at.get(&unspent))
+        .collect();
     for twist in &wish.twists {
         match twist {
             Twist::NoInputs => inputs.clear(),
@@ -107,38 +150,58 @@ fn write(wish: &Wish, world: &World, close_time_ms: u64) -> (PaymentBuilder, Pay
             _ => {}
         }
     }
-    let spent = inputs.iter().filter_map(|input| world.outputs.get(*input as usize));
-    let halves =
-        spent.flat_map(|old| [old.amount / 2, old.amount.div_ceil(2)].map(|half| output(wish.payee, old.asset, half)));
+    let spent = inputs
+        .iter()
+        .filter_map(|input| world.outputs.get(*input as usize));
+    let halves = spent.flat_map(|old| {
+        [old.amount / 2, old.amount.div_ceil(2)].map(|half| output(wish.payee, old.asset, half))
+    });
     let outputs: Vec<Output> = halves.filter(|output| output.amount > 0).collect();
-    let mut payment = PaymentBuilder { expiry_ms: close_time_ms + 500, ..draft(&inputs, &outputs) };
+    let mut payment = PaymentBuilder {
+        expiry_ms: close_time_ms + 500,
+        ..draft(&inputs, &outputs)
+    };
     let (mut signers, mut is_signed) = (PEOPLE.to_vec(), true);
     for twist in &wish.twists {
         match *twist {
-            Twist::ExtraOutput(asset, amount) => payment.outputs.push(output(wish.payee, asset, amount)),
+            Twist::ExtraOutput(asset, amount) => {
+                payment.outputs.push(output(wish.payee, asset, amount))
+            }
             Twist::LostOutput => _ = payment.outputs.pop(),
-            Twist::OtherAsset => payment.outputs.iter_mut().for_each(|output| output.asset ^= 1),
+            Twist::OtherAsset => payment
+                .outputs
+                .iter_mut()
+                .for_each(|output| output.asset ^= 1),
             Twist::Issue(asset, amount) => {
                 payment.outputs.push(output(wish.payee, asset, amount));
                 payment.supply_changes.extend(change(asset, amount, 0));
             }
             Twist::Redeem => {
-                payment
-                    .supply_changes
-                    .extend(payment.outputs.pop().iter().flat_map(|old| change(old.asset, 0, old.amount)));
+                payment.supply_changes.extend(
+                    payment
+                        .outputs
+                        .pop()
+                        .iter()
+                        .flat_map(|old| change(old.asset, 0, old.amount)),
+                );
             }
             Twist::LostSigner => signers.retain(|signer| *signer != wish.payee),
             Twist::DamagedSignature => is_signed = false,
             Twist::ExpiresAfterClose(ms) => payment.expiry_ms = close_time_ms.strict_add_signed(ms),
             Twist::ExpiresAfterLifetime(ms) => {
-                payment.expiry_ms = (close_time_ms + world.genesis.charter.max_lifetime_ms).strict_add_signed(ms);
+                payment.expiry_ms =
+                    (close_time_ms + world.genesis.charter.max_lifetime_ms).strict_add_signed(ms);
             }
             Twist::NoInputs | Twist::RepeatedInput | Twist::OldInput | Twist::NewInput => {}
         }
     }
     payment.signers = signers.iter().map(|name| key(name).public()).collect();
     let signed = world.sign(payment.clone(), &signers);
-    (payment, if is_signed { signed } else { damaged(&signed) }, is_signed)
+    (
+        payment,
+        if is_signed { signed } else { damaged(&signed) },
+        is_signed,
+    )
 }
 
 proptest! {

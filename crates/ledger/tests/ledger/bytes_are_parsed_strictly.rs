@@ -7,9 +7,15 @@ use crate::world::*;
 fn a_payment_has_exactly_one_length() {
     let [_, payment, _] = World::new().three_payments();
     for length in 0..payment.bytes().len() {
-        assert_eq!(Payment::parse(payment.bytes().slice(..length)), Err(Malformed::Truncated));
+        assert_eq!(
+            Payment::parse(payment.bytes().slice(..length)),
+            Err(Malformed::Truncated)
+        );
     }
-    assert_eq!(Payment::parse([payment.bytes(), &[0][..]].concat()), Err(Malformed::TrailingBytes));
+    assert_eq!(
+        Payment::parse([payment.bytes(), &[0][..]].concat()),
+        Err(Malformed::TrailingBytes)
+    );
     assert_eq!(Payment::from_base64(&payment.to_base64()), Ok(payment));
     assert_eq!(Payment::from_base64("not base64"), Err(Malformed::Base64));
 }
@@ -24,7 +30,10 @@ fn other_versions_and_counts_out_of_range_are_refused() {
     ] {
         assert_eq!(Payment::parse(head.to_vec()), Err(error));
     }
-    assert_eq!(draft(&[0; 256], &[]).id(&Hash::default()), Err(Malformed::TooMany("inputs")));
+    assert_eq!(
+        draft(&[0; 256], &[]).id(&Hash::default()),
+        Err(Malformed::TooMany("inputs"))
+    );
 }
 
 #[test]
@@ -34,7 +43,13 @@ fn the_largest_payment_is_within_its_bound() {
         reference: vec![0; MAX_REFERENCE_BYTES],
         ..draft(&[0; 255], &[output("bob", USD, 1); 255])
     };
-    assert!(World::new().sign(largest, &["alice"; MAX_SIGNERS]).bytes().len() <= MAX_PAYMENT_BYTES);
+    assert!(
+        World::new()
+            .sign(largest, &["alice"; MAX_SIGNERS])
+            .bytes()
+            .len()
+            <= MAX_PAYMENT_BYTES
+    );
 }
 
 #[test]
@@ -42,7 +57,11 @@ fn an_id_depends_on_the_network_but_not_on_signatures() {
     let world = World::new();
     let [payment, ..] = world.three_payments();
     assert_eq!(world.id(&damaged(&payment)), world.id(&payment));
-    assert!(!payment.view().is_signed(&payment.view().id(&Hash::default())));
+    assert!(
+        !payment
+            .view()
+            .is_signed(&payment.view().id(&Hash::default()))
+    );
 }
 
 proptest! {

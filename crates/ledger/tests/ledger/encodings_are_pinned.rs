@@ -24,8 +24,18 @@ fn keys() -> Vec<Value> {
 fn signatures() -> Vec<Value> {
     let (digest, alice) = (Hash([7; 32]), key("alice"));
     let plain = [
-        ("an ordinary signature", alice.public(), alice.sign(&digest), true),
-        ("another key's signature", key("bob").public(), alice.sign(&digest), false),
+        (
+            "an ordinary signature",
+            alice.public(),
+            alice.sign(&digest),
+            true,
+        ),
+        (
+            "another key's signature",
+            key("bob").public(),
+            alice.sign(&digest),
+            false,
+        ),
     ];
     let entry = |(what, key, signature, valid): (&str, PublicKey, Signature, bool)| {
         assert_eq!(key.verifies(&digest, &signature), valid);
@@ -40,7 +50,11 @@ fn output_json(output: Output) -> Value {
 
 fn payment_json(world: &World, payment: &Payment) -> Value {
     let view = payment.view();
-    let change = |SupplyChange { asset, issued, redeemed }| json!({ "asset": asset, "issued": issued.to_string(), "redeemed": redeemed.to_string() });
+    let change = |SupplyChange {
+                      asset,
+                      issued,
+                      redeemed,
+                  }| json!({ "asset": asset, "issued": issued.to_string(), "redeemed": redeemed.to_string() });
     json!({
         "expiry_ms": view.expiry_ms(),
         "inputs": view.inputs().collect::<Vec<_>>(),
@@ -55,7 +69,9 @@ fn payment_json(world: &World, payment: &Payment) -> Value {
 
 fn trees() -> Vec<Value> {
     let entry = |count| {
-        let paths: Vec<_> = (0..count).map(|index| merkle::path(leaves(count), index)).collect();
+        let paths: Vec<_> = (0..count)
+            .map(|index| merkle::path(leaves(count), index))
+            .collect();
         json!({ "leaves": leaves(count), "root": merkle::root(leaves(count)), "paths": paths })
     };
     [0, 1, 2, 5].map(entry).into()
@@ -67,24 +83,43 @@ fn ledgers() -> Vec<Value> {
     let mut ledgers = vec![world.close(&world.three_payments())];
 
     let (bad, _): (Vec<_>, Vec<_>) = rules_name_each_rejection::cases(&world).into_iter().unzip();
-    let redeem = PaymentBuilder { supply_changes: change(USD, 0, 500), ..draft(&[1], &[]) };
+    let redeem = PaymentBuilder {
+        supply_changes: change(USD, 0, 500),
+        ..draft(&[1], &[])
+    };
     let redeem = world.sign(redeem, &["alice", "mint"]);
     let thrice = [damaged(&redeem), redeem.clone(), redeem];
-    ledgers
-        .push(world.close_batches(vec![world.batch("west-1", vec![], &bad), world.batch("north-1", vec![], &thrice)]));
+    ledgers.push(world.close_batches(vec![
+        world.batch("west-1", vec![], &bad),
+        world.batch("north-1", vec![], &thrice),
+    ]));
     ledgers.push(world.close_batches(Vec::new()));
 
     let change = Change::Trust(TrustSet::of_firms(3, ["north", "east", "south", "west"]));
-    let edit = Edit { network: world.network, firm: "west".into(), serial: 1, expiry_ms: EXPIRY_MS, change };
-    let endorsement = Notice::Endorsement { edit: edit.id(), map: world.state.roster().hash() };
-    let notices = vec![Notice::Edit(Box::new(edit.unsigned().signed_by(&key("west")))), endorsement.clone()];
+    let edit = Edit {
+        network: world.network,
+        firm: "west".into(),
+        serial: 1,
+        expiry_ms: EXPIRY_MS,
+        change,
+    };
+    let endorsement = Notice::Endorsement {
+        edit: edit.id(),
+        map: world.state.roster().hash(),
+    };
+    let notices = vec![
+        Notice::Edit(Box::new(edit.unsigned().signed_by(&key("west")))),
+        endorsement.clone(),
+    ];
     ledgers.push(world.close_batches(vec![world.batch("west-1", notices, &[])]));
     let endorsing = VALIDATORS.map(|name| world.batch(name, vec![endorsement.clone()], &[]));
     ledgers.push(world.close_batches(endorsing.into()));
     assert_ne!(world.state.tip().trust_map, world.genesis.map.hash());
 
     let entry = |ledger: &Ledger| {
-        let payments = ledger.payments().map(|(payment, applied)| (payment.id(&world.network), applied));
+        let payments = ledger
+            .payments()
+            .map(|(payment, applied)| (payment.id(&world.network), applied));
         json!({
             "bytes": hex::encode(encode(ledger)),
             "header": ledger.header,
@@ -98,22 +133,49 @@ fn ledgers() -> Vec<Value> {
 
 /// One edit of each kind, each applied to the map that the one before left.
 fn edits() -> Vec<Value> {
-    let World { network, genesis, .. } = World::new();
-    let node = |firm, name, key_name| Node::new(firm, name, Role::Validator, "example.org:7400", &key(key_name));
+    let World {
+        network, genesis, ..
+    } = World::new();
+    let node = |firm, name, key_name| {
+        Node::new(
+            firm,
+            name,
+            Role::Validator,
+            "example.org:7400",
+            &key(key_name),
+        )
+    };
     let trusts = TrustSet::of_firms(2, ["north", "south"]);
     let nodes = vec![node("inland", "inland-1", "inland-1")];
     let changes = [
         ("east", Change::Trust(trusts.clone())),
         ("east", Change::PutNode(node("east", "east-2", "east-2"))),
-        ("east", Change::PutNode(node("east", "east-1", "another key"))),
+        (
+            "east",
+            Change::PutNode(node("east", "east-1", "another key")),
+        ),
         ("north", Change::RetireNode("north-1".into())),
         ("south", Change::RotateAdmin(key("another admin").public())),
-        ("east", Change::Admit(Firm { name: "inland".into(), admin: key("inland").public(), trusts, nodes })),
+        (
+            "east",
+            Change::Admit(Firm {
+                name: "inland".into(),
+                admin: key("inland").public(),
+                trusts,
+                nodes,
+            }),
+        ),
         ("north", Change::Expel("south".into())),
     ];
     let mut map = genesis.map;
     let entry = |(serial, (firm, change)): (u64, (&str, Change))| {
-        let edit = Edit { network, firm: firm.into(), serial, expiry_ms: EXPIRY_MS, change };
+        let edit = Edit {
+            network,
+            firm: firm.into(),
+            serial,
+            expiry_ms: EXPIRY_MS,
+            change,
+        };
         map = edit.applied_to(&map).unwrap();
         json!({ "edit": edit, "id": edit.id(), "map": map.hash() })
     };
@@ -121,8 +183,16 @@ fn edits() -> Vec<Value> {
 }
 
 fn receipts() -> Vec<Value> {
-    let entry = |(what, receipt, firm, verdict): (&str, Receipt, &str, Result<(), ReceiptError>)| json!({ "what": what, "firm": firm, "valid": verdict.is_ok(), "receipt": receipt });
-    receipts_cannot_be_forged::cases().into_iter().map(entry).collect()
+    let entry = |(what, receipt, firm, verdict): (
+        &str,
+        Receipt,
+        &str,
+        Result<(), ReceiptError>,
+    )| json!({ "what": what, "firm": firm, "valid": verdict.is_ok(), "receipt": receipt });
+    receipts_cannot_be_forged::cases()
+        .into_iter()
+        .map(entry)
+        .collect()
 }
 
 fn vectors() -> Value {
@@ -153,6 +223,9 @@ fn the_published_vectors_are_what_the_code_makes() {
     }
     let published: Value = serde_json::from_str(&std::fs::read_to_string(FILE).unwrap()).unwrap();
     for (section, made) in vectors().as_object().unwrap() {
-        assert!(published[section] == *made, "the encoding behind {section:?} has changed; see the top of this file");
+        assert!(
+            published[section] == *made,
+            "the encoding behind {section:?} has changed; see the top of this file"
+        );
     }
 }

@@ -9,9 +9,12 @@ fn applied(ledger: &Ledger) -> Vec<bool> {
 #[test]
 fn the_first_of_two_spends_wins_and_a_copy_counts_once() {
     let mut world = World::new();
-    let [to_bob, to_desk] =
-        ["bob", "desk"].map(|payee| world.sign(draft(&[1], &[output(payee, USD, 500)]), &["alice"]));
-    assert_eq!(applied(&world.close(&[to_bob.clone(), to_desk, to_bob.clone()])), [true, false, false]);
+    let [to_bob, to_desk] = ["bob", "desk"]
+        .map(|payee| world.sign(draft(&[1], &[output(payee, USD, 500)]), &["alice"]));
+    assert_eq!(
+        applied(&world.close(&[to_bob.clone(), to_desk, to_bob.clone()])),
+        [true, false, false]
+    );
     assert_eq!(applied(&world.close(&[to_bob])), [false]);
     assert_eq!(world.outputs[5..], [output("bob", USD, 500)]);
 }
@@ -20,7 +23,10 @@ fn the_first_of_two_spends_wins_and_a_copy_counts_once() {
 fn a_damaged_copy_does_not_stand_in_the_real_payments_way() {
     let mut world = World::new();
     let [payment, ..] = world.three_payments();
-    assert_eq!(applied(&world.close(&[damaged(&payment), payment])), [false, true]);
+    assert_eq!(
+        applied(&world.close(&[damaged(&payment), payment])),
+        [false, true]
+    );
 }
 
 #[test]
@@ -28,7 +34,10 @@ fn an_output_can_be_spent_only_in_a_later_ledger() {
     let mut world = World::new();
     let [parent, ..] = world.three_payments();
     let child = world.sign(draft(&[5], &[output("desk", USD, 2_500)]), &["bob"]);
-    assert_eq!(applied(&world.close(&[parent, child.clone()])), [true, false]);
+    assert_eq!(
+        applied(&world.close(&[parent, child.clone()])),
+        [true, false]
+    );
     assert_eq!(applied(&world.close(&[child])), [true]);
 }
 
@@ -36,10 +45,19 @@ fn an_output_can_be_spent_only_in_a_later_ledger() {
 fn supplies_equal_the_unspent_outputs() {
     let mut world = World::new();
     world.close(&world.three_payments());
-    let redeem = PaymentBuilder { supply_changes: change(USD, 0, 500), ..draft(&[1], &[]) };
-    assert_eq!(applied(&world.close(&[world.sign(redeem, &["alice", "mint"])])), [true]);
+    let redeem = PaymentBuilder {
+        supply_changes: change(USD, 0, 500),
+        ..draft(&[1], &[])
+    };
+    assert_eq!(
+        applied(&world.close(&[world.sign(redeem, &["alice", "mint"])])),
+        [true]
+    );
     let mut unspent = [0, 0];
-    for (_, output) in (0..).zip(&world.outputs).filter(|(number, _)| !world.state.spent().is_spent(*number)) {
+    for (_, output) in (0..)
+        .zip(&world.outputs)
+        .filter(|(number, _)| !world.state.spent().is_spent(*number))
+    {
         unspent[usize::from(output.asset)] += output.amount;
     }
     assert_eq!(world.state.supplies(), unspent);
@@ -53,11 +71,20 @@ fn replay_reaches_the_same_state_and_refuses_doctored_results() {
     let [first, second, _] = world.three_payments();
     let ledger = world.close(&[first.clone(), second, first]);
     let mut replayed = start.clone();
-    assert_eq!(replayed.replay(&ledger).unwrap().confirmations, ledger.confirmations(&world.network));
+    assert_eq!(
+        replayed.replay(&ledger).unwrap().confirmations,
+        ledger.confirmations(&world.network)
+    );
     assert_eq!(encode(&replayed), encode(&world.state));
     for bits in [0b001, 0b111] {
-        let doctored = Ledger { results: Results(vec![bits]), ..ledger.clone() };
-        assert_eq!(start.clone().replay(&doctored).err(), Some(Diverged { sequence: 1 }));
+        let doctored = Ledger {
+            results: Results(vec![bits]),
+            ..ledger.clone()
+        };
+        assert_eq!(
+            start.clone().replay(&doctored).err(),
+            Some(Diverged { sequence: 1 })
+        );
     }
 }
 
@@ -66,7 +93,10 @@ fn a_checkpoint_that_differs_from_its_header_does_not_load() {
     let mut world = World::new();
     world.close(&world.three_payments());
     let mut bytes = encode(&world.state);
-    assert_eq!(borsh::from_slice::<State>(&bytes).unwrap().tip(), world.state.tip());
+    assert_eq!(
+        borsh::from_slice::<State>(&bytes).unwrap().tip(),
+        world.state.tip()
+    );
     // Past the network, the header, the number of pages and the first page's kind lie the spent bits.
     bytes[32 + encode(world.state.tip()).len() + 4 + 1] ^= 1;
     assert!(borsh::from_slice::<State>(&bytes).is_err());
@@ -83,24 +113,46 @@ fn a_proposal_must_follow_the_tip_and_keep_lanes_in_order() {
         ("east-1", tip, 0, InvalidProposal::CloseTime),
         ("north-w1", tip, 1, InvalidProposal::UnknownProposer),
     ] {
-        let proposal = Proposal::sign(&key(proposer), parent, tip.close_time_ms + later_ms, Vec::new());
+        let proposal = Proposal::sign(
+            &key(proposer),
+            parent,
+            tip.close_time_ms + later_ms,
+            Vec::new(),
+        );
         assert_eq!(world.state.check_value(&proposal.value), Err(error));
     }
     let empty = |author| world.batch(author, Vec::new(), &[]);
     for (batches, error) in [
         (taken, InvalidProposal::LaneOrder),
-        (vec![empty("east-1"), empty("east-1")], InvalidProposal::LaneOrder),
+        (
+            vec![empty("east-1"), empty("east-1")],
+            InvalidProposal::LaneOrder,
+        ),
         (vec![empty("north-w1")], InvalidProposal::UnknownLane),
     ] {
-        assert_eq!(world.state.check_manifest(&world.genesis, &batches), Err(error));
+        assert_eq!(
+            world.state.check_manifest(&world.genesis, &batches),
+            Err(error)
+        );
     }
 }
 
 #[test]
 fn a_firms_lanes_share_one_ceiling() {
     let mut world = World::new();
-    let [north_1, north_2, east] = ["north-1", "north-2", "east-1"].map(|author| world.batch(author, Vec::new(), &[]));
+    let [north_1, north_2, east] =
+        ["north-1", "north-2", "east-1"].map(|author| world.batch(author, Vec::new(), &[]));
     world.genesis.charter.max_firm_bytes = east.size() as u64;
-    assert_eq!(world.state.check_manifest(&world.genesis, &[north_1.clone(), east]), Ok(()));
-    assert_eq!(world.state.check_manifest(&world.genesis, &[north_1, north_2]), Err(InvalidProposal::TooLarge));
+    assert_eq!(
+        world
+            .state
+            .check_manifest(&world.genesis, &[north_1.clone(), east]),
+        Ok(())
+    );
+    assert_eq!(
+        world
+            .state
+            .check_manifest(&world.genesis, &[north_1, north_2]),
+        Err(InvalidProposal::TooLarge)
+    );
 }

@@ -12,7 +12,10 @@ fn a_path_leads_to_the_root_from_its_own_leaf_and_place_only() {
         for (index, leaf) in leaves.iter().enumerate() {
             let path = merkle::path(leaves.clone(), index);
             for place in 0..=count {
-                assert_eq!(merkle::follow(*leaf, place, count, &path) == root, place == index);
+                assert_eq!(
+                    merkle::follow(*leaf, place, count, &path) == root,
+                    place == index
+                );
             }
             assert_ne!(merkle::follow(Hash::default(), index, count, &path), root);
         }
@@ -23,7 +26,10 @@ fn a_path_leads_to_the_root_from_its_own_leaf_and_place_only() {
 fn a_path_of_the_wrong_length_leads_nowhere() {
     let (leaf, path) = (leaves(5)[2], merkle::path(leaves(5), 2));
     assert_eq!(merkle::follow(leaf, 2, 5, &path[1..]), None);
-    assert_eq!(merkle::follow(leaf, 2, 5, &[&path[..], &[leaf]].concat()), None);
+    assert_eq!(
+        merkle::follow(leaf, 2, 5, &[&path[..], &[leaf]].concat()),
+        None
+    );
 }
 
 #[test]

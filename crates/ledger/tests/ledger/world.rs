@@ -9,7 +9,9 @@ pub const USD: AssetId = 0;
 pub const KES: AssetId = 1;
 pub const FOUNDED_MS: u64 = 1_800_000_000_000;
 pub const EXPIRY_MS: u64 = FOUNDED_MS + 60_000;
-pub const VALIDATORS: [&str; 6] = ["north-1", "north-2", "north-3", "east-1", "south-1", "west-1"];
+pub const VALIDATORS: [&str; 6] = [
+    "north-1", "north-2", "north-3", "east-1", "south-1", "west-1",
+];
 
 /// The key whose seed is `name`, padded with zeros.
 pub fn key(name: &str) -> SecretKey {
@@ -19,15 +21,28 @@ pub fn key(name: &str) -> SecretKey {
 }
 
 pub fn output(owner: &str, asset: AssetId, amount: u64) -> Output {
-    Output { owner: key(owner).public(), asset, amount }
+    Output {
+        owner: key(owner).public(),
+        asset,
+        amount,
+    }
 }
 
 pub fn draft(inputs: &[u64], outputs: &[Output]) -> PaymentBuilder {
-    PaymentBuilder { expiry_ms: EXPIRY_MS, inputs: inputs.into(), outputs: outputs.into(), ..Default::default() }
+    PaymentBuilder {
+        expiry_ms: EXPIRY_MS,
+        inputs: inputs.into(),
+        outputs: outputs.into(),
+        ..Default::default()
+    }
 }
 
 pub fn change(asset: AssetId, issued: u64, redeemed: u64) -> Vec<SupplyChange> {
-    vec![SupplyChange { asset, issued, redeemed }]
+    vec![SupplyChange {
+        asset,
+        issued,
+        redeemed,
+    }]
 }
 
 /// The same payment with one bit of its last signature flipped.
@@ -39,18 +54,43 @@ pub fn damaged(payment: &Payment) -> Payment {
 }
 
 fn firm(name: &str, trusts: TrustSet, nodes: &[&str]) -> Firm {
-    let role = |node| if VALIDATORS.contains(&node) { Role::Validator } else { Role::Watcher };
-    let nodes =
-        nodes.iter().map(|node| Node::new(name, node, role(*node), &format!("{node}.example:7400"), &key(node)));
-    Firm { name: name.into(), admin: key(name).public(), trusts, nodes: nodes.collect() }
+    let role = |node| {
+        if VALIDATORS.contains(&node) {
+            Role::Validator
+        } else {
+            Role::Watcher
+        }
+    };
+    let nodes = nodes.iter().map(|node| {
+        Node::new(
+            name,
+            node,
+            role(*node),
+            &format!("{node}.example:7400"),
+            &key(node),
+        )
+    });
+    Firm {
+        name: name.into(),
+        admin: key(name).public(),
+        trusts,
+        nodes: nodes.collect(),
+    }
 }
 
 fn map() -> TrustMap {
     let three_of_four = || TrustSet::of_firms(3, ["north", "east", "south", "west"]);
     let others = Member::Group(TrustSet::of_firms(2, ["east", "south", "west"]));
-    let nested = TrustSet { need: 2, members: vec![Member::Validator("north-1".into()), others] };
+    let nested = TrustSet {
+        need: 2,
+        members: vec![Member::Validator("north-1".into()), others],
+    };
     let firms = vec![
-        firm("north", three_of_four(), &["north-1", "north-2", "north-3", "north-w1"]),
+        firm(
+            "north",
+            three_of_four(),
+            &["north-1", "north-2", "north-3", "north-w1"],
+        ),
         firm("east", three_of_four(), &["east-1"]),
         firm("south", three_of_four(), &["south-1"]),
         firm("west", nested, &["west-1"]),
@@ -68,7 +108,12 @@ pub struct World {
 
 impl World {
     pub fn new() -> World {
-        let asset = |code: &str| Asset { code: code.into(), decimals: 2, issuer: key("mint").public(), supply: 0 };
+        let asset = |code: &str| Asset {
+            code: code.into(),
+            decimals: 2,
+            issuer: key("mint").public(),
+            supply: 0,
+        };
         let mut genesis = Genesis {
             name: "vectors".into(),
             close_time_ms: FOUNDED_MS,
@@ -87,12 +132,19 @@ impl World {
         ];
         genesis.fund(&outputs).unwrap();
         genesis.check().unwrap();
-        World { network: genesis.hash(), state: State::at_genesis(&genesis), genesis, outputs }
+        World {
+            network: genesis.hash(),
+            state: State::at_genesis(&genesis),
+            genesis,
+            outputs,
+        }
     }
 
     pub fn sign(&self, draft: PaymentBuilder, signers: &[&str]) -> Payment {
         let keys: Vec<SecretKey> = signers.iter().map(|name| key(name)).collect();
-        draft.sign(&self.network, &keys.iter().collect::<Vec<_>>()).unwrap()
+        draft
+            .sign(&self.network, &keys.iter().collect::<Vec<_>>())
+            .unwrap()
     }
 
     pub fn id(&self, payment: &Payment) -> Hash {
@@ -101,13 +153,18 @@ impl World {
 
     pub fn judge_at(&self, payment: &Payment, close_time_ms: u64) -> Result<(), Rejection> {
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
-        self.state.judge(&self.genesis, payment.view(), close_time_ms, read).unwrap()
+        self.state
+            .judge(&self.genesis, payment.view(), close_time_ms, read)
+            .unwrap()
     }
 
     /// The next batch of `author`'s lane.
     pub fn batch(&self, author: &str, notices: Vec<Notice>, payments: &[Payment]) -> Batch {
         let number = self.state.lane_tip(&key(author).public()) + 1;
-        let bytes = payments.iter().flat_map(|payment| payment.bytes().to_vec()).collect();
+        let bytes = payments
+            .iter()
+            .flat_map(|payment| payment.bytes().to_vec())
+            .collect();
         Batch::sign(&self.network, &key(author), number, notices, bytes).unwrap()
     }
 
@@ -118,8 +175,12 @@ impl World {
         self.state.check_manifest(&self.genesis, &batches).unwrap();
         let checked = check_batches(&self.network, &batches).concat();
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
-        let (ledger, applied) = self.state.close(&self.genesis, proposal, batches, &checked, read).unwrap();
-        self.outputs.extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
+        let (ledger, applied) = self
+            .state
+            .close(&self.genesis, proposal, batches, &checked, read)
+            .unwrap();
+        self.outputs
+            .extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
         ledger
     }
 
@@ -128,21 +189,48 @@ impl World {
     }
 
     pub fn receipt(&self, ledger: &Ledger, payment: &Payment, sealers: &[&str]) -> Receipt {
-        let seals = sealers.iter().map(|name| Seal::sign(&self.network, &key(name), &ledger.header)).collect();
+        let seals = sealers
+            .iter()
+            .map(|name| Seal::sign(&self.network, &key(name), &ledger.header))
+            .collect();
         Receipt::make(&self.network, ledger, &self.id(payment), seals).unwrap()
     }
 
     /// Three payments that the first ledger can take together.
     pub fn three_payments(&self) -> [Payment; 3] {
-        let rent = draft(&[0], &[output("bob", USD, 2_500), output("alice", USD, 7_500)]);
-        let exchange =
-            draft(&[2, 3], &[output("desk", USD, 2_000), output("bob", KES, 258_000), output("desk", KES, 742_000)]);
-        let issue = draft(&[4], &[output("mint", USD, 1), output("desk", KES, 10_000_000_000_000_000_001)]);
+        let rent = draft(
+            &[0],
+            &[output("bob", USD, 2_500), output("alice", USD, 7_500)],
+        );
+        let exchange = draft(
+            &[2, 3],
+            &[
+                output("desk", USD, 2_000),
+                output("bob", KES, 258_000),
+                output("desk", KES, 742_000),
+            ],
+        );
+        let issue = draft(
+            &[4],
+            &[
+                output("mint", USD, 1),
+                output("desk", KES, 10_000_000_000_000_000_001),
+            ],
+        );
         [
-            self.sign(PaymentBuilder { reference: b"rent".into(), ..rent }, &["alice"]),
+            self.sign(
+                PaymentBuilder {
+                    reference: b"rent".into(),
+                    ..rent
+                },
+                &["alice"],
+            ),
             self.sign(exchange, &["bob", "desk"]),
             self.sign(
-                PaymentBuilder { supply_changes: change(KES, 10_000_000_000_000_000_001, 0), ..issue },
+                PaymentBuilder {
+                    supply_changes: change(KES, 10_000_000_000_000_000_001, 0),
+                    ..issue
+                },
                 &["mint"],
             ),
         ]

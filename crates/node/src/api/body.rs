@@ -32,7 +32,10 @@ impl Budget {
 
     pub fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Failure> {
         let bytes = u32::try_from(bytes).map_err(|_| Failure::busy())?;
-        self.0.clone().try_acquire_many_owned(bytes).map_err(|_| Failure::busy())
+        self.0
+            .clone()
+            .try_acquire_many_owned(bytes)
+            .map_err(|_| Failure::busy())
     }
 
     /// Counts `bytes` against the budget until the last of them has left.
@@ -53,7 +56,10 @@ pub(super) fn holding(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
             &self.bytes
         }
     }
-    Bytes::from_owner(Held { bytes, _guard: guard })
+    Bytes::from_owner(Held {
+        bytes,
+        _guard: guard,
+    })
 }
 
 /// A request's whole body.
@@ -68,7 +74,12 @@ impl Upload {
         if self.media_type != JSON {
             return Err(unsupported());
         }
-        let unreadable = |error| Failure::new(ErrorCode::BadRequest, format!("the body is not as documented: {error}"));
+        let unreadable = |error| {
+            Failure::new(
+                ErrorCode::BadRequest,
+                format!("the body is not as documented: {error}"),
+            )
+        };
         // Serde would also take a struct's fields as a bare list, which is no form that the API promises to keep.
         if !self.bytes.trim_ascii_start().starts_with(b"{") {
             return Err(unreadable("expected an object".into()));
@@ -81,23 +92,48 @@ impl FromRequest<Arc<Api>> for Upload {
     type Rejection = Failure;
 
     async fn from_request(request: Request, api: &Arc<Api>) -> Result<Upload, Failure> {
-        let declared = request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok()?.split(';').next());
-        let is_declared = |known: &&str| declared.is_some_and(|declared| declared.trim().eq_ignore_ascii_case(known));
-        let media_type = [JSON, BYTES].into_iter().find(is_declared).ok_or_else(unsupported)?;
-        let slow = |_| Failure::new(ErrorCode::TooSlow, "the body took more than ten seconds to arrive; send it again");
+        let declared = request
+            .headers()
+            .get(CONTENT_TYPE)
+            .and_then(|value| value.to_str().ok()?.split(';').next());
+        let is_declared = |known: &&str| {
+            declared.is_some_and(|declared| declared.trim().eq_ignore_ascii_case(known))
+        };
+        let media_type = [JSON, BYTES]
+            .into_iter()
+            .find(is_declared)
+            .ok_or_else(unsupported)?;
+        let slow = |_| {
+            Failure::new(
+                ErrorCode::TooSlow,
+                "the body took more than ten seconds to arrive; send it again",
+            )
+        };
         let (parts, body) = request.into_parts();
         let own = parts.extensions.get::<Pass>().and_then(Pass::uploads);
-        let bytes = tokio::time::timeout(BODY_TIME, read(body, own, &api.uploads)).await.map_err(slow)??;
+        let bytes = tokio::time::timeout(BODY_TIME, read(body, own, &api.uploads))
+            .await
+            .map_err(slow)??;
         Ok(Upload { bytes, media_type })
     }
 }
 
-async fn read(mut body: axum::body::Body, own: Option<&Budget>, budget: &Budget) -> Result<Vec<u8>, Failure> {
+async fn read(
+    mut body: axum::body::Body,
+    own: Option<&Budget>,
+    budget: &Budget,
+) -> Result<Vec<u8>, Failure> {
     let (mut bytes, mut share) = (Vec::new(), budget.take(0)?);
     let mut own_share = own.map(|own| own.take(0)).transpose()?;
-    while bytes.len() as u64 + body.size_hint().lower().min(u32::MAX.into()) <= MAX_BODY_BYTES as u64 {
-        let Some(frame) = body.frame().await else { return Ok(bytes) };
-        let frame = frame.map_err(|_| Failure::new(ErrorCode::BadRequest, "the body broke off; send it again"))?;
+    while bytes.len() as u64 + body.size_hint().lower().min(u32::MAX.into())
+        <= MAX_BODY_BYTES as u64
+    {
+        let Some(frame) = body.frame().await else {
+            return Ok(bytes);
+        };
+        let frame = frame.map_err(|_| {
+            Failure::new(ErrorCode::BadRequest, "the body broke off; send it again")
+        })?;
         if let Some(data) = frame.data_ref() {
             if let Some((own, own_share)) = own.zip(own_share.as_mut()) {
                 own_share.merge(own.take(data.len())?);
@@ -106,7 +142,10 @@ async fn read(mut body: axum::body::Body, own: Option<&Budget>, budget: &Budget)
             bytes.extend_from_slice(data);
         }
     }
-    Err(Failure::new(ErrorCode::TooLarge, format!("the body is over {MAX_BODY_BYTES} bytes; send it in parts")))
+    Err(Failure::new(
+        ErrorCode::TooLarge,
+        format!("the body is over {MAX_BODY_BYTES} bytes; send it in parts"),
+    ))
 }
 
 fn unsupported() -> Failure {

@@ -76,7 +76,11 @@ impl ApiConfig {
         if !(self.listen.ip().is_loopback() || guarded || self.open_test_network) {
             return Err(ApiConfigError::Exposed(self.listen));
         }
-        let is_origin = |origin: &str| origin.split_once("://").is_some_and(|(_, host)| !host.contains('/'));
+        let is_origin = |origin: &str| {
+            origin
+                .split_once("://")
+                .is_some_and(|(_, host)| !host.contains('/'))
+        };
         let odd = self.allow_origins.iter().find(|origin| !is_origin(origin));
         odd.map_or(Ok(()), |origin| Err(ApiConfigError::Origin(origin.clone())))
     }

@@ -77,9 +77,19 @@ impl Api {
 
     /// The ledger that a read which begins now must reflect.
     pub async fn served(&self) -> Result<View, TryLater> {
-        let (shown, mut views) = (self.shown.load(Ordering::Relaxed), self.handle.view().clone());
-        let view = views.wait_for(|view| view.tip.sequence >= shown).await.map_err(|_| TryLater::NotInSync)?;
-        if view.serving { Ok(view.clone()) } else { Err(TryLater::NotInSync) }
+        let (shown, mut views) = (
+            self.shown.load(Ordering::Relaxed),
+            self.handle.view().clone(),
+        );
+        let view = views
+            .wait_for(|view| view.tip.sequence >= shown)
+            .await
+            .map_err(|_| TryLater::NotInSync)?;
+        if view.serving {
+            Ok(view.clone())
+        } else {
+            Err(TryLater::NotInSync)
+        }
     }
 
     /// Notes that a client is about to see the replica's state after this ledger.
@@ -94,7 +104,10 @@ impl Api {
         ask: impl FnOnce(&mut Replica, Now) -> Result<T, Halt> + Send + 'static,
     ) -> Result<(u64, T), Failure> {
         let asked = self.handle.call(|replica, now| {
-            replica.is_serving().then(|| Ok((replica.state().tip().sequence, ask(replica, now)?))).transpose()
+            replica
+                .is_serving()
+                .then(|| Ok((replica.state().tip().sequence, ask(replica, now)?)))
+                .transpose()
         });
         let (as_of, answer) = asked.await?.ok_or(TryLater::NotInSync)?;
         Ok((self.show(as_of), answer))
@@ -110,8 +123,15 @@ impl Api {
             }
             Ok(())
         };
-        let stuck = |_| Failure::new(ErrorCode::TryLater, "this node's replica is stuck; check its disk");
-        tokio::time::timeout(WORKER_WAIT, check).await.map_err(stuck)?
+        let stuck = |_| {
+            Failure::new(
+                ErrorCode::TryLater,
+                "this node's replica is stuck; check its disk",
+            )
+        };
+        tokio::time::timeout(WORKER_WAIT, check)
+            .await
+            .map_err(stuck)?
     }
 
     /// Runs work that blocks or takes long, apart from the API's thread.
@@ -120,7 +140,10 @@ impl Api {
         work: impl FnOnce(&Api) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let place = tokio::time::timeout(WORKER_WAIT, self.workers.clone().acquire_owned()).await;
-        let (place, api) = (place.ok().and_then(Result::ok).ok_or_else(Failure::busy)?, self.clone());
+        let (place, api) = (
+            place.ok().and_then(Result::ok).ok_or_else(Failure::busy)?,
+            self.clone(),
+        );
         let done = tokio::task::spawn_blocking(move || {
             let _place = place;
             work(&api)
@@ -129,13 +152,26 @@ impl Api {
     }
 
     /// A reply that may be long. It counts against a budget until the client has taken it.
-    pub fn download(&self, as_of: u64, media_type: &'static str, bytes: Vec<u8>) -> Result<Response, Failure> {
+    pub fn download(
+        &self,
+        as_of: u64,
+        media_type: &'static str,
+        bytes: Vec<u8>,
+    ) -> Result<Response, Failure> {
         let body = self.downloads.hold(bytes)?;
         Ok(([(CONTENT_TYPE, media_type)], [(AS_OF_HEADER, as_of)], body).into_response())
     }
 
-    pub fn download_json(&self, as_of: u64, reply: &impl serde::Serialize) -> Result<Response, Failure> {
-        self.download(as_of, JSON, serde_json::to_vec(reply).expect("the API's types have only strings for keys"))
+    pub fn download_json(
+        &self,
+        as_of: u64,
+        reply: &impl serde::Serialize,
+    ) -> Result<Response, Failure> {
+        self.download(
+            as_of,
+            JSON,
+            serde_json::to_vec(reply).expect("the API's types have only strings for keys"),
+        )
     }
 
     pub fn history(&self) -> &dyn History {
@@ -145,23 +181,36 @@ impl Api {
     /// The replica's seals on a ledger and those in the archive, which it never waits for. Unchecked.
     pub async fn seals(self: &Arc<Api>, sequence: u64) -> Result<(u64, Vec<Seal>), Failure> {
         let (as_of, at_hand) = self.ask(move |replica, _| replica.seals(sequence)).await?;
-        let stored = self.work(move |api| Ok(api.history().seals(sequence).unwrap_or_default())).await?;
-        let by_signer: BTreeMap<_, _> = stored.into_iter().chain(at_hand).map(|seal| (seal.signer, seal)).collect();
+        let stored = self
+            .work(move |api| Ok(api.history().seals(sequence).unwrap_or_default()))
+            .await?;
+        let by_signer: BTreeMap<_, _> = stored
+            .into_iter()
+            .chain(at_hand)
+            .map(|seal| (seal.signer, seal))
+            .collect();
         Ok((as_of, by_signer.into_values().collect()))
     }
 
     /// Blocks, as do the two below.
     pub fn header(&self, view: &View, sequence: u64) -> Result<Header, Failure> {
         reached(view, sequence)?;
-        self.history().header(sequence)?.ok_or_else(|| not_held(sequence))
+        self.history()
+            .header(sequence)?
+            .ok_or_else(|| not_held(sequence))
     }
 
     pub fn ledger(&self, view: &View, sequence: u64) -> Result<Ledger, Failure> {
         reached(view, sequence)?;
         if sequence == 0 {
-            return Err(Failure::new(ErrorCode::NotFound, "ledger 0 has a header but no body; see /v1/genesis"));
+            return Err(Failure::new(
+                ErrorCode::NotFound,
+                "ledger 0 has a header but no body; see /v1/genesis",
+            ));
         }
-        self.history().ledger(sequence)?.ok_or_else(|| not_held(sequence))
+        self.history()
+            .ledger(sequence)?
+            .ok_or_else(|| not_held(sequence))
     }
 
     /// The trust map that the ledger left.
@@ -169,7 +218,11 @@ impl Api {
         if self.header(view, sequence)?.trust_map == view.roster.hash() {
             return Ok(view.roster.clone());
         }
-        let map = self.maps.lock().map_after(sequence)?.ok_or_else(|| not_held(sequence))?;
+        let map = self
+            .maps
+            .lock()
+            .map_after(sequence)?
+            .ok_or_else(|| not_held(sequence))?;
         Ok(Arc::new(Roster::new(map)))
     }
 }
@@ -179,9 +232,15 @@ fn reached(view: &View, sequence: u64) -> Result<(), Failure> {
     if sequence <= tip {
         return Ok(());
     }
-    Err(Failure::new(ErrorCode::NotYet, format!("this node is at ledger {tip}; ask for ledger {sequence} again later")))
+    Err(Failure::new(
+        ErrorCode::NotYet,
+        format!("this node is at ledger {tip}; ask for ledger {sequence} again later"),
+    ))
 }
 
 fn not_held(sequence: u64) -> Failure {
-    Failure::new(ErrorCode::TryLater, format!("this node is still fetching ledger {sequence}; try another"))
+    Failure::new(
+        ErrorCode::TryLater,
+        format!("this node is still fetching ledger {sequence}; try another"),
+    )
 }

@@ -21,7 +21,10 @@ impl Failure {
     }
 
     pub fn busy() -> Failure {
-        Failure::new(ErrorCode::TryLater, "this node is busy with other clients; try again shortly, or try another")
+        Failure::new(
+            ErrorCode::TryLater,
+            "this node is busy with other clients; try again shortly, or try another",
+        )
     }
 }
 
@@ -40,7 +43,10 @@ impl From<TryLater> for Failure {
 impl From<StorageError> for Failure {
     fn from(error: StorageError) -> Failure {
         tracing::warn!(%error, "a client's read failed");
-        Failure::new(ErrorCode::TryLater, "this node cannot read that from its disk; try another")
+        Failure::new(
+            ErrorCode::TryLater,
+            "this node cannot read that from its disk; try another",
+        )
     }
 }
 
@@ -50,17 +56,24 @@ impl From<IndexError> for Failure {
             IndexError::Log(error) => error.into(),
             // The cause names files, which are the operator's business.
             IndexError::Unusable(_) => Failure::new(ErrorCode::TryLater, IndexError::Behind),
-            IndexError::Behind | IndexError::IndexingGenesis => Failure::new(ErrorCode::TryLater, error),
+            IndexError::Behind | IndexError::IndexingGenesis => {
+                Failure::new(ErrorCode::TryLater, error)
+            }
         }
     }
 }
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.0.code.http_status()).unwrap_or(StatusCode::BAD_REQUEST);
+        let status =
+            StatusCode::from_u16(self.0.code.http_status()).unwrap_or(StatusCode::BAD_REQUEST);
         let header = match self.0.code {
-            ErrorCode::TryLater | ErrorCode::RateLimited => Some([(RETRY_AFTER, HeaderValue::from_static("1"))]),
-            ErrorCode::Unauthorized => Some([(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))]),
+            ErrorCode::TryLater | ErrorCode::RateLimited => {
+                Some([(RETRY_AFTER, HeaderValue::from_static("1"))])
+            }
+            ErrorCode::Unauthorized => {
+                Some([(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))])
+            }
             _ => None,
         };
         (status, header, axum::Json(self.0)).into_response()
@@ -75,7 +88,9 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for InPath<
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<InPath<T>, Failure> {
         let parsed = Path::from_request_parts(parts, state).await;
-        parsed.map(|Path(value)| InPath(value)).map_err(|error| Failure::new(ErrorCode::BadRequest, error.body_text()))
+        parsed
+            .map(|Path(value)| InPath(value))
+            .map_err(|error| Failure::new(ErrorCode::BadRequest, error.body_text()))
     }
 }
 

@@ -93,9 +93,14 @@ impl Pass {
     /// Counts a request of several payments as that many requests.
     pub fn charge(&self, payments: usize) -> Result<(), Failure> {
         let further = NonZeroU32::new(payments.saturating_sub(1).try_into().unwrap_or(u32::MAX));
-        let (Some(client), Some(further)) = (&self.0.client, further) else { return Ok(()) };
+        let (Some(client), Some(further)) = (&self.0.client, further) else {
+            return Ok(());
+        };
         if further >= client.requests_per_s {
-            let message = format!("{} may send {} payments at once; send fewer", client.name, client.requests_per_s);
+            let message = format!(
+                "{} may send {} payments at once; send fewer",
+                client.name, client.requests_per_s
+            );
             return Err(Failure::new(ErrorCode::TooLarge, message));
         }
         client.charge(further)
@@ -113,12 +118,22 @@ impl Pass {
     /// Counts the reply against its client's part of the downloads, and puts "try later" in its place if that is spent.
     fn escort(self, response: Response) -> Response {
         let length = response.body().size_hint().lower() as usize;
-        let (response, share) = match self.0.client.as_ref().map(|client| client.downloads.take(length)).transpose() {
+        let (response, share) = match self
+            .0
+            .client
+            .as_ref()
+            .map(|client| client.downloads.take(length))
+            .transpose()
+        {
             Ok(share) => (response, share.map(Arc::new)),
             Err(failure) => (failure.into_response(), None),
         };
         let guard = (self, share);
-        response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(|data| holding(data, guard.clone())))))
+        response.map(|body| {
+            Body::new(
+                body.map_frame(move |frame| frame.map_data(|data| holding(data, guard.clone()))),
+            )
+        })
     }
 }
 
@@ -127,7 +142,10 @@ impl Client {
         if let Ok(Ok(())) = self.limiter.check_n(requests) {
             return Ok(());
         }
-        let message = format!("{} is over its {} requests a second; slow down", self.name, self.requests_per_s);
+        let message = format!(
+            "{} is over its {} requests a second; slow down",
+            self.name, self.requests_per_s
+        );
         Err(Failure::new(ErrorCode::RateLimited, message))
     }
 }
@@ -146,7 +164,10 @@ impl Gate {
                 uploads: Budget::new(UPLOAD_BYTES / parts),
                 downloads: Budget::new(DOWNLOAD_BYTES / parts),
             };
-            if clients.insert(entry.token_sha256.0, Arc::new(client)).is_some() {
+            if clients
+                .insert(entry.token_sha256.0, Arc::new(client))
+                .is_some()
+            {
                 return Err(ApiConfigError::SharedToken(entry.name.clone()));
             }
         }
@@ -155,7 +176,13 @@ impl Gate {
         let help = "Requests without a token, over their client's rate, or beyond the node's bound";
         metrics.register("api_requests_turned_away", help, turned_away.clone());
         let places = Arc::new(Semaphore::new(MAX_REQUESTS as usize));
-        Ok(Gate { clients, origins: config.allow_origins.clone(), places, requests, turned_away })
+        Ok(Gate {
+            clients,
+            origins: config.allow_origins.clone(),
+            places,
+            requests,
+            turned_away,
+        })
     }
 
     pub async fn serve(
@@ -165,14 +192,26 @@ impl Gate {
         line: Arc<Line>,
     ) -> Result<Response, Overrun> {
         self.requests.inc();
-        let is_allowed = |origin: &&HeaderValue| self.origins.iter().any(|allowed| *origin == allowed);
-        let origin = request.headers().get(header::ORIGIN).filter(is_allowed).cloned();
+        let is_allowed =
+            |origin: &&HeaderValue| self.origins.iter().any(|allowed| *origin == allowed);
+        let origin = request
+            .headers()
+            .get(header::ORIGIN)
+            .filter(is_allowed)
+            .cloned();
         let (pass, verdict) = self.admit(&request, line)?;
         let response = match verdict {
             // A browser asks this before it sends a token.
             _ if origin.is_some() && request.method() == Method::OPTIONS => {
-                let allowed = (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type");
-                (StatusCode::NO_CONTENT, [allowed, (header::ACCESS_CONTROL_MAX_AGE, "3600")]).into_response()
+                let allowed = (
+                    header::ACCESS_CONTROL_ALLOW_HEADERS,
+                    "authorization, content-type",
+                );
+                (
+                    StatusCode::NO_CONTENT,
+                    [allowed, (header::ACCESS_CONTROL_MAX_AGE, "3600")],
+                )
+                    .into_response()
             }
             Ok(()) => {
                 request.extensions_mut().insert(pass.clone());
@@ -187,40 +226,73 @@ impl Gate {
         if let Some(origin) = origin {
             let headers = response.headers_mut();
             headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-            headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static(AS_OF_HEADER));
+            headers.insert(
+                header::ACCESS_CONTROL_EXPOSE_HEADERS,
+                HeaderValue::from_static(AS_OF_HEADER),
+            );
             headers.insert(header::VARY, HeaderValue::from_static("origin"));
         }
         Ok(response)
     }
 
     /// Even a refusal takes memory until it is read, so it needs a pass too.
-    fn admit(&self, request: &Request<Incoming>, line: Arc<Line>) -> Result<(Pass, Result<(), Failure>), Overrun> {
+    fn admit(
+        &self,
+        request: &Request<Incoming>,
+        line: Arc<Line>,
+    ) -> Result<(Pass, Result<(), Failure>), Overrun> {
         let client = self.client_of(request);
         let is_known = client.is_some() || self.clients.is_empty();
         // The rest is the console's own files, the OpenAPI document and the two probes: nothing about the ledger.
-        let needs_token = ["/v1/", "/metrics"].iter().any(|prefix| request.uri().path().starts_with(prefix));
-        let own_place = client.as_ref().and_then(|client| client.places.clone().try_acquire_owned().ok());
+        let needs_token = ["/v1/", "/metrics"]
+            .iter()
+            .any(|prefix| request.uri().path().starts_with(prefix));
+        let own_place = client
+            .as_ref()
+            .and_then(|client| client.places.clone().try_acquire_owned().ok());
         let place = (own_place.is_some() || self.clients.is_empty())
             .then(|| self.places.clone().try_acquire_owned().ok())
             .flatten();
         let verdict = if place.is_some() {
             line.in_use.store(true, Ordering::Relaxed);
-            client.as_ref().map_or(Ok(()), |client| client.charge(NonZeroU32::MIN))
+            client
+                .as_ref()
+                .map_or(Ok(()), |client| client.charge(NonZeroU32::MIN))
         } else if !needs_token {
             Ok(())
         } else if is_known {
             Err(Failure::busy())
         } else {
-            let message = "this node needs `Authorization: Bearer TOKEN`; ask its operator for a token";
+            let message =
+                "this node needs `Authorization: Bearer TOKEN`; ask its operator for a token";
             Err(Failure::new(ErrorCode::Unauthorized, message))
         };
-        let place = place.or_else(|| line.side_places.clone().try_acquire_owned().ok()).ok_or(Overrun)?;
-        Ok((Pass(Arc::new(Admitted { client, line, _place: place, _own_place: own_place })), verdict))
+        let place = place
+            .or_else(|| line.side_places.clone().try_acquire_owned().ok())
+            .ok_or(Overrun)?;
+        Ok((
+            Pass(Arc::new(Admitted {
+                client,
+                line,
+                _place: place,
+                _own_place: own_place,
+            })),
+            verdict,
+        ))
     }
 
     fn client_of(&self, request: &Request<Incoming>) -> Option<Arc<Client>> {
-        let (kind, token) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let client = self.clients.get(&<[u8; 32]>::from(Sha256::digest(token.trim())));
-        client.filter(|_| kind.eq_ignore_ascii_case("bearer")).cloned()
+        let (kind, token) = request
+            .headers()
+            .get(header::AUTHORIZATION)?
+            .to_str()
+            .ok()?
+            .split_once(' ')?;
+        let client = self
+            .clients
+            .get(&<[u8; 32]>::from(Sha256::digest(token.trim())));
+        client
+            .filter(|_| kind.eq_ignore_ascii_case("bearer"))
+            .cloned()
     }
 }

@@ -33,23 +33,38 @@ impl Indexes {
     pub fn status(&self, tip: u64) -> Option<IndexStatus> {
         let indexed = *self.indexed.borrow();
         let serving = indexed.is_some_and(|indexed| indexed + FAR_BEHIND > tip);
-        matches!(self.index.get(), Some(Some(_))).then_some(IndexStatus { indexed: indexed.unwrap_or(0), serving })
+        matches!(self.index.get(), Some(Some(_))).then_some(IndexStatus {
+            indexed: indexed.unwrap_or(0),
+            serving,
+        })
     }
 }
 
 /// Keeps the indexes up with the served ledgers, if this node is to have any.
 pub(super) async fn keep(api: Arc<Api>, wanted: Option<bool>, folder: PathBuf) {
     let mut views = api.handle.view().clone();
-    let Ok(is_validator) =
-        views.wait_for(|view| view.serving).await.map(|view| view.roster.validator(&api.key).is_some())
+    let Ok(is_validator) = views
+        .wait_for(|view| view.serving)
+        .await
+        .map(|view| view.roster.validator(&api.key).is_some())
     else {
         return;
     };
     let indexed = api.indexes.indexed.clone();
-    let start = || Index::start(&folder, api.handle.history().clone(), move |last| _ = indexed.send_replace(last));
+    let start = || {
+        Index::start(&folder, api.handle.history().clone(), move |last| {
+            _ = indexed.send_replace(last)
+        })
+    };
     let started = wanted.unwrap_or(!is_validator).then(start);
-    let started = started.and_then(|index| index.inspect_err(|error| tracing::error!(%error, "no indexes")).ok());
-    let Some(index) = api.indexes.index.get_or_init(|| started) else { return };
+    let started = started.and_then(|index| {
+        index
+            .inspect_err(|error| tracing::error!(%error, "no indexes"))
+            .ok()
+    });
+    let Some(index) = api.indexes.index.get_or_init(|| started) else {
+        return;
+    };
     loop {
         index.extend_to(views.borrow_and_update().tip.sequence);
         if views.changed().await.is_err() {
@@ -67,16 +82,29 @@ impl Api {
     ) -> Result<T, Failure> {
         if self.indexes.are_off() {
             let watchers = watchers(&self.handle.view().borrow().roster).join(", ");
-            let message = format!("this node keeps no indexes; ask one that does, such as a watcher ({watchers})");
+            let message = format!(
+                "this node keeps no indexes; ask one that does, such as a watcher ({watchers})"
+            );
             return Err(Failure::new(ErrorCode::NoIndex, message));
         }
         let settled = |indexed: &Option<u64>| {
-            indexed.is_some_and(|indexed| indexed >= as_of.sequence || indexed + FAR_BEHIND <= as_of.sequence)
+            indexed.is_some_and(|indexed| {
+                indexed >= as_of.sequence || indexed + FAR_BEHIND <= as_of.sequence
+            })
         };
         // If the wait is in vain, the read says so.
-        _ = tokio::time::timeout(CATCH_UP_WAIT, self.indexes.indexed.subscribe().wait_for(settled)).await;
+        _ = tokio::time::timeout(
+            CATCH_UP_WAIT,
+            self.indexes.indexed.subscribe().wait_for(settled),
+        )
+        .await;
         self.work(move |api| {
-            let index = api.indexes.index.get().and_then(Option::as_ref).ok_or(IndexError::Behind)?;
+            let index = api
+                .indexes
+                .index
+                .get()
+                .and_then(Option::as_ref)
+                .ok_or(IndexError::Behind)?;
             Ok(index.read(&as_of, |reader| read(api, reader))?)
         })
         .await
@@ -86,5 +114,9 @@ impl Api {
 /// A few nodes that keep indexes.
 pub(super) fn watchers(roster: &Roster) -> Vec<String> {
     let watchers = roster.fbas().nodes() - roster.validators();
-    watchers.iter().take(3).map(|id| roster.node(id).name.clone()).collect()
+    watchers
+        .iter()
+        .take(3)
+        .map(|id| roster.node(id).name.clone())
+        .collect()
 }

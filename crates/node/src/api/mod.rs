@@ -46,7 +46,11 @@ pub(crate) fn start(
     let (desk, observer) = payments::open(&handle);
     let gate = Gate::new(config, handle.metrics())?;
     let api = Arc::new(Api::new(handle, key, desk));
-    tokio::spawn(indexes::keep(api.clone(), config.indexes, index_folder.into()));
+    tokio::spawn(indexes::keep(
+        api.clone(),
+        config.indexes,
+        index_folder.into(),
+    ));
     tokio::spawn(server.run(gate, routes::router(api)));
     Ok(Box::new(observer))
 }

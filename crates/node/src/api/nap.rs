@@ -20,7 +20,10 @@ pub(super) fn call_for_naps() {
 
 /// For the API's thread to call before it waits.
 pub(crate) fn nap_if_called_for() {
-    if DROWSY_UNTIL.get().is_some_and(|until| Instant::now() < until) {
+    if DROWSY_UNTIL
+        .get()
+        .is_some_and(|until| Instant::now() < until)
+    {
         std::thread::sleep(NAP);
     }
 }

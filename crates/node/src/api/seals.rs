@@ -27,7 +27,12 @@ pub(crate) struct VerifiedSeals(Mutex<VecDeque<(u64, Vec<Seal>)>>);
 
 impl VerifiedSeals {
     fn on(&self, sequence: u64) -> Vec<Seal> {
-        self.0.lock().iter().find(|(held, _)| *held == sequence).map(|(_, seals)| seals.clone()).unwrap_or_default()
+        self.0
+            .lock()
+            .iter()
+            .find(|(held, _)| *held == sequence)
+            .map(|(_, seals)| seals.clone())
+            .unwrap_or_default()
     }
 
     fn keep(&self, sequence: u64, seals: Vec<Seal>) {
@@ -39,10 +44,16 @@ impl VerifiedSeals {
 }
 
 /// Our firm's quorum set under `roster`. A firm that joined later has none of that time, so then any will do.
-pub(super) fn own_quorum_set<'a>(api: &Api, current: &Roster, roster: &'a Roster) -> Option<&'a QuorumSet> {
+pub(super) fn own_quorum_set<'a>(
+    api: &Api,
+    current: &Roster,
+    roster: &'a Roster,
+) -> Option<&'a QuorumSet> {
     let firms = &roster.map().firms;
     let own = current.id(&api.key).map(|own| current.firm(own));
-    own.into_iter().chain(firms).find_map(|firm| roster.quorum_set_of(&firm.name))
+    own.into_iter()
+        .chain(firms)
+        .find_map(|firm| roster.quorum_set_of(&firm.name))
 }
 
 /// The valid seals on `header`, once they satisfy `quorum_set`.
@@ -57,23 +68,36 @@ pub(super) async fn enough_seals(
     loop {
         let (as_of, mut seals) = api.seals(sequence).await?;
         seals.retain(|seal| {
-            roster.validator(&seal.signer).is_some() && !valid.iter().any(|held| held.signer == seal.signer)
+            roster.validator(&seal.signer).is_some()
+                && !valid.iter().any(|held| held.signer == seal.signer)
         });
         let header = header.clone();
-        let check =
-            move |api: &Api| Ok(Vec::from_iter(seals.into_iter().filter(|seal| seal.is_for(&api.network, &header))));
+        let check = move |api: &Api| {
+            Ok(Vec::from_iter(
+                seals
+                    .into_iter()
+                    .filter(|seal| seal.is_for(&api.network, &header)),
+            ))
+        };
         valid.extend(api.work(check).await?);
         api.verified_seals.keep(sequence, valid.clone());
-        if quorum_set.is_satisfied_by(&valid.iter().filter_map(|seal| roster.validator(&seal.signer)).collect()) {
+        if quorum_set.is_satisfied_by(
+            &valid
+                .iter()
+                .filter_map(|seal| roster.validator(&seal.signer))
+                .collect(),
+        ) {
             return Ok((as_of, valid));
         }
         if Instant::now() >= deadline {
-            let message =
-                format!("this node holds too few seals on ledger {sequence}, and has asked its peers for more");
+            let message = format!(
+                "this node holds too few seals on ledger {sequence}, and has asked its peers for more"
+            );
             return Err(Failure::new(ErrorCode::TryLater, message));
         }
         let roster = roster.clone();
-        api.ask(move |replica, now| replica.want_seals(now, sequence, roster)).await?;
+        api.ask(move |replica, now| replica.want_seals(now, sequence, roster))
+            .await?;
         sleep(SEALS_GAP).await;
     }
 }

@@ -48,20 +48,35 @@ struct Shared {
 
 impl Server {
     pub fn bind(config: &ApiConfig) -> Result<Server, NodeError> {
-        let files = config.certificate_file.as_deref().zip(config.certificate_key_file.as_deref());
+        let files = config
+            .certificate_file
+            .as_deref()
+            .zip(config.certificate_key_file.as_deref());
         let tls = files.map(|(chain, key)| acceptor(chain, key)).transpose()?;
         let listen = || {
-            let socket = if config.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            let socket = if config.listen.is_ipv4() {
+                TcpSocket::new_v4()
+            } else {
+                TcpSocket::new_v6()
+            }?;
             socket.set_reuseaddr(true)?;
             socket.bind(config.listen)?;
             socket.listen(1_024)
         };
-        let listener = listen().map_err(|error| NodeError::Listen { address: config.listen.to_string(), error })?;
+        let listener = listen().map_err(|error| NodeError::Listen {
+            address: config.listen.to_string(),
+            error,
+        })?;
         Ok(Server { listener, tls })
     }
 
     pub async fn run(self, gate: Gate, router: Router) {
-        let shared = Arc::new(Shared { tls: self.tls, http: http(), gate, router });
+        let shared = Arc::new(Shared {
+            tls: self.tls,
+            http: http(),
+            gate,
+            router,
+        });
         let (mut connections, mut sources) = (JoinSet::new(), HashMap::<_, IpAddr>::new());
         loop {
             tokio::select! {
@@ -88,17 +103,27 @@ impl Server {
 impl Shared {
     async fn open(self: Arc<Shared>, stream: TcpStream) {
         _ = stream.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.serve(stream).await };
+        let Some(tls) = &self.tls else {
+            return self.serve(stream).await;
+        };
         if let Ok(Ok(stream)) = timeout(OPENING, tls.accept(stream)).await {
             self.serve(stream).await;
         }
     }
 
-    async fn serve(self: &Arc<Shared>, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    async fn serve(
+        self: &Arc<Shared>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) {
         let line = Arc::new(Line::default());
         let service = service_fn(|request| {
             let (shared, line) = (self.clone(), line.clone());
-            async move { shared.gate.serve(shared.router.clone(), request, line).await }
+            async move {
+                shared
+                    .gate
+                    .serve(shared.router.clone(), request, line)
+                    .await
+            }
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         let mut patience = OPENING;
@@ -115,7 +140,10 @@ impl Shared {
 
 fn http() -> Builder<TokioExecutor> {
     let mut http = Builder::new(TokioExecutor::new());
-    http.http1().timer(TokioTimer::new()).header_read_timeout(OPENING).max_buf_size(4 * MAX_HEADER_BYTES);
+    http.http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(OPENING)
+        .max_buf_size(4 * MAX_HEADER_BYTES);
     http.http2()
         .max_concurrent_streams(MAX_REQUESTS)
         .max_header_list_size(MAX_HEADER_BYTES as u32)
@@ -126,15 +154,21 @@ fn http() -> Builder<TokioExecutor> {
 }
 
 fn acceptor(chain_file: &Path, key_file: &Path) -> Result<TlsAcceptor, ApiConfigError> {
-    let unusable =
-        |file: &Path, error: &dyn std::fmt::Display| ApiConfigError::Certificate(file.into(), error.to_string());
+    let unusable = |file: &Path, error: &dyn std::fmt::Display| {
+        ApiConfigError::Certificate(file.into(), error.to_string())
+    };
     let chain = CertificateDer::pem_file_iter(chain_file).and_then(Iterator::collect);
     let chain = chain.map_err(|error| unusable(chain_file, &error))?;
     let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| unusable(key_file, &error))?;
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
+    )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config = rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let config = config.and_then(|config| config.with_no_client_auth().with_single_cert(chain, key));
+    let config =
+        rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let config =
+        config.and_then(|config| config.with_no_client_auth().with_single_cert(chain, key));
     let mut config = config.map_err(|error| unusable(chain_file, &error))?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok(Arc::new(config).into())

@@ -56,7 +56,9 @@ async fn write(
             }
             // Votes use up their share of a cap but never wait for it, as under a fair-queueing router.
             upload => {
-                upload.iter().for_each(|upload| _ = upload.spend(bytes.len()));
+                upload
+                    .iter()
+                    .for_each(|upload| _ = upload.spend(bytes.len()));
                 writer.write_all(&bytes).await?;
             }
         }
@@ -77,25 +79,39 @@ async fn read(
     loop {
         let length = reader.read_u32_le().await? as usize;
         if length > channel.max_message_bytes() {
-            return Err(LinkError::Protocol("a message longer than its channel allows"));
+            return Err(LinkError::Protocol(
+                "a message longer than its channel allows",
+            ));
         }
-        pace.wait_for(1 + length / BYTES_A_MESSAGE[channel as usize]).await;
-        switchboard.metrics.received_bytes.add(channel, LENGTH_BYTES + length);
+        pace.wait_for(1 + length / BYTES_A_MESSAGE[channel as usize])
+            .await;
+        switchboard
+            .metrics
+            .received_bytes
+            .add(channel, LENGTH_BYTES + length);
         switchboard.metrics.received_messages.add(channel, 1);
         let mut body = (&mut reader).take(length as u64);
         if channel == Channel::History && !link.take_history_request() {
             tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
             continue;
         }
-        let place = share.clone().acquire_many_owned(length.max(SMALLEST_CHARGE_BYTES) as u32).await.ok();
+        let place = share
+            .clone()
+            .acquire_many_owned(length.max(SMALLEST_CHARGE_BYTES) as u32)
+            .await
+            .ok();
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
             if body.read_buf(&mut bytes).await? == 0 {
                 return Err(LinkError::Io(std::io::ErrorKind::UnexpectedEof.into()));
             }
         }
-        let message = Message::decode(&bytes).ok().filter(|message| message.channel() == channel);
-        let message = message.ok_or(LinkError::Protocol("a message that is undecodable, or on the wrong channel"))?;
+        let message = Message::decode(&bytes)
+            .ok()
+            .filter(|message| message.channel() == channel);
+        let message = message.ok_or(LinkError::Protocol(
+            "a message that is undecodable, or on the wrong channel",
+        ))?;
         switchboard.receive(link.peer, message, place);
     }
 }

@@ -29,13 +29,19 @@ pub(super) enum LinkError {
     Io(#[from] io::Error),
     #[error("it did not finish its handshake in time")]
     Slow(#[from] tokio::time::error::Elapsed),
-    #[error("it speaks wire version {0} and this node {WIRE_VERSION}; upgrade the older of the two")]
+    #[error(
+        "it speaks wire version {0} and this node {WIRE_VERSION}; upgrade the older of the two"
+    )]
     Version(u16),
-    #[error("it belongs to another network, {0}; check the address, and `network` in both configurations")]
+    #[error(
+        "it belongs to another network, {0}; check the address, and `network` in both configurations"
+    )]
     Network(Hash),
     #[error("its key {0} is not in this node's trust map; its firm must add it by a trust edit")]
     Stranger(PublicKey),
-    #[error("its trust map lacks this node's key; it is behind, or this node's firm has yet to add the key")]
+    #[error(
+        "its trust map lacks this node's key; it is behind, or this node's firm has yet to add the key"
+    )]
     Unwelcome,
     #[error("it has this node's own key; give each node a key and an address of its own")]
     Itself,
@@ -77,10 +83,20 @@ pub(super) struct Handshaker {
 impl Handshaker {
     pub fn new(network: Hash, key: &SecretKey) -> io::Result<Handshaker> {
         let (connector, acceptor) = tls::endpoints(key).map_err(io::Error::other)?;
-        Ok(Handshaker { network, me: key.public(), connector, acceptor })
+        Ok(Handshaker {
+            network,
+            me: key.public(),
+            connector,
+            acceptor,
+        })
     }
 
-    pub async fn dial(&self, address: &str, link_id: u64, channel: Channel) -> Result<Connection, LinkError> {
+    pub async fn dial(
+        &self,
+        address: &str,
+        link_id: u64,
+        channel: Channel,
+    ) -> Result<Connection, LinkError> {
         let socket = TcpStream::connect(address).await?;
         let name = socket.peer_addr()?.ip().into();
         let mut stream = Stream::from(self.connector.connect(name, prepare(socket)?).await?);
@@ -88,11 +104,25 @@ impl Handshaker {
         if peer == self.me {
             return Err(LinkError::Itself);
         }
-        say(&mut stream, Hello { network: self.network, link_id, channel: channel as u8, welcome: true }).await?;
+        say(
+            &mut stream,
+            Hello {
+                network: self.network,
+                link_id,
+                channel: channel as u8,
+                welcome: true,
+            },
+        )
+        .await?;
         if !self.hear(&mut stream).await?.welcome {
             return Err(LinkError::Unwelcome);
         }
-        Ok(Connection { peer, link_id, channel, stream })
+        Ok(Connection {
+            peer,
+            link_id,
+            channel,
+            stream,
+        })
     }
 
     pub async fn accept(
@@ -104,10 +134,32 @@ impl Handshaker {
         let peer = proven_key(&stream)?;
         // Even a peer that will be refused gets a hello, from which it can tell its operator why.
         let (heard, welcome) = (self.hear(&mut stream).await, is_welcome(&peer));
-        say(&mut stream, Hello { network: self.network, link_id: 0, channel: 0, welcome }).await?;
-        let Hello { link_id, channel, .. } = heard?;
-        let channel = *Channel::ALL.get(usize::from(channel)).ok_or(LinkError::Protocol("an unknown channel"))?;
-        if welcome { Ok(Connection { peer, link_id, channel, stream }) } else { Err(LinkError::Stranger(peer)) }
+        say(
+            &mut stream,
+            Hello {
+                network: self.network,
+                link_id: 0,
+                channel: 0,
+                welcome,
+            },
+        )
+        .await?;
+        let Hello {
+            link_id, channel, ..
+        } = heard?;
+        let channel = *Channel::ALL
+            .get(usize::from(channel))
+            .ok_or(LinkError::Protocol("an unknown channel"))?;
+        if welcome {
+            Ok(Connection {
+                peer,
+                link_id,
+                channel,
+                stream,
+            })
+        } else {
+            Err(LinkError::Stranger(peer))
+        }
     }
 
     async fn hear(&self, stream: &mut Stream) -> Result<Hello, LinkError> {
@@ -118,7 +170,11 @@ impl Handshaker {
         let mut bytes = [0; HELLO_BYTES];
         stream.read_exact(&mut bytes).await?;
         let hello = Hello::try_from_slice(&bytes)?;
-        if hello.network == self.network { Ok(hello) } else { Err(LinkError::Network(hello.network)) }
+        if hello.network == self.network {
+            Ok(hello)
+        } else {
+            Err(LinkError::Network(hello.network))
+        }
     }
 }
 
@@ -130,13 +186,17 @@ impl Connection {
         // A link's connections end together, so one of them can keep watch for all.
         if self.channel == Channel::Votes {
             socket.set_tcp_keepalive(
-                &TcpKeepalive::new().with_time(SILENCE_LIMIT / 2).with_interval(SILENCE_LIMIT / 5),
+                &TcpKeepalive::new()
+                    .with_time(SILENCE_LIMIT / 2)
+                    .with_interval(SILENCE_LIMIT / 5),
             )?;
         }
         #[cfg(target_os = "linux")]
         socket.set_tcp_user_timeout(Some(SILENCE_LIMIT))?;
-        *reader =
-            BufReader::with_capacity(READ_BUFFER_BYTES[self.channel as usize], TcpStream::from_std(socket.into())?);
+        *reader = BufReader::with_capacity(
+            READ_BUFFER_BYTES[self.channel as usize],
+            TcpStream::from_std(socket.into())?,
+        );
         Ok(self.stream)
     }
 }

@@ -37,19 +37,28 @@ pub(super) struct Keeper {
 
 impl Keeper {
     pub fn is_member(&self, key: &PublicKey) -> bool {
-        *key != self.switchboard.me && self.rosters.borrow().as_ref().is_some_and(|roster| roster.id(key).is_some())
+        *key != self.switchboard.me
+            && self
+                .rosters
+                .borrow()
+                .as_ref()
+                .is_some_and(|roster| roster.id(key).is_some())
     }
 
     fn name(&self, key: &PublicKey) -> String {
         let roster = self.rosters.borrow();
-        let name = roster.as_ref().and_then(|roster| Some(roster.node(roster.id(key)?).name.clone()));
+        let name = roster
+            .as_ref()
+            .and_then(|roster| Some(roster.node(roster.id(key)?).name.clone()));
         name.unwrap_or_else(|| key.to_string())
     }
 
     /// The key that the trust map lists at `address`, unless it lists several: a firm can claim another's address.
     fn key_at(&self, address: &str) -> Option<PublicKey> {
         let roster = self.rosters.borrow();
-        let mut keys = nodes(&roster).filter(|node| node.address == address).map(|node| node.key);
+        let mut keys = nodes(&roster)
+            .filter(|node| node.address == address)
+            .map(|node| node.key);
         keys.next().filter(|_| keys.next().is_none())
     }
 
@@ -60,13 +69,26 @@ impl Keeper {
         loop {
             let roster = rosters.borrow_and_update().clone();
             let others = nodes(&roster).filter(|node| node.key != self.switchboard.me);
-            let addresses: BTreeSet<&String> = others.map(|node| &node.address).chain(&seeds).collect();
-            diallers.extract_if(|address, _| !addresses.contains(address)).for_each(|(_, task)| task.abort());
+            let addresses: BTreeSet<&String> =
+                others.map(|node| &node.address).chain(&seeds).collect();
+            diallers
+                .extract_if(|address, _| !addresses.contains(address))
+                .for_each(|(_, task)| task.abort());
             for address in addresses {
-                let dial = || tokio::spawn(self.clone().keep_dialling(address.clone(), seeds.contains(address)));
-                diallers.entry(address.clone()).or_insert_with(|| dial().abort_handle());
+                let dial = || {
+                    tokio::spawn(
+                        self.clone()
+                            .keep_dialling(address.clone(), seeds.contains(address)),
+                    )
+                };
+                diallers
+                    .entry(address.clone())
+                    .or_insert_with(|| dial().abort_handle());
             }
-            self.switchboard.links().into_iter().for_each(|link| self.review(link));
+            self.switchboard
+                .links()
+                .into_iter()
+                .for_each(|link| self.review(link));
             if rosters.changed().await.is_err() {
                 return;
             }
@@ -90,7 +112,11 @@ impl Keeper {
         let (mut found, mut retry, mut complaint) = (None, FIRST_RETRY, String::new());
         loop {
             let keys = [self.key_at(&address), found];
-            if let Some(link) = keys.iter().flatten().find_map(|key| self.switchboard.link(key)) {
+            if let Some(link) = keys
+                .iter()
+                .flatten()
+                .find_map(|key| self.switchboard.link(key))
+            {
                 let since = Instant::now();
                 link.ended().await;
                 if since.elapsed() > SLOWEST_RETRY {
@@ -115,9 +141,13 @@ impl Keeper {
 
     async fn dial(self: &Arc<Self>, address: &str, is_seed: bool) -> Result<PublicKey, LinkError> {
         let link_id = rand::random();
-        let [votes, lanes, history] = Channel::ALL.map(|channel| self.handshaker.dial(address, link_id, channel));
-        let connections: [Connection; 3] =
-            timeout(HANDSHAKE_TIMEOUT, async { tokio::try_join!(votes, lanes, history) }).await??.into();
+        let [votes, lanes, history] =
+            Channel::ALL.map(|channel| self.handshaker.dial(address, link_id, channel));
+        let connections: [Connection; 3] = timeout(HANDSHAKE_TIMEOUT, async {
+            tokio::try_join!(votes, lanes, history)
+        })
+        .await??
+        .into();
         let peer = connections[0].peer;
         if connections.iter().any(|connection| connection.peer != peer) {
             return Err(LinkError::Protocol("several nodes answer at one address"));
@@ -140,7 +170,10 @@ impl Keeper {
         let mut tasks = JoinSet::new();
         for connection in connections {
             let carrier = &self.carriers[connection.channel as usize];
-            tasks.spawn_on(carry(self.switchboard.clone(), link.clone(), connection), carrier);
+            tasks.spawn_on(
+                carry(self.switchboard.clone(), link.clone(), connection),
+                carrier,
+            );
         }
         let (keeper, peer) = (self.clone(), self.name(&link.peer));
         tracing::debug!(peer, "link up");
@@ -150,8 +183,12 @@ impl Keeper {
                 () = link.ended() => None,
             };
             match (keeper.switchboard.unplug(&link), failure) {
-                (true, Some(error)) if error.needs_an_operator() => tracing::warn!(peer, "link dropped: {error}"),
-                (true, Some(LinkError::Io(error))) => tracing::info!(peer, "link down: {}", error.kind()),
+                (true, Some(error)) if error.needs_an_operator() => {
+                    tracing::warn!(peer, "link dropped: {error}")
+                }
+                (true, Some(LinkError::Io(error))) => {
+                    tracing::info!(peer, "link down: {}", error.kind())
+                }
                 _ => tracing::debug!(peer, "link closed"),
             }
         });
@@ -159,5 +196,8 @@ impl Keeper {
 }
 
 fn nodes(roster: &Option<Arc<Roster>>) -> impl Iterator<Item = &Node> {
-    roster.iter().flat_map(|roster| &roster.map().firms).flat_map(|firm| &firm.nodes)
+    roster
+        .iter()
+        .flat_map(|roster| &roster.map().firms)
+        .flat_map(|firm| &firm.nodes)
 }

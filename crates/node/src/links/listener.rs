@@ -27,7 +27,10 @@ const LINKS_PER_S: f64 = 1.0;
 const LINKS_BURST: Duration = Duration::from_secs(10);
 
 pub(super) fn bind(address: &str) -> io::Result<std::net::TcpListener> {
-    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let address = address
+        .to_socket_addrs()?
+        .next()
+        .ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
@@ -37,7 +40,10 @@ pub(super) fn bind(address: &str) -> io::Result<std::net::TcpListener> {
 }
 
 /// Listens at whichever address the trust map gives this node. `bound` is the first such address, if it was usable.
-pub(super) async fn listen_as_mapped(keeper: Arc<Keeper>, mut bound: Option<std::net::TcpListener>) {
+pub(super) async fn listen_as_mapped(
+    keeper: Arc<Keeper>,
+    mut bound: Option<std::net::TcpListener>,
+) {
     let (me, mut rosters) = (keeper.switchboard.me, keeper.rosters.clone());
     let mapped = |roster: &Option<_>| super::address_of(&me, roster);
     loop {
@@ -60,7 +66,10 @@ async fn bind_in_the_end(address: &str) -> std::net::TcpListener {
     loop {
         match bind(address) {
             Ok(listener) => return listener,
-            Err(error) => tracing::warn!(address, "peers cannot dial this node: {error}; set `listen` under [links]"),
+            Err(error) => tracing::warn!(
+                address,
+                "peers cannot dial this node: {error}; set `listen` under [links]"
+            ),
         }
         sleep(COMPLAINT_GAP).await;
     }
@@ -117,18 +126,29 @@ impl Porch<'_> {
         }
         let keeper = self.keeper.clone();
         self.oldest.push_back(self.tasks.spawn(async move {
-            let handshake = keeper.handshaker.accept(socket, |key| keeper.is_member(key));
-            (address, timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|late| Err(late.into())))
+            let handshake = keeper
+                .handshaker
+                .accept(socket, |key| keeper.is_member(key));
+            (
+                address,
+                timeout(HANDSHAKE_TIMEOUT, handshake)
+                    .await
+                    .unwrap_or_else(|late| Err(late.into())),
+            )
         }));
     }
 
     fn admit(&mut self, connection: Connection) {
         let peer = connection.peer;
         let mut met = self.met.remove(&peer).unwrap_or_default();
-        met.retain(|earlier| earlier.link_id == connection.link_id && earlier.channel != connection.channel);
+        met.retain(|earlier| {
+            earlier.link_id == connection.link_id && earlier.channel != connection.channel
+        });
         met.push(connection);
         match <[Connection; 3]>::try_from(met) {
-            Ok(connections) if self.may_link(peer) => self.keeper.open(connections, Origin::Accepted),
+            Ok(connections) if self.may_link(peer) => {
+                self.keeper.open(connections, Origin::Accepted)
+            }
             Ok(_) => _ = self.keeper.switchboard.metrics.links_refused.inc(),
             Err(met) => drop(self.met.insert(peer, met)),
         }
@@ -138,7 +158,10 @@ impl Porch<'_> {
         // A key that was retired must not hold its sockets for good.
         self.met.retain(|key, _| self.keeper.is_member(key));
         self.paces.retain(|key, _| self.keeper.is_member(key));
-        self.paces.entry(peer).or_insert_with(|| Pace::new(LINKS_PER_S, LINKS_BURST)).allows_one()
+        self.paces
+            .entry(peer)
+            .or_insert_with(|| Pace::new(LINKS_PER_S, LINKS_BURST))
+            .allows_one()
     }
 
     fn refuse(&mut self, address: SocketAddr, error: LinkError) {

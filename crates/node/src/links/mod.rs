@@ -57,19 +57,43 @@ impl Links {
         let bound = bind(config, address_of(&key.public(), &roster))?;
         let [votes, lanes, history] = Channel::ALL.map(|channel| carrier(channel, inbox.clone()));
         let carrier_threads = [votes?, lanes?, history?];
-        let carriers = carrier_threads.each_ref().map(|thread| thread.handle.clone());
-        let switchboard = Switchboard::start(key.public(), hooks, inbox.clone(), metrics.clone(), &carriers);
+        let carriers = carrier_threads
+            .each_ref()
+            .map(|thread| thread.handle.clone());
+        let switchboard = Switchboard::start(
+            key.public(),
+            hooks,
+            inbox.clone(),
+            metrics.clone(),
+            &carriers,
+        );
         let (roster, rosters) = watch::channel(roster);
         let handshaker = Handshaker::new(config.network, key)?;
-        let keeper = Arc::new(Keeper { switchboard: switchboard.clone(), handshaker, rosters, carriers });
+        let keeper = Arc::new(Keeper {
+            switchboard: switchboard.clone(),
+            handshaker,
+            rosters,
+            carriers,
+        });
 
         let thread = TaskThread::spawn("links", Priority::Votes, || ())?;
-        thread.handle.spawn(keeper.clone().follow_rosters(config.links.seeds.clone()));
+        thread
+            .handle
+            .spawn(keeper.clone().follow_rosters(config.links.seeds.clone()));
         match (config.links.listen, bound) {
-            (Some(_), Some(bound)) => thread.handle.spawn(async move { listener::listen(&keeper, bound).await }),
-            (_, bound) => thread.handle.spawn(listener::listen_as_mapped(keeper, bound)),
+            (Some(_), Some(bound)) => thread
+                .handle
+                .spawn(async move { listener::listen(&keeper, bound).await }),
+            (_, bound) => thread
+                .handle
+                .spawn(listener::listen_as_mapped(keeper, bound)),
         };
-        Ok(Links { switchboard, roster, _keeper: thread, _carriers: carrier_threads })
+        Ok(Links {
+            switchboard,
+            roster,
+            _keeper: thread,
+            _carriers: carrier_threads,
+        })
     }
 
     pub fn follow(&self, roster: Arc<Roster>) {
@@ -83,8 +107,18 @@ fn address_of(key: &PublicKey, roster: &Option<Arc<Roster>>) -> Option<String> {
 }
 
 /// An address from the map that is not this machine's may just be out of date, so the node starts without it.
-fn bind(config: &NodeConfig, mapped: Option<String>) -> Result<Option<std::net::TcpListener>, NodeError> {
-    let Some(address) = config.links.listen.map(|listen| listen.to_string()).or(mapped) else { return Ok(None) };
+fn bind(
+    config: &NodeConfig,
+    mapped: Option<String>,
+) -> Result<Option<std::net::TcpListener>, NodeError> {
+    let Some(address) = config
+        .links
+        .listen
+        .map(|listen| listen.to_string())
+        .or(mapped)
+    else {
+        return Ok(None);
+    };
     match listener::bind(&address) {
         Err(error) if config.links.listen.is_some() || error.kind() == io::ErrorKind::AddrInUse => {
             Err(NodeError::Listen { address, error })
@@ -100,6 +134,8 @@ fn carrier(channel: Channel, inbox: Arc<Inbox>) -> io::Result<TaskThread> {
             inbox.nudge();
             std::thread::sleep(LANES_NAP);
         }),
-        Channel::History => TaskThread::spawn("history", Priority::Background, move || inbox.nudge()),
+        Channel::History => {
+            TaskThread::spawn("history", Priority::Background, move || inbox.nudge())
+        }
     }
 }

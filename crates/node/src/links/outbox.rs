@@ -29,16 +29,23 @@ impl Frame {
     pub fn new(message: &Message, sender: &PublicKey) -> Frame {
         let length = borsh::object_length(message).unwrap_or_default();
         let mut bytes = Vec::with_capacity(LENGTH_BYTES + length);
-        (length as u32, message).serialize(&mut bytes).expect("writing to memory cannot fail");
+        (length as u32, message)
+            .serialize(&mut bytes)
+            .expect("writing to memory cannot fail");
         let position = match message {
             Message::Statement(envelope) if envelope.node == *sender => Some(envelope.position()),
             _ => None,
         };
-        Frame { bytes: bytes.into(), position }
+        Frame {
+            bytes: bytes.into(),
+            position,
+        }
     }
 
     fn supersedes(&self, other: &Frame) -> bool {
-        self.position.zip(other.position).is_some_and(|(ours, theirs)| ours.0 == theirs.0 && ours.1 > theirs.1)
+        self.position
+            .zip(other.position)
+            .is_some_and(|(ours, theirs)| ours.0 == theirs.0 && ours.1 > theirs.1)
     }
 }
 
@@ -57,7 +64,11 @@ struct Queue {
 
 impl Outbox {
     pub fn new(channel: Channel) -> Outbox {
-        Outbox { full_bytes: FULL_BYTES[channel as usize], queue: Mutex::default(), filled: Notify::new() }
+        Outbox {
+            full_bytes: FULL_BYTES[channel as usize],
+            queue: Mutex::default(),
+            filled: Notify::new(),
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -73,7 +84,9 @@ impl Outbox {
         let mut queue = self.queue.lock();
         // A delayed frame stands for one that is on the wire, and so beyond recall, until it is due.
         let stale = |(due, old): &(Instant, Frame)| *due <= now && frame.supersedes(old);
-        let replaced = frame.position.and_then(|_| queue.frames.iter().rposition(stale));
+        let replaced = frame
+            .position
+            .and_then(|_| queue.frames.iter().rposition(stale));
         if let Some((_, old)) = replaced.and_then(|place| queue.frames.remove(place)) {
             queue.bytes -= old.bytes.len();
         } else if queue.bytes >= self.full_bytes {
@@ -106,8 +119,8 @@ impl Outbox {
             return Err(frames.front().map(|(due, _)| *due));
         };
         let (mut more, mut length) = (Vec::new(), first.bytes.len());
-        while let Some((_, frame)) =
-            frames.pop_front_if(|(due, frame)| *due <= now && length + frame.bytes.len() <= WRITE_BYTES)
+        while let Some((_, frame)) = frames
+            .pop_front_if(|(due, frame)| *due <= now && length + frame.bytes.len() <= WRITE_BYTES)
         {
             length += frame.bytes.len();
             more.push(frame.bytes);

@@ -14,7 +14,11 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(per_s: f64, burst: Duration) -> Pace {
-        Pace { per_s, burst, earned_at: Mutex::new(Instant::now()) }
+        Pace {
+            per_s,
+            burst,
+            earned_at: Mutex::new(Instant::now()),
+        }
     }
 
     /// Spends `amount`, and says how long to wait for that to be within the rate.

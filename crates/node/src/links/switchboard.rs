@@ -47,9 +47,21 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new(peer: PublicKey, origin: Origin) -> Link {
-        let (since, outboxes, ended) = (Instant::now(), Channel::ALL.map(Outbox::new), watch::Sender::new(false));
+        let (since, outboxes, ended) = (
+            Instant::now(),
+            Channel::ALL.map(Outbox::new),
+            watch::Sender::new(false),
+        );
         let (confided_in, history_requests) = Default::default();
-        Link { peer, origin, since, confided_in, outboxes, history_requests, ended }
+        Link {
+            peer,
+            origin,
+            since,
+            confided_in,
+            outboxes,
+            history_requests,
+            ended,
+        }
     }
 
     pub fn confide(&self) {
@@ -65,7 +77,11 @@ impl Link {
     }
 
     pub fn take_history_request(&self) -> bool {
-        self.history_requests.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()
+        self.history_requests
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| {
+                count.checked_sub(1)
+            })
+            .is_ok()
     }
 
     pub fn end(&self) {
@@ -96,11 +112,21 @@ impl Switchboard {
         metrics: Arc<Metrics>,
         carriers: &[tokio::runtime::Handle; 3],
     ) -> Arc<Switchboard> {
-        let [(votes, posted_votes), (lanes, posted_lanes)] = [(); 2].map(|()| mpsc::channel(MAX_POSTED));
-        let upload = hooks.upload_mbit_s.map(|mbit_s| Pace::new(mbit_s * 1e6 / 8.0, UPLOAD_BURST));
+        let [(votes, posted_votes), (lanes, posted_lanes)] =
+            [(); 2].map(|()| mpsc::channel(MAX_POSTED));
+        let upload = hooks
+            .upload_mbit_s
+            .map(|mbit_s| Pace::new(mbit_s * 1e6 / 8.0, UPLOAD_BURST));
         let (links, interceptor) = (RwLock::default(), hooks.interceptor.clone());
-        let switchboard =
-            Arc::new(Switchboard { me, metrics, upload, links, inbox, interceptor, posts: [votes, lanes] });
+        let switchboard = Arc::new(Switchboard {
+            me,
+            metrics,
+            upload,
+            links,
+            inbox,
+            interceptor,
+            posts: [votes, lanes],
+        });
         for (carrier, mut posted) in carriers.iter().zip([posted_votes, posted_lanes]) {
             let switchboard = switchboard.clone();
             carrier.spawn(async move {
@@ -115,7 +141,9 @@ impl Switchboard {
     /// Never blocks. What has no link or no room is dropped.
     pub fn send(&self, to: Vec<PublicKey>, message: Message) {
         match &self.interceptor {
-            Some(interceptor) => interceptor.outgoing(to, message, &mut |to, message| self.post(to, message)),
+            Some(interceptor) => {
+                interceptor.outgoing(to, message, &mut |to, message| self.post(to, message))
+            }
             None => self.post(to, message),
         }
     }
@@ -142,29 +170,49 @@ impl Switchboard {
             if let Message::HistoryRequest(_) = message {
                 link.history_requests.fetch_add(1, Ordering::Relaxed);
             }
-            let delay = self.interceptor.as_ref().map_or(Duration::ZERO, |interceptor| interceptor.delay(&link.peer));
+            let delay = self
+                .interceptor
+                .as_ref()
+                .map_or(Duration::ZERO, |interceptor| interceptor.delay(&link.peer));
             if !link.outbox(channel).push(frame.clone(), at, delay) {
                 self.metrics.dropped_messages.add(channel, 1);
             }
         }
     }
 
-    pub(super) fn receive(&self, from: PublicKey, message: Message, place: Option<OwnedSemaphorePermit>) {
+    pub(super) fn receive(
+        &self,
+        from: PublicKey,
+        message: Message,
+        place: Option<OwnedSemaphorePermit>,
+    ) {
         let post = &mut |to, message| self.post(to, message);
-        if self.interceptor.as_ref().is_none_or(|interceptor| interceptor.incoming(from, &message, post)) {
+        if self
+            .interceptor
+            .as_ref()
+            .is_none_or(|interceptor| interceptor.incoming(from, &message, post))
+        {
             let haste = Haste::of(message.channel());
-            self.inbox.push_quietly(Item::Input(Input::Message { from, message }), place, haste);
+            self.inbox
+                .push_quietly(Item::Input(Input::Message { from, message }), place, haste);
         }
     }
 
     /// Peers that are slow to read can use up the room of all, so one with nothing waiting always has some.
     pub fn has_room_for_history(&self, peer: &PublicKey) -> bool {
         let links = self.links.read();
-        let backlog = || links.values().map(|link| link.outbox(Channel::History).bytes()).sum::<usize>();
+        let backlog = || {
+            links
+                .values()
+                .map(|link| link.outbox(Channel::History).bytes())
+                .sum::<usize>()
+        };
         links
             .get(peer)
             .map(|link| link.outbox(Channel::History))
-            .is_none_or(|outbox| outbox.bytes() == 0 || (!outbox.is_full() && backlog() < MAX_HISTORY_BACKLOG_BYTES))
+            .is_none_or(|outbox| {
+                outbox.bytes() == 0 || (!outbox.is_full() && backlog() < MAX_HISTORY_BACKLOG_BYTES)
+            })
     }
 
     pub(super) fn link(&self, peer: &PublicKey) -> Option<Arc<Link>> {
@@ -198,7 +246,9 @@ impl Switchboard {
     /// False if another link had taken its place.
     pub(super) fn unplug(&self, link: &Arc<Link>) -> bool {
         let mut links = self.links.write();
-        let current = links.get(&link.peer).is_some_and(|current| Arc::ptr_eq(current, link));
+        let current = links
+            .get(&link.peer)
+            .is_some_and(|current| Arc::ptr_eq(current, link));
         if current {
             links.remove(&link.peer);
             self.tell(Input::LinkDown(link.peer));
@@ -217,6 +267,12 @@ fn only_asks(message: &Message) -> bool {
     use Message::*;
     matches!(
         message,
-        HistoryRequest(_) | WantSeals(_) | WantProposal(_) | WantBatches(_) | Waiting { .. } | Ask { .. } | Ping(_)
+        HistoryRequest(_)
+            | WantSeals(_)
+            | WantProposal(_)
+            | WantBatches(_)
+            | Waiting { .. }
+            | Ask { .. }
+            | Ping(_)
     )
 }

@@ -8,12 +8,15 @@ use std::sync::Arc;
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::pki_types::{
+    CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
+};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
+    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use trellis_ledger::{PublicKey, SecretKey};
@@ -32,7 +35,10 @@ pub(super) fn endpoints(key: &SecretKey) -> Result<(TlsConnector, TlsAcceptor), 
     provider.kx_groups = vec![ring::kx_group::X25519];
     let private = PrivateKeyDer::Pkcs8([PRIVATE_PREFIX, &key.seed()].concat().into());
     let public = CertificateDer::from([PUBLIC_PREFIX, &key.public().0].concat());
-    let identity = Arc::new(CertifiedKey::new(vec![public], provider.key_provider.load_private_key(private)?));
+    let identity = Arc::new(CertifiedKey::new(
+        vec![public],
+        provider.key_provider.load_private_key(private)?,
+    ));
     let verifier = Arc::new(AnyProvenKey(provider.signature_verification_algorithms));
     let provider = Arc::new(provider);
 
@@ -40,7 +46,9 @@ pub(super) fn endpoints(key: &SecretKey) -> Result<(TlsConnector, TlsAcceptor), 
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(verifier.clone())
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+            identity.clone(),
+        )));
     client.resumption = rustls::client::Resumption::disabled();
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -77,7 +85,12 @@ macro_rules! verifies_raw_keys {
             key: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            verify_tls13_signature_with_raw_key(message, &SubjectPublicKeyInfoDer::from(&key[..]), signature, &self.0)
+            verify_tls13_signature_with_raw_key(
+                message,
+                &SubjectPublicKeyInfoDer::from(&key[..]),
+                signature,
+                &self.0,
+            )
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

@@ -55,7 +55,11 @@ impl File for Cramped<Arc<dyn File>> {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let room = self.1.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1));
+        let room = self
+            .1
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| {
+                left.checked_sub(1)
+            });
         room.map_err(|_| io::ErrorKind::StorageFull)?;
         self.0.write_at(offset, bytes)
     }
@@ -79,10 +83,22 @@ fn with_a_clear_message_and_with_room_again_it_goes_on_from_the_same_ledgers() {
     let folder = || Folder::new(DataFolder::store_in(&config.data)).unwrap();
     let headers_once_full = || -> Vec<Header> {
         let disk: Arc<dyn Disk> = Arc::new(Cramped(folder(), Arc::new(AtomicUsize::new(100))));
-        let stopped = run(config.clone(), Hooks { disk: Some(disk), ..Hooks::default() }).unwrap_err();
-        assert!(stopped.to_string().starts_with("the disk is full"), "{stopped}");
+        let stopped = run(
+            config.clone(),
+            Hooks {
+                disk: Some(disk),
+                ..Hooks::default()
+            },
+        )
+        .unwrap_err();
+        assert!(
+            stopped.to_string().starts_with("the disk is full"),
+            "{stopped}"
+        );
         let history = read_history(Arc::new(folder()), Options::new(&key("solo-1"))).unwrap();
-        (1..=history.tip()).map(|sequence| history.header(sequence).unwrap().unwrap()).collect()
+        (1..=history.tip())
+            .map(|sequence| history.header(sequence).unwrap().unwrap())
+            .collect()
     };
     let (first, second) = (headers_once_full(), headers_once_full());
     assert!(!first.is_empty() && second.len() > first.len() && second.starts_with(&first));

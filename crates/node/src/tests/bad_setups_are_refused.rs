@@ -11,7 +11,9 @@ use crate::{ConfigError, DataFolder, FolderProblem, NodeConfig};
 const OURS: Hash = Hash([1; 32]);
 
 fn problem(path: &Path, network: Hash) -> Option<FolderProblem> {
-    DataFolder::open(path, network).err().map(|error| error.problem)
+    DataFolder::open(path, network)
+        .err()
+        .map(|error| error.problem)
 }
 
 #[test]
@@ -21,21 +23,36 @@ fn a_data_folder_serves_one_process_of_one_network_and_one_format() {
     let first = DataFolder::open(&data, OURS).unwrap();
     assert!(matches!(problem(&data, OURS), Some(FolderProblem::InUse)));
     drop(first);
-    assert!(matches!(problem(&data, Hash([2; 32])), Some(FolderProblem::Network { found: OURS, .. })));
+    assert!(matches!(
+        problem(&data, Hash([2; 32])),
+        Some(FolderProblem::Network { found: OURS, .. })
+    ));
     assert!(problem(&data, OURS).is_none());
 
-    fs::write(data.join("label"), format!("format = 99\nnetwork = \"{OURS}\"")).unwrap();
-    assert!(matches!(problem(&data, OURS), Some(FolderProblem::Format(99))));
+    fs::write(
+        data.join("label"),
+        format!("format = 99\nnetwork = \"{OURS}\""),
+    )
+    .unwrap();
+    assert!(matches!(
+        problem(&data, OURS),
+        Some(FolderProblem::Format(99))
+    ));
 }
 
 #[test]
 fn a_node_is_founded_once_and_only_from_its_own_genesis() {
     let root = tempfile::tempdir().unwrap();
-    let [genesis, founded, joined] = ["genesis", "founded", "joined"].map(|name| root.path().join(name));
+    let [genesis, founded, joined] =
+        ["genesis", "founded", "joined"].map(|name| root.path().join(name));
     let network = found_network(&genesis, include_str!("../../../../networks/small.toml"));
-    let init = |data, network| DataFolder::init(data, network, &genesis).map_err(|error| error.problem);
+    let init =
+        |data, network| DataFolder::init(data, network, &genesis).map_err(|error| error.problem);
 
-    assert!(matches!(init(&founded, OURS), Err(FolderProblem::Genesis(..))));
+    assert!(matches!(
+        init(&founded, OURS),
+        Err(FolderProblem::Genesis(..))
+    ));
     init(&founded, network).unwrap();
     assert!(matches!(init(&founded, network), Err(FolderProblem::Used)));
     drop(DataFolder::open(&joined, network).unwrap());
@@ -47,13 +64,22 @@ fn a_key_file_is_private_and_never_overwritten() {
     let root = tempfile::tempdir().unwrap();
     let (path, key) = (root.path().join("node.key"), key_file::generate());
     key_file::write(&path, &key).unwrap();
-    assert!(matches!(key_file::write(&path, &key_file::generate()), Err(KeyFileError::Exists(_))));
+    assert!(matches!(
+        key_file::write(&path, &key_file::generate()),
+        Err(KeyFileError::Exists(_))
+    ));
     assert_eq!(key_file::read(&path).unwrap().public(), key.public());
 
     fs::write(&path, "not a key").unwrap();
-    assert!(matches!(key_file::read(&path), Err(KeyFileError::Malformed(_))));
+    assert!(matches!(
+        key_file::read(&path),
+        Err(KeyFileError::Malformed(_))
+    ));
     fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
-    assert!(matches!(key_file::read(&path), Err(KeyFileError::Exposed(_))));
+    assert!(matches!(
+        key_file::read(&path),
+        Err(KeyFileError::Exposed(_))
+    ));
 }
 
 #[test]
@@ -71,7 +97,19 @@ fn a_written_configuration_reads_back_and_a_misspelt_one_does_not() {
         fs::write(&path, text.replace(from, to)).unwrap();
         NodeConfig::load(&path)
     };
-    assert!(edited("# listen = \"0.0.0.0", "listen = \"0.0.0.0").unwrap().links.listen.is_some());
-    assert!(matches!(edited("seeds =", "seed ="), Err(ConfigError::Syntax(..))));
-    assert!(matches!(edited("example:7400", "example"), Err(ConfigError::Seed(_))));
+    assert!(
+        edited("# listen = \"0.0.0.0", "listen = \"0.0.0.0")
+            .unwrap()
+            .links
+            .listen
+            .is_some()
+    );
+    assert!(matches!(
+        edited("seeds =", "seed ="),
+        Err(ConfigError::Syntax(..))
+    ));
+    assert!(matches!(
+        edited("example:7400", "example"),
+        Err(ConfigError::Seed(_))
+    ));
 }

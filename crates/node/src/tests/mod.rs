@@ -17,7 +17,15 @@ fn found_network(folder: &Path, text: &str) -> Hash {
     let file = NetworkFile::parse(text).unwrap();
     let map = file.to_map(key, |_| "localhost:1".into()).unwrap();
     let (name, charter) = ("test".into(), file.charter);
-    let genesis = Genesis { name, close_time_ms: 0, charter, assets: vec![], map, output_count: 0, chunks: vec![] };
+    let genesis = Genesis {
+        name,
+        close_time_ms: 0,
+        charter,
+        assets: vec![],
+        map,
+        output_count: 0,
+        chunks: vec![],
+    };
     write_genesis(Arc::new(Folder::new(folder).unwrap()), &genesis, &[]).unwrap();
     genesis.hash()
 }

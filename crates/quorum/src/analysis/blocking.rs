@@ -20,26 +20,60 @@ pub fn find_blocking_set(
     keep_going: KeepGoing<'_>,
 ) -> Result<Option<NodeSet>, OutOfTime> {
     // A node that needs nobody is a quorum, and cannot be blocked.
-    let lone = parties.among(&fbas.nodes().iter().filter(|node| fbas.satisfies(*node, &NodeSet::EMPTY)).collect());
-    let Some(failures) = failures.min(parties.count()).checked_sub(lone.len()) else { return Ok(None) };
-    let down = lone.into_iter().fold(NodeSet::EMPTY, |down, party| down | parties.members(party));
+    let lone = parties.among(
+        &fbas
+            .nodes()
+            .iter()
+            .filter(|node| fbas.satisfies(*node, &NodeSet::EMPTY))
+            .collect(),
+    );
+    let Some(failures) = failures.min(parties.count()).checked_sub(lone.len()) else {
+        return Ok(None);
+    };
+    let down = lone
+        .into_iter()
+        .fold(NodeSet::EMPTY, |down, party| down | parties.members(party));
     let core = core(fbas, fbas.nodes() - down);
-    let found = Search::new(fbas, parties, &core, keep_going).halt(core, NodeSet::EMPTY, failures)?;
-    let halts = |set: &NodeSet| fbas.greatest_quorum(&(fbas.nodes() - *set), &NodeSet::EMPTY).is_empty();
-    let without_spare = |set: NodeSet, party| Some(set - parties.members(party)).filter(halts).unwrap_or(set);
-    Ok(found.map(|found| parties.among(&found).into_iter().fold(found | down, without_spare)))
+    let found =
+        Search::new(fbas, parties, &core, keep_going).halt(core, NodeSet::EMPTY, failures)?;
+    let halts = |set: &NodeSet| {
+        fbas.greatest_quorum(&(fbas.nodes() - *set), &NodeSet::EMPTY)
+            .is_empty()
+    };
+    let without_spare = |set: NodeSet, party| {
+        Some(set - parties.members(party))
+            .filter(halts)
+            .unwrap_or(set)
+    };
+    Ok(found.map(|found| {
+        parties
+            .among(&found)
+            .into_iter()
+            .fold(found | down, without_spare)
+    }))
 }
 
-pub fn smallest_blocking_set(fbas: &Fbas, parties: &Parties, go: KeepGoing<'_>) -> Minimum<NodeSet> {
+pub fn smallest_blocking_set(
+    fbas: &Fbas,
+    parties: &Parties,
+    go: KeepGoing<'_>,
+) -> Minimum<NodeSet> {
     let size = |set: &NodeSet| parties.among(set).len();
-    minimize(parties.count(), size, |failures, go| find_blocking_set(fbas, parties, failures, go), go)
+    minimize(
+        parties.count(),
+        size,
+        |failures, go| find_blocking_set(fbas, parties, failures, go),
+        go,
+    )
 }
 
 /// A part of `nodes` that holds all its minimal quorums, each of which lies in one strongly connected component.
 fn core(fbas: &Fbas, nodes: NodeSet) -> NodeSet {
     let reach: Vec<NodeSet> = fbas.nodes().iter().map(|node| fbas.closure(node)).collect();
     nodes.iter().fold(NodeSet::EMPTY, |core, node| {
-        let component = (reach[node.index()] & nodes).iter().filter(|other| reach[other.index()].contains(node));
+        let component = (reach[node.index()] & nodes)
+            .iter()
+            .filter(|other| reach[other.index()].contains(node));
         core | fbas.greatest_quorum(&component.collect(), &NodeSet::EMPTY)
     })
 }
@@ -61,34 +95,69 @@ struct Target {
 }
 
 impl<'a> Search<'a> {
-    fn new(fbas: &'a Fbas, parties: &Parties, core: &NodeSet, keep_going: KeepGoing<'a>) -> Search<'a> {
+    fn new(
+        fbas: &'a Fbas,
+        parties: &Parties,
+        core: &NodeSet,
+        keep_going: KeepGoing<'a>,
+    ) -> Search<'a> {
         let prices = Prices::new(fbas, parties);
-        let roots: Vec<_> = fbas.distinct_quorum_sets().filter(|(_, holders)| holders.meets(core)).collect();
+        let roots: Vec<_> = fbas
+            .distinct_quorum_sets()
+            .filter(|(_, holders)| holders.meets(core))
+            .collect();
         let twins = parties.twins(fbas, core);
         let target = |party| {
             let party = parties.members(party);
             Target {
                 party,
-                with_twins: twins.iter().filter(|twins| twins.meets(&party)).fold(party, |all, twins| all | *twins),
+                with_twins: twins
+                    .iter()
+                    .filter(|twins| twins.meets(&party))
+                    .fold(party, |all, twins| all | *twins),
             }
         };
         let mut targets: Vec<Target> = parties.among(core).into_iter().map(target).collect();
         targets.sort_by_cached_key(|target| {
-            Reverse(roots.iter().filter(|(root, _)| prices.members[*root].meets(&target.party)).count())
+            Reverse(
+                roots
+                    .iter()
+                    .filter(|(root, _)| prices.members[*root].meets(&target.party))
+                    .count(),
+            )
         });
         let cone = fbas.circuit().cone(roots.iter().map(|(root, _)| *root));
-        Search { fbas, prices, roots, cone, targets, keep_going }
+        Search {
+            fbas,
+            prices,
+            roots,
+            cone,
+            targets,
+            keep_going,
+        }
     }
 
     /// At most `failures` parties, none of them in `spared`, that leave no quorum in `up`.
-    fn halt(&mut self, up: NodeSet, mut spared: NodeSet, failures: usize) -> Result<Option<NodeSet>, OutOfTime> {
+    fn halt(
+        &mut self,
+        up: NodeSet,
+        mut spared: NodeSet,
+        failures: usize,
+    ) -> Result<Option<NodeSet>, OutOfTime> {
         let up = self.fbas.greatest_quorum(&up, &NodeSet::EMPTY);
         if up.is_empty() {
             return Ok(Some(NodeSet::EMPTY));
         }
-        while failures > 0 && self.fbas.greatest_quorum(&(up & spared), &NodeSet::EMPTY).is_empty() {
+        while failures > 0
+            && self
+                .fbas
+                .greatest_quorum(&(up & spared), &NodeSet::EMPTY)
+                .is_empty()
+        {
             check(self.keep_going)?;
-            let Some(target) = self.next_target(&up, &spared, failures) else { break };
+            let Some(target) = self.next_target(&up, &spared, failures) else {
+                break;
+            };
             if let Some(rest) = self.halt(up - target.party, spared, failures - 1)? {
                 return Ok(Some(rest | target.party));
             }
@@ -100,10 +169,17 @@ impl<'a> Search<'a> {
     /// A party that could help to start a cascade, if `failures` more can start one.
     fn next_target(&mut self, up: &NodeSet, spared: &NodeSet, failures: usize) -> Option<Target> {
         self.prices.blocking(&self.cone, up, spared);
-        let within_reach =
-            self.roots.iter().filter(|(root, holders)| self.prices.of_gate[*root] <= failures && holders.meets(up));
-        let useful = within_reach.fold(NodeSet::EMPTY, |all, (root, _)| all | self.prices.members[*root]);
+        let within_reach = self
+            .roots
+            .iter()
+            .filter(|(root, holders)| self.prices.of_gate[*root] <= failures && holders.meets(up));
+        let useful = within_reach.fold(NodeSet::EMPTY, |all, (root, _)| {
+            all | self.prices.members[*root]
+        });
         let useful = useful & (*up - *spared);
-        self.targets.iter().find(|target| target.party.meets(&useful)).copied()
+        self.targets
+            .iter()
+            .find(|target| target.party.meets(&useful))
+            .copied()
     }
 }

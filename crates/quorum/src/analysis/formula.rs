@@ -26,7 +26,11 @@ impl<'a> Formula<'a> {
         let mut solver = Solver::new(SolverOpts::default(), Stop(keep_going));
         let always = Lit::new(solver.new_var_default(), true);
         solver.add_clause_reuse(&mut vec![always]);
-        Formula { solver, keep_going, always }
+        Formula {
+            solver,
+            keep_going,
+            always,
+        }
     }
 
     pub fn variable(&mut self) -> Lit {
@@ -35,14 +39,17 @@ impl<'a> Formula<'a> {
 
     /// Requires one of `literals`.
     pub fn require(&mut self, literals: impl IntoIterator<Item = Lit>) {
-        self.solver.add_clause_reuse(&mut literals.into_iter().collect());
+        self.solver
+            .add_clause_reuse(&mut literals.into_iter().collect());
     }
 
     /// A literal that can be true only if `threshold` of `inputs` are. Every gate is monotone, so the converse is
     /// never needed.
     pub fn at_least(&mut self, threshold: usize, inputs: &[Lit]) -> Result<Lit, OutOfTime> {
         check(self.keep_going)?;
-        let Some(slack) = inputs.len().checked_sub(threshold) else { return Ok(!self.always) };
+        let Some(slack) = inputs.len().checked_sub(threshold) else {
+            return Ok(!self.always);
+        };
         if self.solver.num_vars() as usize + threshold * (slack + 1) > MAX_VARIABLES {
             return Err(OutOfTime);
         }
@@ -62,7 +69,11 @@ impl<'a> Formula<'a> {
 
     pub fn is_satisfiable(&mut self) -> Result<bool, OutOfTime> {
         let answer = self.solver.solve_limited(&[]);
-        if answer == lbool::UNDEF { Err(OutOfTime) } else { Ok(answer == lbool::TRUE) }
+        if answer == lbool::UNDEF {
+            Err(OutOfTime)
+        } else {
+            Ok(answer == lbool::TRUE)
+        }
     }
 
     /// The value of `literal` in the solution just found.

@@ -14,11 +14,16 @@ pub fn halting_outages(
     keep_going: KeepGoing<'_>,
 ) -> Result<Vec<Option<NodeSet>>, OutOfTime> {
     let mut outages = vec![None; parties.count()];
-    let everyone: Vec<NodeSet> = (0..parties.count()).map(|party| parties.members(party)).collect();
+    let everyone: Vec<NodeSet> = (0..parties.count())
+        .map(|party| parties.members(party))
+        .collect();
     for down in choices(&everyone, failures) {
         check(keep_going)?;
         let quorum = fbas.greatest_quorum(&(*present - down), &NodeSet::EMPTY);
-        for node in (fbas.nodes() - down - quorum).iter().filter(|node| !fbas.satisfies(*node, &quorum)) {
+        for node in (fbas.nodes() - down - quorum)
+            .iter()
+            .filter(|node| !fbas.satisfies(*node, &quorum))
+        {
             outages[parties.party_of(node)].get_or_insert(down);
         }
     }
@@ -33,9 +38,20 @@ pub fn find_small_quorum(
     keep_going: KeepGoing<'_>,
 ) -> Result<Option<NodeSet>, OutOfTime> {
     let (circuit, mut prices) = (fbas.circuit(), Prices::new(fbas, parties));
-    prices.satisfying(&circuit.cone(circuit.roots.iter().copied()), &NodeSet::EMPTY);
-    let content = fbas.nodes().iter().filter(|node| prices.of_gate[circuit.roots[node.index()]] <= size).collect();
-    let candidates: Vec<NodeSet> = parties.among(&content).into_iter().map(|party| parties.members(party)).collect();
+    prices.satisfying(
+        &circuit.cone(circuit.roots.iter().copied()),
+        &NodeSet::EMPTY,
+    );
+    let content = fbas
+        .nodes()
+        .iter()
+        .filter(|node| prices.of_gate[circuit.roots[node.index()]] <= size)
+        .collect();
+    let candidates: Vec<NodeSet> = parties
+        .among(&content)
+        .into_iter()
+        .map(|party| parties.members(party))
+        .collect();
     for nodes in choices(&candidates, size) {
         check(keep_going)?;
         let quorum = fbas.greatest_quorum(&nodes, &NodeSet::EMPTY);
@@ -51,11 +67,22 @@ fn choices(sets: &[NodeSet], most: usize) -> impl Iterator<Item = NodeSet> {
     let next = |chosen: &Vec<usize>| -> Option<Vec<usize>> {
         let size = chosen.len();
         match (0..size).rfind(|place| chosen[*place] < sets.len() - size + place) {
-            Some(place) => Some(chosen[..place].iter().copied().chain(chosen[place] + 1..).take(size).collect()),
+            Some(place) => Some(
+                chosen[..place]
+                    .iter()
+                    .copied()
+                    .chain(chosen[place] + 1..)
+                    .take(size)
+                    .collect(),
+            ),
             None => (size < sets.len()).then(|| (0..=size).collect()),
         }
     };
     std::iter::successors(Some(Vec::new()), next)
         .take_while(move |chosen| chosen.len() <= most)
-        .map(|chosen| chosen.iter().fold(NodeSet::EMPTY, |union, set| union | sets[*set]))
+        .map(|chosen| {
+            chosen
+                .iter()
+                .fold(NodeSet::EMPTY, |union, set| union | sets[*set])
+        })
 }

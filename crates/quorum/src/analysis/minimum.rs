@@ -18,12 +18,23 @@ pub struct Minimum<W> {
 
 impl<W> Minimum<W> {
     pub fn exact(&self) -> Option<usize> {
-        self.best.as_ref().filter(|_| self.proven).map(|(size, _)| *size)
+        self.best
+            .as_ref()
+            .filter(|_| self.proven)
+            .map(|(size, _)| *size)
     }
 
     pub fn map<T>(self, witness: impl FnOnce(W) -> T) -> Minimum<T> {
-        let Minimum { at_least, best, proven } = self;
-        Minimum { at_least, best: best.map(|(size, found)| (size, witness(found))), proven }
+        let Minimum {
+            at_least,
+            best,
+            proven,
+        } = self;
+        Minimum {
+            at_least,
+            best: best.map(|(size, found)| (size, witness(found))),
+            proven,
+        }
     }
 }
 
@@ -40,7 +51,11 @@ pub(super) fn minimize<W>(
     loop {
         let too_large = best.as_ref().map_or(largest + 1, |(size, _)| *size);
         if at_least >= too_large || !keep_going() {
-            return Minimum { at_least, best, proven: at_least >= too_large };
+            return Minimum {
+                at_least,
+                best,
+                proven: at_least >= too_large,
+            };
         }
         let limit = if from_below { at_least } else { too_large - 1 };
         let within_effort = for_steps(effort);

@@ -17,16 +17,28 @@ pub(super) struct Opponents {
 }
 
 impl Opponents {
-    pub fn find(fbas: &Fbas, prices: &mut Prices<'_>, liars: usize, go: KeepGoing<'_>) -> Result<Opponents, OutOfTime> {
+    pub fn find(
+        fbas: &Fbas,
+        prices: &mut Prices<'_>,
+        liars: usize,
+        go: KeepGoing<'_>,
+    ) -> Result<Opponents, OutOfTime> {
         let roots: Vec<_> = fbas.distinct_quorum_sets().collect();
-        let mut opponents = Opponents { may_oppose: vec![vec![true; roots.len()]; roots.len()], roots };
-        while opponents.strike_overlapping(prices, liars, go)? | opponents.strike_unsupported(prices, liars, go)? {}
+        let mut opponents = Opponents {
+            may_oppose: vec![vec![true; roots.len()]; roots.len()],
+            roots,
+        };
+        while opponents.strike_overlapping(prices, liars, go)?
+            | opponents.strike_unsupported(prices, liars, go)?
+        {}
         Ok(opponents)
     }
 
     /// Leaves in `prices` what it takes to satisfy each gate on both sides.
     pub fn price_both_sides(&self, prices: &mut Prices<'_>) {
-        let opposing: Vec<NodeSet> = (0..self.roots.len()).map(|root| self.nodes_opposing(root)).collect();
+        let opposing: Vec<NodeSet> = (0..self.roots.len())
+            .map(|root| self.nodes_opposing(root))
+            .collect();
         prices.satisfying_twice(|nodes| {
             self.roots
                 .iter()
@@ -72,7 +84,11 @@ impl Opponents {
         let mut struck = false;
         for (other, (gate, _)) in self.roots.iter().enumerate() {
             if self.may_oppose[root][other] && too_dear(*gate) {
-                (self.may_oppose[root][other], self.may_oppose[other][root], struck) = (false, false, true);
+                (
+                    self.may_oppose[root][other],
+                    self.may_oppose[other][root],
+                    struck,
+                ) = (false, false, true);
             }
         }
         struck
@@ -84,7 +100,11 @@ impl Opponents {
     }
 
     fn nodes_opposing(&self, root: usize) -> NodeSet {
-        let opposing = self.roots.iter().zip(&self.may_oppose[root]).filter(|(_, may)| **may);
+        let opposing = self
+            .roots
+            .iter()
+            .zip(&self.may_oppose[root])
+            .filter(|(_, may)| **may);
         opposing.fold(NodeSet::EMPTY, |all, ((_, holders), _)| all | *holders)
     }
 }

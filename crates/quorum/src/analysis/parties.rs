@@ -51,12 +51,17 @@ impl Parties {
         let circuit = fbas.circuit();
         let mut named_by = vec![Vec::new(); fbas.node_count()];
         for gate in circuit.cone(nodes.iter().map(|node| circuit.roots[node.index()])) {
-            (circuit.gates[gate].nodes & *nodes).iter().for_each(|node| named_by[node.index()].push(gate));
+            (circuit.gates[gate].nodes & *nodes)
+                .iter()
+                .for_each(|node| named_by[node.index()].push(gate));
         }
         let mut classes: BTreeMap<_, NodeSet> = BTreeMap::new();
         for node in nodes.iter() {
             let party = Some(self.party_of(node)).filter(|party| self.members(*party).len() > 1);
-            classes.entry((party, circuit.roots[node.index()], &named_by[node.index()])).or_default().insert(node);
+            classes
+                .entry((party, circuit.roots[node.index()], &named_by[node.index()]))
+                .or_default()
+                .insert(node);
         }
         classes.into_values().collect()
     }

@@ -27,21 +27,48 @@ pub(super) struct Prices<'a> {
 impl<'a> Prices<'a> {
     pub fn new(fbas: &'a Fbas, parties: &Parties) -> Prices<'a> {
         let gates = &fbas.circuit().gates[..];
-        let nodes: Vec<Vec<NodeId>> = gates.iter().map(|gate| (gate.nodes & fbas.nodes()).iter().collect()).collect();
+        let nodes: Vec<Vec<NodeId>> = gates
+            .iter()
+            .map(|gate| (gate.nodes & fbas.nodes()).iter().collect())
+            .collect();
         let (mut members, mut sharing) = (Vec::<NodeSet>::new(), Vec::new());
         for (gate, nodes) in gates.iter().zip(&nodes) {
             let mut fed = vec![0; parties.count()];
-            let through_inner = gate.inner.iter().flat_map(|inner| parties.among(&members[*inner]));
-            nodes.iter().map(|node| parties.party_of(*node)).chain(through_inner).for_each(|party| fed[party] += 1);
+            let through_inner = gate
+                .inner
+                .iter()
+                .flat_map(|inner| parties.among(&members[*inner]));
+            nodes
+                .iter()
+                .map(|node| parties.party_of(*node))
+                .chain(through_inner)
+                .for_each(|party| fed[party] += 1);
             sharing.push(fed.into_iter().fold(1, usize::max));
-            members.push(gate.inner.iter().fold(gate.nodes & fbas.nodes(), |all, inner| all | members[*inner]));
+            members.push(
+                gate.inner
+                    .iter()
+                    .fold(gate.nodes & fbas.nodes(), |all, inner| {
+                        all | members[*inner]
+                    }),
+            );
         }
-        Prices { gates, nodes, members, sharing, of_gate: vec![0; gates.len()], inputs: Vec::new() }
+        Prices {
+            gates,
+            nodes,
+            members,
+            sharing,
+            of_gate: vec![0; gates.len()],
+            inputs: Vec::new(),
+        }
     }
 
     /// Prices satisfying each gate of `cone` with liars, when the nodes of `helping` come free.
     pub fn satisfying(&mut self, cone: &[GateId], helping: &NodeSet) {
-        self.price_each(cone, |node| usize::from(!helping.contains(node)), |threshold, _| threshold);
+        self.price_each(
+            cone,
+            |node| usize::from(!helping.contains(node)),
+            |threshold, _| threshold,
+        );
     }
 
     /// Prices blocking each gate of `cone`, when only `up` are up and `spared` must stay so.
@@ -51,7 +78,9 @@ impl<'a> Prices<'a> {
             (true, false) => 1,
             (true, true) => IMPOSSIBLE,
         };
-        self.price_each(cone, of_node, |threshold, inputs| (inputs + 1).saturating_sub(threshold));
+        self.price_each(cone, of_node, |threshold, inputs| {
+            (inputs + 1).saturating_sub(threshold)
+        });
     }
 
     /// Prices satisfying each gate on both sides of a split. Unless the honest nodes that a gate names `can_be_torn`
@@ -59,7 +88,11 @@ impl<'a> Prices<'a> {
     pub fn satisfying_twice(&mut self, can_be_torn: impl Fn(&NodeSet) -> bool) {
         self.satisfying(&Vec::from_iter(0..self.gates.len()), &NodeSet::EMPTY);
         for gate in 0..self.gates.len() {
-            let by_liars_alone = if can_be_torn(&self.members[gate]) { 0 } else { self.of_gate[gate] };
+            let by_liars_alone = if can_be_torn(&self.members[gate]) {
+                0
+            } else {
+                self.of_gate[gate]
+            };
             self.of_gate[gate] = self.opposing(gate, gate).max(by_liars_alone);
         }
     }
@@ -70,23 +103,51 @@ impl<'a> Prices<'a> {
     pub fn opposing(&mut self, left: GateId, right: GateId) -> usize {
         let (one, other) = (&self.gates[left], &self.gates[right]);
         self.inputs.clear();
-        self.inputs.extend(self.nodes[left].iter().filter(|node| other.nodes.contains(**node)).map(|_| 1));
+        self.inputs.extend(
+            self.nodes[left]
+                .iter()
+                .filter(|node| other.nodes.contains(**node))
+                .map(|_| 1),
+        );
         let mut unmatched = other.inner.iter().peekable();
         for inner in &one.inner {
             while unmatched.next_if(|next| *next < inner).is_some() {}
-            self.inputs.extend(unmatched.next_if_eq(&inner).map(|common| self.of_gate[*common]));
+            self.inputs.extend(
+                unmatched
+                    .next_if_eq(&inner)
+                    .map(|common| self.of_gate[*common]),
+            );
         }
         let between_them =
-            self.nodes[left].len() + one.inner.len() + self.nodes[right].len() + other.inner.len() - self.inputs.len();
-        let twice = one.threshold.saturating_add(other.threshold).saturating_sub(between_them);
-        cheapest(&mut self.inputs, twice, self.sharing[left].min(self.sharing[right]))
+            self.nodes[left].len() + one.inner.len() + self.nodes[right].len() + other.inner.len()
+                - self.inputs.len();
+        let twice = one
+            .threshold
+            .saturating_add(other.threshold)
+            .saturating_sub(between_them);
+        cheapest(
+            &mut self.inputs,
+            twice,
+            self.sharing[left].min(self.sharing[right]),
+        )
     }
 
-    fn price_each(&mut self, cone: &[GateId], of_node: impl Fn(NodeId) -> usize, needed: fn(usize, usize) -> usize) {
+    fn price_each(
+        &mut self,
+        cone: &[GateId],
+        of_node: impl Fn(NodeId) -> usize,
+        needed: fn(usize, usize) -> usize,
+    ) {
         for &gate in cone {
             self.inputs.clear();
-            self.inputs.extend(self.nodes[gate].iter().map(|node| of_node(*node)));
-            self.inputs.extend(self.gates[gate].inner.iter().map(|inner| self.of_gate[*inner]));
+            self.inputs
+                .extend(self.nodes[gate].iter().map(|node| of_node(*node)));
+            self.inputs.extend(
+                self.gates[gate]
+                    .inner
+                    .iter()
+                    .map(|inner| self.of_gate[*inner]),
+            );
             let needed = needed(self.gates[gate].threshold, self.inputs.len());
             self.of_gate[gate] = cheapest(&mut self.inputs, needed, self.sharing[gate]);
         }
@@ -102,6 +163,8 @@ fn cheapest(inputs: &mut [usize], needed: usize, sharing: usize) -> usize {
         return IMPOSSIBLE;
     }
     let (cheaper, dearest, _) = inputs.select_nth_unstable(needed - 1);
-    let total = cheaper.iter().fold(*dearest, |total, price| total.saturating_add(*price));
+    let total = cheaper
+        .iter()
+        .fold(*dearest, |total, price| total.saturating_add(*price));
     total.div_ceil(sharing).max(*dearest).min(IMPOSSIBLE)
 }

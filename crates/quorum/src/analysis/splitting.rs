@@ -22,7 +22,9 @@ impl Split {
         let stands = |side: &NodeSet| {
             !side.is_empty()
                 && (*side & self.liars).is_empty()
-                && side.iter().all(|node| fbas.quorum_set(node).is_satisfied_by(&(*side | self.liars)))
+                && side
+                    .iter()
+                    .all(|node| fbas.quorum_set(node).is_satisfied_by(&(*side | self.liars)))
         };
         let [left, right] = self.sides;
         (left | right | self.liars).is_subset(&fbas.nodes())
@@ -33,14 +35,18 @@ impl Split {
     /// Drops every liar and every member that the split can do without, so that a person can read it.
     fn trimmed(mut self, fbas: &Fbas, parties: &Parties) -> Split {
         let standing = |side: NodeSet, liars: NodeSet| {
-            Some(fbas.greatest_quorum(&(side | liars), &liars) - liars).filter(|side| !side.is_empty())
+            Some(fbas.greatest_quorum(&(side | liars), &liars) - liars)
+                .filter(|side| !side.is_empty())
         };
         for party in parties.among(&self.liars) {
             let (members, [left, right]) = (parties.members(party), self.sides);
             let liars = self.liars - members;
             for (left, right) in [(left | members, right), (left, right | members)] {
                 if let (Some(left), Some(right)) = (standing(left, liars), standing(right, liars)) {
-                    self = Split { liars, sides: [left, right] };
+                    self = Split {
+                        liars,
+                        sides: [left, right],
+                    };
                 }
             }
         }
@@ -54,7 +60,12 @@ impl Split {
 }
 
 /// A split with at most `liars` lying parties, or `None` if there is provably none.
-pub fn find_split(fbas: &Fbas, parties: &Parties, liars: usize, go: KeepGoing<'_>) -> Result<Option<Split>, OutOfTime> {
+pub fn find_split(
+    fbas: &Fbas,
+    parties: &Parties,
+    liars: usize,
+    go: KeepGoing<'_>,
+) -> Result<Option<Split>, OutOfTime> {
     let liars = liars.min(parties.count());
     let mut prices = Prices::new(fbas, parties);
     let opponents = Opponents::find(fbas, &mut prices, liars, go)?;
@@ -68,12 +79,19 @@ pub fn find_split(fbas: &Fbas, parties: &Parties, liars: usize, go: KeepGoing<'_
     search.keep_apart(&sides);
     search.order_twins(&sides);
     search.add_lemmas(&sides, &opponents, &mut prices);
-    Ok(search.solve(&sides)?.map(|split| split.trimmed(fbas, parties)))
+    Ok(search
+        .solve(&sides)?
+        .map(|split| split.trimmed(fbas, parties)))
 }
 
 pub fn smallest_split(fbas: &Fbas, parties: &Parties, go: KeepGoing<'_>) -> Minimum<Split> {
     let size = |split: &Split| parties.among(&split.liars).len();
-    minimize(parties.count(), size, |liars, go| find_split(fbas, parties, liars, go), go)
+    minimize(
+        parties.count(),
+        size,
+        |liars, go| find_split(fbas, parties, liars, go),
+        go,
+    )
 }
 
 struct Search<'a> {
@@ -93,10 +111,21 @@ struct Side {
 }
 
 impl<'a> Search<'a> {
-    fn new(fbas: &'a Fbas, parties: &'a Parties, candidates: NodeSet, go: KeepGoing<'a>) -> Search<'a> {
+    fn new(
+        fbas: &'a Fbas,
+        parties: &'a Parties,
+        candidates: NodeSet,
+        go: KeepGoing<'a>,
+    ) -> Search<'a> {
         let mut formula = Formula::new(go);
         let lies = (0..parties.count()).map(|_| formula.variable()).collect();
-        Search { fbas, parties, candidates, formula, lies }
+        Search {
+            fbas,
+            parties,
+            candidates,
+            formula,
+            lies,
+        }
     }
 
     fn lies(&self, node: NodeId) -> Lit {
@@ -114,7 +143,11 @@ impl<'a> Search<'a> {
         let (circuit, never) = (self.fbas.circuit(), !self.formula.always);
         let (mut holds, mut heard) = (Vec::new(), Vec::new());
         for node in self.fbas.nodes().iter() {
-            let member = if self.candidates.contains(node) { self.formula.variable() } else { never };
+            let member = if self.candidates.contains(node) {
+                self.formula.variable()
+            } else {
+                never
+            };
             let counts = self.formula.variable();
             self.formula.require([!member, !self.lies(node)]);
             self.formula.require([!counts, member, self.lies(node)]);
@@ -122,10 +155,18 @@ impl<'a> Search<'a> {
             heard.push(counts);
         }
         let mut satisfies = vec![never; circuit.gates.len()];
-        for id in circuit.cone(self.candidates.iter().map(|node| circuit.roots[node.index()])) {
+        for id in circuit.cone(
+            self.candidates
+                .iter()
+                .map(|node| circuit.roots[node.index()]),
+        ) {
             let gate = &circuit.gates[id];
-            let nodes = (gate.nodes & self.fbas.nodes()).iter().map(|node| heard[node.index()]);
-            let inputs: Vec<Lit> = nodes.chain(gate.inner.iter().map(|inner| satisfies[*inner])).collect();
+            let nodes = (gate.nodes & self.fbas.nodes())
+                .iter()
+                .map(|node| heard[node.index()]);
+            let inputs: Vec<Lit> = nodes
+                .chain(gate.inner.iter().map(|inner| satisfies[*inner]))
+                .collect();
             satisfies[id] = self.formula.at_least(gate.threshold, &inputs)?;
         }
         for (member, root) in holds.iter().zip(&circuit.roots) {
@@ -151,22 +192,35 @@ impl<'a> Search<'a> {
     fn order_twins(&mut self, [left, right]: &[Side; 2]) {
         for twins in self.parties.twins(self.fbas, &self.fbas.nodes()) {
             for pair in twins.iter().zip(twins.iter().skip(1)) {
-                let [earlier, later] =
-                    [pair.0, pair.1].map(|node| [self.lies(node), left.holds[node.index()], right.holds[node.index()]]);
+                let [earlier, later] = [pair.0, pair.1].map(|node| {
+                    [
+                        self.lies(node),
+                        left.holds[node.index()],
+                        right.holds[node.index()],
+                    ]
+                });
                 for (rank, has_rank) in later.into_iter().enumerate() {
-                    self.formula.require(earlier[..=rank].iter().copied().chain([!has_rank]));
+                    self.formula
+                        .require(earlier[..=rank].iter().copied().chain([!has_rank]));
                 }
             }
         }
     }
 
     /// Tells the solver what counting has already shown.
-    fn add_lemmas(&mut self, [left, right]: &[Side; 2], opponents: &Opponents, prices: &mut Prices<'_>) {
+    fn add_lemmas(
+        &mut self,
+        [left, right]: &[Side; 2],
+        opponents: &Opponents,
+        prices: &mut Prices<'_>,
+    ) {
         // By root: the side holds a node with that quorum set.
         let [on_left, on_right] = [left, right].map(|side| {
             let any_holder = opponents.roots.iter().map(|(_, holders)| {
                 let any = self.formula.variable();
-                holders.iter().for_each(|node| self.formula.require([!side.holds[node.index()], any]));
+                holders
+                    .iter()
+                    .for_each(|node| self.formula.require([!side.holds[node.index()], any]));
                 any
             });
             any_holder.collect::<Vec<Lit>>()
@@ -178,8 +232,13 @@ impl<'a> Search<'a> {
         }
         opponents.price_both_sides(prices);
         for gate in (0..prices.of_gate.len()).filter(|gate| prices.of_gate[*gate] > 0) {
-            let some_liar = self.parties.among(&prices.members[gate]).into_iter().map(|party| self.lies[party]);
-            self.formula.require(some_liar.chain([!left.satisfies[gate], !right.satisfies[gate]]));
+            let some_liar = self
+                .parties
+                .among(&prices.members[gate])
+                .into_iter()
+                .map(|party| self.lies[party]);
+            self.formula
+                .require(some_liar.chain([!left.satisfies[gate], !right.satisfies[gate]]));
         }
     }
 
@@ -188,9 +247,18 @@ impl<'a> Search<'a> {
             return Ok(None);
         }
         let those = |literal: &dyn Fn(NodeId) -> Lit| {
-            self.fbas.nodes().iter().filter(|node| self.formula.holds(literal(*node))).collect::<NodeSet>()
+            self.fbas
+                .nodes()
+                .iter()
+                .filter(|node| self.formula.holds(literal(*node)))
+                .collect::<NodeSet>()
         };
-        let sides = sides.each_ref().map(|side| those(&|node| side.holds[node.index()]));
-        Ok(Some(Split { liars: those(&|node| self.lies(node)), sides }))
+        let sides = sides
+            .each_ref()
+            .map(|side| those(&|node| side.holds[node.index()]));
+        Ok(Some(Split {
+            liars: those(&|node| self.lies(node)),
+            sides,
+        }))
     }
 }

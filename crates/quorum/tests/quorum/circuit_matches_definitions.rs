@@ -4,7 +4,10 @@ use trellis_quorum::{Fbas, MAX_NODES, NodeId, NodeSet, QuorumSet};
 use crate::random::Draw;
 
 fn plain_greatest_quorum(fbas: &Fbas, mut set: NodeSet, settled: &NodeSet) -> NodeSet {
-    while let Some(node) = (set - *settled).iter().find(|node| !fbas.quorum_set(*node).is_satisfied_by(&set)) {
+    while let Some(node) = (set - *settled)
+        .iter()
+        .find(|node| !fbas.quorum_set(*node).is_satisfied_by(&set))
+    {
         set.remove(node);
     }
     set
@@ -12,14 +15,20 @@ fn plain_greatest_quorum(fbas: &Fbas, mut set: NodeSet, settled: &NodeSet) -> No
 
 fn compare(fbas: &Fbas, draw: &mut Draw) {
     let share = draw.0.random_range(0.3..1.0);
-    let (set, settled) = (draw.subset(fbas.node_count(), share), draw.subset(fbas.node_count(), share / 4.0));
+    let (set, settled) = (
+        draw.subset(fbas.node_count(), share),
+        draw.subset(fbas.node_count(), share / 4.0),
+    );
     let quorum = plain_greatest_quorum(fbas, set, &settled);
     assert_eq!(fbas.greatest_quorum(&set, &settled), quorum);
     for node in fbas.nodes().iter() {
         let plain = fbas.quorum_set(node);
         assert_eq!(fbas.satisfies(node, &set), plain.is_satisfied_by(&set));
         assert_eq!(fbas.blocks(node, &set), plain.is_blocked_by(&set));
-        assert_eq!(fbas.has_quorum_for(node, &set, &settled), plain.is_satisfied_by(&quorum));
+        assert_eq!(
+            fbas.has_quorum_for(node, &set, &settled),
+            plain.is_satisfied_by(&quorum)
+        );
     }
 }
 
@@ -36,7 +45,16 @@ fn quorum_and_blocking_tests_agree_with_the_plain_definitions() {
 #[test]
 fn the_largest_network_is_answered_the_same_way() {
     let node = |index: usize| NodeId((index % MAX_NODES) as u16);
-    let ring =
-        |index| QuorumSet::nested(1, (1..4).map(|gap| QuorumSet::flat(2, [node(index), node(index + gap)])).collect());
-    compare(&Fbas::new((0..MAX_NODES).map(ring).collect()), &mut Draw::new(0));
+    let ring = |index| {
+        QuorumSet::nested(
+            1,
+            (1..4)
+                .map(|gap| QuorumSet::flat(2, [node(index), node(index + gap)]))
+                .collect(),
+        )
+    };
+    compare(
+        &Fbas::new((0..MAX_NODES).map(ring).collect()),
+        &mut Draw::new(0),
+    );
 }

@@ -55,30 +55,55 @@ impl Bench {
             None => FIRST_BENCH_SLOTS,
         };
         tracing::info!(%leader, slots, "passing over a leader: {}", offence.words());
-        self.0.insert(leader, Sentence { after: sequence, until: sequence + slots, slots, offence });
+        self.0.insert(
+            leader,
+            Sentence {
+                after: sequence,
+                until: sequence + slots,
+                slots,
+                offence,
+            },
+        );
     }
 
     fn has_convicted(&self, leader: &PublicKey, sequence: u64) -> bool {
-        self.0.get(leader).is_some_and(|it| it.offence == Offence::Equivocated && it.until > sequence)
+        self.0
+            .get(leader)
+            .is_some_and(|it| it.offence == Offence::Equivocated && it.until > sequence)
     }
 
     /// A leader whose value won was followed by a quorum. Pardoning it brings our view back in line with theirs.
     fn pardon(&mut self, leader: &PublicKey, sequence: u64) {
         // Unless the others have the proof too, and are about to act on it.
-        if self.0.get(leader).is_some_and(|sentence| sentence.after < sequence) {
+        if self
+            .0
+            .get(leader)
+            .is_some_and(|sentence| sentence.after < sequence)
+        {
             self.0.remove(leader);
         }
     }
 
     /// Lets off those whose time is nearest its end. A liar who got every honest leader benched would lead every slot.
     fn keep_at_most(&mut self, most: usize, sequence: u64) {
-        let mut serving: Vec<&mut Sentence> = self.0.values_mut().filter(|it| it.until > sequence).collect();
+        let mut serving: Vec<&mut Sentence> = self
+            .0
+            .values_mut()
+            .filter(|it| it.until > sequence)
+            .collect();
         serving.sort_by_key(|sentence| sentence.until);
-        serving.into_iter().rev().skip(most).for_each(|sentence| sentence.until = sequence);
+        serving
+            .into_iter()
+            .rev()
+            .skip(most)
+            .for_each(|sentence| sentence.until = sequence);
     }
 
     pub fn benched(&self, sequence: u64) -> impl Iterator<Item = (&PublicKey, &'static str)> {
-        let serving = self.0.iter().filter(move |(_, sentence)| sentence.after < sequence && sequence < sentence.until);
+        let serving = self
+            .0
+            .iter()
+            .filter(move |(_, sentence)| sentence.after < sequence && sequence < sentence.until);
         serving.map(|(key, sentence)| (key, sentence.offence.words()))
     }
 }
@@ -100,43 +125,74 @@ impl Replica {
                 self.broadcast(Message::Equivocated(Box::new(pair)));
             }
         }
-        self.bench.keep_at_most(self.seat.roster.validators().len() / 2, sequence);
+        self.bench
+            .keep_at_most(self.seat.roster.validators().len() / 2, sequence);
     }
 
-    fn who_missed_their_turn(&self, now: Now, winner: &PublicKey, arrived_ms: u64) -> Vec<PublicKey> {
+    fn who_missed_their_turn(
+        &self,
+        now: Now,
+        winner: &PublicKey,
+        arrived_ms: u64,
+    ) -> Vec<PublicKey> {
         if self.is_overdue(now, BLAMELESS_AFTER) {
             return Vec::new();
         }
-        let (timing, leaders, fit) = (self.config.tuning.timing, &self.open.leaders, self.fit_leaders(self.present()));
-        let place = leaders.iter().take(timing.led_rounds as usize).position(|node| self.key_of(*node) == *winner);
+        let (timing, leaders, fit) = (
+            self.config.tuning.timing,
+            &self.open.leaders,
+            self.fit_leaders(self.present()),
+        );
+        let place = leaders
+            .iter()
+            .take(timing.led_rounds as usize)
+            .position(|node| self.key_of(*node) == *winner);
         // If the winner was on time and had the first ballot, it was first for the others, and our own view is at fault.
         let late = arrived_ms >= self.open.due_ms + timing.first_round_ms / 2;
-        let took_over = place.is_some_and(|place| (place as u32 + 1..INFINITY).contains(&self.open.scp.counter()));
-        let ahead = leaders.iter().take(place.unwrap_or(1)).filter(|node| (late || took_over) && fit.contains(**node));
-        ahead.map(|node| self.key_of(*node)).filter(|leader| leader != winner).collect()
+        let took_over = place
+            .is_some_and(|place| (place as u32 + 1..INFINITY).contains(&self.open.scp.counter()));
+        let ahead = leaders
+            .iter()
+            .take(place.unwrap_or(1))
+            .filter(|node| (late || took_over) && fit.contains(**node));
+        ahead
+            .map(|node| self.key_of(*node))
+            .filter(|leader| leader != winner)
+            .collect()
     }
 
     pub(crate) fn on_equivocated(&mut self, [first, second]: &[Value; 2]) {
         let is_news = (self.tip()..=self.open.sequence).contains(&first.sequence)
             && !self.bench.has_convicted(&first.proposer, first.sequence);
         // The parent ties a value to this network.
-        let parent = if first.sequence == self.tip() { self.state.tip().parent } else { self.state.tip().hash() };
+        let parent = if first.sequence == self.tip() {
+            self.state.tip().parent
+        } else {
+            self.state.tip().hash()
+        };
         let slot_of = |value: &Value| (value.sequence, value.parent, value.proposer);
-        let are_rivals = first.parent == parent && slot_of(first) == slot_of(second) && first != second;
+        let are_rivals =
+            first.parent == parent && slot_of(first) == slot_of(second) && first != second;
         let is_of_a_leader = self.seat.roster.validator(&first.proposer).is_some();
         if is_news && is_of_a_leader && are_rivals && first.is_signed() && second.is_signed() {
             self.convict(first);
             // The liar itself may have sent this, to half of us.
-            self.broadcast(Message::Equivocated(Box::new([first.clone(), second.clone()])));
+            self.broadcast(Message::Equivocated(Box::new([
+                first.clone(),
+                second.clone(),
+            ])));
             self.open.reconsider_leaders();
         }
     }
 
     /// No accident makes two proposals, so the rest of the liar's firm would most likely do the same in their turns.
     fn convict(&mut self, value: &Value) {
-        let Some(liar) = self.seat.roster.validator(&value.proposer) else { return };
+        let Some(liar) = self.seat.roster.validator(&value.proposer) else {
+            return;
+        };
         for colleague in self.seat.roster.firm(liar).validators() {
-            self.bench.add(colleague.key, value.sequence, Offence::Equivocated);
+            self.bench
+                .add(colleague.key, value.sequence, Offence::Equivocated);
         }
     }
 
@@ -156,9 +212,17 @@ impl Replica {
             bytes
         };
         let taken: u64 = by_firm(&mut ledger.batches.iter()).iter().sum();
-        let mut overlooked = by_firm(&mut self.pool.overlooked(ledger, arrived_ms.saturating_sub(SURELY_ARRIVED_MS)));
+        let mut overlooked = by_firm(
+            &mut self
+                .pool
+                .overlooked(ledger, arrived_ms.saturating_sub(SURELY_ARRIVED_MS)),
+        );
         overlooked.sort_unstable();
-        let surely: u64 = overlooked.iter().rev().skip(charter.safety_margin.max(1) as usize).sum();
+        let surely: u64 = overlooked
+            .iter()
+            .rev()
+            .skip(charter.safety_margin.max(1) as usize)
+            .sum();
         surely > taken && taken < charter.max_firm_bytes / 2
     }
 }

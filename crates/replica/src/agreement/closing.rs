@@ -27,7 +27,11 @@ pub(super) struct Decided {
 
 impl Replica {
     pub(super) fn decided_body(&mut self) -> Option<Decided> {
-        let body = self.open.bodies.get(&Hash(self.open.scp.externalized()?.0)).filter(|body| body.is_valid())?;
+        let body = self
+            .open
+            .bodies
+            .get(&Hash(self.open.scp.externalized()?.0))
+            .filter(|body| body.is_valid())?;
         let Some(checked) = self.pool.checks(&body.proposal.manifest) else {
             if !std::mem::replace(&mut self.open.hurried, true) {
                 self.effects.push(Effect::HurryChecks);
@@ -35,20 +39,37 @@ impl Replica {
             return None;
         };
         let batches = self.pool.batches(&body.proposal.manifest)?;
-        Some(Decided { proposal: body.proposal.clone(), batches, checked, arrived_ms: body.arrived_ms })
+        Some(Decided {
+            proposal: body.proposal.clone(),
+            batches,
+            checked,
+            arrived_ms: body.arrived_ms,
+        })
     }
 
     /// Whether the open slot needs nothing more from the network.
     pub(crate) fn holds_decided_body(&self) -> bool {
-        let body = self.open.scp.externalized().and_then(|value| self.open.bodies.get(&Hash(value.0)));
+        let body = self
+            .open
+            .scp
+            .externalized()
+            .and_then(|value| self.open.bodies.get(&Hash(value.0)));
         body.is_some_and(|body| body.is_valid())
     }
 
     pub(super) fn close(&mut self, now: Now, decided: Decided) -> Result<(), Halt> {
-        let Decided { proposal, batches, checked, arrived_ms } = decided;
+        let Decided {
+            proposal,
+            batches,
+            checked,
+            arrived_ms,
+        } = decided;
         let storage = &mut self.storage;
         let (ledger, applied) =
-            self.state.close(&self.genesis, proposal, batches, &checked, |number| storage.output(number))?;
+            self.state
+                .close(&self.genesis, proposal, batches, &checked, |number| {
+                    storage.output(number)
+                })?;
         self.counters.ledgers_agreed += 1;
         self.counters.first_ballot_ledgers += u64::from(self.open.scp.decided_on_first_ballot());
         self.log_if_slow(now, &ledger, arrived_ms);
@@ -66,7 +87,11 @@ impl Replica {
 
     /// Says where the time went in a slot that needed a second leader or a second ballot.
     fn log_if_slow(&self, now: Now, ledger: &Ledger, arrived_ms: u64) {
-        let (open, roster, proposer) = (&self.open, &self.seat.roster, ledger.proposal.value.proposer);
+        let (open, roster, proposer) = (
+            &self.open,
+            &self.seat.roster,
+            ledger.proposal.value.proposer,
+        );
         if !open.scp.decided_on_first_ballot() || proposer != self.key_of(open.leaders[0]) {
             tracing::info!(
                 ledger = ledger.header.sequence,
@@ -98,12 +123,21 @@ impl Replica {
         if self.state.roster().hash() != self.seat.roster.hash() {
             self.seat = Seat::new(self.state.roster().clone(), &self.key);
             self.peers.renumber(&self.seat.roster);
-            self.change_seals.note(now, ledger.header.sequence, self.tip_roster.clone());
-            let is_member = |key: &PublicKey| self.seat.roster.id(key).or(self.tip_roster.id(key)).is_some();
-            self.memory.forget_retired(ledger.header.sequence, is_member);
+            self.change_seals
+                .note(now, ledger.header.sequence, self.tip_roster.clone());
+            let is_member = |key: &PublicKey| {
+                self.seat
+                    .roster
+                    .id(key)
+                    .or(self.tip_roster.id(key))
+                    .is_some()
+            };
+            self.memory
+                .forget_retired(ledger.header.sequence, is_member);
             self.effects.push(Effect::Roster(self.seat.roster.clone()));
         }
-        self.recent.push(&ledger.header, applied.confirmations, &self.genesis.charter);
+        self.recent
+            .push(&ledger.header, applied.confirmations, &self.genesis.charter);
         self.pool.sweep(&self.state);
         self.settle_pending(now, &ledger)?;
         self.catch_up.tip_moved(&ledger.header);
@@ -119,9 +153,15 @@ impl Replica {
     fn open_next(&mut self, now: Now, proposed_ms: Option<u64>) {
         // Timing from the close time keeps all nodes in step. The bounds keep a wrong clock, ours or the leader's,
         // from hurrying or holding up the next slot.
-        let ledger_ms = self.genesis.charter.ledger_ms.max(SHORTEST_LEDGER_MS).max(self.gentle_ledger_ms(now));
-        let by_clock =
-            (now.steady_ms + ledger_ms).saturating_add(self.state.tip().close_time_ms).saturating_sub(now.wall_ms);
+        let ledger_ms = self
+            .genesis
+            .charter
+            .ledger_ms
+            .max(SHORTEST_LEDGER_MS)
+            .max(self.gentle_ledger_ms(now));
+        let by_clock = (now.steady_ms + ledger_ms)
+            .saturating_add(self.state.tip().close_time_ms)
+            .saturating_sub(now.wall_ms);
         let by_arrival = proposed_ms.unwrap_or(now.steady_ms) + ledger_ms;
         let latest = by_arrival + USUAL_SKEW_MS.min(ledger_ms / 10);
         let earliest = proposed_ms.map_or(0, |_| by_arrival.saturating_sub(LONGEST_WAY_MS));
@@ -130,8 +170,10 @@ impl Replica {
         self.open = OpenSlot::new(&self.state, &self.seat, &self.config.tuning, due_ms, now);
         self.restart_scp(now);
         let sequence = self.open.sequence;
-        let arrived: Vec<_> =
-            self.early_proposals.extract_if(.., |_, early| early.value.sequence <= sequence).collect();
+        let arrived: Vec<_> = self
+            .early_proposals
+            .extract_if(.., |_, early| early.value.sequence <= sequence)
+            .collect();
         for (_, proposal) in arrived {
             self.admit_proposal(now, proposal);
         }

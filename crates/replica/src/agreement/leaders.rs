@@ -16,17 +16,28 @@ const PING_AHEAD_MS: u64 = 1_000;
 /// Firms are drawn by how many firms trust them, so running more validators wins a firm no more turns. Nothing that a
 /// proposer can choose goes into the draw.
 pub(super) fn schedule(network: &Hash, sequence: u64, seat: &Seat) -> Vec<NodeId> {
-    let mut weights: Vec<u64> = seat.trusted_by.iter().map(|trusting| trusting + 1).collect();
+    let mut weights: Vec<u64> = seat
+        .trusted_by
+        .iter()
+        .map(|trusting| trusting + 1)
+        .collect();
     let mut turns = Vec::new();
     for place in 0..weights.len() {
         let draw = first_word(&SCHEDULE.hash_of(&(network, sequence, place as u64)));
         let mut ticket = (draw >> 16) % weights.iter().sum::<u64>();
-        let firm =
-            weights.iter().take_while(|weight| ticket.checked_sub(**weight).map(|t| ticket = t).is_some()).count();
+        let firm = weights
+            .iter()
+            .take_while(|weight| ticket.checked_sub(**weight).map(|t| ticket = t).is_some())
+            .count();
         weights[firm] = 0;
         let validators = seat.roster.nodes_of(firm) & seat.roster.validators();
         let (first, count) = (usize::from(draw as u16), validators.len());
-        turns.extend(validators.iter().enumerate().map(|(index, node)| ((index + first) % count, place, node)));
+        turns.extend(
+            validators
+                .iter()
+                .enumerate()
+                .map(|(index, node)| ((index + first) % count, place, node)),
+        );
     }
     // Each firm has a turn before any has a second, since a firm's validators tend to fail together.
     turns.sort_unstable();
@@ -46,7 +57,10 @@ impl Replica {
         if let Some(me) = self.seat.me.filter(|_| self.can_lead) {
             willing.insert(me);
         }
-        let benched = self.bench.benched(self.open.sequence).filter_map(|(key, _)| self.seat.roster.id(key));
+        let benched = self
+            .bench
+            .benched(self.open.sequence)
+            .filter_map(|(key, _)| self.seat.roster.id(key));
         (willing & present) - benched.collect()
     }
 
@@ -56,20 +70,35 @@ impl Replica {
     fn order_of(&self, schedule: &[NodeId], present: NodeSet) -> impl Iterator<Item = NodeId> {
         let fit = self.fit_leaders(present);
         let rounds = self.config.tuning.timing.led_rounds.max(1) as usize;
-        let first_fit = |round| schedule.iter().copied().skip(round).step_by(rounds).find(|node| fit.contains(*node));
+        let first_fit = |round| {
+            schedule
+                .iter()
+                .copied()
+                .skip(round)
+                .step_by(rounds)
+                .find(|node| fit.contains(*node))
+        };
         let leaders: Vec<NodeId> = (0..rounds).filter_map(first_fit).collect();
         let placed: NodeSet = leaders.iter().copied().collect();
         let rest = move || {
-            let mut rest: Vec<NodeId> = schedule.iter().copied().filter(|node| !placed.contains(*node)).collect();
+            let mut rest: Vec<NodeId> = schedule
+                .iter()
+                .copied()
+                .filter(|node| !placed.contains(*node))
+                .collect();
             rest.sort_by_key(|node| (!fit.contains(*node), !present.contains(*node)));
             rest
         };
-        leaders.into_iter().chain(std::iter::once_with(rest).flatten())
+        leaders
+            .into_iter()
+            .chain(std::iter::once_with(rest).flatten())
     }
 
     pub(super) fn update_leaders(&mut self, now: Now) {
         // Once we have a ballot the order has done its work, unless the slot is in trouble.
-        if (self.open.scp.counter() == 0 || self.open.is_troubled()) && std::mem::take(&mut self.open.leaders_stale) {
+        if (self.open.scp.counter() == 0 || self.open.is_troubled())
+            && std::mem::take(&mut self.open.leaders_stale)
+        {
             let leaders: Vec<NodeId> = self.order_of(&self.open.schedule, self.present()).collect();
             self.open.leaders_untold |= leaders != self.open.leaders;
             self.open.leaders = leaders;
@@ -77,24 +106,41 @@ impl Replica {
         // SCP never forgets a leader, and two live ones split the first ballot. So it hears of the order no sooner
         // than it must, when all that will be known about who is present is known.
         let first = self.key_of(self.open.leaders[0]);
-        if self.open.leaders_untold && (self.is_due(now, self.open.due_ms) || self.open.proposals_by(&first) > 0) {
-            self.open.scp.set_leaders(self.open.leaders.clone(), self.open.due_ms);
+        if self.open.leaders_untold
+            && (self.is_due(now, self.open.due_ms) || self.open.proposals_by(&first) > 0)
+        {
+            self.open
+                .scp
+                .set_leaders(self.open.leaders.clone(), self.open.due_ms);
             self.open.leaders_untold = false;
         }
     }
 
     /// The few validators most likely to propose a batch that is cut now.
     pub(crate) fn coming_leaders(&self, present: NodeSet) -> NodeSet {
-        let next = self.open.next_schedule.get_or_init(|| schedule(&self.network, self.open.sequence + 1, &self.seat));
-        let this = self.open.leaders.iter().copied().take(if self.open.has_valid_body() { 0 } else { 2 });
-        this.chain(self.order_of(next, present).take(2)).take(3).collect()
+        let next = self
+            .open
+            .next_schedule
+            .get_or_init(|| schedule(&self.network, self.open.sequence + 1, &self.seat));
+        let this = self
+            .open
+            .leaders
+            .iter()
+            .copied()
+            .take(if self.open.has_valid_body() { 0 } else { 2 });
+        this.chain(self.order_of(next, present).take(2))
+            .take(3)
+            .collect()
     }
 
     /// Measures the way to the leader, for [`Replica::step_lane`], at a quiet moment shortly before it proposes.
     pub(crate) fn ping_leader(&mut self, now: Now) {
         if !self.open.pinged && self.is_due(now, self.open.due_ms.saturating_sub(PING_AHEAD_MS)) {
             self.open.pinged = true;
-            self.send_to(NodeSet::EMPTY.with(self.open.leaders[0]), Message::Ping(now.wall_ms));
+            self.send_to(
+                NodeSet::EMPTY.with(self.open.leaders[0]),
+                Message::Ping(now.wall_ms),
+            );
         }
     }
 }

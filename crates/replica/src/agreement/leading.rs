@@ -10,7 +10,12 @@ impl Replica {
     pub(super) fn propose(&mut self, now: Now) -> Result<bool, Halt> {
         // SCP would also let us lead if we once took those ahead of us for absent, and they have since turned up.
         let rounds = self.open.scp.round() as usize;
-        let our_turn = self.open.leaders.iter().take(rounds).any(|leader| Some(*leader) == self.seat.me);
+        let our_turn = self
+            .open
+            .leaders
+            .iter()
+            .take(rounds)
+            .any(|leader| Some(*leader) == self.seat.me);
         if !(our_turn && self.open.scp.wants_proposal() && self.open.proposed.is_none()) {
             return Ok(false);
         }
@@ -19,8 +24,17 @@ impl Replica {
         }
         // After a restart our turn can come again, and a second proposal would get our firm passed over.
         // But one whose batches were torn off never left us, and nobody could supply them.
-        let is_whole = |earlier: &&Proposal| earlier.manifest.iter().all(|batch| self.pool.get(batch).is_some());
-        let earlier = self.open.proposals_on(self.key, self.state.tip().hash()).find(is_whole).cloned();
+        let is_whole = |earlier: &&Proposal| {
+            earlier
+                .manifest
+                .iter()
+                .all(|batch| self.pool.get(batch).is_some())
+        };
+        let earlier = self
+            .open
+            .proposals_on(self.key, self.state.tip().hash())
+            .find(is_whole)
+            .cloned();
         let proposal = match earlier {
             Some(earlier) => earlier,
             None => self.sign_proposal(now)?,
@@ -39,8 +53,20 @@ impl Replica {
     fn sign_proposal(&mut self, now: Now) -> Result<Proposal, Halt> {
         self.cut(now)?;
         self.pool.authenticate(&self.network);
-        let manifest = self.pool.choose(&self.state, &self.genesis.charter, &self.scarce_from(), self.dice.roll());
-        let close_time_ms = now.wall_ms.max(self.state.tip().close_time_ms.saturating_add(1));
-        Ok(Proposal::sign(&self.config.key, self.state.tip(), close_time_ms, manifest))
+        let manifest = self.pool.choose(
+            &self.state,
+            &self.genesis.charter,
+            &self.scarce_from(),
+            self.dice.roll(),
+        );
+        let close_time_ms = now
+            .wall_ms
+            .max(self.state.tip().close_time_ms.saturating_add(1));
+        Ok(Proposal::sign(
+            &self.config.key,
+            self.state.tip(),
+            close_time_ms,
+            manifest,
+        ))
     }
 }

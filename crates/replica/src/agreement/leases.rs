@@ -41,7 +41,9 @@ struct Share {
 impl Shares {
     fn pay(&mut self, now: Now, asker: &PublicKey) -> bool {
         let rate = COPIES_A_SECOND.div_ceil(self.0.len().max(1) as u64);
-        let Some(share) = self.0.get_mut(asker) else { return false };
+        let Some(share) = self.0.get_mut(asker) else {
+            return false;
+        };
         share.copies.earn(now, rate, SAVED_MS);
         share.copies.spend(1, 0)
     }
@@ -51,12 +53,25 @@ impl Leases {
     /// `asker` cannot hear `node`. If we can, its words go there too: that end may have a quorum without the asker, and
     /// so never ask for itself.
     pub fn grant(&mut self, now: Now, asker: PublicKey, node: PublicKey, both_ways: bool) {
-        let fresh = Share { asked_ms: 0, copies: Credit::full(now) };
+        let fresh = Share {
+            asked_ms: 0,
+            copies: Credit::full(now),
+        };
         self.shares.0.entry(asker).or_insert(fresh).asked_ms = now.steady_ms;
         let until_ms = now.steady_ms + LEASE_MS;
-        self.by_speaker.entry(node).or_default().entry(asker).or_default().listener_ms = until_ms;
+        self.by_speaker
+            .entry(node)
+            .or_default()
+            .entry(asker)
+            .or_default()
+            .listener_ms = until_ms;
         if both_ways {
-            self.by_speaker.entry(asker).or_default().entry(node).or_default().speaker_ms = until_ms;
+            self.by_speaker
+                .entry(asker)
+                .or_default()
+                .entry(node)
+                .or_default()
+                .speaker_ms = until_ms;
         }
     }
 
@@ -67,7 +82,9 @@ impl Leases {
 
     /// Those who are to get one message of `speaker`, which came by way of `from`. Their copies are paid for.
     pub fn listeners(&mut self, now: Now, speaker: &PublicKey, from: &PublicKey) -> Vec<PublicKey> {
-        let Some(leases) = self.by_speaker.get_mut(speaker) else { return Vec::new() };
+        let Some(leases) = self.by_speaker.get_mut(speaker) else {
+            return Vec::new();
+        };
         let (shares, lasts) = (&mut self.shares, |until_ms| until_ms > now.steady_ms);
         shares.0.retain(|_, share| lasts(share.asked_ms + LEASE_MS));
         leases.retain(|_, lease| lasts(lease.listener_ms.max(lease.speaker_ms)));

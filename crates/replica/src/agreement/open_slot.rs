@@ -82,7 +82,9 @@ impl OpenSlot {
 
     /// Whether the first leader or the first ballot has failed.
     pub(super) fn is_troubled(&self) -> bool {
-        self.reminders > 0 || self.scp.counter() > 1 || (self.scp.round() > 1 && self.scp.needs_a_leader())
+        self.reminders > 0
+            || self.scp.counter() > 1
+            || (self.scp.round() > 1 && self.scp.needs_a_leader())
     }
 }
 
@@ -127,7 +129,9 @@ impl Replica {
         if decided.is_none() || self.memory.accepted_commit(self.open.sequence).is_none() {
             self.speak();
         }
-        let Some(decided) = decided else { return Ok(false) };
+        let Some(decided) = decided else {
+            return Ok(false);
+        };
         self.close(now, decided)?;
         Ok(true)
     }
@@ -141,7 +145,13 @@ impl Replica {
             None => Slot::new(config, now.steady_ms),
         };
         (self.open.voting, self.open.leaders_untold) = (voting, true);
-        for envelope in self.memory.journal().heard.values().filter(|envelope| envelope.slot == sequence) {
+        for envelope in self
+            .memory
+            .journal()
+            .heard
+            .values()
+            .filter(|envelope| envelope.slot == sequence)
+        {
             if let Some(node) = self.seat.roster.validator(&envelope.node) {
                 self.open.scp.receive(node, &envelope.statement).ok();
             }

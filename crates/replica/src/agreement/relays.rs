@@ -45,9 +45,20 @@ impl Replica {
         if self.is_left_behind() || self.is_in_lockstep() {
             self.relays.missed_up_to = self.tip() + LEFT_BEHIND;
         }
-        let ask_ms = self.open.opened_ms + if self.is_in_lockstep() { LOCKSTEP_MS } else { 0 };
-        let left_behind = self.open.reminders == 0 && self.has_missed_slot() && self.is_due(now, ask_ms);
-        if left_behind || self.is_due(now, self.open.due_ms.max(self.open.reminded_ms) + OVERDUE_MS) {
+        let ask_ms = self.open.opened_ms
+            + if self.is_in_lockstep() {
+                LOCKSTEP_MS
+            } else {
+                0
+            };
+        let left_behind =
+            self.open.reminders == 0 && self.has_missed_slot() && self.is_due(now, ask_ms);
+        if left_behind
+            || self.is_due(
+                now,
+                self.open.due_ms.max(self.open.reminded_ms) + OVERDUE_MS,
+            )
+        {
             self.open.reminders += 1;
             self.remind(now);
         }
@@ -66,8 +77,16 @@ impl Replica {
         if linked.is_empty() && self.relays.highest_slot <= far {
             return false;
         }
-        let heard = self.memory.journal().heard.values().filter(|envelope| envelope.slot > far);
-        let ahead = linked | heard.filter_map(|envelope| self.seat.roster.validator(&envelope.node)).collect();
+        let heard = self
+            .memory
+            .journal()
+            .heard
+            .values()
+            .filter(|envelope| envelope.slot > far);
+        let ahead = linked
+            | heard
+                .filter_map(|envelope| self.seat.roster.validator(&envelope.node))
+                .collect();
         self.seat.is_blocking(&ahead) || self.seat.roster.holds_a_quorum(&ahead)
     }
 
@@ -75,19 +94,37 @@ impl Replica {
         self.open.reminded_ms = now.steady_ms;
         self.wake_at(now.steady_ms + OVERDUE_MS);
         let (slot, relays) = (self.open.sequence, self.ask_for_relays(now));
-        self.send_to(self.peers.linked() - relays, Message::Waiting { slot, unheard: Vec::new() });
+        self.send_to(
+            self.peers.linked() - relays,
+            Message::Waiting {
+                slot,
+                unheard: Vec::new(),
+            },
+        );
     }
 
     /// Returns whom it asked.
     pub(crate) fn ask_for_relays(&mut self, now: Now) -> NodeSet {
-        let (slot, heard) = (self.open.sequence, self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS)));
+        let (slot, heard) = (
+            self.open.sequence,
+            self.peers
+                .heard_since(now.steady_ms.saturating_sub(UNHEARD_MS)),
+        );
         // Those outside our closure owe us no word between two seals. They are silent only once they ignore a reminder.
         let is_first = self.open.reminders == 1 && !self.has_missed_slot();
-        let quiet = if is_first { self.peers.at_least(self.tip()) - self.seat.closure } else { NodeSet::EMPTY };
-        let unheard = (self.seat.roster.validators() - heard - quiet).iter().map(|node| self.key_of(node));
+        let quiet = if is_first {
+            self.peers.at_least(self.tip()) - self.seat.closure
+        } else {
+            NodeSet::EMPTY
+        };
+        let unheard = (self.seat.roster.validators() - heard - quiet)
+            .iter()
+            .map(|node| self.key_of(node));
         let unheard: Vec<PublicKey> = unheard.filter(|key| *key != self.key).collect();
         let candidates: Vec<_> = heard.iter().collect();
-        let relays: NodeSet = (0..RELAYS_ASKED).filter_map(|_| self.dice.pick(&candidates)).collect();
+        let relays: NodeSet = (0..RELAYS_ASKED)
+            .filter_map(|_| self.dice.pick(&candidates))
+            .collect();
         self.send_to(relays, Message::Waiting { slot, unheard });
         relays
     }
@@ -109,15 +146,30 @@ impl Replica {
         } else if let Some(header) = self.header(slot)?.filter(|_| slot <= self.tip()) {
             self.send(from, self.sealed_message(header));
         }
-        if self.seat.roster.id(&from).is_none() || !self.peers.charge(now, &from, Cost::of_passing_on(unheard.len())) {
+        if self.seat.roster.id(&from).is_none()
+            || !self
+                .peers
+                .charge(now, &from, Cost::of_passing_on(unheard.len()))
+        {
             return Ok(());
         }
-        let heard = self.peers.heard_since(now.steady_ms.saturating_sub(UNHEARD_MS));
+        let heard = self
+            .peers
+            .heard_since(now.steady_ms.saturating_sub(UNHEARD_MS));
         for node in unheard.iter().take(MAX_NODES) {
             // A watcher of our map may be a validator of the asker's.
-            let Some(id) = self.seat.roster.id(node) else { continue };
-            self.relays.leases.grant(now, from, *node, heard.contains(id) && *node != from);
-            if let Some(envelope) = self.memory.journal().heard.get(node).filter(|envelope| envelope.slot >= slot)
+            let Some(id) = self.seat.roster.id(node) else {
+                continue;
+            };
+            self.relays
+                .leases
+                .grant(now, from, *node, heard.contains(id) && *node != from);
+            if let Some(envelope) = self
+                .memory
+                .journal()
+                .heard
+                .get(node)
+                .filter(|envelope| envelope.slot >= slot)
                 && self.relays.leases.pay(now, &from)
             {
                 self.send(from, Message::Statement(envelope.clone()));
@@ -138,35 +190,67 @@ impl Replica {
         }
         for signer in unheard.iter().take(MAX_NODES) {
             if let Some((header, seal)) = self.seals.held(slot, signer) {
-                self.send(to, Message::Seals { header: header.clone(), seals: vec![seal] });
+                self.send(
+                    to,
+                    Message::Seals {
+                        header: header.clone(),
+                        seals: vec![seal],
+                    },
+                );
             }
         }
     }
 
     /// A node that closed a ledger long after us sent its seal when we had stopped listening. The asker may need just
     /// that one, so we have it said again, and it is relayed when it comes.
-    fn fetch_late_seals(&mut self, slot: u64, unheard: &[PublicKey], heard: NodeSet) -> Result<(), Halt> {
+    fn fetch_late_seals(
+        &mut self,
+        slot: u64,
+        unheard: &[PublicKey],
+        heard: NodeSet,
+    ) -> Result<(), Halt> {
         if slot > self.tip() {
             return Ok(());
         }
         let (sealed, roster) = (self.seals(slot)?, &self.seat.roster);
-        let sealed: NodeSet = sealed.iter().filter_map(|seal| roster.id(&seal.signer)).collect();
+        let sealed: NodeSet = sealed
+            .iter()
+            .filter_map(|seal| roster.id(&seal.signer))
+            .collect();
         let unheard: NodeSet = unheard.iter().filter_map(|key| roster.id(key)).collect();
         let late = (unheard & heard) - sealed;
         if !late.is_empty() {
             self.seals.want(slot);
-            self.send_to(late, Message::Waiting { slot, unheard: Vec::new() });
+            self.send_to(
+                late,
+                Message::Waiting {
+                    slot,
+                    unheard: Vec::new(),
+                },
+            );
         }
         Ok(())
     }
 
     /// Passes on news of `node`, which came by way of `from`, to those who cannot hear it themselves.
-    pub(super) fn relay(&mut self, now: Now, from: &PublicKey, node: &PublicKey, message: impl FnOnce() -> Message) {
+    pub(super) fn relay(
+        &mut self,
+        now: Now,
+        from: &PublicKey,
+        node: &PublicKey,
+        message: impl FnOnce() -> Message,
+    ) {
         self.relay_bytes(now, from, node, 0, message);
     }
 
     /// The same for a batch or a proposal, which is passed on only when it comes straight from its author.
-    pub(crate) fn relay_body(&mut self, now: Now, author: &PublicKey, bytes: usize, message: impl FnOnce() -> Message) {
+    pub(crate) fn relay_body(
+        &mut self,
+        now: Now,
+        author: &PublicKey,
+        bytes: usize,
+        message: impl FnOnce() -> Message,
+    ) {
         self.relay_bytes(now, author, author, bytes, message);
     }
 
@@ -180,8 +264,15 @@ impl Replica {
         message: impl FnOnce() -> Message,
     ) {
         let to = self.relays.leases.listeners(now, node, from);
-        if !to.is_empty() && self.peers.charge_if_spare(now, from, Cost::of_relaying(to.len(), bytes)) {
-            self.effects.push(Effect::Send { to, message: message() });
+        if !to.is_empty()
+            && self
+                .peers
+                .charge_if_spare(now, from, Cost::of_relaying(to.len(), bytes))
+        {
+            self.effects.push(Effect::Send {
+                to,
+                message: message(),
+            });
         }
     }
 }

@@ -47,7 +47,11 @@ impl SealBook {
     }
 
     pub(super) fn roster_of(&self, sequence: u64) -> Option<&Arc<Roster>> {
-        self.wanted.iter().find(|(wanted, _)| *wanted == sequence)?.1.as_ref()
+        self.wanted
+            .iter()
+            .find(|(wanted, _)| *wanted == sequence)?
+            .1
+            .as_ref()
     }
 
     pub(super) fn takes(&self, tip: u64, sequence: u64) -> bool {
@@ -58,46 +62,80 @@ impl SealBook {
 
     pub(super) fn held(&self, sequence: u64, signer: &PublicKey) -> Option<(&Header, Seal)> {
         let page = self.pages.get(&sequence)?;
-        page.entries.get(signer).map(|entry| (&page.headers[&entry.header], entry.seal))
+        page.entries
+            .get(signer)
+            .map(|entry| (&page.headers[&entry.header], entry.seal))
     }
 
     pub(super) fn insert(&mut self, header: &Header, hash: Hash, seal: Seal) {
         let page = self.pages.entry(header.sequence).or_default();
         page.headers.entry(hash).or_insert_with(|| header.clone());
-        page.entries.insert(seal.signer, Entry { header: hash, seal, saved: false });
+        page.entries.insert(
+            seal.signer,
+            Entry {
+                header: hash,
+                seal,
+                saved: false,
+            },
+        );
     }
 
     /// Every seal on any header of this sequence.
     pub(super) fn on(&self, sequence: u64) -> impl Iterator<Item = (&Header, Seal)> {
         let page = self.pages.get(&sequence).into_iter();
-        page.flat_map(|page| page.entries.values().map(|entry| (&page.headers[&entry.header], entry.seal)))
+        page.flat_map(|page| {
+            page.entries
+                .values()
+                .map(|entry| (&page.headers[&entry.header], entry.seal))
+        })
     }
 
     pub fn sealers(&self, header: &Header, roster: &Roster) -> NodeSet {
-        let agreeing = self.on(header.sequence).filter(|(sealed, _)| *sealed == header);
-        agreeing.filter_map(|(_, seal)| roster.validator(&seal.signer)).collect()
+        let agreeing = self
+            .on(header.sequence)
+            .filter(|(sealed, _)| *sealed == header);
+        agreeing
+            .filter_map(|(_, seal)| roster.validator(&seal.signer))
+            .collect()
     }
 
     /// The headers of this sequence that someone sealed.
     pub(super) fn headers(&self, sequence: u64) -> impl Iterator<Item = &Header> {
-        self.pages.get(&sequence).into_iter().flat_map(|page| page.headers.values())
+        self.pages
+            .get(&sequence)
+            .into_iter()
+            .flat_map(|page| page.headers.values())
     }
 
     pub(super) fn unsaved_up_to(&self, tip: u64) -> Vec<u64> {
-        let pages = self.pages.range(..=tip).filter(|(_, page)| page.entries.values().any(|entry| !entry.saved));
+        let pages = self
+            .pages
+            .range(..=tip)
+            .filter(|(_, page)| page.entries.values().any(|entry| !entry.saved));
         pages.map(|(sequence, _)| *sequence).collect()
     }
 
     /// The seals on `header` that are not in the log yet. Seals on its rivals never go there.
     pub(super) fn take_unsaved(&mut self, header: &Header) -> Vec<Seal> {
         let hash = header.hash();
-        let entries = self.pages.get_mut(&header.sequence).into_iter().flat_map(|page| page.entries.values_mut());
-        let unsaved = entries.filter_map(|entry| (!std::mem::replace(&mut entry.saved, true)).then_some(entry));
-        unsaved.filter(|entry| entry.header == hash).map(|entry| entry.seal).collect()
+        let entries = self
+            .pages
+            .get_mut(&header.sequence)
+            .into_iter()
+            .flat_map(|page| page.entries.values_mut());
+        let unsaved = entries
+            .filter_map(|entry| (!std::mem::replace(&mut entry.saved, true)).then_some(entry));
+        unsaved
+            .filter(|entry| entry.header == hash)
+            .map(|entry| entry.seal)
+            .collect()
     }
 
     pub(super) fn prune(&mut self, tip: u64) {
         let pages = std::mem::take(&mut self.pages);
-        self.pages = pages.into_iter().filter(|(sequence, _)| self.takes(tip, *sequence)).collect();
+        self.pages = pages
+            .into_iter()
+            .filter(|(sequence, _)| self.takes(tip, *sequence))
+            .collect();
     }
 }

@@ -25,13 +25,24 @@ const ASKING_GAP_MS: u64 = 20;
 impl OpenSlot {
     pub(super) fn count_seal(&mut self, seat: &Seat, header: &Header, seal: &Seal) {
         if let Some(signer) = seat.roster.validator(&seal.signer) {
-            self.scp.receive(signer, &Statement::externalized(trellis_scp::Value(header.value.0))).ok();
+            self.scp
+                .receive(
+                    signer,
+                    &Statement::externalized(trellis_scp::Value(header.value.0)),
+                )
+                .ok();
         }
     }
 }
 
 impl Replica {
-    pub(crate) fn on_seals(&mut self, now: Now, from: &PublicKey, header: &Header, seals: &[Seal]) -> Result<(), Halt> {
+    pub(crate) fn on_seals(
+        &mut self,
+        now: Now,
+        from: &PublicKey,
+        header: &Header,
+        seals: &[Seal],
+    ) -> Result<(), Halt> {
         if !self.seals.takes(self.tip(), header.sequence) {
             return Ok(());
         }
@@ -40,7 +51,10 @@ impl Replica {
             if !self.may_seal(header.sequence, &seal.signer) {
                 // It may have been a validator under the map that the one whom we relay for is still at.
                 if seal.signer == *from {
-                    self.relay(now, from, from, || Message::Seals { header: header.clone(), seals: vec![*seal] });
+                    self.relay(now, from, from, || Message::Seals {
+                        header: header.clone(),
+                        seals: vec![*seal],
+                    });
                 }
                 continue;
             }
@@ -53,13 +67,17 @@ impl Replica {
             }
             // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it.
             if seal.signer == *from
-                || self.peers.charge_if_spare(now, from, Cost::SIGNATURE) && seal.is_for(&self.network, header)
+                || self.peers.charge_if_spare(now, from, Cost::SIGNATURE)
+                    && seal.is_for(&self.network, header)
             {
                 self.seals.insert(header, hash, *seal);
                 if header.sequence == self.open.sequence {
                     self.open.count_seal(&self.seat, header, seal);
                 }
-                self.relay(now, from, &seal.signer, || Message::Seals { header: header.clone(), seals: vec![*seal] });
+                self.relay(now, from, &seal.signer, || Message::Seals {
+                    header: header.clone(),
+                    seals: vec![*seal],
+                });
             }
         }
         self.check_tip_against_seals()
@@ -68,51 +86,88 @@ impl Replica {
     /// A ledger that changes the map is sealed by the validators of the old one, and an old ledger by keys that may
     /// have been retired since.
     fn may_seal(&self, sequence: u64, key: &PublicKey) -> bool {
-        let mut rosters = [&self.seat.roster, &self.tip_roster].into_iter().chain(self.seals.roster_of(sequence));
+        let mut rosters = [&self.seat.roster, &self.tip_roster]
+            .into_iter()
+            .chain(self.seals.roster_of(sequence));
         rosters.any(|roster| roster.validator(key).is_some())
     }
 
     fn check_tip_against_seals(&self) -> Result<(), Halt> {
         let (tip, roster) = (self.state.tip(), &self.tip_roster);
-        let Some(me) = roster.id(&self.key) else { return Ok(()) };
-        let mut rivals = self.seals.headers(tip.sequence).filter(|header| *header != tip);
-        match rivals.find(|rival| roster.fbas().satisfies(me, &self.seals.sealers(rival, roster))) {
-            Some(rival) => Err(Halt::Outsealed { sequence: tip.sequence, ours: tip.hash(), theirs: rival.hash() }),
+        let Some(me) = roster.id(&self.key) else {
+            return Ok(());
+        };
+        let mut rivals = self
+            .seals
+            .headers(tip.sequence)
+            .filter(|header| *header != tip);
+        match rivals.find(|rival| {
+            roster
+                .fbas()
+                .satisfies(me, &self.seals.sealers(rival, roster))
+        }) {
+            Some(rival) => Err(Halt::Outsealed {
+                sequence: tip.sequence,
+                ours: tip.hash(),
+                theirs: rival.hash(),
+            }),
             None => Ok(()),
         }
     }
 
     /// Our word that we have applied `header`'s ledger.
     pub(crate) fn closed_message(&self, header: Header) -> Message {
-        Message::Closed { seal: self.own_seal(&header), header, can_lead: self.can_lead }
+        Message::Closed {
+            seal: self.own_seal(&header),
+            header,
+            can_lead: self.can_lead,
+        }
     }
 
     /// The same for a peer that still needs that ledger. A watcher seals it too: it may have been a validator then,
     /// and one that the peer cannot do without. If it was not, its seal counts for nothing.
     pub(super) fn sealed_message(&self, header: Header) -> Message {
-        Message::Closed { seal: Some(self.seal(&header)), header, can_lead: self.can_lead }
+        Message::Closed {
+            seal: Some(self.seal(&header)),
+            header,
+            can_lead: self.can_lead,
+        }
     }
 
     fn own_seal(&self, header: &Header) -> Option<Seal> {
-        self.may_seal(header.sequence, &self.key).then(|| self.seal(header))
+        self.may_seal(header.sequence, &self.key)
+            .then(|| self.seal(header))
     }
 
     fn seal(&self, header: &Header) -> Seal {
-        let held = self.seals.held(header.sequence, &self.key).filter(|(sealed, _)| *sealed == header);
-        held.map_or_else(|| Seal::sign(&self.network, &self.config.key, header), |(_, seal)| seal)
+        let held = self
+            .seals
+            .held(header.sequence, &self.key)
+            .filter(|(sealed, _)| *sealed == header);
+        held.map_or_else(
+            || Seal::sign(&self.network, &self.config.key, header),
+            |(_, seal)| seal,
+        )
     }
 
     pub(crate) fn announce_tip(&mut self, now: Now) -> Result<(), Halt> {
         let (tip, key) = (self.state.tip().clone(), self.key);
         self.on_seals(now, &key, &tip, self.own_seal(&tip).as_slice())?;
         let to = self.peers.keys_at_least(0).collect();
-        self.effects.push(Effect::Send { to, message: self.closed_message(tip) });
+        self.effects.push(Effect::Send {
+            to,
+            message: self.closed_message(tip),
+        });
         Ok(())
     }
 
     /// The header of a ledger that we have applied.
     pub(crate) fn header(&self, sequence: u64) -> Result<Option<Header>, Halt> {
-        let mut at_hand = self.last_ledgers.iter().map(|ledger| &ledger.header).chain([self.state.tip()]);
+        let mut at_hand = self
+            .last_ledgers
+            .iter()
+            .map(|ledger| &ledger.header)
+            .chain([self.state.tip()]);
         match at_hand.find(|header| header.sequence == sequence) {
             Some(header) => Ok(Some(header.clone())),
             None => Ok(self.history.header(sequence)?),
@@ -121,10 +176,25 @@ impl Replica {
 
     /// All the seals that we hold on one of our ledgers, archived ones apart. Those that came straight from their signers are unchecked.
     pub fn seals(&mut self, sequence: u64) -> Result<Vec<Seal>, Halt> {
-        let Some(header) = self.header(sequence)? else { return Ok(Vec::new()) };
-        let in_memory = self.seals.on(sequence).filter(|(sealed, _)| **sealed == header).map(|(_, seal)| seal);
-        let all = self.history.seals_at_hand(sequence)?.into_iter().chain(in_memory).chain(self.own_seal(&header));
-        Ok(all.map(|seal| (seal.signer, seal)).collect::<BTreeMap<_, _>>().into_values().collect())
+        let Some(header) = self.header(sequence)? else {
+            return Ok(Vec::new());
+        };
+        let in_memory = self
+            .seals
+            .on(sequence)
+            .filter(|(sealed, _)| **sealed == header)
+            .map(|(_, seal)| seal);
+        let all = self
+            .history
+            .seals_at_hand(sequence)?
+            .into_iter()
+            .chain(in_memory)
+            .chain(self.own_seal(&header));
+        Ok(all
+            .map(|seal| (seal.signer, seal))
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+            .collect())
     }
 
     /// For a client whose receipt lacks seals. `roster` is the map that the ledger was agreed under. It may do
@@ -141,13 +211,22 @@ impl Replica {
     /// Asks those whom we trust for their seals on a ledger.
     pub(crate) fn ask_for_seals(&mut self, now: Now, sequence: u64) -> Result<(), Halt> {
         self.seals.want(sequence);
-        let trusted = self.seat.me.map_or(NodeSet::EMPTY, |me| self.seat.roster.fbas().quorum_set(me).members());
+        let trusted = self.seat.me.map_or(NodeSet::EMPTY, |me| {
+            self.seat.roster.fbas().quorum_set(me).members()
+        });
         // One more peer, drawn afresh, in case those are out of reach or we have no quorum set yet.
         let others: Vec<PublicKey> = self.peers.keys_at_least(sequence).collect();
         if let Some(other) = self.dice.pick(&others) {
             self.send(other, Message::WantSeals(sequence));
         }
-        self.send_to(if self.seat.me.is_some() { trusted } else { self.peers.linked() }, Message::WantSeals(sequence));
+        self.send_to(
+            if self.seat.me.is_some() {
+                trusted
+            } else {
+                self.peers.linked()
+            },
+            Message::WantSeals(sequence),
+        );
         self.wake_at(now.steady_ms);
         Ok(())
     }
@@ -169,7 +248,9 @@ impl Replica {
         }
         self.seals.saved_ms = now.steady_ms;
         for sequence in self.seals.unsaved_up_to(self.tip()) {
-            let Some(header) = self.header(sequence)? else { continue };
+            let Some(header) = self.header(sequence)? else {
+                continue;
+            };
             self.save_seals_on(&header)?;
         }
         self.seals.prune(self.tip());

@@ -39,7 +39,13 @@ enum Sender {
 impl Replica {
     /// The caller has checked that every signer signed `id`. After [`Answer::Pending`], an
     /// [`Effect::Answers`](crate::Effect::Answers) follows.
-    pub fn submit(&mut self, now: Now, payment: Payment, id: Hash, which: Try) -> Result<Answer, Halt> {
+    pub fn submit(
+        &mut self,
+        now: Now,
+        payment: Payment,
+        id: Hash,
+        which: Try,
+    ) -> Result<Answer, Halt> {
         self.take_on(now, payment, id, Sender::Client(which))
     }
 
@@ -47,7 +53,13 @@ impl Replica {
         self.take_on(now, payment, id, Sender::Watcher).map(drop)
     }
 
-    fn take_on(&mut self, now: Now, payment: Payment, id: Hash, sender: Sender) -> Result<Answer, Halt> {
+    fn take_on(
+        &mut self,
+        now: Now,
+        payment: Payment,
+        id: Hash,
+        sender: Sender,
+    ) -> Result<Answer, Halt> {
         if !self.is_serving() {
             return Ok(Answer::TryLater(TryLater::NotInSync));
         }
@@ -58,12 +70,20 @@ impl Replica {
             self.pending.conclude(&id, answer);
             return Ok(answer);
         }
-        let contested = || self.pending.contested_input(&payment).map(|input| TryLater::InputPending { input });
-        let (refusal, bytes) = (self.refusal_to(now, sender).or_else(contested), payment.bytes().len() as u64);
+        let contested = || {
+            self.pending
+                .contested_input(&payment)
+                .map(|input| TryLater::InputPending { input })
+        };
+        let (refusal, bytes) = (
+            self.refusal_to(now, sender).or_else(contested),
+            payment.bytes().len() as u64,
+        );
         match (sender, refusal) {
             (Sender::Client(which), None) => self.allowance.note_taken(which, bytes),
             (Sender::Client(which), Some(TryLater::Overloaded)) => {
-                self.allowance.note_refused(now, which, bytes, &self.genesis.charter)
+                self.allowance
+                    .note_refused(now, which, bytes, &self.genesis.charter)
             }
             _ => {}
         }
@@ -84,16 +104,25 @@ impl Replica {
     /// worth the check and [`Replica::submit`].
     pub fn screen(&mut self, now: Now) -> impl FnMut(PaymentView, &Hash, Try) -> Option<TryLater> {
         let unfit = self.unfitness(now, Sender::Client(Try::First));
-        let [first, again] = [Try::First, Try::Again].map(|which| self.room_to(now, Sender::Client(which)));
+        let [first, again] =
+            [Try::First, Try::Again].map(|which| self.room_to(now, Sender::Client(which)));
         let mut let_through = 0;
         move |payment, id, which| {
             // A copy of a confirmed payment has spent inputs, and those are much cheaper to look up than its id.
-            if payment.inputs().any(|input| self.state.spent().is_spent(input)) || self.pending.answer(id).is_some() {
+            if payment
+                .inputs()
+                .any(|input| self.state.spent().is_spent(input))
+                || self.pending.answer(id).is_some()
+            {
                 return None;
             }
-            let (room, bytes) = (if which == Try::First { first } else { again }, payment.bytes().len() as u64);
+            let (room, bytes) = (
+                if which == Try::First { first } else { again },
+                payment.bytes().len() as u64,
+            );
             if unfit.is_none() && let_through >= room {
-                self.allowance.note_refused(now, which, bytes, &self.genesis.charter);
+                self.allowance
+                    .note_refused(now, which, bytes, &self.genesis.charter);
                 return Some(TryLater::Overloaded);
             }
             let_through += bytes;
@@ -102,20 +131,28 @@ impl Replica {
     }
 
     fn refusal_to(&self, now: Now, sender: Sender) -> Option<TryLater> {
-        self.unfitness(now, sender).or_else(|| (self.room_to(now, sender) == 0).then_some(TryLater::Overloaded))
+        self.unfitness(now, sender)
+            .or_else(|| (self.room_to(now, sender) == 0).then_some(TryLater::Overloaded))
     }
 
     fn room_to(&self, now: Now, sender: Sender) -> u64 {
         match sender {
             Sender::Client(which) => self.room_for(now, which),
-            Sender::Watcher => self.genesis.charter.max_firm_bytes.saturating_sub(self.pending.bytes()),
+            Sender::Watcher => self
+                .genesis
+                .charter
+                .max_firm_bytes
+                .saturating_sub(self.pending.bytes()),
         }
     }
 
     /// Why no payment would get from here into a ledger soon.
     fn unfitness(&self, now: Now, sender: Sender) -> Option<TryLater> {
         let tip_is_old = now.wall_ms.abs_diff(self.state.tip().close_time_ms) > TOO_OLD_MS;
-        let has_listened = || self.resumed_ms(now).is_none_or(|at_ms| now.steady_ms >= at_ms + LISTENING_MS);
+        let has_listened = || {
+            self.resumed_ms(now)
+                .is_none_or(|at_ms| now.steady_ms >= at_ms + LISTENING_MS)
+        };
         let is_cut_off = || self.is_overdue(now, 1) && has_listened() && !self.hears_a_quorum();
         if !self.is_serving() || tip_is_old && self.is_behind_by(TOO_FAR_BEHIND) {
             Some(TryLater::NotInSync)
@@ -134,18 +171,35 @@ impl Replica {
     /// before the slot counts as stalled, and every payment that it takes meanwhile costs its client a timeout.
     fn hears_a_quorum(&self) -> bool {
         let heard = self.peers.heard_since(self.open.due_ms);
-        self.seat.me.is_some_and(|me| self.seat.roster.fbas().satisfies(me, &heard.with(me)))
+        self.seat
+            .me
+            .is_some_and(|me| self.seat.roster.fbas().satisfies(me, &heard.with(me)))
     }
 
     /// What to say of a payment that the next ledger could not take, or `None` if it could.
-    pub(super) fn verdict(&mut self, now: Now, payment: &Payment, id: &Hash) -> Result<Option<Answer>, Halt> {
+    pub(super) fn verdict(
+        &mut self,
+        now: Now,
+        payment: &Payment,
+        id: &Hash,
+    ) -> Result<Option<Answer>, Halt> {
         let (charter, expiry_ms) = (&self.genesis.charter, payment.view().expiry_ms());
         // Expiry is judged by close times alone. Our clock only spares a payment from being called too early.
-        let opens_ms = expiry_ms.saturating_sub(charter.max_lifetime_ms).min(now.wall_ms);
-        let soonest_ms = self.state.tip().close_time_ms.saturating_add(1).max(opens_ms);
+        let opens_ms = expiry_ms
+            .saturating_sub(charter.max_lifetime_ms)
+            .min(now.wall_ms);
+        let soonest_ms = self
+            .state
+            .tip()
+            .close_time_ms
+            .saturating_add(1)
+            .max(opens_ms);
         let storage = &mut self.storage;
         let Err(rejection) =
-            self.state.judge(&self.genesis, payment.view(), soonest_ms, |input| storage.output(input))?
+            self.state
+                .judge(&self.genesis, payment.view(), soonest_ms, |input| {
+                    storage.output(input)
+                })?
         else {
             return Ok(None);
         };
@@ -158,7 +212,10 @@ impl Replica {
                 None => Answer::Rejected(rejection),
             },
             _ if rejection.is_for_good() => Answer::Rejected(rejection),
-            _ => self.recent.confirmed(id).unwrap_or(Answer::TryLater(TryLater::NotYet(rejection))),
+            _ => self
+                .recent
+                .confirmed(id)
+                .unwrap_or(Answer::TryLater(TryLater::NotYet(rejection))),
         }))
     }
 
@@ -167,7 +224,10 @@ impl Replica {
         if !self.is_serving() {
             return Answer::TryLater(TryLater::NotInSync);
         }
-        self.pending.answer(id).or_else(|| self.recent.confirmed(id)).unwrap_or(Answer::Unknown)
+        self.pending
+            .answer(id)
+            .or_else(|| self.recent.confirmed(id))
+            .unwrap_or(Answer::Unknown)
     }
 
     pub fn output(&mut self, number: u64) -> Result<OutputState, Halt> {

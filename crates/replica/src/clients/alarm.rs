@@ -39,7 +39,12 @@ impl Replica {
 
     /// It takes a blocking set, so liars alone cannot make us ration.
     pub(crate) fn on_alarm(&mut self, now: Now, from: PublicKey, alarm: Alarm) {
-        if self.seat.roster.id(&from).is_some_and(|node| self.seat.roster.validators().contains(node)) {
+        if self
+            .seat
+            .roster
+            .id(&from)
+            .is_some_and(|node| self.seat.roster.validators().contains(node))
+        {
             self.keep_alarm(now, from, alarm);
         }
         if self.is_rationing() {
@@ -54,21 +59,39 @@ impl Replica {
     /// If a blocking set is rationing: the middle of their paces. Liars alone can move neither end of it, unless
     /// they are needed to make up that set.
     pub(super) fn common_pace(&self) -> Option<u64> {
-        let mut paces: Vec<u64> = self.allowance.alarms.0.values().map(|(alarm, _)| alarm.pace).collect();
+        let mut paces: Vec<u64> = self
+            .allowance
+            .alarms
+            .0
+            .values()
+            .map(|(alarm, _)| alarm.pace)
+            .collect();
         paces.sort_unstable();
         let low = paces.partition_point(|pace| !self.do_alarms_block(|alarm| alarm.pace <= *pace));
-        let high = paces.partition_point(|pace| self.do_alarms_block(|alarm| alarm.pace >= *pace)).checked_sub(1)?;
+        let high = paces
+            .partition_point(|pace| self.do_alarms_block(|alarm| alarm.pace >= *pace))
+            .checked_sub(1)?;
         Some(paces.get(low)?.midpoint(paces[high]))
     }
 
     pub(super) fn do_alarms_block(&self, counts: impl Fn(&Alarm) -> bool) -> bool {
-        let counted = self.allowance.alarms.0.iter().filter(|(_, (alarm, _))| counts(alarm));
-        let nodes: NodeSet = counted.filter_map(|(key, _)| self.seat.roster.id(key)).collect();
+        let counted = self
+            .allowance
+            .alarms
+            .0
+            .iter()
+            .filter(|(_, (alarm, _))| counts(alarm));
+        let nodes: NodeSet = counted
+            .filter_map(|(key, _)| self.seat.roster.id(key))
+            .collect();
         !nodes.is_empty() && self.seat.is_blocking(&nodes)
     }
 
     fn keep_alarm(&mut self, now: Now, from: PublicKey, alarm: Alarm) {
         let span_ms = span_ms(&self.genesis.charter);
-        self.allowance.alarms.0.insert(from, (alarm, now.steady_ms + span_ms + span_ms / GRACE_PART));
+        self.allowance.alarms.0.insert(
+            from,
+            (alarm, now.steady_ms + span_ms + span_ms / GRACE_PART),
+        );
     }
 }

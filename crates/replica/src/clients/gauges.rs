@@ -57,7 +57,9 @@ impl Gauges {
             _ if finish_ms <= DRAGGING_MS => (0, 0),
             (0, _) => (1, finish_ms),
             // The backlog of a stall is being worked off.
-            (count, first_ms) if count >= DRAGGING_LEDGERS - 1 && finish_ms < first_ms => (1, finish_ms),
+            (count, first_ms) if count >= DRAGGING_LEDGERS - 1 && finish_ms < first_ms => {
+                (1, finish_ms)
+            }
             (count, first_ms) => (count.saturating_add(1), first_ms),
         };
     }
@@ -72,15 +74,21 @@ impl Gauges {
 
     /// Whether a ledger that took this long to finish shows a rush.
     pub fn is_too_slow(&self, now: Now, finish_ms: u64) -> bool {
-        finish_ms > DRAGGING_MS && now.steady_ms < self.surging_until_ms || self.dragging.0 >= DRAGGING_LEDGERS
+        finish_ms > DRAGGING_MS && now.steady_ms < self.surging_until_ms
+            || self.dragging.0 >= DRAGGING_LEDGERS
     }
 
     /// If arrivals show a rush: the bytes that can be got through in a span, as far as is known.
     pub fn rush(&self, charter: &Charter) -> Option<u64> {
         let per_span = |rate| scaled(rate, span_ms(charter), 1_000);
-        let checked = self.checks.rate_if_behind().filter(|_| self.against_usual.is_over_limit());
-        let checked = checked.map(|rate| per_span((rate + rate / RELIEF_PART).max(self.against_usual.usual())));
-        let overflows = self.against_ceiling.is_over_limit() || self.against_firm_ceiling.is_over_limit();
+        let checked = self
+            .checks
+            .rate_if_behind()
+            .filter(|_| self.against_usual.is_over_limit());
+        let checked = checked
+            .map(|rate| per_span((rate + rate / RELIEF_PART).max(self.against_usual.usual())));
+        let overflows =
+            self.against_ceiling.is_over_limit() || self.against_firm_ceiling.is_over_limit();
         checked.or(overflows.then(|| room(charter, charter.max_ledger_bytes)))
     }
 }
@@ -89,23 +97,43 @@ impl Replica {
     /// Returns the time since the last reading, if it took another.
     pub(super) fn read_gauges(&mut self, now: Now) -> Option<u64> {
         let (gauges, charter) = (&mut self.allowance.gauges, &self.genesis.charter);
-        let over_ms = Some(now.steady_ms - gauges.read_ms).filter(|over_ms| *over_ms >= READING_GAP_MS)?;
+        let over_ms =
+            Some(now.steady_ms - gauges.read_ms).filter(|over_ms| *over_ms >= READING_GAP_MS)?;
         gauges.read_ms = now.steady_ms;
         let (mut all, mut firm) = (0, 0);
         for (lane, bytes) in self.pool.take_arrivals() {
             all += bytes;
-            firm +=
-                if self.seat.roster.id(&lane).is_some_and(|it| self.seat.colleagues.contains(it)) { bytes } else { 0 };
+            firm += if self
+                .seat
+                .roster
+                .id(&lane)
+                .is_some_and(|it| self.seat.colleagues.contains(it))
+            {
+                bytes
+            } else {
+                0
+            };
         }
         let per_second = |ceiling| scaled(room(charter, ceiling), 1_000, span_ms(charter));
-        let (ceiling, usual) = (per_second(charter.max_ledger_bytes), gauges.against_usual.usual());
+        let (ceiling, usual) = (
+            per_second(charter.max_ledger_bytes),
+            gauges.against_usual.usual(),
+        );
         gauges.against_ceiling.note(all, over_ms, ceiling);
-        gauges.against_firm_ceiling.note(firm, over_ms, per_second(charter.max_firm_bytes));
-        gauges.against_usual.note(all, over_ms, (usual + usual / SURGE_PART).max(ceiling / LEAST_SURGE_PART));
+        gauges
+            .against_firm_ceiling
+            .note(firm, over_ms, per_second(charter.max_firm_bytes));
+        gauges.against_usual.note(
+            all,
+            over_ms,
+            (usual + usual / SURGE_PART).max(ceiling / LEAST_SURGE_PART),
+        );
         if gauges.against_usual.is_over_limit() {
             gauges.surging_until_ms = now.steady_ms + SURGE_SPANS * span_ms(charter);
         }
-        gauges.checks.note(all, self.pool.unchecked_bytes(), over_ms);
+        gauges
+            .checks
+            .note(all, self.pool.unchecked_bytes(), over_ms);
         Some(over_ms)
     }
 }

@@ -26,16 +26,25 @@ pub(super) struct Intake {
 impl Intake {
     pub fn note(&mut self, bytes: u64, over_ms: u64, limit: u64) {
         let worth = |rate, ms| i64::try_from(scaled(rate, ms, 1_000)).unwrap_or(i64::MAX);
-        let (lead, usual) = (self.lead.saturating_add_unsigned(bytes), self.usual.min(limit));
+        let (lead, usual) = (
+            self.lead.saturating_add_unsigned(bytes),
+            self.usual.min(limit),
+        );
         let beyond_limit = lead.saturating_sub(worth(limit, over_ms));
-        let short_of_usual = lead.saturating_sub(worth(usual, over_ms)).max(-worth(usual, LONGEST_STALL_MS));
+        let short_of_usual = lead
+            .saturating_sub(worth(usual, over_ms))
+            .max(-worth(usual, LONGEST_STALL_MS));
         self.slack = worth(limit, SLACK_MS);
         self.lead = if beyond_limit > 0 {
             beyond_limit.min(self.slack.saturating_mul(MOST_SLACKS))
         } else {
             short_of_usual.min(0)
         };
-        self.usual = scaled(scaled(self.usual, USUAL_MS, 1_000).saturating_add(bytes), 1_000, USUAL_MS + over_ms);
+        self.usual = scaled(
+            scaled(self.usual, USUAL_MS, 1_000).saturating_add(bytes),
+            1_000,
+            USUAL_MS + over_ms,
+        );
     }
 
     pub fn usual(&self) -> u64 {
@@ -69,7 +78,10 @@ impl Checks {
         (self.busy_ms, self.done) = if before.min(waiting) < CHECKS_BUSY_BYTES {
             (0, 0)
         } else {
-            (self.busy_ms + over_ms, self.done + (before + arrived).saturating_sub(waiting))
+            (
+                self.busy_ms + over_ms,
+                self.done + (before + arrived).saturating_sub(waiting),
+            )
         };
     }
 

@@ -23,9 +23,15 @@ pub(super) struct Aim {
 
 impl Aim {
     /// While new payments are refused anyway: long enough that processors never rest.
-    pub const BUSY: Aim = Aim { least_ms: 650, most_ms: 1_200 };
+    pub const BUSY: Aim = Aim {
+        least_ms: 650,
+        most_ms: 1_200,
+    };
     /// While only a backlog is left: short enough that new payments wait little longer than usual.
-    pub const EASY: Aim = Aim { least_ms: 450, most_ms: 850 };
+    pub const EASY: Aim = Aim {
+        least_ms: 450,
+        most_ms: 850,
+    };
 }
 
 /// What the last ledger showed.
@@ -38,12 +44,28 @@ pub(super) struct Trial {
 
 impl Trial {
     pub fn next_pace(&self, pace: u64, span_ms: u64, aim: Aim) -> u64 {
-        let Trial { taken, finish_ms, last_finish_ms } = *self;
-        let worked_ms = (span_ms + finish_ms / DRIFT_PART).saturating_sub(last_finish_ms / DRIFT_PART).max(span_ms / 2);
-        let fitted = |bytes, aim_ms| scaled(scaled(bytes, span_ms, worked_ms), span_ms + aim_ms, span_ms + finish_ms);
+        let Trial {
+            taken,
+            finish_ms,
+            last_finish_ms,
+        } = *self;
+        let worked_ms = (span_ms + finish_ms / DRIFT_PART)
+            .saturating_sub(last_finish_ms / DRIFT_PART)
+            .max(span_ms / 2);
+        let fitted = |bytes, aim_ms| {
+            scaled(
+                scaled(bytes, span_ms, worked_ms),
+                span_ms + aim_ms,
+                span_ms + finish_ms,
+            )
+        };
         // What was taken is the same for all nodes, which draws their paces together. Some of a pace always goes
         // unused, and that must not keep it from rising.
-        let tried = if taken > pace - pace / UNUSED_PART { pace.max(taken) } else { pace.midpoint(taken) };
+        let tried = if taken > pace - pace / UNUSED_PART {
+            pace.max(taken)
+        } else {
+            pace.midpoint(taken)
+        };
         if fitted(tried, aim.most_ms) < tried && finish_ms > aim.least_ms {
             fitted(pace.midpoint(taken), aim.most_ms).min(pace)
         } else {

@@ -51,7 +51,11 @@ impl Pending {
     }
 
     pub(super) fn answer(&self, id: &Hash) -> Option<Answer> {
-        if self.entries.contains_key(id) { Some(Answer::Pending) } else { self.refusals.get(id).copied() }
+        if self.entries.contains_key(id) {
+            Some(Answer::Pending)
+        } else {
+            self.refusals.get(id).copied()
+        }
     }
 
     pub(super) fn bytes(&self) -> u64 {
@@ -59,19 +63,31 @@ impl Pending {
     }
 
     pub(super) fn contested_input(&self, payment: &Payment) -> Option<u64> {
-        payment.view().inputs().find(|input| self.inputs.contains(input))
+        payment
+            .view()
+            .inputs()
+            .find(|input| self.inputs.contains(input))
     }
 
     pub(super) fn insert(&mut self, id: Hash, payment: Payment) {
         self.inputs.extend(payment.view().inputs());
         self.bytes += payment.bytes().len() as u64;
-        let entry =
-            Entry { payment, place: Place::Queue, placed_at: 0, placed_ms: 0, lost_handoffs: 0, is_kept: false };
+        let entry = Entry {
+            payment,
+            place: Place::Queue,
+            placed_at: 0,
+            placed_ms: 0,
+            lost_handoffs: 0,
+            is_kept: false,
+        };
         self.entries.insert(id, entry);
     }
 
     pub fn queued(&self, id: &Hash) -> Option<&Payment> {
-        self.entries.get(id).filter(|entry| entry.place == Place::Queue).map(|entry| &entry.payment)
+        self.entries
+            .get(id)
+            .filter(|entry| entry.place == Place::Queue)
+            .map(|entry| &entry.payment)
     }
 
     pub fn is_kept(&self, id: &Hash) -> bool {
@@ -99,10 +115,14 @@ impl Pending {
             }
             self.bytes -= entry.payment.bytes().len() as u64;
         }
-        if matches!(answer, Answer::Rejected(_) | Answer::Expired) && self.refusals.insert(*id, answer).is_none() {
+        if matches!(answer, Answer::Rejected(_) | Answer::Expired)
+            && self.refusals.insert(*id, answer).is_none()
+        {
             self.refusal_order.push_back(*id);
             if self.refusal_order.len() > MOST_REFUSALS {
-                self.refusal_order.pop_front().and_then(|oldest| self.refusals.remove(&oldest));
+                self.refusal_order
+                    .pop_front()
+                    .and_then(|oldest| self.refusals.remove(&oldest));
             }
         }
     }
@@ -111,12 +131,17 @@ impl Pending {
 impl Replica {
     /// Answers what the new tip has settled, and queues again what it has passed over.
     pub(crate) fn settle_pending(&mut self, now: Now, ledger: &Ledger) -> Result<(), Halt> {
-        self.allowance.note_ledger(now, ledger, &self.genesis.charter);
+        self.allowance
+            .note_ledger(now, ledger, &self.genesis.charter);
         self.note_reach(ledger);
         let crowded = self.is_crowded(ledger);
         let (tip, lane_tip) = (self.tip(), self.state.lane_tip(&self.key));
         let on_last_packer = self.seat.validator().is_none() && self.fit_packers().len() == 1;
-        let patience = if crowded { 3 * LOST_LEDGERS } else { LOST_LEDGERS };
+        let patience = if crowded {
+            3 * LOST_LEDGERS
+        } else {
+            LOST_LEDGERS
+        };
         let mut failed_packers = BTreeSet::new();
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         for (id, entry) in &self.pending.entries {
@@ -129,10 +154,18 @@ impl Replica {
             };
             batch_lost |= lost && matches!(entry.place, Place::Batch(number) if number > lane_tip);
             // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
-            let beaten = || entry.payment.view().inputs().any(|input| self.state.spent().is_spent(input));
+            let beaten = || {
+                entry
+                    .payment
+                    .view()
+                    .inputs()
+                    .any(|input| self.state.spent().is_spent(input))
+            };
             match self.recent.confirmed_by_tip(id) {
                 Some(confirmed) => answers.push((*id, confirmed)),
-                None if again || beaten() => doubtful.push((*id, entry.payment.clone(), entry.place)),
+                None if again || beaten() => {
+                    doubtful.push((*id, entry.payment.clone(), entry.place))
+                }
                 None => {}
             }
         }
@@ -145,7 +178,8 @@ impl Replica {
                 Some(answer) => answers.push((id, answer)),
                 None => {
                     if let Place::HandedTo(packer) = place
-                        && (self.pending.count_lost_handoff(&id) >= LAST_PACKER_TRIES || !on_last_packer)
+                        && (self.pending.count_lost_handoff(&id) >= LAST_PACKER_TRIES
+                            || !on_last_packer)
                     {
                         failed_packers.insert(packer);
                     }
@@ -167,16 +201,28 @@ impl Replica {
         for batch in &ledger.batches {
             let size = batch.size() as u64;
             all += size;
-            firm +=
-                if roster.id(&batch.lane()).is_some_and(|node| self.seat.colleagues.contains(node)) { size } else { 0 };
+            firm += if roster
+                .id(&batch.lane())
+                .is_some_and(|node| self.seat.colleagues.contains(node))
+            {
+                size
+            } else {
+                0
+            };
         }
         let nearly = |bytes: u64, ceiling: u64| bytes + MAX_BATCH_BYTES as u64 > ceiling;
         nearly(all, charter.max_ledger_bytes) || nearly(firm, charter.max_firm_bytes)
     }
 
     pub(crate) fn take_back_handoffs(&mut self, now: Now, validator: &PublicKey) {
-        let handed = self.pending.entries.iter().filter(|(_, entry)| entry.place == Place::HandedTo(*validator));
-        let handed: Vec<(Hash, Payment)> = handed.map(|(id, entry)| (*id, entry.payment.clone())).collect();
+        let handed = self
+            .pending
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.place == Place::HandedTo(*validator));
+        let handed: Vec<(Hash, Payment)> = handed
+            .map(|(id, entry)| (*id, entry.payment.clone()))
+            .collect();
         for (id, payment) in handed {
             self.queue_again(now, id, &payment);
         }
@@ -184,7 +230,13 @@ impl Replica {
 
     /// They may still get into a ledger, which is why the answer is not final.
     pub(crate) fn give_up_pending(&mut self, why: TryLater) {
-        self.finish(self.pending.entries.keys().map(|id| (*id, Answer::TryLater(why))).collect());
+        self.finish(
+            self.pending
+                .entries
+                .keys()
+                .map(|id| (*id, Answer::TryLater(why)))
+                .collect(),
+        );
     }
 
     /// Those who wait are told to try elsewhere. We keep their payments all the same, since some clients did not wait.
@@ -196,12 +248,18 @@ impl Replica {
                 entry.place = Place::Aside;
             }
         }
-        let answers = self.pending.entries.keys().map(|id| (*id, Answer::TryLater(why))).collect();
+        let answers = self
+            .pending
+            .entries
+            .keys()
+            .map(|id| (*id, Answer::TryLater(why)))
+            .collect();
         self.effects.push(Effect::Answers(answers));
     }
 
     fn queue_again(&mut self, now: Now, id: Hash, payment: &Payment) {
-        self.pending.place(&id, Place::Queue, self.state.tip().sequence, now);
+        self.pending
+            .place(&id, Place::Queue, self.state.tip().sequence, now);
         self.lane.push(now, id, payment);
     }
 

@@ -58,10 +58,16 @@ pub(crate) struct Reach {
 
 impl Reach {
     pub fn answered(&mut self, now: Now, peer: &PublicKey) {
-        let Some(sent_ms) = self.owing.remove(peer) else { return };
+        let Some(sent_ms) = self.owing.remove(peer) else {
+            return;
+        };
         let (took_ms, mean_ms) = (now.steady_ms.saturating_sub(sent_ms), self.round_trip_ms());
         // A short cut looks like a slow network. One quick answer shows that it was none.
-        let mean_ms = if took_ms <= FIRST_ROUND_TRIP_MS { mean_ms.min(FIRST_ROUND_TRIP_MS) } else { mean_ms };
+        let mean_ms = if took_ms <= FIRST_ROUND_TRIP_MS {
+            mean_ms.min(FIRST_ROUND_TRIP_MS)
+        } else {
+            mean_ms
+        };
         if took_ms <= LONGEST_ROUND_TRIP_MS {
             self.round_trip_ms = Some(MOST_MEAN_MS.min((7 * mean_ms + took_ms) / 8));
         }
@@ -81,7 +87,11 @@ impl Reach {
 
     /// When the oldest probe that is still out becomes a reason to call the roll.
     fn suspicion_ms(&self) -> Option<u64> {
-        let sent_ms = self.owing.values().filter(|sent_ms| **sent_ms >= self.settled_ms).min()?;
+        let sent_ms = self
+            .owing
+            .values()
+            .filter(|sent_ms| **sent_ms >= self.settled_ms)
+            .min()?;
         Some(sent_ms + 150 + self.round_trip_ms() * 3 / 2)
     }
 
@@ -94,7 +104,11 @@ impl Reach {
 impl Replica {
     pub(crate) fn step_reach(&mut self, now: Now) -> Result<(), Halt> {
         // In a rush every node is slow, and copies are the last thing that it needs.
-        if self.is_rationing() || self.resumed_ms(now).is_some_and(|at_ms| now.steady_ms < at_ms + CALM_MS) {
+        if self.is_rationing()
+            || self
+                .resumed_ms(now)
+                .is_some_and(|at_ms| now.steady_ms < at_ms + CALM_MS)
+        {
             // Peers that owe are not probed, so after a roll call nobody would be.
             self.reach.owing.clear();
             self.reach.roll_call = None;
@@ -112,11 +126,17 @@ impl Replica {
             self.reach.roll_call = None;
             self.judge_roll_call(now, asked)?;
         }
-        let is_suspicious = self.reach.suspicion_ms().is_some_and(|at_ms| self.is_due(now, at_ms));
+        let is_suspicious = self
+            .reach
+            .suspicion_ms()
+            .is_some_and(|at_ms| self.is_due(now, at_ms));
         if is_suspicious || self.reach.verdict != Verdict::Reached {
             let asked = self.witnesses();
             self.ping(now, asked | self.packers_to_call());
-            self.reach.roll_call = Some(RollCall { began_ms: now.steady_ms, asked });
+            self.reach.roll_call = Some(RollCall {
+                began_ms: now.steady_ms,
+                asked,
+            });
             self.wake_at(now.steady_ms + self.reach.patience_ms());
         } else if self.pending.len() > 0 && self.is_due(now, self.reach.probed_ms + PROBE_GAP_MS) {
             self.probe(now);
@@ -126,18 +146,26 @@ impl Replica {
 
     /// The peers whom we trust, but for our own firm's, which are likely to be cut off with us.
     fn witnesses(&self) -> NodeSet {
-        let trusted = self.seat.me.map_or(NodeSet::EMPTY, |me| self.seat.roster.fbas().quorum_set(me).members());
+        let trusted = self.seat.me.map_or(NodeSet::EMPTY, |me| {
+            self.seat.roster.fbas().quorum_set(me).members()
+        });
         (trusted & self.peers.linked()) - self.seat.colleagues
     }
 
     /// A watcher's way into ledgers leads through its firm's validators.
     fn packers_to_call(&self) -> NodeSet {
         let packers = self.seat.colleagues & self.seat.roster.validators() & self.peers.linked();
-        if self.seat.validator().is_some() { NodeSet::EMPTY } else { packers }
+        if self.seat.validator().is_some() {
+            NodeSet::EMPTY
+        } else {
+            packers
+        }
     }
 
     fn probe(&mut self, now: Now) {
-        self.reach.owing.retain(|_, sent_ms| now.steady_ms < *sent_ms + LEFT_ALONE_MS);
+        self.reach
+            .owing
+            .retain(|_, sent_ms| now.steady_ms < *sent_ms + LEFT_ALONE_MS);
         let free: Vec<_> = (self.witnesses() - self.owing()).iter().collect();
         let probed = self.dice.pick(&free).into_iter().collect();
         self.ping(now, probed);
@@ -147,13 +175,20 @@ impl Replica {
 
     fn ping(&mut self, now: Now, nodes: NodeSet) {
         for node in nodes.iter() {
-            self.reach.owing.entry(self.key_of(node)).or_insert(now.steady_ms);
+            self.reach
+                .owing
+                .entry(self.key_of(node))
+                .or_insert(now.steady_ms);
         }
         self.send_to(nodes, Message::Ping(now.wall_ms));
     }
 
     fn owing(&self) -> NodeSet {
-        self.reach.owing.keys().filter_map(|key| self.seat.roster.id(key)).collect()
+        self.reach
+            .owing
+            .keys()
+            .filter_map(|key| self.seat.roster.id(key))
+            .collect()
     }
 
     /// It takes a blocking set, so liars alone cannot make us turn clients away. And it takes most of those asked:
@@ -174,12 +209,18 @@ impl Replica {
             Verdict::CutOff(_) | Verdict::Relayed => None,
         };
         if let Some(since) = since {
-            tracing::warn!(asked = asked.len(), "our peers do not answer, so clients are sent to other nodes");
+            tracing::warn!(
+                asked = asked.len(),
+                "our peers do not answer, so clients are sent to other nodes"
+            );
             self.reach.verdict = Verdict::CutOff(since);
             self.release_clients(TryLater::Stalled);
         }
         // With no payments to carry, only an empty batch can show that there is a way around.
-        if self.reach.is_cut_off() && self.seat.validator().is_some() && self.reach.tested_slot < self.open.sequence {
+        if self.reach.is_cut_off()
+            && self.seat.validator().is_some()
+            && self.reach.tested_slot < self.open.sequence
+        {
             self.reach.tested_slot = self.open.sequence;
             self.ask_for_relays(now);
             self.cut_batch(now, Vec::new(), &[])?;
@@ -188,11 +229,22 @@ impl Replica {
     }
 
     pub(crate) fn note_reach(&mut self, ledger: &Ledger) {
-        let (Verdict::CutOff(since) | Verdict::Unsure(since)) = self.reach.verdict else { return };
-        let carriers =
-            self.seat.validator().map_or(self.packers_to_call() - self.owing(), |me| NodeSet::EMPTY.with(me));
-        let mut lanes = ledger.batches.iter().filter_map(|batch| self.seat.roster.id(&batch.lane()));
-        if ledger.header.sequence > since + IN_FLIGHT_LEDGERS && lanes.any(|lane| carriers.contains(lane)) {
+        let (Verdict::CutOff(since) | Verdict::Unsure(since)) = self.reach.verdict else {
+            return;
+        };
+        let carriers = self
+            .seat
+            .validator()
+            .map_or(self.packers_to_call() - self.owing(), |me| {
+                NodeSet::EMPTY.with(me)
+            });
+        let mut lanes = ledger
+            .batches
+            .iter()
+            .filter_map(|batch| self.seat.roster.id(&batch.lane()));
+        if ledger.header.sequence > since + IN_FLIGHT_LEDGERS
+            && lanes.any(|lane| carriers.contains(lane))
+        {
             self.reach.verdict = Verdict::Relayed;
         }
     }

@@ -36,16 +36,27 @@ impl Recent {
     /// Reads back as many ledgers as a node that had never stopped would remember.
     pub fn load(history: &dyn History, state: &State, salt: u64) -> Result<Recent, StorageError> {
         let charter = &history.genesis().charter;
-        let mut recent = Recent { pages: VecDeque::new(), complete_after_ms: None, salt: salt | 1 };
+        let mut recent = Recent {
+            pages: VecDeque::new(),
+            complete_after_ms: None,
+            salt: salt | 1,
+        };
         for sequence in (1..=state.tip().sequence).rev() {
             let ledger = history.ledger(sequence)?;
             match ledger.filter(|ledger| !recent.is_stale(ledger.header.close_time_ms, charter)) {
-                Some(ledger) => {
-                    recent.pages.push_back(recent.page(&ledger.header, ledger.confirmations(&state.network())))
-                }
+                Some(ledger) => recent
+                    .pages
+                    .push_back(recent.page(&ledger.header, ledger.confirmations(&state.network()))),
                 None => {
-                    let known_ms = recent.pages.back().map_or(state.tip().close_time_ms, |page| page.close_time_ms - 1);
-                    recent.complete_after_ms = Some(history.header(sequence)?.map_or(known_ms, |it| it.close_time_ms));
+                    let known_ms = recent
+                        .pages
+                        .back()
+                        .map_or(state.tip().close_time_ms, |page| page.close_time_ms - 1);
+                    recent.complete_after_ms = Some(
+                        history
+                            .header(sequence)?
+                            .map_or(known_ms, |it| it.close_time_ms),
+                    );
                     break;
                 }
             }
@@ -55,8 +66,11 @@ impl Recent {
 
     pub fn push(&mut self, header: &Header, confirmations: Vec<Confirmation>, charter: &Charter) {
         self.pages.push_front(self.page(header, confirmations));
-        while let Some(oldest_ms) =
-            self.pages.back().map(|page| page.close_time_ms).filter(|at| self.is_stale(*at, charter))
+        while let Some(oldest_ms) = self
+            .pages
+            .back()
+            .map(|page| page.close_time_ms)
+            .filter(|at| self.is_stale(*at, charter))
         {
             self.pages.pop_back();
             self.complete_after_ms = Some(oldest_ms);
@@ -65,7 +79,8 @@ impl Recent {
 
     /// Whether we would know if a payment with this expiry had been confirmed.
     pub fn covers(&self, expiry_ms: u64, charter: &Charter) -> bool {
-        self.complete_after_ms.is_none_or(|after_ms| expiry_ms.saturating_sub(charter.max_lifetime_ms) > after_ms)
+        self.complete_after_ms
+            .is_none_or(|after_ms| expiry_ms.saturating_sub(charter.max_lifetime_ms) > after_ms)
     }
 
     pub fn confirmed(&self, id: &Hash) -> Option<Answer> {
@@ -77,8 +92,12 @@ impl Recent {
     }
 
     fn is_stale(&self, close_time_ms: u64, charter: &Charter) -> bool {
-        let needed_until_ms = close_time_ms.saturating_add(charter.max_lifetime_ms).saturating_add(GRACE_MS);
-        self.pages.get(GRACE_LEDGERS).is_some_and(|later| later.close_time_ms > needed_until_ms)
+        let needed_until_ms = close_time_ms
+            .saturating_add(charter.max_lifetime_ms)
+            .saturating_add(GRACE_MS);
+        self.pages
+            .get(GRACE_LEDGERS)
+            .is_some_and(|later| later.close_time_ms > needed_until_ms)
     }
 
     fn page(&self, header: &Header, confirmations: Vec<Confirmation>) -> Page {
@@ -87,13 +106,23 @@ impl Recent {
         for position in 0..confirmations.len() as u32 {
             positions.insert_unique(slot_of(&position), position, slot_of);
         }
-        Page { sequence: header.sequence, close_time_ms: header.close_time_ms, confirmations, positions }
+        Page {
+            sequence: header.sequence,
+            close_time_ms: header.close_time_ms,
+            confirmations,
+            positions,
+        }
     }
 
     fn find(&self, page: &Page, id: &Hash) -> Option<Answer> {
         let at = |position: &u32| page.confirmations[*position as usize];
-        let found = page.positions.find(self.slot(id), |position| at(position).id == *id)?;
-        Some(Answer::Confirmed { ledger: page.sequence, first_output: at(found).first_output })
+        let found = page
+            .positions
+            .find(self.slot(id), |position| at(position).id == *id)?;
+        Some(Answer::Confirmed {
+            ledger: page.sequence,
+            first_output: at(found).first_output,
+        })
     }
 
     fn slot(&self, id: &Hash) -> u64 {

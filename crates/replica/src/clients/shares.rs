@@ -36,9 +36,20 @@ impl Replica {
         let (roster, me) = (&self.seat.roster, self.seat.me?);
         let of_node = |node| of_lane(&self.key_of(node));
         let mut firms = vec![0; roster.map().firms.len()];
-        roster.validators().iter().for_each(|node| firms[roster.firm_index(node)] += of_node(node));
-        let colleagues = (self.seat.colleagues & roster.validators()).iter().map(of_node).collect();
-        Some(Uses { own_firm: firms[roster.firm_index(me)], firms, own_lane: of_node(me), colleagues })
+        roster
+            .validators()
+            .iter()
+            .for_each(|node| firms[roster.firm_index(node)] += of_node(node));
+        let colleagues = (self.seat.colleagues & roster.validators())
+            .iter()
+            .map(of_node)
+            .collect();
+        Some(Uses {
+            own_firm: firms[roster.firm_index(me)],
+            firms,
+            own_lane: of_node(me),
+            colleagues,
+        })
     }
 
     /// Half of what we would have if all firms, and all nodes of ours, had equal parts.
@@ -46,7 +57,16 @@ impl Replica {
         whole / (2 * self.seat.roster.map().firms.len() * self.seat.colleagues.len().max(1)) as u64
     }
 
-    pub(super) fn own_part(&self, whole: u64, Uses { firms, own_firm, colleagues, own_lane }: Uses) -> u64 {
+    pub(super) fn own_part(
+        &self,
+        whole: u64,
+        Uses {
+            firms,
+            own_firm,
+            colleagues,
+            own_lane,
+        }: Uses,
+    ) -> u64 {
         let firm_room = room(&self.genesis.charter, self.genesis.charter.max_firm_bytes);
         let firm_part = part(whole, own_firm, firms).min(firm_room);
         if self.seat.validator().is_some() {

@@ -20,7 +20,10 @@ enum Progress {
 
 impl Fetched {
     pub(super) fn new(ledger: Ledger) -> Fetched {
-        Fetched { ledger, progress: Mutex::new(Progress::Waiting) }
+        Fetched {
+            ledger,
+            progress: Mutex::new(Progress::Waiting),
+        }
     }
 
     pub fn prepare(&self, network: &Hash) {

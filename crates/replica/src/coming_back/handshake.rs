@@ -91,7 +91,9 @@ impl Replica {
 
     /// The last slot that anyone can have come to by now.
     pub(super) fn reach(&self, now: Now) -> u64 {
-        self.tip() + REACH_SLOTS + now.wall_ms.saturating_sub(self.state.tip().close_time_ms) / SHORTEST_LEDGER_MS
+        self.tip()
+            + REACH_SLOTS
+            + now.wall_ms.saturating_sub(self.state.tip().close_time_ms) / SHORTEST_LEDGER_MS
     }
 
     fn is_asking(&self) -> bool {
@@ -106,7 +108,9 @@ impl Replica {
         if self.is_due(now, self.handshake.asked_ms + ASK_AGAIN_MS) {
             self.ask_again(now);
         }
-        let Some(height) = self.height(now) else { return Ok(()) };
+        let Some(height) = self.height(now) else {
+            return Ok(());
+        };
         self.handshake.heard_quorum = true;
         // The height was worked out under the map of our tip. Had a ledger up to the height changed the map, we would
         // have met that ledger by now, and worked it out again.
@@ -114,14 +118,24 @@ impl Replica {
             self.handshake.serving = true;
             if self.memory.journal().amnesia {
                 // A quorum of this map knows nothing of slots that ran under an earlier one.
-                let same_map = self.header(height)?.is_some_and(|header| header.trust_map == self.seat.roster.hash());
+                let same_map = self
+                    .header(height)?
+                    .is_some_and(|header| header.trust_map == self.seat.roster.hash());
                 let height = if same_map { height } else { self.tip() };
                 if self.is_out_of_reach(now, self.handshake.forgotten_slot) {
                     let slot = std::mem::take(&mut self.handshake.forgotten_slot);
-                    tracing::error!(slot, "this node's key signed for a slot that no ledger is near; replace the key");
+                    tracing::error!(
+                        slot,
+                        "this node's key signed for a slot that no ledger is near; replace the key"
+                    );
                 }
-                let fence = (height + 1).max(self.handshake.forgotten_slot).max(self.memory.journal().fence);
-                tracing::info!(fence, "caught up after amnesia; voting again above the fence");
+                let fence = (height + 1)
+                    .max(self.handshake.forgotten_slot)
+                    .max(self.memory.journal().fence);
+                tracing::info!(
+                    fence,
+                    "caught up after amnesia; voting again above the fence"
+                );
                 self.memory.record(JournalEntry::Fence(fence));
             }
         }
@@ -131,14 +145,35 @@ impl Replica {
     fn height(&mut self, now: Now) -> Option<u64> {
         let began_ms = self.handshake.began_ms;
         let all_spoke = (self.unheard_witnesses() & self.peers.linked()).is_empty();
-        let patient = self.is_due(now, began_ms + if all_spoke { LINKS_UP_MS } else { LONGEST_WAIT_MS });
+        let patient = self.is_due(
+            now,
+            began_ms
+                + if all_spoke {
+                    LINKS_UP_MS
+                } else {
+                    LONGEST_WAIT_MS
+                },
+        );
         let map = self.seat.roster.hash();
-        if let Some((height, ..)) = self.handshake.height.filter(|known| (known.1, known.2) == (map, patient)) {
+        if let Some((height, ..)) = self
+            .handshake
+            .height
+            .filter(|known| (known.1, known.2) == (map, patient))
+        {
             return height;
         }
-        let words = self.handshake.words.iter().filter(|(_, word)| patient || !word.starting);
-        let words = words.filter_map(|(key, word)| Some((word.height?, self.seat.roster.validator(key)?)));
-        let own = self.memory.height(self.tip()).zip(self.seat.validator()).filter(|_| patient);
+        let words = self
+            .handshake
+            .words
+            .iter()
+            .filter(|(_, word)| patient || !word.starting);
+        let words =
+            words.filter_map(|(key, word)| Some((word.height?, self.seat.roster.validator(key)?)));
+        let own = self
+            .memory
+            .height(self.tip())
+            .zip(self.seat.validator())
+            .filter(|_| patient);
         let mut heights: Vec<_> = words.chain(own).collect();
         heights.sort_unstable();
         let mut witnesses = NodeSet::EMPTY;
@@ -153,13 +188,26 @@ impl Replica {
     /// The other validators that have not testified.
     pub(crate) fn unheard_witnesses(&self) -> NodeSet {
         let roster = &self.seat.roster;
-        let heard = self.handshake.words.keys().chain([&self.key]).filter_map(|key| roster.id(key)).collect();
+        let heard = self
+            .handshake
+            .words
+            .keys()
+            .chain([&self.key])
+            .filter_map(|key| roster.id(key))
+            .collect();
         roster.validators() - heard
     }
 
     pub(crate) fn ask_one(&mut self, peer: PublicKey) {
         if self.is_asking() {
-            self.send(peer, Message::Ask { asker: self.key, nonce: self.handshake.nonce, unreached: Vec::new() });
+            self.send(
+                peer,
+                Message::Ask {
+                    asker: self.key,
+                    nonce: self.handshake.nonce,
+                    unreached: Vec::new(),
+                },
+            );
         }
     }
 
@@ -168,22 +216,68 @@ impl Replica {
         self.handshake.asked_ms = now.steady_ms;
         self.handshake.reconsider();
         self.wake_at(now.steady_ms + ASK_AGAIN_MS);
-        let unsure = self.handshake.words.iter().filter(|(_, word)| word.starting || word.height.is_none());
-        let wanted = self.unheard_witnesses() | unsure.filter_map(|(key, _)| self.seat.roster.id(key)).collect();
+        let unsure = self
+            .handshake
+            .words
+            .iter()
+            .filter(|(_, word)| word.starting || word.height.is_none());
+        let wanted = self.unheard_witnesses()
+            | unsure
+                .filter_map(|(key, _)| self.seat.roster.id(key))
+                .collect();
         let (asker, nonce) = (self.key, self.handshake.nonce);
-        self.send_to(wanted, Message::Ask { asker, nonce, unreached: Vec::new() });
-        let unreached: Vec<PublicKey> = (wanted & self.seat.closure).iter().map(|node| self.key_of(node)).collect();
+        self.send_to(
+            wanted,
+            Message::Ask {
+                asker,
+                nonce,
+                unreached: Vec::new(),
+            },
+        );
+        let unreached: Vec<PublicKey> = (wanted & self.seat.closure)
+            .iter()
+            .map(|node| self.key_of(node))
+            .collect();
         let linked: Vec<PublicKey> = self.peers.keys_at_least(0).collect();
         if let Some(go_between) = self.dice.pick(&linked).filter(|_| !unreached.is_empty()) {
-            self.send(go_between, Message::Ask { asker, nonce, unreached });
+            self.send(
+                go_between,
+                Message::Ask {
+                    asker,
+                    nonce,
+                    unreached,
+                },
+            );
         }
     }
 
-    pub(crate) fn on_ask(&mut self, now: Now, from: PublicKey, asker: PublicKey, nonce: Hash, unreached: &[PublicKey]) {
-        if asker == from && !unreached.is_empty() && self.peers.charge(now, &from, Cost::of_passing_on(unreached.len()))
+    pub(crate) fn on_ask(
+        &mut self,
+        now: Now,
+        from: PublicKey,
+        asker: PublicKey,
+        nonce: Hash,
+        unreached: &[PublicKey],
+    ) {
+        if asker == from
+            && !unreached.is_empty()
+            && self
+                .peers
+                .charge(now, &from, Cost::of_passing_on(unreached.len()))
         {
-            let to = unreached.iter().take(MAX_NODES).filter_map(|key| self.seat.roster.id(key)).collect();
-            self.send_to(to, Message::Ask { asker, nonce, unreached: Vec::new() });
+            let to = unreached
+                .iter()
+                .take(MAX_NODES)
+                .filter_map(|key| self.seat.roster.id(key))
+                .collect();
+            self.send_to(
+                to,
+                Message::Ask {
+                    asker,
+                    nonce,
+                    unreached: Vec::new(),
+                },
+            );
         }
         // A watcher testifies too, since the asker may be at a map under which it is a validator.
         let testimony = Testimony {
@@ -195,7 +289,10 @@ impl Replica {
             heard: self.memory.journal().heard.get(&asker).cloned(),
             signature: Signature([0; 64]),
         };
-        self.send(from, Message::Testimony(Box::new(testimony.signed(&self.network, &self.config.key))));
+        self.send(
+            from,
+            Message::Testimony(Box::new(testimony.signed(&self.network, &self.config.key))),
+        );
     }
 
     pub(crate) fn on_testimony(&mut self, now: Now, from: &PublicKey, testimony: Testimony) {
@@ -207,23 +304,33 @@ impl Replica {
             return;
         }
         // A testimony's cost covers this check, so that its height can never count while what it shows goes unread.
-        if let Some(shown) = testimony.heard.as_ref().filter(|shown| shown.node == self.key) {
+        if let Some(shown) = testimony
+            .heard
+            .as_ref()
+            .filter(|shown| shown.node == self.key)
+        {
             self.on_own_statement(now, shown);
         }
         // A witness of a later map than ours is remembered only if it is on the link itself, which bounds their number.
-        let vouched =
-            direct || self.seat.roster.validator(&testimony.witness).is_some() && testimony.is_signed(&self.network);
+        let vouched = direct
+            || self.seat.roster.validator(&testimony.witness).is_some()
+                && testimony.is_signed(&self.network);
         if testimony.nonce != self.handshake.nonce || testimony.witness == self.key || !vouched {
             return;
         }
         // A height only rises, so the first sure word is the one that holds us up least.
         let held = self.handshake.words.get(&testimony.witness);
         if held.is_none_or(|held| {
-            held.height.is_none() || held.starting && (!testimony.starting || testimony.height.is_none())
+            held.height.is_none()
+                || held.starting && (!testimony.starting || testimony.height.is_none())
         }) {
-            self.handshake
-                .words
-                .insert(testimony.witness, Word { height: testimony.height, starting: testimony.starting });
+            self.handshake.words.insert(
+                testimony.witness,
+                Word {
+                    height: testimony.height,
+                    starting: testimony.starting,
+                },
+            );
             self.handshake.reconsider();
         }
     }

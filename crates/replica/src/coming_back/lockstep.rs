@@ -37,22 +37,36 @@ pub(super) struct Lockstep {
 impl Replica {
     /// Whether the open slot's seals and body come to us unasked.
     pub(crate) fn is_in_lockstep(&self) -> bool {
-        self.catch_up.source.as_ref().is_some_and(|source| source.lockstep.is_some())
+        self.catch_up
+            .source
+            .as_ref()
+            .is_some_and(|source| source.lockstep.is_some())
     }
 
     /// How far apart ledgers must be for the sake of validators that lag, and that those who are level cannot satisfy.
     /// It takes more firms than may be lying, and a charter with slower ledgers than that never feels it.
     pub(crate) fn gentle_ledger_ms(&self, now: Now) -> u64 {
         let (roster, near) = (&self.seat.roster, self.tip().saturating_sub(LAG_LEDGERS));
-        let trying = self.peers.coming_up_to(near, now.steady_ms.saturating_sub(MOVING_MS))
-            & self.peers.heard_since(now.steady_ms.saturating_sub(HEARD_MS));
+        let trying = self
+            .peers
+            .coming_up_to(near, now.steady_ms.saturating_sub(MOVING_MS))
+            & self
+                .peers
+                .heard_since(now.steady_ms.saturating_sub(HEARD_MS));
         let level = self.peers.at_least(near) | self.seat.me.into_iter().collect();
         let is_bound = |node: &NodeId| !roster.fbas().satisfies(*node, &level.with(*node));
-        let bound: Vec<NodeId> = (trying & roster.validators()).iter().filter(is_bound).collect();
+        let bound: Vec<NodeId> = (trying & roster.validators())
+            .iter()
+            .filter(is_bound)
+            .collect();
         let firms: BTreeSet<usize> = bound.iter().map(|node| roster.firm_index(*node)).collect();
         // A firm that they need lags too, though we may have no link with it.
-        let in_sight = firms.iter().fold(level, |nodes, firm| nodes | roster.nodes_of(*firm));
-        let one_more = bound.iter().any(|node| !roster.fbas().satisfies(*node, &in_sight));
+        let in_sight = firms
+            .iter()
+            .fold(level, |nodes, firm| nodes | roster.nodes_of(*firm));
+        let one_more = bound
+            .iter()
+            .any(|node| !roster.fbas().satisfies(*node, &in_sight));
         if firms.len() + usize::from(one_more) > self.genesis.charter.safety_margin as usize {
             GENTLE_LEDGER_MS
         } else {
@@ -62,19 +76,41 @@ impl Replica {
 
     /// Begins once a run is well vouched for, and all who have come that far would still not prove it.
     pub(super) fn step_lockstep(&mut self, now: Now) {
-        let Some(last) = self.catch_up.source.as_ref().and_then(|source| source.headers.back()) else { return };
+        let Some(last) = self
+            .catch_up
+            .source
+            .as_ref()
+            .and_then(|source| source.headers.back())
+        else {
+            return;
+        };
         let begins = !self.is_in_lockstep() && self.can_follow_slots() && {
             let sealers = self.seals.sealers(last, &self.seat.roster);
-            let able = sealers | self.peers.at_least(last.sequence) | self.seat.me.into_iter().collect();
+            let able =
+                sealers | self.peers.at_least(last.sequence) | self.seat.me.into_iter().collect();
             (self.seat.is_blocking(&sealers) || self.seat.roster.holds_a_quorum(&sealers))
                 && !self.seat.is_convinced_by(&able)
         };
-        let Some(source) = &mut self.catch_up.source else { return };
+        let Some(source) = &mut self.catch_up.source else {
+            return;
+        };
         if begins {
-            source.lockstep = Some(Lockstep { downloads: Downloads::default(), has_moved: false, is_fallback: false });
+            source.lockstep = Some(Lockstep {
+                downloads: Downloads::default(),
+                has_moved: false,
+                is_fallback: false,
+            });
         }
-        let Some(Lockstep { downloads, .. }) = &mut source.lockstep else { return };
-        let requests = downloads.requests(now, &source.headers, &self.peers, &mut self.sources, &mut self.dice);
+        let Some(Lockstep { downloads, .. }) = &mut source.lockstep else {
+            return;
+        };
+        let requests = downloads.requests(
+            now,
+            &source.headers,
+            &self.peers,
+            &mut self.sources,
+            &mut self.dice,
+        );
         let timeout_ms = downloads.next_timeout_ms(now);
         self.wake_at(timeout_ms);
         for (peer, request) in requests {
@@ -84,10 +120,21 @@ impl Replica {
 
     /// Tells the open slot what the run's sealers decided in it.
     pub(crate) fn count_later_seals(&mut self) {
-        let Some(source) = self.catch_up.source.as_ref().filter(|source| source.lockstep.is_some()) else { return };
-        let (Some(next), Some(last)) = (source.headers.front(), source.headers.back()) else { return };
-        let (sealers, decided) =
-            (self.seals.sealers(last, &self.seat.roster), Statement::externalized(Value(next.value.0)));
+        let Some(source) = self
+            .catch_up
+            .source
+            .as_ref()
+            .filter(|source| source.lockstep.is_some())
+        else {
+            return;
+        };
+        let (Some(next), Some(last)) = (source.headers.front(), source.headers.back()) else {
+            return;
+        };
+        let (sealers, decided) = (
+            self.seals.sealers(last, &self.seat.roster),
+            Statement::externalized(Value(next.value.0)),
+        );
         for sealer in sealers.iter() {
             self.open.scp.receive(sealer, &decided).ok();
         }
@@ -95,9 +142,21 @@ impl Replica {
 
     /// Hands the open slot the body that it wants, if that was fetched ahead. It is checked like any other.
     pub(crate) fn supply_body(&mut self, now: Now) -> Result<(), Halt> {
-        let lockstep = self.catch_up.source.as_ref().and_then(|source| source.lockstep.as_ref());
+        let lockstep = self
+            .catch_up
+            .source
+            .as_ref()
+            .and_then(|source| source.lockstep.as_ref());
         let ledger = lockstep.and_then(|lockstep| lockstep.downloads.ready(self.open.sequence));
-        match ledger.filter(|ledger| self.open.scp.wanted().contains(&Value(ledger.header.value.0))).cloned() {
+        match ledger
+            .filter(|ledger| {
+                self.open
+                    .scp
+                    .wanted()
+                    .contains(&Value(ledger.header.value.0))
+            })
+            .cloned()
+        {
             Some(ledger) => self.take_body(now, &self.key.clone(), &ledger),
             None => Ok(()),
         }

@@ -21,8 +21,11 @@ pub(crate) struct Memory {
 impl Memory {
     pub fn new(journal: Option<Journal>) -> Memory {
         let lost = journal.is_none();
-        let mut memory =
-            Memory { journal: journal.unwrap_or_default(), unwritten: Vec::new(), heard_anew: BTreeSet::new() };
+        let mut memory = Memory {
+            journal: journal.unwrap_or_default(),
+            unwritten: Vec::new(),
+            heard_anew: BTreeSet::new(),
+        };
         if lost {
             tracing::warn!(
                 "the vote journal is missing or damaged; this node will not vote until it is past all it may have said"
@@ -47,7 +50,11 @@ impl Memory {
     }
 
     fn forget_beyond(&mut self, reach: u64) {
-        for (key, Envelope { slot, .. }) in self.journal.heard.extract_if(.., |_, heard| heard.slot > reach) {
+        for (key, Envelope { slot, .. }) in self
+            .journal
+            .heard
+            .extract_if(.., |_, heard| heard.slot > reach)
+        {
             tracing::warn!(%key, slot, "a peer's key signed for a slot that no ledger is near; its firm should replace it");
             // This cannot wait for our next vote, since a watcher has none.
             self.unwritten.push(JournalEntry::Forged(key));
@@ -60,9 +67,16 @@ impl Memory {
         if tip < self.last_slot() {
             return;
         }
-        let Journal { heard, evidence, .. } = &self.journal;
-        let liars = evidence.keys().filter(|key| !is_member(key)).skip(MOST_RETIRED_LIARS);
-        let others = heard.keys().filter(|key| !is_member(key) && !evidence.contains_key(key));
+        let Journal {
+            heard, evidence, ..
+        } = &self.journal;
+        let liars = evidence
+            .keys()
+            .filter(|key| !is_member(key))
+            .skip(MOST_RETIRED_LIARS);
+        let others = heard
+            .keys()
+            .filter(|key| !is_member(key) && !evidence.contains_key(key));
         for key in liars.chain(others).copied().collect::<Vec<_>>() {
             self.record(JournalEntry::Retired(key));
         }
@@ -73,14 +87,22 @@ impl Memory {
             return Ok(());
         }
         let mut entries = std::mem::take(&mut self.unwritten);
-        let newest =
-            |node| self.journal.heard.get(&node).cloned().map_or(JournalEntry::Forged(node), JournalEntry::Heard);
+        let newest = |node| {
+            self.journal
+                .heard
+                .get(&node)
+                .cloned()
+                .map_or(JournalEntry::Forged(node), JournalEntry::Heard)
+        };
         entries.extend(std::mem::take(&mut self.heard_anew).into_iter().map(newest));
         storage.write_journal(&entries)
     }
 
     pub fn vote_in(&self, slot: u64) -> Option<&Vote> {
-        self.journal.vote.as_ref().filter(|vote| vote.envelope.slot == slot)
+        self.journal
+            .vote
+            .as_ref()
+            .filter(|vote| vote.envelope.slot == slot)
     }
 
     pub fn accepted_commit(&self, slot: u64) -> Option<Value> {
@@ -88,14 +110,21 @@ impl Memory {
     }
 
     fn last_slot(&self) -> u64 {
-        self.journal.vote.as_ref().map_or(0, |vote| vote.envelope.slot)
+        self.journal
+            .vote
+            .as_ref()
+            .map_or(0, |vote| vote.envelope.slot)
     }
 
     /// The highest slot in which we have accepted a commit or applied a ledger, if we can be sure of it. The journal
     /// can be ahead of a log that was damaged.
     pub(super) fn height(&self, tip: u64) -> Option<u64> {
         let slot = self.last_slot();
-        let voted = if self.accepted_commit(slot).is_some() { slot } else { slot.saturating_sub(1) };
+        let voted = if self.accepted_commit(slot).is_some() {
+            slot
+        } else {
+            slot.saturating_sub(1)
+        };
         Some(tip.max(voted)).filter(|height| !self.journal.amnesia && *height >= self.journal.fence)
     }
 }
@@ -105,12 +134,19 @@ impl Replica {
     pub fn may_vote(&self) -> bool {
         let (journal, slot) = (self.memory.journal(), self.open.sequence);
         let remembers = !journal.amnesia && slot > journal.fence && slot >= self.memory.last_slot();
-        self.seat.validator().is_some() && self.handshake.heard_quorum && remembers && self.can_follow_slots()
+        self.seat.validator().is_some()
+            && self.handshake.heard_quorum
+            && remembers
+            && self.can_follow_slots()
     }
 
     /// The newest statement in our journal.
     pub fn last_vote(&self) -> Option<&Envelope> {
-        self.memory.journal().vote.as_ref().map(|vote| &vote.envelope)
+        self.memory
+            .journal()
+            .vote
+            .as_ref()
+            .map(|vote| &vote.envelope)
     }
 
     /// A peer shows us a statement under our own key. If it is not one that we remember, our disk is old, or the key is
@@ -122,7 +158,11 @@ impl Replica {
             shown.position() < ours.position()
                 || shown.position() == ours.position() && shown.statement == ours.statement
         });
-        let forgiven = journal.fence.max(self.config.override_amnesia_from.map_or(0, |slot| slot.saturating_add(1)));
+        let forgiven = journal.fence.max(
+            self.config
+                .override_amnesia_from
+                .map_or(0, |slot| slot.saturating_add(1)),
+        );
         if remembered
             || shown.slot <= forgiven.max(self.handshake.forgotten_slot)
             || self.is_out_of_reach(now, shown.slot)
@@ -135,7 +175,8 @@ impl Replica {
                 "a peer holds a statement of ours that our journal lacks; not voting until past it"
             );
             self.memory.record(JournalEntry::Amnesia);
-            self.handshake.found_amnesia(shown.slot, self.dice.hash(), now);
+            self.handshake
+                .found_amnesia(shown.slot, self.dice.hash(), now);
         }
     }
 
@@ -151,7 +192,9 @@ impl Replica {
     /// Carries out the operator's override, in the one slot that it names.
     pub(super) fn override_amnesia(&mut self) {
         let (journal, slot) = (self.memory.journal(), self.open.sequence);
-        if self.config.override_amnesia_from == Some(slot) && (journal.amnesia || journal.fence >= slot) {
+        if self.config.override_amnesia_from == Some(slot)
+            && (journal.amnesia || journal.fence >= slot)
+        {
             tracing::warn!(slot, "voting despite amnesia, by the operator's override");
             self.memory.record(JournalEntry::Fence(slot - 1));
             self.handshake.reconsider();

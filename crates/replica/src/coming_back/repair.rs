@@ -39,20 +39,29 @@ impl Repair {
     }
 
     pub fn forget_requests_to(&mut self, peer: &PublicKey) {
-        for (piece, _) in self.asked.extract_if(.., |_, request| request.peer == *peer) {
+        for (piece, _) in self
+            .asked
+            .extract_if(.., |_, request| request.peer == *peer)
+        {
             self.wanted.push_front(piece);
         }
     }
 
     /// Whether `request` was one of ours. The next look brings its piece up again.
     pub fn refused(&mut self, peer: &PublicKey, request: HistoryRequest) -> bool {
-        let refused = self.asked.extract_if(.., |piece, asked| asked.peer == *peer && request_for(*piece) == request);
+        let refused = self.asked.extract_if(.., |piece, asked| {
+            asked.peer == *peer && request_for(*piece) == request
+        });
         refused.count() > 0
     }
 
     /// The piece that `request` is for, if we still want it. A late answer is as good as any.
     fn piece(&self, request: HistoryRequest) -> Option<Missing> {
-        self.asked.keys().chain(self.wanted.iter().take(MOST_ASKED)).copied().find(|it| request_for(*it) == request)
+        self.asked
+            .keys()
+            .chain(self.wanted.iter().take(MOST_ASKED))
+            .copied()
+            .find(|it| request_for(*it) == request)
     }
 
     fn got(&mut self, piece: Missing) {
@@ -62,22 +71,40 @@ impl Repair {
     }
 
     fn load(&self, counts: impl Fn(&Request) -> bool) -> usize {
-        let weight = |piece: &Missing| if matches!(piece, Missing::Chunk(_)) { 1 } else { LEDGER_WEIGHT };
-        self.asked.iter().filter(|(_, request)| counts(request)).map(|(piece, _)| weight(piece)).sum()
+        let weight = |piece: &Missing| {
+            if matches!(piece, Missing::Chunk(_)) {
+                1
+            } else {
+                LEDGER_WEIGHT
+            }
+        };
+        self.asked
+            .iter()
+            .filter(|(_, request)| counts(request))
+            .map(|(piece, _)| weight(piece))
+            .sum()
     }
 }
 
 fn request_for(piece: Missing) -> HistoryRequest {
     match piece {
         Missing::Chunk(index) => HistoryRequest::GenesisChunk(index),
-        Missing::Ledger { sequence, .. } => HistoryRequest::Ledgers { from: sequence, count: 1 },
+        Missing::Ledger { sequence, .. } => HistoryRequest::Ledgers {
+            from: sequence,
+            count: 1,
+        },
     }
 }
 
 impl Replica {
     pub(crate) fn step_repair(&mut self, now: Now) -> Result<(), Halt> {
-        let Repair { wanted, asked, next_look_ms } = &mut self.repair;
-        for (piece, request) in asked.extract_if(.., |_, request| request.until_ms <= now.steady_ms) {
+        let Repair {
+            wanted,
+            asked,
+            next_look_ms,
+        } = &mut self.repair;
+        for (piece, request) in asked.extract_if(.., |_, request| request.until_ms <= now.steady_ms)
+        {
             self.sources.timed_out(now, request.peer);
             wanted.push_front(piece);
         }
@@ -86,7 +113,12 @@ impl Replica {
             *wanted = self.storage.missing(MOST_WANTED)?.into();
             wanted.retain(|piece| !asked.contains_key(piece));
         }
-        while let Some(piece) = self.repair.wanted.front().copied().filter(|_| self.repair.load(|_| true) < MOST_ASKED)
+        while let Some(piece) = self
+            .repair
+            .wanted
+            .front()
+            .copied()
+            .filter(|_| self.repair.load(|_| true) < MOST_ASKED)
         {
             if !self.ask_for_piece(now, piece) {
                 break;
@@ -105,19 +137,42 @@ impl Replica {
             Missing::Chunk(_) => (0, CHUNK_BYTES * MOST_ASKED_OF_ONE as u64),
             Missing::Ledger { sequence, .. } => (sequence, self.genesis.charter.max_ledger_bytes),
         };
-        let candidates = self.sources.candidates(now, &self.peers, sequence).into_iter();
+        let candidates = self
+            .sources
+            .candidates(now, &self.peers, sequence)
+            .into_iter();
         let loads = candidates.map(|peer| (peer, self.repair.load(|request| request.peer == peer)));
-        let free: Vec<_> = loads.filter(|(_, load)| *load < MOST_ASKED_OF_ONE).collect();
-        let Some(peer) = self.sources.quickest(now, &free, &mut self.dice) else { return false };
+        let free: Vec<_> = loads
+            .filter(|(_, load)| *load < MOST_ASKED_OF_ONE)
+            .collect();
+        let Some(peer) = self.sources.quickest(now, &free, &mut self.dice) else {
+            return false;
+        };
         let (sent_ms, until_ms) = (now.steady_ms, self.sources.deadline_ms(now, bytes));
-        self.repair.asked.insert(piece, Request { peer, sent_ms, until_ms });
+        self.repair.asked.insert(
+            piece,
+            Request {
+                peer,
+                sent_ms,
+                until_ms,
+            },
+        );
         self.send(peer, Message::HistoryRequest(request_for(piece)));
         true
     }
 
-    pub(super) fn on_chunk(&mut self, now: Now, from: PublicKey, index: u64, outputs: &[u8]) -> Result<(), Halt> {
-        let Some(piece) = self.repair.piece(HistoryRequest::GenesisChunk(index)) else { return Ok(()) };
-        let count = GENESIS_CHUNK_OUTPUTS.min(self.genesis.output_count - index * GENESIS_CHUNK_OUTPUTS);
+    pub(super) fn on_chunk(
+        &mut self,
+        now: Now,
+        from: PublicKey,
+        index: u64,
+        outputs: &[u8],
+    ) -> Result<(), Halt> {
+        let Some(piece) = self.repair.piece(HistoryRequest::GenesisChunk(index)) else {
+            return Ok(());
+        };
+        let count =
+            GENESIS_CHUNK_OUTPUTS.min(self.genesis.output_count - index * GENESIS_CHUNK_OUTPUTS);
         let is_sound = outputs.len() == count as usize * OUTPUT_BYTES
             && Genesis::chunk_hash(outputs) == self.genesis.chunks[index as usize];
         if self.judge_piece(now, from, piece, is_sound) {
@@ -126,10 +181,25 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn on_old_ledger(&mut self, now: Now, from: PublicKey, ledger: &Ledger) -> Result<(), Halt> {
-        let request = HistoryRequest::Ledgers { from: ledger.header.sequence, count: 1 };
-        let Some(piece @ Missing::Ledger { sequence, header }) = self.repair.piece(request) else { return Ok(()) };
-        if self.judge_piece(now, from, piece, ledger.header.hash() == header && ledger.check_body().is_ok()) {
+    pub(super) fn on_old_ledger(
+        &mut self,
+        now: Now,
+        from: PublicKey,
+        ledger: &Ledger,
+    ) -> Result<(), Halt> {
+        let request = HistoryRequest::Ledgers {
+            from: ledger.header.sequence,
+            count: 1,
+        };
+        let Some(piece @ Missing::Ledger { sequence, header }) = self.repair.piece(request) else {
+            return Ok(());
+        };
+        if self.judge_piece(
+            now,
+            from,
+            piece,
+            ledger.header.hash() == header && ledger.check_body().is_ok(),
+        ) {
             tracing::info!(sequence, "repaired a damaged ledger");
             self.storage.mend_ledger(ledger)?;
             // Its header may be what the one before it was waiting for.
@@ -140,12 +210,24 @@ impl Replica {
 
     fn judge_piece(&mut self, now: Now, from: PublicKey, piece: Missing, is_sound: bool) -> bool {
         if is_sound {
-            let request = self.repair.asked.get(&piece).filter(|request| request.peer == from);
-            self.sources.answered(now, from, request.map(|request| now.steady_ms.saturating_sub(request.sent_ms)));
+            let request = self
+                .repair
+                .asked
+                .get(&piece)
+                .filter(|request| request.peer == from);
+            self.sources.answered(
+                now,
+                from,
+                request.map(|request| now.steady_ms.saturating_sub(request.sent_ms)),
+            );
             self.repair.got(piece);
         } else {
             self.repair.forget_requests_to(&from);
-            self.sources.pass_over(now, from, "it sent a piece of history that differs from its hash");
+            self.sources.pass_over(
+                now,
+                from,
+                "it sent a piece of history that differs from its hash",
+            );
         }
         is_sound
     }

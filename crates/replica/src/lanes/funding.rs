@@ -9,13 +9,28 @@ use crate::History;
 
 /// Sets [`Checked::funded`] wherever the outputs at hand show it. The rest is left for apply to judge.
 pub fn mark_funded(history: &dyn History, batch: &Batch, checked: &mut [Checked]) {
-    let signed = || batch.payments().zip(checked.iter()).filter(|(_, checked)| checked.signed);
+    let signed = || {
+        batch
+            .payments()
+            .zip(checked.iter())
+            .filter(|(_, checked)| checked.signed)
+    };
     let numbers: Vec<u64> = signed().flat_map(|(payment, _)| payment.inputs()).collect();
     // Trouble with the disk is for the replica to meet and report, when it reads the same outputs.
-    let Ok(outputs) = history.outputs_at_hand(&numbers) else { return };
+    let Ok(outputs) = history.outputs_at_hand(&numbers) else {
+        return;
+    };
     let mut rest = &outputs[..];
-    for (payment, checked) in batch.payments().zip(checked).filter(|(_, checked)| checked.signed) {
-        let mut own = rest.split_off(..payment.inputs().len()).unwrap_or_default().iter();
-        checked.funded = payment.check_funding(|_| own.next().copied().flatten().ok_or(())) == Ok(Ok(()));
+    for (payment, checked) in batch
+        .payments()
+        .zip(checked)
+        .filter(|(_, checked)| checked.signed)
+    {
+        let mut own = rest
+            .split_off(..payment.inputs().len())
+            .unwrap_or_default()
+            .iter();
+        checked.funded =
+            payment.check_funding(|_| own.next().copied().flatten().ok_or(())) == Ok(Ok(()));
     }
 }

@@ -68,8 +68,15 @@ impl Replica {
             ..HURRIED_LEDGER_MS => HURRIED_CUT_MS,
             _ => tuning.cut_age_ms,
         };
-        if last_call || self.lane.bytes >= tuning.cut_bytes || self.is_due(now, self.lane.oldest_ms + longest_ms) {
-            if is_validator { self.cut(now)? } else { self.hand_off(now) }
+        if last_call
+            || self.lane.bytes >= tuning.cut_bytes
+            || self.is_due(now, self.lane.oldest_ms + longest_ms)
+        {
+            if is_validator {
+                self.cut(now)?
+            } else {
+                self.hand_off(now)
+            }
         }
         Ok(())
     }
@@ -80,13 +87,20 @@ impl Replica {
         let open = &self.open;
         let before = |proposal_ms: u64, place: usize| {
             let leader = self.key_of(open.leaders[place.min(open.leaders.len() - 1)]);
-            proposal_ms.saturating_sub(self.peers.one_way_ms(&leader) + self.config.tuning.cut_margin_ms)
+            proposal_ms
+                .saturating_sub(self.peers.one_way_ms(&leader) + self.config.tuning.cut_margin_ms)
         };
         let (call, at_ms) = match open.last_call {
             _ if open.has_valid_body() => return false,
-            None => (LastCall::Spare, before(open.due_ms.saturating_sub(SPARE_CUT_MS), 0)),
+            None => (
+                LastCall::Spare,
+                before(open.due_ms.saturating_sub(SPARE_CUT_MS), 0),
+            ),
             Some(LastCall::Spare) => (LastCall::FirstLeader, before(open.due_ms, 0)),
-            Some(_) => (LastCall::SecondLeader, before(open.due_ms + self.config.tuning.timing.first_round_ms, 1)),
+            Some(_) => (
+                LastCall::SecondLeader,
+                before(open.due_ms + self.config.tuning.timing.first_round_ms, 1),
+            ),
         };
         let is_now = self.open.last_call < Some(call) && self.is_due(now, at_ms);
         if is_now {
@@ -102,36 +116,60 @@ impl Replica {
         let (mut runs, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
         self.lane.bytes = 0;
         for id in std::mem::take(&mut self.lane.queue) {
-            let Some(payment) = self.pending.queued(&id) else { continue };
+            let Some(payment) = self.pending.queued(&id) else {
+                continue;
+            };
             bytes = bytes.saturating_add(payment.bytes().len());
             if bytes > MAX_BATCH_BYTES {
                 runs.push(Vec::new());
                 bytes = payment.bytes().len();
             }
-            runs.last_mut().expect("the first payment began a run").push((id, payment.clone()));
+            runs.last_mut()
+                .expect("the first payment began a run")
+                .push((id, payment.clone()));
         }
         runs
     }
 
     pub(crate) fn cut(&mut self, now: Now) -> Result<(), Halt> {
-        self.take_runs().iter().try_for_each(|run| self.cut_batch(now, Vec::new(), run))
+        self.take_runs()
+            .iter()
+            .try_for_each(|run| self.cut_batch(now, Vec::new(), run))
     }
 
-    pub(crate) fn cut_batch(&mut self, now: Now, notices: Vec<Notice>, run: &[(Hash, Payment)]) -> Result<(), Halt> {
+    pub(crate) fn cut_batch(
+        &mut self,
+        now: Now,
+        notices: Vec<Notice>,
+        run: &[(Hash, Payment)],
+    ) -> Result<(), Halt> {
         // Numbers come from the clock, so they rise across a restart or a lost disk without a sync for each batch.
         let last = self.lane.last_number.max(self.state.lane_tip(&self.key));
         let number = now.wall_ms.max(last.saturating_add(1));
         self.lane.last_number = number;
-        let bytes = run.iter().map(|(_, payment)| &payment.bytes()[..]).collect::<Vec<_>>().concat();
+        let bytes = run
+            .iter()
+            .map(|(_, payment)| &payment.bytes()[..])
+            .collect::<Vec<_>>()
+            .concat();
         let batch = Batch::sign(&self.network, &self.config.key, number, notices, bytes)
             .expect("a run of whole payments, an edit, or a list of endorsements fits a batch");
         for (id, _) in run {
-            self.pending.place(id, Place::Batch(number), self.state.tip().sequence, now);
+            self.pending
+                .place(id, Place::Batch(number), self.state.tip().sequence, now);
         }
         self.storage.keep_batch(&batch)?;
         self.publish(now, &batch);
         // Each payment's signatures and inputs were checked at admission.
-        let checked = Some(run.iter().map(|(id, _)| Checked { id: *id, signed: true, funded: true }).collect());
+        let checked = Some(
+            run.iter()
+                .map(|(id, _)| Checked {
+                    id: *id,
+                    signed: true,
+                    funded: true,
+                })
+                .collect(),
+        );
         self.pool.insert(Held {
             batch,
             checked,
@@ -147,7 +185,12 @@ impl Replica {
     }
 
     pub(crate) fn resend_lane(&mut self, to: PublicKey) {
-        let ours = self.pool.held.values().map(|held| &held.batch).filter(|batch| batch.lane() == self.key);
+        let ours = self
+            .pool
+            .held
+            .values()
+            .map(|held| &held.batch)
+            .filter(|batch| batch.lane() == self.key);
         let mut batches: Vec<Batch> = ours.cloned().collect();
         batches.sort_by_key(Batch::number);
         for batch in batches {

@@ -73,7 +73,9 @@ impl Pool {
     }
 
     pub fn record_check(&mut self, hash: &Hash, checked: Vec<Checked>) {
-        let Some(held) = self.held.get_mut(hash) else { return };
+        let Some(held) = self.held.get_mut(hash) else {
+            return;
+        };
         if checked.iter().any(|payment| !payment.signed) {
             self.spoiled.insert(held.batch.lane());
         }
@@ -83,7 +85,11 @@ impl Pool {
     /// Checks the authors' signatures that were put off, all together, which costs a tenth of checking each on arrival.
     /// A manifest that we propose or vote for must hold none that others could refuse.
     pub fn authenticate(&mut self, network: &Hash) {
-        let unsure: Vec<&mut Held> = self.held.values_mut().filter(|held| held.authentic.is_none()).collect();
+        let unsure: Vec<&mut Held> = self
+            .held
+            .values_mut()
+            .filter(|held| held.authentic.is_none())
+            .collect();
         let verdicts = check_authors(network, unsure.iter().map(|held| &held.batch));
         for (held, authentic) in unsure.into_iter().zip(verdicts) {
             held.authentic = Some(authentic);
@@ -114,7 +120,10 @@ impl Pool {
 
     /// Of the batches whose checks are under way, or waiting their turn.
     pub fn unchecked_bytes(&self) -> u64 {
-        let unchecked = self.held.values().filter(|held| held.checked.is_none() && !held.check_put_off);
+        let unchecked = self
+            .held
+            .values()
+            .filter(|held| held.checked.is_none() && !held.check_put_off);
         unchecked.map(|held| held.batch.size() as u64).sum()
     }
 
@@ -136,14 +145,23 @@ impl Pool {
 
     /// `manifest`'s batches, if we hold them all and have found them authentic.
     pub fn batches(&self, manifest: &[Hash]) -> Option<Vec<Batch>> {
-        let authentic = |hash| self.held.get(hash).filter(|held| held.authentic == Some(true));
-        manifest.iter().map(|hash| authentic(hash).map(|held| held.batch.clone())).collect()
+        let authentic = |hash| {
+            self.held
+                .get(hash)
+                .filter(|held| held.authentic == Some(true))
+        };
+        manifest
+            .iter()
+            .map(|hash| authentic(hash).map(|held| held.batch.clone()))
+            .collect()
     }
 
     /// The checks of all of `manifest`'s payments in order, once they are all done.
     pub fn checks(&self, manifest: &[Hash]) -> Option<Vec<Checked>> {
-        let lists: Option<Vec<&[Checked]>> =
-            manifest.iter().map(|hash| self.held.get(hash)?.checked.as_deref()).collect();
+        let lists: Option<Vec<&[Checked]>> = manifest
+            .iter()
+            .map(|hash| self.held.get(hash)?.checked.as_deref())
+            .collect();
         lists.map(|lists| lists.concat())
     }
 
@@ -160,7 +178,10 @@ impl Pool {
     }
 
     /// The lanes of those `listed` batches that came only because we asked for them.
-    pub(super) fn undelivered_lanes<'a>(&self, listed: impl Iterator<Item = &'a Hash>) -> BTreeSet<PublicKey> {
+    pub(super) fn undelivered_lanes<'a>(
+        &self,
+        listed: impl Iterator<Item = &'a Hash>,
+    ) -> BTreeSet<PublicKey> {
         let held = listed.filter_map(|hash| self.held.get(hash));
         let undelivered = held.filter(|held| held.delivered_ms.is_none() && !held.is_outdated);
         undelivered.map(|held| held.batch.lane()).collect()
@@ -174,7 +195,8 @@ impl Pool {
         }
         for lane in std::mem::take(&mut self.spoiled) {
             let was_in = !self.passes_over(&lane);
-            let relapse = |relapses: &mut u32| *relapses = (*relapses + u32::from(was_in)).min(MOST_RELAPSES);
+            let relapse =
+                |relapses: &mut u32| *relapses = (*relapses + u32::from(was_in)).min(MOST_RELAPSES);
             let relapses = *self.relapses.entry(lane).and_modify(relapse).or_default();
             let strikes = self.strikes.entry(lane).or_default();
             *strikes = (*strikes).max(STRIKES_FOR_A_BAD_SIGNATURE << (2 * relapses));
@@ -197,7 +219,9 @@ impl Pool {
     }
 
     pub(super) fn passes_over(&self, lane: &PublicKey) -> bool {
-        self.strikes.get(lane).is_some_and(|strikes| *strikes >= STRIKES_TO_PASS_OVER)
+        self.strikes
+            .get(lane)
+            .is_some_and(|strikes| *strikes >= STRIKES_TO_PASS_OVER)
     }
 
     pub fn passed_over(&self) -> impl Iterator<Item = &PublicKey> {
@@ -210,8 +234,10 @@ impl Pool {
         let sequence = ledger.header.sequence;
         let waiting = self.held.iter().filter(move |(hash, held)| {
             // Only a batch's first ledger counts. Otherwise a lane that leaders rightly pass over would count against them.
-            let is_new = held.kept_at + 1 == sequence && !self.strikes.contains_key(&held.batch.lane());
-            let was_waiting = !held.is_outdated && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms);
+            let is_new =
+                held.kept_at + 1 == sequence && !self.strikes.contains_key(&held.batch.lane());
+            let was_waiting =
+                !held.is_outdated && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms);
             is_new && was_waiting && !taken.contains(hash)
         });
         waiting.map(|(_, held)| &held.batch)

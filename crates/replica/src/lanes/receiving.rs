@@ -12,7 +12,12 @@ const FIRM_LEDGERS: u64 = 2;
 const FAR_BEHIND: u64 = 8;
 
 impl Replica {
-    pub(crate) fn on_batch(&mut self, now: Now, from: &PublicKey, batch: Batch) -> Result<(), Halt> {
+    pub(crate) fn on_batch(
+        &mut self,
+        now: Now,
+        from: &PublicKey,
+        batch: Batch,
+    ) -> Result<(), Halt> {
         self.take_in(now, from, batch, false)
     }
 
@@ -23,7 +28,10 @@ impl Replica {
         batch: Batch,
         by_go_between: bool,
     ) -> Result<(), Halt> {
-        let (direct, asked_for) = (batch.lane() == *from, self.open.missing.contains(&batch.hash()));
+        let (direct, asked_for) = (
+            batch.lane() == *from,
+            self.open.missing.contains(&batch.hash()),
+        );
         // One that a relay brings before it is needed is as good as one from its author.
         let delivered_ms = (direct || by_go_between || !asked_for).then_some(now.steady_ms);
         if let Some(held) = self.pool.held.get_mut(&batch.hash()) {
@@ -39,7 +47,8 @@ impl Replica {
             }
             self.storage.keep_batch(&batch)?;
             let check_put_off = self.pool.puts_off_check(&batch);
-            self.effects.extend((!check_put_off).then(|| Effect::Check(batch.clone())));
+            self.effects
+                .extend((!check_put_off).then(|| Effect::Check(batch.clone())));
             self.pool.insert(Held {
                 is_outdated: batch.number() <= self.state.lane_tip(&batch.lane()),
                 batch,
@@ -57,18 +66,30 @@ impl Replica {
     /// Each firm is sure of an equal part of the pool, and may go beyond it, up to its budget, while there is room.
     fn has_room_for(&self, batch: &Batch) -> bool {
         let (roster, charter) = (&self.seat.roster, &self.genesis.charter);
-        let Some(author) = roster.validator(&batch.lane()) else { return false };
-        let firm_bytes: u64 = roster.firm(author).validators().map(|node| self.pool.bytes_of(&node.key)).sum();
+        let Some(author) = roster.validator(&batch.lane()) else {
+            return false;
+        };
+        let firm_bytes: u64 = roster
+            .firm(author)
+            .validators()
+            .map(|node| self.pool.bytes_of(&node.key))
+            .sum();
         let pool_bytes = POOL_LEDGERS * charter.max_ledger_bytes;
         let room_to_spare = self.pool.bytes() < pool_bytes;
-        let budget = if room_to_spare { u64::MAX } else { pool_bytes / roster.map().firms.len() as u64 / 2 };
+        let budget = if room_to_spare {
+            u64::MAX
+        } else {
+            pool_bytes / roster.map().firms.len() as u64 / 2
+        };
         firm_bytes < budget.min(FIRM_LEDGERS * charter.max_firm_bytes)
             && batch.number() > self.state.lane_tip(&batch.lane())
             && !self.is_behind_by(FAR_BEHIND)
     }
 
     pub(crate) fn recover_batch(&mut self, batch: Batch, kept_at: u64) {
-        if self.tip() < kept_at + LOOSE_BATCH_LEDGERS && batch.number() > self.state.lane_tip(&batch.lane()) {
+        if self.tip() < kept_at + LOOSE_BATCH_LEDGERS
+            && batch.number() > self.state.lane_tip(&batch.lane())
+        {
             if batch.lane() == self.key {
                 self.lane.numbered_up_to(batch.number());
             }

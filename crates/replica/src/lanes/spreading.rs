@@ -43,7 +43,10 @@ impl Spreading {
     /// Returns the lane's bytes a second, with this batch.
     fn count_cut(&mut self, now: Now, bytes: usize) -> u64 {
         let left_ms = RATE_WINDOW_MS.saturating_sub(now.steady_ms.saturating_sub(self.cut_ms));
-        (self.recent_bytes, self.cut_ms) = (self.recent_bytes * left_ms / RATE_WINDOW_MS + bytes as u64, now.steady_ms);
+        (self.recent_bytes, self.cut_ms) = (
+            self.recent_bytes * left_ms / RATE_WINDOW_MS + bytes as u64,
+            now.steady_ms,
+        );
         self.recent_bytes * 1_000 / RATE_WINDOW_MS
     }
 
@@ -59,7 +62,11 @@ impl Replica {
     pub(super) fn publish(&mut self, now: Now, batch: &Batch) {
         let rate = self.spreading.count_cut(now, batch.size());
         let is_busy = rate >= self.config.tuning.spread_from_bytes_per_s;
-        let (go_betweens, served) = if is_busy { self.go_betweens() } else { Default::default() };
+        let (go_betweens, served) = if is_busy {
+            self.go_betweens()
+        } else {
+            Default::default()
+        };
         self.send_to(self.peers.linked() - served, Message::Batch(batch.clone()));
         self.send_to(go_betweens, Message::Spread(batch.clone()));
     }
@@ -68,7 +75,12 @@ impl Replica {
     fn go_betweens(&mut self) -> (NodeSet, NodeSet) {
         self.spreading.turn += 1;
         let (roster, tip, present) = (&self.seat.roster, self.tip(), self.present());
-        let owed = self.spreading.owed.iter().filter(|(_, until)| **until > tip).filter_map(|(key, _)| roster.id(key));
+        let owed = self
+            .spreading
+            .owed
+            .iter()
+            .filter(|(_, until)| **until > tip)
+            .filter_map(|(key, _)| roster.id(key));
         // A leader that lacks one batch and lists the next passes the first by, so no go-between stands before one.
         let direct = self.seat.colleagues | self.coming_leaders(present) | owed.collect();
         let (mut go_betweens, mut served) = (NodeSet::EMPTY, NodeSet::EMPTY);
@@ -76,21 +88,45 @@ impl Replica {
             let nodes = roster.nodes_of(firm);
             let able = nodes & present;
             if nodes.len() > 1 && !able.is_empty() && (nodes & direct).is_empty() {
-                go_betweens =
-                    go_betweens | able.iter().skip((self.spreading.turn + firm) % able.len()).take(1).collect();
+                go_betweens = go_betweens
+                    | able
+                        .iter()
+                        .skip((self.spreading.turn + firm) % able.len())
+                        .take(1)
+                        .collect();
                 served = served | nodes;
             }
         }
         (go_betweens, served)
     }
 
-    pub(crate) fn on_spread(&mut self, now: Now, from: &PublicKey, batch: Batch) -> Result<(), Halt> {
-        let from_colleague = self.seat.roster.id(from).is_some_and(|node| self.seat.colleagues.contains(node));
+    pub(crate) fn on_spread(
+        &mut self,
+        now: Now,
+        from: &PublicKey,
+        batch: Batch,
+    ) -> Result<(), Halt> {
+        let from_colleague = self
+            .seat
+            .roster
+            .id(from)
+            .is_some_and(|node| self.seat.colleagues.contains(node));
         self.take_in(now, from, batch.clone(), from_colleague)?;
         // Only what the pool took goes further, so an author's budget bounds this too.
-        let Some(held) = self.pool.held.get_mut(&batch.hash()).filter(|_| batch.lane() == *from) else { return Ok(()) };
+        let Some(held) = self
+            .pool
+            .held
+            .get_mut(&batch.hash())
+            .filter(|_| batch.lane() == *from)
+        else {
+            return Ok(());
+        };
         if !std::mem::replace(&mut held.passed_on, true)
-            && self.peers.charge_if_spare(now, from, Cost::of_relaying(self.seat.colleagues.len(), batch.size()))
+            && self.peers.charge_if_spare(
+                now,
+                from,
+                Cost::of_relaying(self.seat.colleagues.len(), batch.size()),
+            )
             && self.spreading.may_pass_on(now)
         {
             self.send_to(self.seat.colleagues, Message::Spread(batch));
@@ -100,7 +136,9 @@ impl Replica {
 
     pub(crate) fn on_want_direct(&mut self, from: PublicKey, until: u64) {
         if self.seat.roster.id(&from).is_some() {
-            self.spreading.owed.insert(from, until.min(self.tip() + 2 * DIRECT_LEDGERS));
+            self.spreading
+                .owed
+                .insert(from, until.min(self.tip() + 2 * DIRECT_LEDGERS));
         }
     }
 
@@ -108,8 +146,12 @@ impl Replica {
     /// asks the author to go around it.
     pub(crate) fn find_withholders(&mut self, sequence: u64) -> BTreeSet<PublicKey> {
         self.spreading.owed.retain(|_, until| *until > sequence);
-        self.spreading.asked.retain(|_, since| *since + DIRECT_LEDGERS > sequence);
-        self.spreading.missed.retain(|_, last| *last + MISSES_APART_LEDGERS >= sequence);
+        self.spreading
+            .asked
+            .retain(|_, since| *since + DIRECT_LEDGERS > sequence);
+        self.spreading
+            .missed
+            .retain(|_, last| *last + MISSES_APART_LEDGERS >= sequence);
         let mut lanes = self.pool.undelivered_lanes(self.open.listed_batches());
         lanes.retain(|lane| self.peers.is_linked(lane));
         if self.seat.colleagues.len() > 1 {
@@ -126,7 +168,12 @@ impl Replica {
         }
         let since = *self.spreading.asked.entry(lane).or_insert(sequence);
         // Said at every miss, since the author may have restarted.
-        self.send(lane, Message::WantDirect { until: since + DIRECT_LEDGERS });
+        self.send(
+            lane,
+            Message::WantDirect {
+                until: since + DIRECT_LEDGERS,
+            },
+        );
         sequence > since + IN_FLIGHT_LEDGERS
     }
 }

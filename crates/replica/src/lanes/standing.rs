@@ -13,17 +13,24 @@ impl Replica {
     pub(crate) fn tell_lanes_left_out(&mut self) {
         let to: Vec<PublicKey> = self.pool.passed_over().copied().collect();
         if self.seat.validator().is_some() && !to.is_empty() {
-            self.effects.push(Effect::Send { to, message: Message::LeavingOut });
+            self.effects.push(Effect::Send {
+                to,
+                message: Message::LeavingOut,
+            });
         }
     }
 
     /// It takes a blocking set, so liars alone cannot make us turn clients away.
     pub(crate) fn on_leaving_out(&mut self, from: &PublicKey) {
         let until = self.tip() + WORD_LASTS_LEDGERS;
-        let leaving_out = self.peers.leaves_us_out(from, until, self.state.tip().sequence);
+        let leaving_out = self
+            .peers
+            .leaves_us_out(from, until, self.state.tip().sequence);
         if self.seat.validator().is_some() && self.seat.is_blocking(&leaving_out) {
             if !self.is_left_out() {
-                tracing::warn!("leaders are leaving our lane out, so new payments are refused until they stop");
+                tracing::warn!(
+                    "leaders are leaving our lane out, so new payments are refused until they stop"
+                );
             }
             self.lane.left_out_until = until;
             self.give_up_pending(TryLater::LeftOut);

@@ -35,20 +35,31 @@ impl ChangeSeals {
     pub fn load(history: &dyn History, tip: &Header) -> ChangeSeals {
         let (mut lacking, mut map) = (VecDeque::new(), tip.trust_map);
         for sequence in (1..=tip.sequence).rev().take(GATHERING_LEDGERS as usize) {
-            let Ok(Some(parent)) = history.header(sequence - 1) else { break };
+            let Ok(Some(parent)) = history.header(sequence - 1) else {
+                break;
+            };
             if std::mem::replace(&mut map, parent.trust_map) != parent.trust_map {
-                lacking.push_back(Change { sequence, before: None });
+                lacking.push_back(Change {
+                    sequence,
+                    before: None,
+                });
             }
         }
         lacking.truncate(MOST_CHANGES);
-        ChangeSeals { lacking, next_asking_ms: 0 }
+        ChangeSeals {
+            lacking,
+            next_asking_ms: 0,
+        }
     }
 
     pub fn note(&mut self, now: Now, sequence: u64, before: Arc<Roster>) {
         if self.lacking.is_empty() {
             self.next_asking_ms = now.steady_ms + ASKING_GAP_MS;
         }
-        self.lacking.push_front(Change { sequence, before: Some(before) });
+        self.lacking.push_front(Change {
+            sequence,
+            before: Some(before),
+        });
         self.lacking.truncate(MOST_CHANGES);
     }
 }
@@ -57,17 +68,28 @@ impl Replica {
     /// Whether `key` gets ledgers and bodies from us. A seed need not be in our map, since we may be behind, but it may
     /// as well have been expelled. One that is leaving may have yet to fetch the ledger that we want its seal on.
     pub(crate) fn may_read(&self, key: &PublicKey) -> bool {
-        let earlier = self.change_seals.lacking.iter().filter_map(|change| change.before.as_ref());
-        [&self.seat.roster, &self.tip_roster].into_iter().chain(earlier).any(|roster| roster.id(key).is_some())
+        let earlier = self
+            .change_seals
+            .lacking
+            .iter()
+            .filter_map(|change| change.before.as_ref());
+        [&self.seat.roster, &self.tip_roster]
+            .into_iter()
+            .chain(earlier)
+            .any(|roster| roster.id(key).is_some())
     }
 
     pub(crate) fn gather_change_seals(&mut self, now: Now) -> Result<(), Halt> {
-        if self.change_seals.lacking.is_empty() || !self.is_due(now, self.change_seals.next_asking_ms) {
+        if self.change_seals.lacking.is_empty()
+            || !self.is_due(now, self.change_seals.next_asking_ms)
+        {
             return Ok(());
         }
         self.change_seals.next_asking_ms = now.steady_ms + ASKING_GAP_MS;
         for change in std::mem::take(&mut self.change_seals.lacking) {
-            if self.tip() <= change.sequence + GATHERING_LEDGERS && self.ask_those_missing(&change)? {
+            if self.tip() <= change.sequence + GATHERING_LEDGERS
+                && self.ask_those_missing(&change)?
+            {
                 self.change_seals.lacking.push_back(change);
             }
         }
@@ -76,15 +98,33 @@ impl Replica {
 
     /// Returns whether any seal is missing.
     fn ask_those_missing(&mut self, Change { sequence, before }: &Change) -> Result<bool, Halt> {
-        let held: BTreeSet<PublicKey> = self.seals(*sequence)?.iter().map(|seal| seal.signer).collect();
+        let held: BTreeSet<PublicKey> = self
+            .seals(*sequence)?
+            .iter()
+            .map(|seal| seal.signer)
+            .collect();
         let roster = before.as_ref().unwrap_or(&self.seat.roster);
-        let validators = roster.validators().iter().map(|node| roster.node(node).key).collect();
+        let validators = roster
+            .validators()
+            .iter()
+            .map(|node| roster.node(node).key)
+            .collect();
         let missing: BTreeSet<PublicKey> = &validators - &held;
-        let to: Vec<PublicKey> = self.peers.keys_at_least(*sequence).filter(|peer| missing.contains(peer)).collect();
+        let to: Vec<PublicKey> = self
+            .peers
+            .keys_at_least(*sequence)
+            .filter(|peer| missing.contains(peer))
+            .collect();
         if !to.is_empty() {
             self.seals.want_under(*sequence, before.clone());
             // This brings each one's own seal, where `WantSeals` would bring all that it holds.
-            self.effects.push(Effect::Send { to, message: Message::Waiting { slot: *sequence, unheard: Vec::new() } });
+            self.effects.push(Effect::Send {
+                to,
+                message: Message::Waiting {
+                    slot: *sequence,
+                    unheard: Vec::new(),
+                },
+            });
         }
         Ok(!missing.is_empty())
     }

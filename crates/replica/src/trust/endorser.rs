@@ -43,20 +43,35 @@ impl Endorser {
         let (roster, pending) = (state.roster(), state.governance().pending());
         let mut inquiries = Vec::new();
         for desk in [Desk::Quick, Desk::Thorough] {
-            let waiting = pending.iter().filter(|motion| !self.open.contains(&Some(motion.id)));
-            let due = waiting.filter_map(|motion| Some((self.tries_if_due(state, motion, &present)?, motion)));
-            let next = due.filter(|(tries, _)| (*tries == 0) == (desk == Desk::Quick)).min_by_key(|(tries, _)| *tries);
+            let waiting = pending
+                .iter()
+                .filter(|motion| !self.open.contains(&Some(motion.id)));
+            let due = waiting
+                .filter_map(|motion| Some((self.tries_if_due(state, motion, &present)?, motion)));
+            let next = due
+                .filter(|(tries, _)| (*tries == 0) == (desk == Desk::Quick))
+                .min_by_key(|(tries, _)| *tries);
             if let (None, Some((tries, motion))) = (self.open[desk as usize], next) {
                 self.open[desk as usize] = Some(motion.id);
-                let (charter, roster, edit) = (charter.clone(), roster.clone(), motion.edit.clone());
-                inquiries.push(Inquiry { desk, allowance_ms: QUICK_MS << tries, charter, roster, edit, present });
+                let (charter, roster, edit) =
+                    (charter.clone(), roster.clone(), motion.edit.clone());
+                inquiries.push(Inquiry {
+                    desk,
+                    allowance_ms: QUICK_MS << tries,
+                    charter,
+                    roster,
+                    edit,
+                    present,
+                });
             }
         }
         inquiries
     }
 
     fn tries_if_due(&self, state: &State, motion: &Motion, present: &NodeSet) -> Option<u32> {
-        let Some(case) = self.case(state.governance(), motion) else { return Some(0) };
+        let Some(case) = self.case(state.governance(), motion) else {
+            return Some(0);
+        };
         match case.verdict {
             Verdict::Unknown => (case.tries < MAX_TRIES).then_some(case.tries),
             Verdict::Refuse(Refusal::Stranded { .. }) => {
@@ -66,37 +81,86 @@ impl Endorser {
         }
     }
 
-    pub fn hear(&mut self, state: &State, Finding { desk, edit, map, present, verdict }: Finding) {
+    pub fn hear(
+        &mut self,
+        state: &State,
+        Finding {
+            desk,
+            edit,
+            map,
+            present,
+            verdict,
+        }: Finding,
+    ) {
         self.open[desk as usize] = None;
-        let before = self.cases.get(&edit).filter(|case| case.map == map).map_or(0, |case| case.tries);
-        let tries = if verdict == Verdict::Unknown { before + 1 } else { 0 };
-        self.cases
-            .insert(edit, Case { map, verdict, tries, present, found_in: state.tip().sequence, endorsed_in: None });
-        self.cases.retain(|edit, _| state.governance().motions().values().any(|motion| motion.id == *edit));
+        let before = self
+            .cases
+            .get(&edit)
+            .filter(|case| case.map == map)
+            .map_or(0, |case| case.tries);
+        let tries = if verdict == Verdict::Unknown {
+            before + 1
+        } else {
+            0
+        };
+        self.cases.insert(
+            edit,
+            Case {
+                map,
+                verdict,
+                tries,
+                present,
+                found_in: state.tip().sequence,
+                endorsed_in: None,
+            },
+        );
+        self.cases.retain(|edit, _| {
+            state
+                .governance()
+                .motions()
+                .values()
+                .any(|motion| motion.id == *edit)
+        });
     }
 
     /// The endorsements that the ledger should have from `validator`, and that are not on their way. They come at most
     /// once a ledger, since a batch from everyone to everyone is dear, and only one edit can take effect anyway.
     pub fn endorse(&mut self, state: &State, validator: &PublicKey) -> Vec<Notice> {
         let (roster, sequence) = (state.roster(), state.tip().sequence);
-        let Some(validator) = roster.validator(validator).filter(|_| self.endorsed_in < sequence) else {
+        let Some(validator) = roster
+            .validator(validator)
+            .filter(|_| self.endorsed_in < sequence)
+        else {
             return Vec::new();
         };
-        let lacking = state.governance().pending().into_iter().filter(|motion| !motion.endorsers().contains(validator));
+        let lacking = state
+            .governance()
+            .pending()
+            .into_iter()
+            .filter(|motion| !motion.endorsers().contains(validator));
         let endorse = |motion: &Motion| {
-            let case = self.cases.get_mut(&motion.id).filter(|case| case.map == roster.hash())?;
+            let case = self
+                .cases
+                .get_mut(&motion.id)
+                .filter(|case| case.map == roster.hash())?;
             let due = case.verdict == Verdict::Endorse
-                && case.endorsed_in.is_none_or(|then| then + RESEND_LEDGERS <= sequence);
+                && case
+                    .endorsed_in
+                    .is_none_or(|then| then + RESEND_LEDGERS <= sequence);
             due.then(|| {
                 (case.endorsed_in, self.endorsed_in) = (Some(sequence), sequence);
-                Notice::Endorsement { edit: motion.id, map: case.map }
+                Notice::Endorsement {
+                    edit: motion.id,
+                    map: case.map,
+                }
             })
         };
         lacking.filter_map(endorse).take(MAX_NOTICES).collect()
     }
 
     pub fn verdict(&self, governance: &Governance, motion: &Motion) -> Option<Verdict> {
-        self.case(governance, motion).map(|case| case.verdict.clone())
+        self.case(governance, motion)
+            .map(|case| case.verdict.clone())
     }
 
     /// A finding under an older map says nothing about a pending edit, but still explains one that has lapsed.

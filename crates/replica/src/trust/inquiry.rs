@@ -43,7 +43,17 @@ impl Inquiry {
     }
 
     pub fn run(&self, keep_going: KeepGoing<'_>) -> Finding {
-        let verdict = Gate { charter: &self.charter, keep_going }.judge(&self.roster, &self.edit, &self.present);
-        Finding { desk: self.desk, edit: self.edit.id(), map: self.roster.hash(), present: self.present, verdict }
+        let verdict = Gate {
+            charter: &self.charter,
+            keep_going,
+        }
+        .judge(&self.roster, &self.edit, &self.present);
+        Finding {
+            desk: self.desk,
+            edit: self.edit.id(),
+            map: self.roster.hash(),
+            present: self.present,
+            verdict,
+        }
     }
 }

@@ -44,14 +44,25 @@ impl MapHistory {
         let count = self.changes_up_to(sequence);
         let whole = self.whole_maps[count / CHANGES_BETWEEN_MAPS].clone();
         let since = &self.changes[count - count % CHANGES_BETWEEN_MAPS..count];
-        Ok(since.iter().try_fold(whole, |map, (header, edit)| edit.leading_to(&map, header)))
+        Ok(since
+            .iter()
+            .try_fold(whole, |map, (header, edit)| edit.leading_to(&map, header)))
     }
 
     /// The first `limit` changes in the ledgers after `after`, up to and including `until`.
-    pub fn changes(&mut self, after: u64, until: u64, limit: usize) -> Result<Vec<MapChange>, StorageError> {
+    pub fn changes(
+        &mut self,
+        after: u64,
+        until: u64,
+        limit: usize,
+    ) -> Result<Vec<MapChange>, StorageError> {
         self.read_up_to(until)?;
         let sealed = |(header, edit): &(Header, Edit)| {
-            Ok(MapChange { header: header.clone(), edit: edit.clone(), seals: self.history.seals(header.sequence)? })
+            Ok(MapChange {
+                header: header.clone(),
+                edit: edit.clone(),
+                seals: self.history.seals(header.sequence)?,
+            })
         };
         self.changes[..self.changes_up_to(until)]
             .iter()
@@ -62,12 +73,15 @@ impl MapHistory {
     }
 
     fn changes_up_to(&self, sequence: u64) -> usize {
-        self.changes.partition_point(|(header, _)| header.sequence <= sequence)
+        self.changes
+            .partition_point(|(header, _)| header.sequence <= sequence)
     }
 
     fn read_up_to(&mut self, sequence: u64) -> Result<(), StorageError> {
         while self.read_to < sequence {
-            let Some(header) = self.history.header(self.read_to + 1)? else { break };
+            let Some(header) = self.history.header(self.read_to + 1)? else {
+                break;
+            };
             if header.trust_map != self.latest.0 {
                 let (edit, map) = self.find_edit(&header)?;
                 self.latest = (header.trust_map, map);
@@ -84,8 +98,12 @@ impl MapHistory {
     /// An edit that leads from the latest map to that of `changed`. Were there two, either would do.
     fn find_edit(&self, changed: &Header) -> Result<(Edit, TrustMap), StorageError> {
         for sequence in (1..=changed.sequence).rev() {
-            let recent = |ledger: &Ledger| changed.close_time_ms - ledger.header.close_time_ms <= MAX_PENDING_MS;
-            let Some(ledger) = self.history.ledger(sequence)?.filter(recent) else { break };
+            let recent = |ledger: &Ledger| {
+                changed.close_time_ms - ledger.header.close_time_ms <= MAX_PENDING_MS
+            };
+            let Some(ledger) = self.history.ledger(sequence)?.filter(recent) else {
+                break;
+            };
             for notice in ledger.batches.iter().flat_map(|batch| batch.notices()) {
                 if let Notice::Edit(signed) = notice
                     && let Some(map) = signed.edit.leading_to(&self.latest.1, changed)
@@ -94,6 +112,9 @@ impl MapHistory {
                 }
             }
         }
-        Err(StorageError::Damaged(format!("the trust edit behind ledger {}", changed.sequence)))
+        Err(StorageError::Damaged(format!(
+            "the trust edit behind ledger {}",
+            changed.sequence
+        )))
     }
 }

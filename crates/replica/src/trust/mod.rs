@@ -41,7 +41,11 @@ impl Replica {
     }
 
     pub(crate) fn on_edit(&mut self, from: &PublicKey, signed: SignedEdit) {
-        let from_colleague = self.seat.roster.id(from).is_some_and(|node| self.seat.colleagues.contains(node));
+        let from_colleague = self
+            .seat
+            .roster
+            .id(from)
+            .is_some_and(|node| self.seat.colleagues.contains(node));
         if from_colleague && self.seat.validator().is_some() {
             // The watcher sends it again if it is lost here.
             self.submit_edit(signed).ok();
@@ -67,10 +71,17 @@ impl Replica {
         // Watchers count too, so that a firm can warm a node up before it makes it a validator.
         let present = self.present() | self.peers.at_least(self.tip().saturating_sub(1));
         if self.seat.roster.holds_a_quorum(&present) {
-            let inquiries = self.endorser.inquire(&self.genesis.charter, &self.state, present);
-            self.effects.extend(inquiries.into_iter().map(Effect::Inquire));
+            let inquiries = self
+                .endorser
+                .inquire(&self.genesis.charter, &self.state, present);
+            self.effects
+                .extend(inquiries.into_iter().map(Effect::Inquire));
         }
         let endorsements = self.endorser.endorse(&self.state, &self.key);
-        if endorsements.is_empty() { Ok(()) } else { self.cut_batch(now, endorsements, &[]) }
+        if endorsements.is_empty() {
+            Ok(())
+        } else {
+            self.cut_batch(now, endorsements, &[])
+        }
     }
 }

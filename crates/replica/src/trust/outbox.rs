@@ -37,23 +37,48 @@ struct Waiting {
 impl Outbox {
     /// Takes one edit of a firm for each ledger, which bounds the signatures that a firm can make this node check.
     pub fn submit(&mut self, state: &State, signed: SignedEdit) -> Result<(), EditNotTaken> {
-        let (governance, sequence, firm) = (state.governance(), state.tip().sequence, signed.edit.firm.clone());
+        let (governance, sequence, firm) = (
+            state.governance(),
+            state.tip().sequence,
+            signed.edit.firm.clone(),
+        );
         let earlier = self.waiting.get(&firm);
         let taken = governance.motions().get(&firm).map(|motion| &*motion.edit);
-        if taken == Some(&signed.edit) || earlier.is_some_and(|earlier| earlier.signed.edit == signed.edit) {
+        if taken == Some(&signed.edit)
+            || earlier.is_some_and(|earlier| earlier.signed.edit == signed.edit)
+        {
             return Ok(());
         }
-        if let Some(Waiting { signed: earlier, submitted_in, .. }) = earlier {
+        if let Some(Waiting {
+            signed: earlier,
+            submitted_in,
+            ..
+        }) = earlier
+        {
             if earlier.edit.serial >= signed.edit.serial {
-                return Err(EditError::Serial { firm, latest: earlier.edit.serial }.into());
+                return Err(EditError::Serial {
+                    firm,
+                    latest: earlier.edit.serial,
+                }
+                .into());
             } else if *submitted_in == sequence {
                 return Err(EditNotTaken::TooSoon);
             }
         }
         governance.check_edit(&state.network(), state.tip().close_time_ms, &signed)?;
-        let (queued_in, sent_in) = earlier.map_or((sequence, None), |earlier| (earlier.queued_in, earlier.sent_in));
-        self.waiting
-            .insert(firm, Waiting { signed, map: state.roster().hash(), submitted_in: sequence, queued_in, sent_in });
+        let (queued_in, sent_in) = earlier.map_or((sequence, None), |earlier| {
+            (earlier.queued_in, earlier.sent_in)
+        });
+        self.waiting.insert(
+            firm,
+            Waiting {
+                signed,
+                map: state.roster().hash(),
+                submitted_in: sequence,
+                queued_in,
+                sent_in,
+            },
+        );
         Ok(())
     }
 
@@ -61,16 +86,30 @@ impl Outbox {
     pub fn due(&mut self, state: &State) -> Vec<SignedEdit> {
         let (roster, sequence) = (state.roster(), state.tip().sequence);
         self.waiting.retain(|_, Waiting { signed, map, .. }| {
-            state.governance().check_fresh(&state.network(), state.tip().close_time_ms, &signed.edit).is_ok()
-                && (std::mem::replace(map, roster.hash()) == roster.hash() || signed.verify(roster).is_ok())
+            state
+                .governance()
+                .check_fresh(&state.network(), state.tip().close_time_ms, &signed.edit)
+                .is_ok()
+                && (std::mem::replace(map, roster.hash()) == roster.hash()
+                    || signed.verify(roster).is_ok())
         });
-        let on_its_way = |waiting: &Waiting| waiting.sent_in.is_some_and(|then| sequence < then + RESEND_LEDGERS);
-        let (sent, mut due): (Vec<_>, Vec<_>) = self.waiting.values_mut().partition(|waiting| on_its_way(waiting));
+        let on_its_way = |waiting: &Waiting| {
+            waiting
+                .sent_in
+                .is_some_and(|then| sequence < then + RESEND_LEDGERS)
+        };
+        let (sent, mut due): (Vec<_>, Vec<_>) = self
+            .waiting
+            .values_mut()
+            .partition(|waiting| on_its_way(waiting));
         due.sort_by_key(|waiting| waiting.queued_in);
         let send = |waiting: &mut Waiting| {
             (waiting.queued_in, waiting.sent_in) = (sequence, Some(sequence));
             waiting.signed.clone()
         };
-        due.into_iter().take(MAX_LANE_EDITS.saturating_sub(sent.len())).map(send).collect()
+        due.into_iter()
+            .take(MAX_LANE_EDITS.saturating_sub(sent.len()))
+            .map(send)
+            .collect()
     }
 }

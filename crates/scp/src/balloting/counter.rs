@@ -16,12 +16,16 @@ pub(super) struct Ceiling {
 
 impl Ceiling {
     pub fn new(counter: u32, now_ms: u64) -> Ceiling {
-        Ceiling { first: counter.max(FIRST_CEILING), since_ms: now_ms }
+        Ceiling {
+            first: counter.max(FIRST_CEILING),
+            since_ms: now_ms,
+        }
     }
 
     fn at(self, now_ms: u64) -> u32 {
         let seconds = now_ms.saturating_sub(self.since_ms) / 1000;
-        self.first.saturating_add(seconds.try_into().unwrap_or(INFINITY))
+        self.first
+            .saturating_add(seconds.try_into().unwrap_or(INFINITY))
     }
 }
 
@@ -30,14 +34,21 @@ impl Balloting {
     pub(super) fn counter_of_blockers(&self, trust: &Trust) -> Option<u32> {
         let reached_by_blockers =
             |counter: &u32| trust.is_blocking(&self.tally.who(|s| s.ballot().counter >= *counter));
-        self.tally.counters_above(self.counter()).into_iter().rev().take_while(reached_by_blockers).last()
+        self.tally
+            .counters_above(self.counter())
+            .into_iter()
+            .rev()
+            .take_while(reached_by_blockers)
+            .last()
     }
 
     pub(super) fn catch_up(&mut self, trust: &Trust, now_ms: u64) -> Option<BallotStatement> {
         // To come to a led ballot with a value of our own choice would spoil it. We wait for its leader's word, or
         // for our timer.
         let has_choice = self.phase() == Phase::Prepare && self.confirmed_prepared.is_none();
-        let counter = self.counter_of_blockers(trust).filter(|counter| !(has_choice && self.is_led(*counter)))?;
+        let counter = self
+            .counter_of_blockers(trust)
+            .filter(|counter| !(has_choice && self.is_led(*counter)))?;
         let next = self.bumped(counter, None, now_ms)?;
         self.paths.insert(Path::CounterCaughtUp);
         Some(next)
@@ -48,14 +59,20 @@ impl Balloting {
         let counter = self.counter();
         if self.deadline.is_none()
             && (1..INFINITY).contains(&counter)
-            && self.tally.quorum_says(trust, |s| s.ballot().counter >= counter)
+            && self
+                .tally
+                .quorum_says(trust, |s| s.ballot().counter >= counter)
         {
             self.deadline = Some(now_ms.saturating_add(self.timing.ballot_ms(counter)));
         }
     }
 
     pub fn expire(&mut self, trust: &Trust, now_ms: u64) {
-        if self.deadline.take_if(|deadline| *deadline <= now_ms).is_some() {
+        if self
+            .deadline
+            .take_if(|deadline| *deadline <= now_ms)
+            .is_some()
+        {
             self.paths.insert(Path::BallotTimedOut);
             self.bump(trust, now_ms);
         }
@@ -70,13 +87,27 @@ impl Balloting {
     }
 
     /// Our statement at `counter`, or as near to it as the ceiling allows, if that is a step up.
-    pub(super) fn bumped(&self, counter: u32, offered: Option<Value>, now_ms: u64) -> Option<BallotStatement> {
-        let counter = Some(counter.min(self.ceiling.at(now_ms))).filter(|counter| *counter > self.counter())?;
+    pub(super) fn bumped(
+        &self,
+        counter: u32,
+        offered: Option<Value>,
+        now_ms: u64,
+    ) -> Option<BallotStatement> {
+        let counter = Some(counter.min(self.ceiling.at(now_ms)))
+            .filter(|counter| *counter > self.counter())?;
         let mut next = self.own.or(offered.map(opening))?;
         match &mut next {
-            Prepare { ballot, high_counter, .. } => {
+            Prepare {
+                ballot,
+                high_counter,
+                ..
+            } => {
                 let high = self.confirmed_prepared;
-                let value = high.map(|high| high.value).or(offered).or(self.composite).unwrap_or(ballot.value);
+                let value = high
+                    .map(|high| high.value)
+                    .or(offered)
+                    .or(self.composite)
+                    .unwrap_or(ballot.value);
                 *ballot = Ballot { counter, value };
                 *high_counter = high.map_or(0, |high| high.counter);
             }

@@ -61,7 +61,10 @@ pub(crate) struct Balloting {
 
 impl Balloting {
     pub fn new(trust: &Trust, timing: Timing, saved: &Saved, now_ms: u64) -> Balloting {
-        let counter = saved.statement.ballot.map_or(0, |statement| statement.ballot().counter);
+        let counter = saved
+            .statement
+            .ballot
+            .map_or(0, |statement| statement.ballot().counter);
         let mut balloting = Balloting {
             own: None,
             confirmed_prepared: saved.confirmed_prepared,
@@ -125,9 +128,15 @@ impl Balloting {
         let own = self.own?;
         let ballot = own.ballot();
         Some(self.tally.who(|other| match own {
-            Prepare { commit_counter: 0, .. } if own.accepts_prepare(ballot) => other.accepts_prepare(ballot),
-            Prepare { commit_counter: 0, .. } => other.votes_prepare(ballot),
-            Prepare { high_counter, .. } => other.votes_commit(ballot.value, &(high_counter..=high_counter)),
+            Prepare {
+                commit_counter: 0, ..
+            } if own.accepts_prepare(ballot) => other.accepts_prepare(ballot),
+            Prepare {
+                commit_counter: 0, ..
+            } => other.votes_prepare(ballot),
+            Prepare { high_counter, .. } => {
+                other.votes_commit(ballot.value, &(high_counter..=high_counter))
+            }
             Confirm { .. } | Externalize { .. } => other.accepted_commit() == Some(ballot.value),
         }))
     }
@@ -189,5 +198,11 @@ impl Balloting {
 
 fn opening(value: Value) -> BallotStatement {
     let ballot = Ballot { counter: 1, value };
-    Prepare { ballot, prepared: None, prepared_prime: None, commit_counter: 0, high_counter: 0 }
+    Prepare {
+        ballot,
+        prepared: None,
+        prepared_prime: None,
+        commit_counter: 0,
+        high_counter: 0,
+    }
 }

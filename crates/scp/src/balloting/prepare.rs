@@ -9,9 +9,16 @@ use crate::{Ballot, BallotStatement, Path, Value};
 
 impl Balloting {
     pub(super) fn accept_prepared(&mut self, trust: &Trust) -> Option<BallotStatement> {
-        let (accepted, grounds) =
-            self.tally.ballots(|ballot| self.would_report(*ballot)).into_iter().find_map(|ballot| {
-                let grounds = self.tally.grounds(trust, |s| s.votes_prepare(ballot), |s| s.accepts_prepare(ballot))?;
+        let (accepted, grounds) = self
+            .tally
+            .ballots(|ballot| self.would_report(*ballot))
+            .into_iter()
+            .find_map(|ballot| {
+                let grounds = self.tally.grounds(
+                    trust,
+                    |s| s.votes_prepare(ballot),
+                    |s| s.accepts_prepare(ballot),
+                )?;
                 Some((ballot, grounds))
             })?;
         if grounds == Grounds::BlockingSet {
@@ -19,17 +26,35 @@ impl Balloting {
         }
         // Without a ballot we could not tell anyone, and others may need to hear. Any value will do for safety.
         let mut next = self.own.unwrap_or(opening(accepted.value));
-        if let Confirm { prepared_counter, .. } = &mut next {
+        if let Confirm {
+            prepared_counter, ..
+        } = &mut next
+        {
             *prepared_counter = accepted.counter;
         }
-        if let Prepare { ballot, prepared, prepared_prime, commit_counter, high_counter } = &mut next {
+        if let Prepare {
+            ballot,
+            prepared,
+            prepared_prime,
+            commit_counter,
+            high_counter,
+        } = &mut next
+        {
             let lower = (*prepared).min(Some(accepted));
             *prepared = (*prepared).max(Some(accepted));
-            if lower.zip(*prepared).is_some_and(|(lower, higher)| higher.aborts(lower)) {
+            if lower
+                .zip(*prepared)
+                .is_some_and(|(lower, higher)| higher.aborts(lower))
+            {
                 *prepared_prime = lower;
                 self.paths.insert(Path::PreparedPrimeSet);
             }
-            if *commit_counter != 0 && accepted.aborts(Ballot { counter: *high_counter, ..*ballot }) {
+            if *commit_counter != 0
+                && accepted.aborts(Ballot {
+                    counter: *high_counter,
+                    ..*ballot
+                })
+            {
                 *commit_counter = 0;
                 self.paths.insert(Path::CommitVoteWithdrawn);
             }
@@ -42,22 +67,40 @@ impl Balloting {
         match self.own {
             None => true,
             Some(own @ Prepare { prepared_prime, .. }) => {
-                !own.accepts_prepare(candidate) && prepared_prime.is_none_or(|prime| !prime.aborts(candidate))
+                !own.accepts_prepare(candidate)
+                    && prepared_prime.is_none_or(|prime| !prime.aborts(candidate))
             }
-            Some(own @ Confirm { ballot, .. }) => candidate.value == ballot.value && !own.accepts_prepare(candidate),
+            Some(own @ Confirm { ballot, .. }) => {
+                candidate.value == ballot.value && !own.accepts_prepare(candidate)
+            }
             Some(Externalize { .. }) => false,
         }
     }
 
     /// Confirms the highest ballot that a quorum has prepared, moves up to it, and votes to commit it if we may.
-    pub(super) fn confirm_prepared(&mut self, trust: &Trust, validated: &BTreeSet<Value>) -> Option<BallotStatement> {
-        let own @ Prepare { ballot: old, prepared, prepared_prime, mut commit_counter, mut high_counter } = self.own?
+    pub(super) fn confirm_prepared(
+        &mut self,
+        trust: &Trust,
+        validated: &BTreeSet<Value>,
+    ) -> Option<BallotStatement> {
+        let own @ Prepare {
+            ballot: old,
+            prepared,
+            prepared_prime,
+            mut commit_counter,
+            mut high_counter,
+        } = self.own?
         else {
             return None;
         };
         // What a quorum has accepted, we have accepted by now, so nothing above `prepared` can pass.
-        let higher = self.tally.ballots(|ballot| self.confirmed_prepared < Some(*ballot) && Some(*ballot) <= prepared);
-        let confirmed = higher.into_iter().find(|ballot| self.tally.quorum_says(trust, |s| s.accepts_prepare(*ballot)));
+        let higher = self
+            .tally
+            .ballots(|ballot| self.confirmed_prepared < Some(*ballot) && Some(*ballot) <= prepared);
+        let confirmed = higher.into_iter().find(|ballot| {
+            self.tally
+                .quorum_says(trust, |s| s.accepts_prepare(*ballot))
+        });
         self.confirmed_prepared = confirmed.or(self.confirmed_prepared);
         let high = self.confirmed_prepared?;
 
@@ -75,6 +118,13 @@ impl Balloting {
                 self.paths.insert(Path::CommitVoteAwaitedBody);
             }
         }
-        Some(Prepare { ballot, prepared, prepared_prime, commit_counter, high_counter }).filter(|next| *next != own)
+        Some(Prepare {
+            ballot,
+            prepared,
+            prepared_prime,
+            commit_counter,
+            high_counter,
+        })
+        .filter(|next| *next != own)
     }
 }

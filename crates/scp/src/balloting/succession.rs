@@ -50,14 +50,17 @@ impl Balloting {
 
     /// Whether so many have gone another way that our ballot can no longer be committed.
     pub fn is_lost(&self, trust: &Trust) -> bool {
-        let Some(own @ Prepare { ballot, .. }) = self.own else { return false };
+        let Some(own @ Prepare { ballot, .. }) = self.own else {
+            return false;
+        };
         let counters = ballot.counter..=ballot.counter;
         let gone = self.tally.who(|other| match own.accepts_prepare(ballot) {
             // Those below a prepared ballot will come up to it.
             true => other.ballot() > ballot && !other.votes_commit(ballot.value, &counters),
             // One who has voted to commit keeps that value, whoever leads.
             false => {
-                let is_settled = other.ballot().counter >= ballot.counter || other.commit_boundaries().next().is_some();
+                let is_settled = other.ballot().counter >= ballot.counter
+                    || other.commit_boundaries().next().is_some();
                 is_settled && other.ballot().value != ballot.value && !other.accepts_prepare(ballot)
             }
         });
@@ -66,7 +69,8 @@ impl Balloting {
 
     /// Whether our ballot is prepared, and not lost. It then has all the time that its timer gives it.
     pub fn is_on_its_way(&self, trust: &Trust) -> bool {
-        self.own.is_some_and(|own| own.accepted_commit().is_some() || own.accepts_prepare(own.ballot()))
+        self.own
+            .is_some_and(|own| own.accepted_commit().is_some() || own.accepts_prepare(own.ballot()))
             && !self.is_lost(trust)
     }
 
@@ -74,7 +78,12 @@ impl Balloting {
     /// beyond its own to be prepared.
     pub fn needs_a_leader(&self, trust: &Trust) -> bool {
         let is_overdue = self.succession.round > self.counter().saturating_add(1);
-        self.own.is_none() || if is_overdue { !self.is_on_its_way(trust) } else { self.is_lost(trust) }
+        self.own.is_none()
+            || if is_overdue {
+                !self.is_on_its_way(trust)
+            } else {
+                self.is_lost(trust)
+            }
     }
 
     /// Whether it is our turn to name a ballot, and we have no value for it.
@@ -85,8 +94,12 @@ impl Balloting {
     /// The values that we would follow if we had their bodies. The next round's is among them, to have it in time.
     pub fn offered(&self, trust: &Trust) -> impl Iterator<Item = Value> {
         let in_question = self.phase() < Phase::Confirm && self.confirmed_prepared.is_none();
-        let offers = self.offers(self.round_reached(trust) + 1).chain(self.backed_by_blockers(trust));
-        offers.filter(move |_| in_question).map(|ballot| ballot.value)
+        let offers = self
+            .offers(self.round_reached(trust) + 1)
+            .chain(self.backed_by_blockers(trust));
+        offers
+            .filter(move |_| in_question)
+            .map(|ballot| ballot.value)
     }
 
     pub(super) fn follow_or_lead(
@@ -97,16 +110,27 @@ impl Balloting {
     ) -> Option<BallotStatement> {
         let round = self.succession.round;
         // With a ballot confirmed as prepared we keep its value, whatever is offered.
-        let usable = |ballot: &Ballot| self.confirmed_prepared.is_some() || validated.contains(&ballot.value);
+        let usable = |ballot: &Ballot| {
+            self.confirmed_prepared.is_some() || validated.contains(&ballot.value)
+        };
         let (ballot, path) = if let Some(backed) = self.backed_by_blockers(trust).filter(usable) {
             (backed, Path::CounterCaughtUp)
         } else if let Some(ballot) = self.return_to_prepared(trust) {
             (ballot, Path::ReturnedToPrepared)
         } else if self.is_our_turn(trust) {
-            (Ballot { counter: round, value: self.value_to_lead_with(validated)? }, Path::BallotLed)
+            (
+                Ballot {
+                    counter: round,
+                    value: self.value_to_lead_with(validated)?,
+                },
+                Path::BallotLed,
+            )
         } else {
             let offer = self.offers(self.round_reached(trust)).find(usable);
-            (offer.filter(|_| self.needs_a_leader(trust))?, Path::LeaderFollowed)
+            (
+                offer.filter(|_| self.needs_a_leader(trust))?,
+                Path::LeaderFollowed,
+            )
         };
         let next = self.bumped(ballot.counter, Some(ballot.value), now_ms)?;
         self.paths.insert(path);
@@ -116,28 +140,43 @@ impl Balloting {
     /// A led ballot above ours that a blocking set stands on. Some honest node follows that leader, even if our
     /// schedule has another.
     fn backed_by_blockers(&self, trust: &Trust) -> Option<Ballot> {
-        let ahead = self.tally.ballots(|ballot| self.is_led(ballot.counter) && ballot.counter > self.counter());
-        ahead.into_iter().find(|ballot| trust.is_blocking(&self.tally.who(|other| other.ballot() == *ballot)))
+        let ahead = self
+            .tally
+            .ballots(|ballot| self.is_led(ballot.counter) && ballot.counter > self.counter());
+        ahead
+            .into_iter()
+            .find(|ballot| trust.is_blocking(&self.tally.who(|other| other.ballot() == *ballot)))
     }
 
     /// Having backed the wrong value, we need no leader to tell us the right one.
     fn return_to_prepared(&self, trust: &Trust) -> Option<Ballot> {
         let (ballot, value) = (self.ballot()?, self.confirmed_prepared?.value);
         let counter = ballot.counter.saturating_add(1);
-        (value != ballot.value && self.is_led(counter) && self.is_lost(trust)).then_some(Ballot { counter, value })
+        (value != ballot.value && self.is_led(counter) && self.is_lost(trust))
+            .then_some(Ballot { counter, value })
     }
 
     /// Leaders can take a few nodes several counters ahead, too few to block us and too many to do without. Going after
     /// them one timeout at a time would take seconds.
     pub(super) fn counter_after_timeout(&self) -> u32 {
-        let value = self.confirmed_prepared.map(|high| high.value).or(self.composite);
-        let ours = self.tally.ballots(|ballot| Some(ballot.value) == value && self.is_led(ballot.counter));
-        ours.first().map_or(0, |ballot| ballot.counter).max(self.counter().saturating_add(1))
+        let value = self
+            .confirmed_prepared
+            .map(|high| high.value)
+            .or(self.composite);
+        let ours = self
+            .tally
+            .ballots(|ballot| Some(ballot.value) == value && self.is_led(ballot.counter));
+        ours.first()
+            .map_or(0, |ballot| ballot.counter)
+            .max(self.counter().saturating_add(1))
     }
 
     /// By our timers, or by those of a blocking set.
     fn round_reached(&self, trust: &Trust) -> u32 {
-        self.counter_of_blockers(trust).unwrap_or(0).max(self.succession.round).min(self.timing.led_rounds)
+        self.counter_of_blockers(trust)
+            .unwrap_or(0)
+            .max(self.succession.round)
+            .min(self.timing.led_rounds)
     }
 
     fn is_our_turn(&self, trust: &Trust) -> bool {
@@ -151,21 +190,34 @@ impl Balloting {
     /// Others may have confirmed what we have only accepted as prepared, and then they can try no other value.
     /// A candidate is what those who do not take us for their leader will try when their timers fire.
     fn value_to_lead_with(&self, validated: &BTreeSet<Value>) -> Option<Value> {
-        let accepted = self.own.and_then(|own| own.prepared().next()).filter(|it| validated.contains(&it.value));
-        self.confirmed_prepared.or(accepted).map(|ballot| ballot.value).or(self.composite).or(self.succession.proposal)
+        let accepted = self
+            .own
+            .and_then(|own| own.prepared().next())
+            .filter(|it| validated.contains(&it.value));
+        self.confirmed_prepared
+            .or(accepted)
+            .map(|ballot| ballot.value)
+            .or(self.composite)
+            .or(self.succession.proposal)
     }
 
     /// The ballots above ours that the leaders up to `round` have named, highest first.
     fn offers(&self, round: u32) -> impl Iterator<Item = Ballot> {
         let counters = self.counter().saturating_add(1)..=round.min(self.timing.led_rounds);
         counters.rev().filter_map(|counter| {
-            let value = *self.succession.shown.get(&(counter, self.leader_of(counter)?))?;
+            let value = *self
+                .succession
+                .shown
+                .get(&(counter, self.leader_of(counter)?))?;
             Some(Ballot { counter, value })
         })
     }
 
     fn leader_of(&self, round: u32) -> Option<NodeId> {
-        self.succession.leaders.get((round as usize).checked_sub(1)?).copied()
+        self.succession
+            .leaders
+            .get((round as usize).checked_sub(1)?)
+            .copied()
     }
 
     /// Ballot 1 needs none of this: it opens on our first vote in nomination.

@@ -19,7 +19,11 @@ pub(super) struct Tally {
 impl Tally {
     /// Returns whether the statement was news.
     pub fn record(&mut self, from: NodeId, statement: BallotStatement) -> bool {
-        if let Some((&held, senders)) = self.senders.iter_mut().find(|(_, senders)| senders.contains(from)) {
+        if let Some((&held, senders)) = self
+            .senders
+            .iter_mut()
+            .find(|(_, senders)| senders.contains(from))
+        {
             if !statement.supersedes(&held) {
                 return false;
             }
@@ -55,19 +59,30 @@ impl Tally {
 
     /// The ballots that someone is preparing or has prepared (K) and that are of `interest`, highest first.
     pub fn ballots(&self, interest: impl Fn(&Ballot) -> bool) -> Vec<Ballot> {
-        let named = self.senders.keys().flat_map(|statement| statement.prepared().chain([statement.preparing()]));
+        let named = self
+            .senders
+            .keys()
+            .flat_map(|statement| statement.prepared().chain([statement.preparing()]));
         descending(named.filter(interest))
     }
 
     /// The values that someone would commit, highest first.
     pub fn commit_values(&self) -> Vec<Value> {
-        let committing = self.senders.keys().filter(|statement| statement.commit_boundaries().next().is_some());
+        let committing = self
+            .senders
+            .keys()
+            .filter(|statement| statement.commit_boundaries().next().is_some());
         descending(committing.map(|statement| statement.ballot().value))
     }
 
     /// The counters above `counter` that nodes stand on, highest first.
     pub fn counters_above(&self, counter: u32) -> Vec<u32> {
-        descending(self.senders.keys().map(|statement| statement.ballot().counter).filter(|other| *other > counter))
+        descending(
+            self.senders
+                .keys()
+                .map(|statement| statement.ballot().counter)
+                .filter(|other| *other > counter),
+        )
     }
 
     /// The highest range of counters that `passes` for `value`, stretched down as far as it goes. Only the counters
@@ -77,10 +92,17 @@ impl Tally {
         value: Value,
         passes: impl Fn(&RangeInclusive<u32>) -> bool,
     ) -> Option<RangeInclusive<u32>> {
-        let about_value = self.senders.keys().filter(|statement| statement.ballot().value == value);
-        let mut boundaries = descending(about_value.flat_map(BallotStatement::commit_boundaries)).into_iter();
+        let about_value = self
+            .senders
+            .keys()
+            .filter(|statement| statement.ballot().value == value);
+        let mut boundaries =
+            descending(about_value.flat_map(BallotStatement::commit_boundaries)).into_iter();
         let high = boundaries.find(|high| passes(&(*high..=*high)))?;
-        let low = boundaries.take_while(|low| passes(&(*low..=high))).last().unwrap_or(high);
+        let low = boundaries
+            .take_while(|low| passes(&(*low..=high)))
+            .last()
+            .unwrap_or(high);
         Some(low..=high)
     }
 }

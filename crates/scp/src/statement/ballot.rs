@@ -11,7 +11,9 @@ use super::{Insane, Value};
 pub const INFINITY: u32 = u32::MAX;
 
 /// Ordered by counter, then by value. Counters start at 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Ballot {
     pub counter: u32,
     pub value: Value,
@@ -30,7 +32,9 @@ impl Ballot {
 }
 
 /// A lone counter goes with the value of `ballot`, and 0 stands for none. The derived order is only for use as a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum BallotStatement {
     Prepare {
         /// The ballot that the sender votes to prepare (b).
@@ -45,7 +49,12 @@ pub enum BallotStatement {
         high_counter: u32,
     },
     /// The sender has accepted commit from `commit_counter` to `high_counter`, and is bound to this value for good.
-    Confirm { ballot: Ballot, prepared_counter: u32, commit_counter: u32, high_counter: u32 },
+    Confirm {
+        ballot: Ballot,
+        prepared_counter: u32,
+        commit_counter: u32,
+        high_counter: u32,
+    },
     /// The sender has confirmed commit from `commit` to `high_counter`.
     Externalize { commit: Ballot, high_counter: u32 },
 }
@@ -58,34 +67,67 @@ impl BallotStatement {
             return Err(Insane::ZeroCounter);
         }
         let in_order = match *self {
-            Prepare { ballot, prepared, prepared_prime, commit_counter, high_counter } => {
-                if prepared_prime.is_some_and(|prime| !prepared.is_some_and(|prepared| prepared.aborts(prime))) {
+            Prepare {
+                ballot,
+                prepared,
+                prepared_prime,
+                commit_counter,
+                high_counter,
+            } => {
+                if prepared_prime
+                    .is_some_and(|prime| !prepared.is_some_and(|prepared| prepared.aborts(prime)))
+                {
                     return Err(Insane::PreparedPrime);
                 }
                 let prepared_counter = prepared.map_or(0, |prepared| prepared.counter);
-                [commit_counter, high_counter, prepared_counter.min(ballot.counter)].is_sorted()
+                [
+                    commit_counter,
+                    high_counter,
+                    prepared_counter.min(ballot.counter),
+                ]
+                .is_sorted()
             }
-            Confirm { ballot, commit_counter, high_counter, .. } => {
-                [1, commit_counter, high_counter, ballot.counter].is_sorted()
-            }
-            Externalize { commit, high_counter } => commit.counter <= high_counter,
+            Confirm {
+                ballot,
+                commit_counter,
+                high_counter,
+                ..
+            } => [1, commit_counter, high_counter, ballot.counter].is_sorted(),
+            Externalize {
+                commit,
+                high_counter,
+            } => commit.counter <= high_counter,
         };
-        if in_order { Ok(()) } else { Err(Insane::CounterOrder) }
+        if in_order {
+            Ok(())
+        } else {
+            Err(Insane::CounterOrder)
+        }
     }
 
     /// The ballot that the sender stands on.
     pub(crate) fn ballot(&self) -> Ballot {
         match *self {
             Prepare { ballot, .. } | Confirm { ballot, .. } => ballot,
-            Externalize { commit, .. } => Ballot { counter: INFINITY, ..commit },
+            Externalize { commit, .. } => Ballot {
+                counter: INFINITY,
+                ..commit
+            },
         }
     }
 
     /// The ballots written out in the statement.
     pub(crate) fn ballots(&self) -> impl Iterator<Item = Ballot> + use<> {
         let ballots = match *self {
-            Prepare { ballot, prepared, prepared_prime, .. } => [Some(ballot), prepared, prepared_prime],
-            Confirm { ballot, .. } | Externalize { commit: ballot, .. } => [Some(ballot), None, None],
+            Prepare {
+                ballot,
+                prepared,
+                prepared_prime,
+                ..
+            } => [Some(ballot), prepared, prepared_prime],
+            Confirm { ballot, .. } | Externalize { commit: ballot, .. } => {
+                [Some(ballot), None, None]
+            }
         };
         ballots.into_iter().flatten()
     }
@@ -97,9 +139,26 @@ impl BallotStatement {
     /// The highest ballots that the sender has accepted as prepared.
     pub(crate) fn prepared(&self) -> impl Iterator<Item = Ballot> + use<> {
         let ballots = match *self {
-            Prepare { prepared, prepared_prime, .. } => [prepared, prepared_prime],
-            Confirm { prepared_counter: 0, .. } => [None, None],
-            Confirm { ballot, prepared_counter, .. } => [Some(Ballot { counter: prepared_counter, ..ballot }), None],
+            Prepare {
+                prepared,
+                prepared_prime,
+                ..
+            } => [prepared, prepared_prime],
+            Confirm {
+                prepared_counter: 0,
+                ..
+            } => [None, None],
+            Confirm {
+                ballot,
+                prepared_counter,
+                ..
+            } => [
+                Some(Ballot {
+                    counter: prepared_counter,
+                    ..ballot
+                }),
+                None,
+            ],
             Externalize { .. } => [Some(self.ballot()), None],
         };
         ballots.into_iter().flatten()
@@ -109,7 +168,10 @@ impl BallotStatement {
     pub(crate) fn preparing(&self) -> Ballot {
         match *self {
             Prepare { ballot, .. } => ballot,
-            _ => Ballot { counter: INFINITY, ..self.ballot() },
+            _ => Ballot {
+                counter: INFINITY,
+                ..self.ballot()
+            },
         }
     }
 
@@ -126,7 +188,11 @@ impl BallotStatement {
     pub(crate) fn votes_commit(&self, value: Value, counters: &RangeInclusive<u32>) -> bool {
         match *self {
             _ if self.ballot().value != value => false,
-            Prepare { commit_counter, high_counter, .. } => spans(commit_counter, high_counter, counters),
+            Prepare {
+                commit_counter,
+                high_counter,
+                ..
+            } => spans(commit_counter, high_counter, counters),
             Confirm { .. } | Externalize { .. } => true,
         }
     }
@@ -136,7 +202,11 @@ impl BallotStatement {
         match *self {
             _ if self.ballot().value != value => false,
             Prepare { .. } => false,
-            Confirm { commit_counter, high_counter, .. } => spans(commit_counter, high_counter, counters),
+            Confirm {
+                commit_counter,
+                high_counter,
+                ..
+            } => spans(commit_counter, high_counter, counters),
             Externalize { .. } => true,
         }
     }
@@ -144,11 +214,23 @@ impl BallotStatement {
     /// The counters at which the sender's stand on commit begins or ends.
     pub(crate) fn commit_boundaries(&self) -> impl Iterator<Item = u32> + use<> {
         let boundaries = match *self {
-            Prepare { commit_counter: 0, .. } => [0; 3],
-            Prepare { commit_counter, high_counter, .. } | Confirm { commit_counter, high_counter, .. } => {
-                [commit_counter, high_counter, 0]
+            Prepare {
+                commit_counter: 0, ..
+            } => [0; 3],
+            Prepare {
+                commit_counter,
+                high_counter,
+                ..
             }
-            Externalize { commit, high_counter } => [commit.counter, high_counter, INFINITY],
+            | Confirm {
+                commit_counter,
+                high_counter,
+                ..
+            } => [commit_counter, high_counter, 0],
+            Externalize {
+                commit,
+                high_counter,
+            } => [commit.counter, high_counter, INFINITY],
         };
         boundaries.into_iter().filter(|counter| *counter != 0)
     }
@@ -170,22 +252,53 @@ impl BallotStatement {
     fn progress(&self) -> impl Ord + use<> {
         let mut prepared = self.prepared();
         let (high_counter, voted_from, accepted_from) = match *self {
-            Prepare { commit_counter, high_counter, .. } => (high_counter, commit_counter, 0),
-            Confirm { commit_counter, high_counter, .. } => (high_counter, 0, commit_counter),
+            Prepare {
+                commit_counter,
+                high_counter,
+                ..
+            } => (high_counter, commit_counter, 0),
+            Confirm {
+                commit_counter,
+                high_counter,
+                ..
+            } => (high_counter, 0, commit_counter),
             Externalize { .. } => (INFINITY, 0, 0),
         };
-        (self.ballot(), prepared.next(), prepared.next(), high_counter, voted_from, Reverse(accepted_from))
+        (
+            self.ballot(),
+            prepared.next(),
+            prepared.next(),
+            high_counter,
+            voted_from,
+            Reverse(accepted_from),
+        )
     }
 
     /// Whether an honest node could go from `self` to `later`. In doubt it could, as a no is held against the sender.
     pub(crate) fn may_precede(&self, later: &BallotStatement) -> bool {
-        if self.accepted_commit().is_some_and(|value| later.accepted_commit() != Some(value)) {
+        if self
+            .accepted_commit()
+            .is_some_and(|value| later.accepted_commit() != Some(value))
+        {
             return false;
         }
         match (*self, *later) {
-            (Prepare { ballot: from, prepared: had, .. }, Prepare { ballot: to, prepared: has, high_counter, .. }) => {
+            (
+                Prepare {
+                    ballot: from,
+                    prepared: had,
+                    ..
+                },
+                Prepare {
+                    ballot: to,
+                    prepared: has,
+                    high_counter,
+                    ..
+                },
+            ) => {
                 // Within a counter, the value changes only to follow a ballot that is confirmed as prepared.
-                let may_move = from == to || from.counter != to.counter || high_counter == to.counter;
+                let may_move =
+                    from == to || from.counter != to.counter || high_counter == to.counter;
                 !self.supersedes(later) && had <= has && may_move
             }
             _ => !self.supersedes(later),

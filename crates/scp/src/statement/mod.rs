@@ -16,7 +16,9 @@ pub struct Value(pub [u8; 32]);
 
 impl fmt::Debug for Value {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+        self.0[..4]
+            .iter()
+            .try_for_each(|byte| write!(f, "{byte:02x}"))
     }
 }
 
@@ -49,8 +51,17 @@ pub enum Insane {
 impl Statement {
     /// What a node's seal on a ledger says about that ledger's slot. Its real EXTERNALIZE takes precedence.
     pub fn externalized(value: Value) -> Statement {
-        let commit = Ballot { counter: INFINITY, value };
-        Statement { nomination: None, ballot: Some(BallotStatement::Externalize { commit, high_counter: INFINITY }) }
+        let commit = Ballot {
+            counter: INFINITY,
+            value,
+        };
+        Statement {
+            nomination: None,
+            ballot: Some(BallotStatement::Externalize {
+                commit,
+                high_counter: INFINITY,
+            }),
+        }
     }
 
     pub fn check(&self) -> Result<(), Insane> {
@@ -63,9 +74,16 @@ impl Statement {
 
     /// Every value named, some perhaps more than once.
     pub fn values(&self) -> impl Iterator<Item = Value> {
-        let nominated =
-            self.nomination.iter().flat_map(|nomination| nomination.voted.iter().chain(&nomination.accepted));
-        nominated.copied().chain(self.ballot.iter().flat_map(BallotStatement::ballots).map(|ballot| ballot.value))
+        let nominated = self
+            .nomination
+            .iter()
+            .flat_map(|nomination| nomination.voted.iter().chain(&nomination.accepted));
+        nominated.copied().chain(
+            self.ballot
+                .iter()
+                .flat_map(BallotStatement::ballots)
+                .map(|ballot| ballot.value),
+        )
     }
 
     pub fn accepted_commit(&self) -> Option<Value> {

@@ -28,7 +28,11 @@ impl Nomination {
             if list.len() > MAX_NOMINATED {
                 return Err(Insane::TooManyValues);
             }
-            if list.iter().enumerate().any(|(index, value)| list[..index].contains(value)) {
+            if list
+                .iter()
+                .enumerate()
+                .any(|(index, value)| list[..index].contains(value))
+            {
                 return Err(Insane::RepeatedValue);
             }
         }
@@ -48,7 +52,12 @@ impl Nomination {
 fn read_bounded<R: io::Read>(reader: &mut R) -> io::Result<Vec<Value>> {
     let length = u32::deserialize_reader(reader)? as usize;
     if length > MAX_NOMINATED {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, Insane::TooManyValues));
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            Insane::TooManyValues,
+        ));
     }
-    (0..length).map(|_| Value::deserialize_reader(reader)).collect()
+    (0..length)
+        .map(|_| Value::deserialize_reader(reader))
+        .collect()
 }

@@ -13,14 +13,20 @@ const TIME_TO_RECOVER_MS: u64 = 60_000;
 
 /// `SCP_SEEDS` asks for a longer campaign.
 fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("SCP_SEEDS").map_or(1000, |seeds| seeds.parse().expect("SCP_SEEDS is a number"))
+    0..std::env::var("SCP_SEEDS")
+        .map_or(1000, |seeds| seeds.parse().expect("SCP_SEEDS is a number"))
 }
 
 fn run(graph: &Graph, seed: u64) -> Network {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut leaders: Vec<_> = graph.fbas.nodes().iter().collect();
     leaders.shuffle(&mut rng);
-    let network = Network::new(graph, rng.random_range(0..=TIMING.led_rounds), leaders, rng.random());
+    let network = Network::new(
+        graph,
+        rng.random_range(0..=TIMING.led_rounds),
+        leaders,
+        rng.random(),
+    );
     afflict(graph, network, rng)
 }
 
@@ -56,7 +62,10 @@ fn afflict(graph: &Graph, mut network: Network, mut rng: ChaCha8Rng) -> Network 
             network.send(victim, Event::Restart);
         }
         if let Some(value) = network.nodes[&peer].slot.externalized() {
-            network.send(victim, Event::Statement(peer, Statement::externalized(value)));
+            network.send(
+                victim,
+                Event::Statement(peer, Statement::externalized(value)),
+            );
         }
         network.run_until(network.now_ms + 100);
     }
@@ -72,17 +81,35 @@ fn all_decide_the_same(graph: &Graph) -> Paths {
 fn all_decide_the_same_in(run: fn(&Graph, u64) -> Network, graph: &Graph) -> Paths {
     seeds().fold(Paths::default(), |paths, seed| {
         let network = run(graph, seed);
-        let last_words =
-            || network.nodes.values().map(|node| format!("\n{:?}", node.history.last())).collect::<String>();
-        assert!(network.finished_ms().is_some(), "seed {seed} stalled:{}", last_words());
-        assert!(matches!(network.decisions()[..], [value] if value != INVALID), "seed {seed} forked:{}", last_words());
+        let last_words = || {
+            network
+                .nodes
+                .values()
+                .map(|node| format!("\n{:?}", node.history.last()))
+                .collect::<String>()
+        };
+        assert!(
+            network.finished_ms().is_some(),
+            "seed {seed} stalled:{}",
+            last_words()
+        );
+        assert!(
+            matches!(network.decisions()[..], [value] if value != INVALID),
+            "seed {seed} forked:{}",
+            last_words()
+        );
         paths | network.paths
     })
 }
 
 #[test]
 fn a_mesh_of_four_survives_a_liar_and_takes_every_rare_path() {
-    assert_eq!(all_decide_the_same(&graphs::mesh(3, 4, 1)).iter().collect::<Vec<_>>(), Path::ALL);
+    assert_eq!(
+        all_decide_the_same(&graphs::mesh(3, 4, 1))
+            .iter()
+            .collect::<Vec<_>>(),
+        Path::ALL
+    );
 }
 
 #[test]
@@ -112,7 +139,12 @@ fn tiers_survive_a_liar_at_the_top() {
 
 #[test]
 fn nodes_that_disagree_on_every_leader_still_decide() {
-    for graph in [graphs::mesh(3, 4, 1), graphs::mesh(5, 7, 2), graphs::ring(5), graphs::tiers()] {
+    for graph in [
+        graphs::mesh(3, 4, 1),
+        graphs::mesh(5, 7, 2),
+        graphs::ring(5),
+        graphs::tiers(),
+    ] {
         all_decide_the_same_in(run_with_private_schedules, &graph);
     }
 }
@@ -121,7 +153,9 @@ fn nodes_that_disagree_on_every_leader_still_decide() {
 #[test]
 fn befouled_but_intertwined_nodes_never_fork() {
     let graph = graphs::mesh(4, 5, 2);
-    let decisions: Vec<usize> = seeds().map(|seed| run(&graph, seed).decisions().len()).collect();
+    let decisions: Vec<usize> = seeds()
+        .map(|seed| run(&graph, seed).decisions().len())
+        .collect();
     assert_eq!(decisions.iter().max(), Some(&1));
 }
 

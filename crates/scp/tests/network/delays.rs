@@ -14,7 +14,12 @@ const PLAIN: u32 = 0;
 
 /// Ten nodes that each need seven, led in the order of their numbers. The first `liars` do nothing of themselves.
 fn network(led_rounds: u32, liars: u16) -> Network {
-    Network::new(&mesh(7, 10, liars), led_rounds, (0..10).map(NodeId).collect(), 0)
+    Network::new(
+        &mesh(7, 10, liars),
+        led_rounds,
+        (0..10).map(NodeId).collect(),
+        0,
+    )
 }
 
 fn finish(network: &mut Network) -> u64 {
@@ -29,7 +34,10 @@ fn equivocate(led_rounds: u32, shown: impl Fn(u16) -> u8) -> u64 {
         let value = value(shown(victim.0));
         let ballot = Ballot { counter: 1, value };
         let statement = Statement {
-            nomination: Some(Nomination { voted: vec![value], accepted: vec![] }),
+            nomination: Some(Nomination {
+                voted: vec![value],
+                accepted: vec![],
+            }),
             ballot: Some(BallotStatement::Prepare {
                 ballot,
                 prepared: None,
@@ -49,15 +57,26 @@ fn a_good_slot_takes_one_statement_for_each_message_delay() {
     for (led_rounds, delays) in [(LED, 5), (PLAIN, 7)] {
         let mut network = network(led_rounds, 0);
         assert_eq!(finish(&mut network), delays * DELAY_MS);
-        assert!(network.nodes.values().all(|node| node.history.len() as u64 == delays));
+        assert!(
+            network
+                .nodes
+                .values()
+                .all(|node| node.history.len() as u64 == delays)
+        );
         assert_eq!(network.paths.iter().count(), 0);
     }
 }
 
 #[test]
 fn a_dead_leader_costs_one_round() {
-    assert_eq!(finish(&mut network(LED, 1)), TIMING.first_round_ms + 5 * DELAY_MS);
-    assert_eq!(finish(&mut network(PLAIN, 1)), TIMING.first_round_ms + 7 * DELAY_MS);
+    assert_eq!(
+        finish(&mut network(LED, 1)),
+        TIMING.first_round_ms + 5 * DELAY_MS
+    );
+    assert_eq!(
+        finish(&mut network(PLAIN, 1)),
+        TIMING.first_round_ms + 7 * DELAY_MS
+    );
 }
 
 #[test]
@@ -70,13 +89,18 @@ fn an_even_split_costs_two_delays_and_no_timeout() {
 /// At worst the liar completes a quorum that prepares the early ballot, and then withholds the vote that would commit it.
 #[test]
 fn no_split_in_two_costs_more_than_one_timeout() {
-    let splits = (0..1024).step_by(2).map(|mask| equivocate(LED, |node| 1 + (mask >> node) as u8 % 2));
+    let splits = (0..1024)
+        .step_by(2)
+        .map(|mask| equivocate(LED, |node| 1 + (mask >> node) as u8 % 2));
     assert_eq!(splits.max(), Some(TIMING.first_ballot_ms + 6 * DELAY_MS));
 }
 
 #[test]
 fn each_dead_leader_in_a_row_costs_its_round_and_no_more() {
-    assert_eq!(finish(&mut network(LED, 3)), 600 + 800 + 1000 + 5 * DELAY_MS);
+    assert_eq!(
+        finish(&mut network(LED, 3)),
+        600 + 800 + 1000 + 5 * DELAY_MS
+    );
 }
 
 /// The slowest of many slots in which every second node has passed over the first leader, so that each round has two.

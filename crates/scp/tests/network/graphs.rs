@@ -14,7 +14,10 @@ fn of(threshold: usize, nodes: Range<u16>) -> QuorumSet {
 }
 
 fn graph(quorum_sets: Vec<QuorumSet>, liars: Range<u16>) -> Graph {
-    Graph { fbas: Fbas::new(quorum_sets), liars: liars.map(NodeId).collect() }
+    Graph {
+        fbas: Fbas::new(quorum_sets),
+        liars: liars.map(NodeId).collect(),
+    }
 }
 
 pub fn mesh(threshold: usize, size: u16, liars: u16) -> Graph {
@@ -23,16 +26,33 @@ pub fn mesh(threshold: usize, size: u16, liars: u16) -> Graph {
 
 /// Each node trusts only the next, so the only quorum is everyone.
 pub fn ring(size: u16) -> Graph {
-    graph((0..size).map(|node| QuorumSet::flat(1, [NodeId((node + 1) % size)])).collect(), 0..0)
+    graph(
+        (0..size)
+            .map(|node| QuorumSet::flat(1, [NodeId((node + 1) % size)]))
+            .collect(),
+        0..0,
+    )
 }
 
 /// Three of four firms, and two of each firm's three nodes. One whole firm lies.
 pub fn firms() -> Graph {
-    graph(vec![QuorumSet::nested(3, (0..4).map(|firm| of(2, firm * 3..firm * 3 + 3)).collect()); 12], 0..3)
+    graph(
+        vec![
+            QuorumSet::nested(
+                3,
+                (0..4).map(|firm| of(2, firm * 3..firm * 3 + 3)).collect()
+            );
+            12
+        ],
+        0..3,
+    )
 }
 
 /// A top tier with one liar, a middle tier that trusts it, and leaves that trust only the middle.
 pub fn tiers() -> Graph {
     let middle = QuorumSet::nested(2, vec![of(3, 0..4), of(2, 4..7)]);
-    graph([vec![of(3, 0..4); 4], vec![middle; 3], vec![of(2, 4..7); 2]].concat(), 0..1)
+    graph(
+        [vec![of(3, 0..4); 4], vec![middle; 3], vec![of(2, 4..7); 2]].concat(),
+        0..1,
+    )
 }

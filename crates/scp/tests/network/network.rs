@@ -60,7 +60,15 @@ impl Network {
     pub fn new(graph: &Graph, led_rounds: u32, leaders: Vec<NodeId>, seed: u64) -> Network {
         let fbas = Arc::new(graph.fbas.clone());
         let node = |id| {
-            let config = Config { fbas: fbas.clone(), node: id, voting: true, timing: Timing { led_rounds, ..TIMING } };
+            let config = Config {
+                fbas: fbas.clone(),
+                node: id,
+                voting: true,
+                timing: Timing {
+                    led_rounds,
+                    ..TIMING
+                },
+            };
             let mut slot = Slot::new(config.clone(), 0);
             slot.set_leaders(leaders.clone(), 0);
             let leaders = leaders.clone();
@@ -119,7 +127,11 @@ impl Network {
 
     /// The distinct values that nodes have externalized.
     pub fn decisions(&self) -> Vec<Value> {
-        let mut decisions: Vec<Value> = self.nodes.values().filter_map(|node| node.slot.externalized()).collect();
+        let mut decisions: Vec<Value> = self
+            .nodes
+            .values()
+            .filter_map(|node| node.slot.externalized())
+            .collect();
         decisions.sort();
         decisions.dedup();
         decisions
@@ -127,7 +139,9 @@ impl Network {
 
     /// When the last node decided, if all have.
     pub fn finished_ms(&self) -> Option<u64> {
-        self.nodes.values().try_fold(0, |last, node| Some(node.decided_ms?.max(last)))
+        self.nodes
+            .values()
+            .try_fold(0, |last, node| Some(node.decided_ms?.max(last)))
     }
 
     fn deliver(&mut self, id: NodeId, event: Event) {
@@ -161,20 +175,29 @@ impl Network {
         }
         self.paths = self.paths | node.slot.paths();
         node.decided_ms = node.decided_ms.or(node.slot.externalized().map(|_| now_ms));
-        let spoke = node.slot.take_statement().map(|saved| node.record(saved)).is_some();
+        let spoke = node
+            .slot
+            .take_statement()
+            .map(|saved| node.record(saved))
+            .is_some();
         let alarm_ms = node.slot.next_deadline();
-        let new_alarm_ms = alarm_ms.filter(|_| std::mem::replace(&mut node.alarm_ms, alarm_ms) != alarm_ms);
+        let new_alarm_ms =
+            alarm_ms.filter(|_| std::mem::replace(&mut node.alarm_ms, alarm_ms) != alarm_ms);
         let mut wanted = node.slot.wanted();
         wanted.retain(|value| *value != INVALID && !node.fetching.contains(value));
         node.fetching.extend(&wanted);
 
-        new_alarm_ms.into_iter().for_each(|at_ms| self.schedule(at_ms, id, Event::Wake));
+        new_alarm_ms
+            .into_iter()
+            .for_each(|at_ms| self.schedule(at_ms, id, Event::Wake));
         for value in wanted {
             let round_trip_ms = 2 * DELAY_MS + self.rng.random_range(0..=self.jitter_ms);
             self.schedule(now_ms + round_trip_ms, id, Event::Body(value));
         }
         for peer in self.ids().into_iter().filter(|_| spoke) {
-            proposal.into_iter().for_each(|proposal| self.send(peer, Event::Body(proposal)));
+            proposal
+                .into_iter()
+                .for_each(|proposal| self.send(peer, Event::Body(proposal)));
             self.repeat(id, peer);
         }
     }
@@ -182,7 +205,9 @@ impl Network {
     fn repeat(&mut self, from: NodeId, to: NodeId) {
         if let Some(saved) = self.nodes[&from].history.last() {
             let event = Event::Statement(from, saved.statement.clone());
-            if self.now_ms < self.healed_ms && self.cut_off.contains(from) != self.cut_off.contains(to) {
+            if self.now_ms < self.healed_ms
+                && self.cut_off.contains(from) != self.cut_off.contains(to)
+            {
                 self.schedule(self.healed_ms, to, event);
             } else {
                 self.send(to, event);
@@ -200,11 +225,20 @@ impl Node {
     fn record(&mut self, saved: Saved) {
         assert_eq!(saved.statement.check(), Ok(()), "{saved:?}");
         for earlier in &self.history {
-            assert!(earlier.statement != saved.statement, "{saved:?} was said before");
-            assert!(!earlier.statement.contradicts(&saved.statement), "{saved:?} contradicts {earlier:?}");
+            assert!(
+                earlier.statement != saved.statement,
+                "{saved:?} was said before"
+            );
+            assert!(
+                !earlier.statement.contradicts(&saved.statement),
+                "{saved:?} contradicts {earlier:?}"
+            );
         }
         if let Some(last) = self.history.last() {
-            assert!(in_order(&last.statement, &saved.statement), "peers would take {saved:?} for older than {last:?}");
+            assert!(
+                in_order(&last.statement, &saved.statement),
+                "peers would take {saved:?} for older than {last:?}"
+            );
         }
         self.history.push(saved);
     }
@@ -213,7 +247,10 @@ impl Node {
 /// Beside a nomination that has grown, a ballot statement that went backward is a contradiction.
 fn in_order(earlier: &Statement, later: &Statement) -> bool {
     let stamped = |statement: &Statement, votes| Statement {
-        nomination: Some(Nomination { voted: (0..votes).map(value).collect(), accepted: Vec::new() }),
+        nomination: Some(Nomination {
+            voted: (0..votes).map(value).collect(),
+            accepted: Vec::new(),
+        }),
         ballot: statement.ballot,
     };
     !stamped(earlier, 1).contradicts(&stamped(later, 2))

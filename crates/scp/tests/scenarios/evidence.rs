@@ -16,11 +16,23 @@ fn what_no_honest_node_could_say_twice_is_a_contradiction() {
         ("CONFIRM 1x p=1 c=1 h=1", "EXTERNALIZE 2y h=2"),
         ("EXTERNALIZE 1x h=1", "EXTERNALIZE 1y h=1"),
         ("NOMINATE x/x + PREPARE 1x", "NOMINATE x + PREPARE 2x"),
-        ("NOMINATE x/x + PREPARE 1x", "NOMINATE x + CONFIRM 1x p=1 c=1 h=1"),
-        ("NOMINATE x/x + CONFIRM 1x p=1 c=1 h=1", "NOMINATE x + EXTERNALIZE 1x h=1"),
+        (
+            "NOMINATE x/x + PREPARE 1x",
+            "NOMINATE x + CONFIRM 1x p=1 c=1 h=1",
+        ),
+        (
+            "NOMINATE x/x + CONFIRM 1x p=1 c=1 h=1",
+            "NOMINATE x + EXTERNALIZE 1x h=1",
+        ),
     ] {
-        assert!(statement(one).contradicts(&statement(other)), "{one} against {other}");
-        assert!(statement(other).contradicts(&statement(one)), "{other} against {one}");
+        assert!(
+            statement(one).contradicts(&statement(other)),
+            "{one} against {other}"
+        );
+        assert!(
+            statement(other).contradicts(&statement(one)),
+            "{other} against {one}"
+        );
     }
 }
 
@@ -39,8 +51,14 @@ fn no_two_steps_of_an_honest_history_contradict() {
         "NOMINATE xy/y + CONFIRM 3x c=2 h=3",
         "NOMINATE xy/y + EXTERNALIZE 2x h=2",
     ];
-    let statements = || history.map(statement).into_iter().chain([Statement::externalized(value('x'))]);
+    let statements = || {
+        history
+            .map(statement)
+            .into_iter()
+            .chain([Statement::externalized(value('x'))])
+    };
     for one in statements() {
-        statements().for_each(|other| assert!(!one.contradicts(&other), "{one:?} against {other:?}"));
+        statements()
+            .for_each(|other| assert!(!one.contradicts(&other), "{one:?} against {other:?}"));
     }
 }

@@ -22,11 +22,19 @@ pub fn trusts(threshold: usize, nodes: &[u16]) -> QuorumSet {
 }
 
 pub fn network(quorum_sets: Vec<QuorumSet>) -> Config {
-    Config { fbas: Arc::new(Fbas::new(quorum_sets)), node: NodeId(0), voting: true, timing: TIMING }
+    Config {
+        fbas: Arc::new(Fbas::new(quorum_sets)),
+        node: NodeId(0),
+        voting: true,
+        timing: TIMING,
+    }
 }
 
 pub fn mesh(threshold: usize, size: u16) -> Config {
-    network(vec![QuorumSet::flat(threshold, (0..size).map(NodeId)); size.into()])
+    network(vec![
+        QuorumSet::flat(threshold, (0..size).map(NodeId));
+        size.into()
+    ])
 }
 
 pub fn plain() -> Config {
@@ -38,7 +46,13 @@ pub fn early() -> Config {
 }
 
 pub fn led(led_rounds: u32) -> Config {
-    Config { timing: Timing { led_rounds, ..TIMING }, ..plain() }
+    Config {
+        timing: Timing {
+            led_rounds,
+            ..TIMING
+        },
+        ..plain()
+    }
 }
 
 pub struct Node {
@@ -50,7 +64,13 @@ pub struct Node {
 
 impl Node {
     pub fn new(config: Config) -> Node {
-        Node { slot: Slot::new(config.clone(), 0), config, now_ms: 0, saved: None }.with_bodies()
+        Node {
+            slot: Slot::new(config.clone(), 0),
+            config,
+            now_ms: 0,
+            saved: None,
+        }
+        .with_bodies()
     }
 
     /// A node whose last statement was `text`.
@@ -61,29 +81,42 @@ impl Node {
     pub fn having_said(mut self, text: &str) -> Node {
         let statement = statement(text);
         let confirmed_prepared = match statement.ballot {
-            Some(BallotStatement::Prepare { ballot, high_counter: counter @ 1.., .. }) => {
-                Some(Ballot { counter, ..ballot })
-            }
+            Some(BallotStatement::Prepare {
+                ballot,
+                high_counter: counter @ 1..,
+                ..
+            }) => Some(Ballot { counter, ..ballot }),
             _ => None,
         };
-        self.saved = Some(Saved { statement, confirmed_prepared, passed_first_ballot: false });
+        self.saved = Some(Saved {
+            statement,
+            confirmed_prepared,
+            passed_first_ballot: false,
+        });
         self.restarted()
     }
 
     /// Keeps only what went through the disk.
     pub fn restarted(mut self) -> Node {
         let bytes = borsh::to_vec(self.saved.as_ref().unwrap()).unwrap();
-        self.slot = Slot::restore(self.config.clone(), borsh::from_slice(&bytes).unwrap(), self.now_ms);
+        self.slot = Slot::restore(
+            self.config.clone(),
+            borsh::from_slice(&bytes).unwrap(),
+            self.now_ms,
+        );
         self.with_bodies()
     }
 
     fn with_bodies(mut self) -> Node {
-        values("xyz").into_iter().for_each(|value| self.slot.validated(value));
+        values("xyz")
+            .into_iter()
+            .for_each(|value| self.slot.validated(value));
         self
     }
 
     pub fn led_by(mut self, leaders: &[u16]) -> Node {
-        self.slot.set_leaders(leaders.iter().copied().map(NodeId).collect(), 0);
+        self.slot
+            .set_leaders(leaders.iter().copied().map(NodeId).collect(), 0);
         self
     }
 
@@ -98,7 +131,11 @@ impl Node {
 
     /// Hears all the senders before any rule runs.
     pub fn hears_at_once(&mut self, senders: &[u16], text: &str) -> &mut Node {
-        senders.iter().for_each(|sender| self.slot.receive(NodeId(*sender), &statement(text)).unwrap());
+        senders.iter().for_each(|sender| {
+            self.slot
+                .receive(NodeId(*sender), &statement(text))
+                .unwrap()
+        });
         self
     }
 
@@ -129,7 +166,12 @@ impl Node {
         let saved = self.slot.take_statement().expect("the node speaks");
         assert_eq!(saved.statement, statement(text));
         assert_eq!(saved.statement.check(), Ok(()));
-        assert!(!self.saved.as_ref().is_some_and(|before| before.statement.contradicts(&saved.statement)));
+        assert!(
+            !self
+                .saved
+                .as_ref()
+                .is_some_and(|before| before.statement.contradicts(&saved.statement))
+        );
         self.saved = Some(saved);
         self
     }

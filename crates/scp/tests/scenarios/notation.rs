@@ -14,20 +14,33 @@ pub fn values(letters: &str) -> Vec<Value> {
 
 pub fn ballot(text: &str) -> Ballot {
     let (digits, letter) = text.split_at(text.len() - 1);
-    Ballot { counter: counter(digits), value: values(letter)[0] }
+    Ballot {
+        counter: counter(digits),
+        value: values(letter)[0],
+    }
 }
 
 fn counter(text: &str) -> u32 {
-    if text == "∞" { INFINITY } else { text.parse().unwrap() }
+    if text == "∞" {
+        INFINITY
+    } else {
+        text.parse().unwrap()
+    }
 }
 
 pub fn statement(text: &str) -> Statement {
-    let mut statement = Statement { nomination: None, ballot: None };
+    let mut statement = Statement {
+        nomination: None,
+        ballot: None,
+    };
     for stream in text.split(" + ") {
         let words: Vec<&str> = stream.split(' ').collect();
         if words[0] == "NOMINATE" {
             let (voted, accepted) = words[1].split_once('/').unwrap_or((words[1], ""));
-            statement.nomination = Some(Nomination { voted: values(voted), accepted: values(accepted) });
+            statement.nomination = Some(Nomination {
+                voted: values(voted),
+                accepted: values(accepted),
+            });
         } else {
             statement.ballot = Some(ballot_statement(&words));
         }
@@ -51,9 +64,17 @@ fn ballot_statement(words: &[&str]) -> BallotStatement {
         }
         "CONFIRM" => {
             let prepared_counter = field("p=").map_or(0, counter);
-            BallotStatement::Confirm { ballot: ballot(words[1]), prepared_counter, commit_counter, high_counter }
+            BallotStatement::Confirm {
+                ballot: ballot(words[1]),
+                prepared_counter,
+                commit_counter,
+                high_counter,
+            }
         }
-        "EXTERNALIZE" => BallotStatement::Externalize { commit: ballot(words[1]), high_counter },
+        "EXTERNALIZE" => BallotStatement::Externalize {
+            commit: ballot(words[1]),
+            high_counter,
+        },
         other => panic!("{other} is no kind of statement"),
     }
 }

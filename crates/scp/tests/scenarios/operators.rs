@@ -5,7 +5,12 @@ use trellis_scp::{Path, Paths, Phase};
 use crate::node::{Node, plain};
 
 fn waiting_for(node: &mut Node) -> Vec<u16> {
-    node.is_quiet().slot.waiting_for().iter().map(|node| node.0).collect()
+    node.is_quiet()
+        .slot
+        .waiting_for()
+        .iter()
+        .map(|node| node.0)
+        .collect()
 }
 
 #[test]
@@ -21,7 +26,12 @@ fn a_stalled_node_names_those_who_have_not_come_as_far() {
     ];
     for pair in steps.windows(2) {
         let mut node = Node::at(&pair[1].replace("yx", "x"));
-        assert_eq!(waiting_for(node.hears(&[1], pair[0]).hears(&[2], pair[1])), [1, 3, 4], "{}", pair[1]);
+        assert_eq!(
+            waiting_for(node.hears(&[1], pair[0]).hears(&[2], pair[1])),
+            [1, 3, 4],
+            "{}",
+            pair[1]
+        );
     }
     assert_eq!(waiting_for(&mut Node::new(plain())), [1, 2, 3, 4]);
     assert_eq!(waiting_for(&mut Node::at("EXTERNALIZE 1x h=1")), []);
@@ -29,13 +39,26 @@ fn a_stalled_node_names_those_who_have_not_come_as_far() {
 
 #[test]
 fn phases_have_names() {
-    let names = [Phase::Nominate, Phase::Prepare, Phase::Confirm, Phase::Externalize].map(|phase| phase.to_string());
+    let names = [
+        Phase::Nominate,
+        Phase::Prepare,
+        Phase::Confirm,
+        Phase::Externalize,
+    ]
+    .map(|phase| phase.to_string());
     assert_eq!(names, ["nominate", "prepare", "confirm", "externalize"]);
 }
 
 #[test]
 fn each_path_has_its_own_name_and_place() {
-    assert_eq!(Path::ALL.iter().map(|path| path.name()).collect::<BTreeSet<_>>().len(), Path::ALL.len());
+    assert_eq!(
+        Path::ALL
+            .iter()
+            .map(|path| path.name())
+            .collect::<BTreeSet<_>>()
+            .len(),
+        Path::ALL.len()
+    );
     for path in Path::ALL {
         let mut paths = Paths::default();
         paths.insert(path);

@@ -16,7 +16,9 @@ fn a_restart_after_any_statement_carries_on_from_it() {
     ];
     let mut node = Node::at(steps[0]);
     for pair in steps.windows(2) {
-        node.hears_at_once(&[1, 2], pair[0]).hears(&[3], pair[0]).says(pair[1]);
+        node.hears_at_once(&[1, 2], pair[0])
+            .hears(&[3], pair[0])
+            .says(pair[1]);
         node = node.restarted();
     }
     assert_eq!(node.is_quiet().slot.externalized(), Some(value('x')));
@@ -25,45 +27,86 @@ fn a_restart_after_any_statement_carries_on_from_it() {
 #[test]
 fn a_restart_remembers_a_confirmed_ballot_that_the_statement_does_not_show() {
     let mut node = Node::at("PREPARE 1y");
-    node.hears_at_once(&[1, 2, 3], "PREPARE 1x p=1x").says("PREPARE 1y p=1x");
-    node.restarted().hears(&[1, 2], "PREPARE 2z").says("PREPARE 2x p=1x h=1");
+    node.hears_at_once(&[1, 2, 3], "PREPARE 1x p=1x")
+        .says("PREPARE 1y p=1x");
+    node.restarted()
+        .hears(&[1, 2], "PREPARE 2z")
+        .says("PREPARE 2x p=1x h=1");
 }
 
 #[test]
 fn a_restart_remembers_that_ballot_one_failed() {
     let mut node = Node::at("PREPARE 1x");
     node.hears(&[1, 2], "PREPARE 2y").says("PREPARE 2x");
-    node.hears_at_once(&[1, 2, 3], "EXTERNALIZE 1y h=1").says("EXTERNALIZE 1y h=∞");
+    node.hears_at_once(&[1, 2, 3], "EXTERNALIZE 1y h=1")
+        .says("EXTERNALIZE 1y h=∞");
     assert!(!node.restarted().slot.decided_on_first_ballot());
 }
 
 #[test]
 fn a_restart_does_not_take_a_body_on_trust() {
-    Node::at("NOMINATE m + PREPARE 1m p=1m h=1").is_quiet().wants("m");
+    Node::at("NOMINATE m + PREPARE 1m p=1m h=1")
+        .is_quiet()
+        .wants("m");
 }
 
 #[test]
 fn a_node_that_does_not_vote_follows_in_silence_and_does_not_count_itself() {
-    let mut node = Node::new(Config { voting: false, ..early() }).led_by(&[0]);
+    let mut node = Node::new(Config {
+        voting: false,
+        ..early()
+    })
+    .led_by(&[0]);
     assert!(!node.slot.wants_proposal());
-    assert_eq!(node.hears(&[1, 2, 3], "NOMINATE x/x + CONFIRM 1x p=1 c=1 h=1").is_quiet().slot.externalized(), None);
-    assert_eq!(node.hears(&[4], "CONFIRM 1x p=1 c=1 h=1").is_quiet().slot.externalized(), Some(value('x')));
+    assert_eq!(
+        node.hears(&[1, 2, 3], "NOMINATE x/x + CONFIRM 1x p=1 c=1 h=1")
+            .is_quiet()
+            .slot
+            .externalized(),
+        None
+    );
+    assert_eq!(
+        node.hears(&[4], "CONFIRM 1x p=1 c=1 h=1")
+            .is_quiet()
+            .slot
+            .externalized(),
+        Some(value('x'))
+    );
 }
 
 #[test]
 fn a_watcher_needs_a_whole_quorum() {
-    let mut node = Node::new(Config { voting: false, ..network(vec![trusts(3, &[1, 2, 3, 4]); 5]) });
-    assert_eq!(node.hears(&[1, 2], "EXTERNALIZE 1x h=1").is_quiet().slot.externalized(), None);
-    assert_eq!(node.hears(&[3], "EXTERNALIZE 1x h=1").is_quiet().slot.externalized(), Some(value('x')));
+    let mut node = Node::new(Config {
+        voting: false,
+        ..network(vec![trusts(3, &[1, 2, 3, 4]); 5])
+    });
+    assert_eq!(
+        node.hears(&[1, 2], "EXTERNALIZE 1x h=1")
+            .is_quiet()
+            .slot
+            .externalized(),
+        None
+    );
+    assert_eq!(
+        node.hears(&[3], "EXTERNALIZE 1x h=1")
+            .is_quiet()
+            .slot
+            .externalized(),
+        Some(value('x'))
+    );
 }
 
 #[test]
 fn statements_under_our_own_id_are_ignored() {
-    Node::new(plain()).led_by(&[0]).hears(&[0, 1], "NOMINATE x/x + EXTERNALIZE 1x h=1").is_quiet();
+    Node::new(plain())
+        .led_by(&[0])
+        .hears(&[0, 1], "NOMINATE x/x + EXTERNALIZE 1x h=1")
+        .is_quiet();
 }
 
 #[test]
 fn a_leader_that_we_do_not_trust_is_echoed_but_not_counted() {
     let mut node = Node::new(network(vec![trusts(2, &[0, 1]); 3])).led_by(&[2]);
-    node.hears(&[2], "NOMINATE x/x + EXTERNALIZE 1x h=1").says("NOMINATE x");
+    node.hears(&[2], "NOMINATE x/x + EXTERNALIZE 1x h=1")
+        .says("NOMINATE x");
 }

@@ -16,7 +16,10 @@ impl Folder {
     /// Makes the folder, durably, if it is not there.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Folder> {
         let path = std::path::absolute(path)?;
-        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        let missing = path
+            .ancestors()
+            .take_while(|folder| !folder.exists())
+            .count();
         fs::create_dir_all(&path)?;
         for parent in path.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
@@ -27,11 +30,21 @@ impl Folder {
 
 impl Disk for Folder {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).create_new(true).open(self.path.join(name))?))
+        Ok(Arc::new(
+            OpenOptions::new()
+                .read(true)
+                .write(true)
+                .create_new(true)
+                .open(self.path.join(name))?,
+        ))
     }
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        match OpenOptions::new().read(true).write(true).open(self.path.join(name)) {
+        match OpenOptions::new()
+            .read(true)
+            .write(true)
+            .open(self.path.join(name))
+        {
             Ok(file) => Ok(Some(Arc::new(file))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
@@ -39,7 +52,9 @@ impl Disk for Folder {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -81,7 +96,14 @@ impl File for fs::File {
         use std::os::fd::AsRawFd;
         // SAFETY: the call takes an open descriptor and plain numbers, and touches none of this process's memory.
         // Without a flag to wait it consumes no write error, so the next sync still reports any.
-        unsafe { libc::sync_file_range(self.as_raw_fd(), offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE) };
+        unsafe {
+            libc::sync_file_range(
+                self.as_raw_fd(),
+                offset as _,
+                length as _,
+                libc::SYNC_FILE_RANGE_WRITE,
+            )
+        };
     }
 
     #[cfg(target_os = "linux")]

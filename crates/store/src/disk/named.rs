@@ -23,19 +23,30 @@ pub(crate) struct Handle {
 
 fn explain(what: impl std::fmt::Display, error: io::Error) -> StorageError {
     match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StorageError::Full(format!("writing {what}")),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+            StorageError::Full(format!("writing {what}"))
+        }
         _ => StorageError::Failed(format!("{what}: {error}")),
     }
 }
 
 impl Files {
     pub fn open(&self, name: Name) -> Result<Option<Handle>, StorageError> {
-        let file = self.0.open(&name.to_string()).map_err(|error| explain(name, error))?;
+        let file = self
+            .0
+            .open(&name.to_string())
+            .map_err(|error| explain(name, error))?;
         Ok(file.map(|file| Handle { file, name }))
     }
 
     pub fn create(&self, name: Name) -> Result<Handle, StorageError> {
-        Ok(Handle { file: self.0.create(&name.to_string()).map_err(|error| explain(name, error))?, name })
+        Ok(Handle {
+            file: self
+                .0
+                .create(&name.to_string())
+                .map_err(|error| explain(name, error))?,
+            name,
+        })
     }
 
     pub fn open_or_create(&self, name: Name) -> Result<Handle, StorageError> {
@@ -43,41 +54,61 @@ impl Files {
     }
 
     pub fn remove(&self, name: Name) -> Result<(), StorageError> {
-        self.0.remove(&name.to_string()).map_err(|error| explain(name, error))
+        self.0
+            .remove(&name.to_string())
+            .map_err(|error| explain(name, error))
     }
 
     /// The store's own files, in order.
     pub fn list(&self) -> Result<Vec<Name>, StorageError> {
-        let mut names: Vec<Name> = self.all_names()?.iter().filter_map(|name| Name::parse(name)).collect();
+        let mut names: Vec<Name> = self
+            .all_names()?
+            .iter()
+            .filter_map(|name| Name::parse(name))
+            .collect();
         names.sort();
         Ok(names)
     }
 
     fn all_names(&self) -> Result<Vec<String>, StorageError> {
-        self.0.list().map_err(|error| explain("the store's folder", error))
+        self.0
+            .list()
+            .map_err(|error| explain("the store's folder", error))
     }
 
     pub fn sync_names(&self) -> Result<(), StorageError> {
-        self.0.sync_names().map_err(|error| explain("the store's folder", error))
+        self.0
+            .sync_names()
+            .map_err(|error| explain("the store's folder", error))
     }
 
     /// Begins a file that gets its name only from [`Files::publish`].
     pub fn draft(&self, name: Name) -> Result<Handle, StorageError> {
-        let file = self.0.remove(&name.draft()).and_then(|()| self.0.create(&name.draft()));
-        Ok(Handle { file: file.map_err(|error| explain(name, error))?, name })
+        let file = self
+            .0
+            .remove(&name.draft())
+            .and_then(|()| self.0.create(&name.draft()));
+        Ok(Handle {
+            file: file.map_err(|error| explain(name, error))?,
+            name,
+        })
     }
 
     /// The name never leads to less than the whole draft, though it is durable only after [`Files::sync_names`].
     pub fn publish(&self, draft: &Handle) -> Result<(), StorageError> {
         draft.sync()?;
-        self.0.rename(&draft.name.draft(), &draft.name.to_string()).map_err(|error| explain(draft.name, error))
+        self.0
+            .rename(&draft.name.draft(), &draft.name.to_string())
+            .map_err(|error| explain(draft.name, error))
     }
 
     pub fn remove_drafts(&self) -> Result<(), StorageError> {
         let mut drafts = self.all_names()?;
         drafts.retain(|name| Name::is_draft(name));
         drafts.sort();
-        drafts.iter().try_for_each(|name| self.0.remove(name).map_err(|error| explain(name, error)))
+        drafts
+            .iter()
+            .try_for_each(|name| self.0.remove(name).map_err(|error| explain(name, error)))
     }
 
     /// Durably replaces a file by the format's version, `item`, and a checksum of both.
@@ -92,9 +123,13 @@ impl Files {
 
     /// What [`Files::save`] wrote, unless it is missing or damaged.
     pub fn load<T: BorshDeserialize>(&self, name: Name) -> Result<Option<T>, StorageError> {
-        let Some(file) = self.open(name)? else { return Ok(None) };
+        let Some(file) = self.open(name)? else {
+            return Ok(None);
+        };
         let bytes = file.read_all()?;
-        let sound = bytes.split_last_chunk().filter(|(body, check)| crc32fast::hash(body).to_le_bytes() == **check);
+        let sound = bytes
+            .split_last_chunk()
+            .filter(|(body, check)| crc32fast::hash(body).to_le_bytes() == **check);
         let item = match sound.and_then(|(body, _)| body.split_first()) {
             Some((&FORMAT_VERSION, body)) => borsh::from_slice(body).ok(),
             Some((&version, _)) => return Err(crate::other_format(name, version)),
@@ -137,7 +172,9 @@ impl Handle {
     }
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
-        self.file.write_at(offset, bytes).map_err(|error| explain(self.name, error))
+        self.file
+            .write_at(offset, bytes)
+            .map_err(|error| explain(self.name, error))
     }
 
     /// Writes, and sends the bytes on their way to the disk without waiting for them.

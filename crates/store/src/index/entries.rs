@@ -9,7 +9,8 @@ use trellis_ledger::{AssetId, Hash, Ledger, PaymentView};
 
 use super::IndexError;
 use super::keys::{
-    Fields, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, put_number, run_key, when_of,
+    Fields, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, put_number, run_key,
+    when_of,
 };
 
 /// The entries of some consecutive ledgers, on their way into one table.
@@ -40,9 +41,16 @@ impl Draft {
         let when = When::from(&ledger.header);
         for (index, (payment, first_output)) in (0..).zip(ledger.applied()) {
             let id = payment.id(network);
-            self.ids.push((salt.of_id(&id), Place { ledger: when.ledger, first_output }));
+            self.ids.push((
+                salt.of_id(&id),
+                Place {
+                    ledger: when.ledger,
+                    first_output,
+                },
+            ));
             if index % RUN_PAYMENTS == 0 {
-                self.runs.push((run_key(when.ledger, index / RUN_PAYMENTS), Vec::new()));
+                self.runs
+                    .push((run_key(when.ledger, index / RUN_PAYMENTS), Vec::new()));
             }
             if let Some((_, run)) = self.runs.last_mut() {
                 run.extend(id.0);
@@ -57,25 +65,46 @@ impl Draft {
     /// An output's number is written as its distance from the ledger's end, which is shorter.
     fn add_pieces(&mut self, salt: &Salt, index: u64, payment: PaymentView, first_distance: u64) {
         for (place, signer) in payment.signers().enumerate() {
-            if !payment.signers().take(place).any(|earlier| earlier == signer) {
+            if !payment
+                .signers()
+                .take(place)
+                .any(|earlier| earlier == signer)
+            {
                 let head = [2 * index, payment.inputs().len() as u64];
-                self.add_piece(salt.of_owner(&signer), head.into_iter().chain(payment.inputs()));
+                self.add_piece(
+                    salt.of_owner(&signer),
+                    head.into_iter().chain(payment.inputs()),
+                );
             }
         }
         for (place, output) in (0..).zip(payment.outputs()) {
-            let numbers = [2 * index + 1, first_distance - place, output.asset.into(), output.amount];
+            let numbers = [
+                2 * index + 1,
+                first_distance - place,
+                output.asset.into(),
+                output.amount,
+            ];
             self.add_piece(salt.of_owner(&output.owner), numbers);
         }
     }
 
     fn add_piece(&mut self, owner: Tag, numbers: impl IntoIterator<Item = u64>) {
         let start = self.bytes.len() as u32;
-        numbers.into_iter().for_each(|number| put_number(&mut self.bytes, number));
-        self.pieces.push(Piece { owner, ledger: self.ledgers.len() as u32, bytes: start..self.bytes.len() as u32 });
+        numbers
+            .into_iter()
+            .for_each(|number| put_number(&mut self.bytes, number));
+        self.pieces.push(Piece {
+            owner,
+            ledger: self.ledgers.len() as u32,
+            bytes: start..self.bytes.len() as u32,
+        });
     }
 
     /// Gives `write` every entry, by rising key.
-    pub fn write<E>(mut self, mut write: impl FnMut(&[u8], &[u8]) -> Result<(), E>) -> Result<(), E> {
+    pub fn write<E>(
+        mut self,
+        mut write: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         let mut value = Vec::new();
         self.ids.sort_unstable_by_key(|(tag, _)| rank(tag, 0));
         self.ids.dedup_by_key(|(tag, _)| *tag);
@@ -85,13 +114,20 @@ impl Draft {
             put_number(&mut value, place.first_output);
             write(&id_key(tag), &value)?;
         }
-        self.pieces.sort_unstable_by_key(|piece| rank(&piece.owner, piece.bytes.start));
-        for pieces in self.pieces.chunk_by(|a, b| (a.owner, a.ledger) == (b.owner, b.ledger)) {
+        self.pieces
+            .sort_unstable_by_key(|piece| rank(&piece.owner, piece.bytes.start));
+        for pieces in self
+            .pieces
+            .chunk_by(|a, b| (a.owner, a.ledger) == (b.owner, b.ledger))
+        {
             value.clear();
             for Piece { bytes, .. } in pieces {
                 value.extend(&self.bytes[bytes.start as usize..bytes.end as usize]);
             }
-            write(&owner_key(&pieces[0].owner, self.ledgers[pieces[0].ledger as usize]), &value)?;
+            write(
+                &owner_key(&pieces[0].owner, self.ledgers[pieces[0].ledger as usize]),
+                &value,
+            )?;
         }
         self.runs.iter().try_for_each(|(key, run)| write(key, run))
     }
@@ -122,16 +158,21 @@ pub(super) fn postings(key: &[u8], value: &[u8]) -> Result<Vec<Posting>, IndexEr
     while !fields.0.is_empty() {
         let head: u32 = fields.number()?;
         let index = head / 2;
-        let mut posting = (postings.pop_if(|posting| posting.index == index)).unwrap_or_else(|| Posting {
-            ledger: when.ledger,
-            index,
-            ..Posting::default()
-        });
+        let mut posting =
+            (postings.pop_if(|posting| posting.index == index)).unwrap_or_else(|| Posting {
+                ledger: when.ledger,
+                index,
+                ..Posting::default()
+            });
         if head.is_multiple_of(2) {
-            posting.inputs = (0..fields.number::<u8>()?).map(|_| fields.number()).collect::<Result<_, _>>()?;
+            posting.inputs = (0..fields.number::<u8>()?)
+                .map(|_| fields.number())
+                .collect::<Result<_, _>>()?;
         } else {
             let number = when.end.checked_sub(fields.number()?).ok_or_else(garbled)?;
-            posting.outputs.push((number, fields.number()?, fields.number()?));
+            posting
+                .outputs
+                .push((number, fields.number()?, fields.number()?));
         }
         postings.push(posting);
     }
@@ -140,7 +181,10 @@ pub(super) fn postings(key: &[u8], value: &[u8]) -> Result<Vec<Posting>, IndexEr
 
 pub(super) fn place(value: &[u8]) -> Result<Place, IndexError> {
     let mut fields = Fields(value);
-    Ok(Place { ledger: fields.number()?, first_output: fields.number()? })
+    Ok(Place {
+        ledger: fields.number()?,
+        first_output: fields.number()?,
+    })
 }
 
 /// The id and reference of the payment at `index`, from the run that holds it.
@@ -154,5 +198,8 @@ pub(super) fn id_and_reference(run: &[u8], index: u32) -> Result<(Hash, Vec<u8>)
         next()?;
     }
     let (id, reference) = next()?;
-    Ok((Hash(id.try_into().map_err(|_| garbled())?), reference.into()))
+    Ok((
+        Hash(id.try_into().map_err(|_| garbled())?),
+        reference.into(),
+    ))
 }

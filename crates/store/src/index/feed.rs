@@ -58,9 +58,18 @@ impl Index {
             goal: Mutex::new(Some(0)),
             changed: Condvar::new(),
         });
-        let feed = Feed { shared: shared.clone(), folder: folder.join("tables"), report };
-        let feed = thread::Builder::new().name("index".into()).spawn(move || feed.run())?;
-        Ok(Index { shared, feed: Some(feed) })
+        let feed = Feed {
+            shared: shared.clone(),
+            folder: folder.join("tables"),
+            report,
+        };
+        let feed = thread::Builder::new()
+            .name("index".into())
+            .spawn(move || feed.run())?;
+        Ok(Index {
+            shared,
+            feed: Some(feed),
+        })
     }
 
     /// Lets the feed go on to this ledger, which must be durable.
@@ -78,8 +87,15 @@ impl Index {
         read: impl FnOnce(&Reader) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
         let tables = self.shared.tables.try_read().ok_or(IndexError::Behind)?;
-        let tables = tables.as_ref().filter(|tables| tables.indexed() >= as_of.sequence).ok_or(IndexError::Behind)?;
-        let outcome = read(&Reader { shared: &self.shared, tables, as_of: as_of.into() });
+        let tables = tables
+            .as_ref()
+            .filter(|tables| tables.indexed() >= as_of.sequence)
+            .ok_or(IndexError::Behind)?;
+        let outcome = read(&Reader {
+            shared: &self.shared,
+            tables,
+            as_of: as_of.into(),
+        });
         if let Err(IndexError::Unusable(_)) = outcome {
             tables.condemned.store(true, Ordering::Relaxed);
             self.extend_to(as_of.sequence);
@@ -109,11 +125,16 @@ impl<R: Fn(Option<u64>)> Feed<R> {
         super::yield_to_agreement();
         // The embedded store answers some kinds of damage with a panic.
         let panicked = |_| Err(IndexError::Unusable("the embedded store gave up".into()));
-        while let Err(error) = catch_unwind(AssertUnwindSafe(|| self.open_and_follow())).unwrap_or_else(panicked) {
+        while let Err(error) =
+            catch_unwind(AssertUnwindSafe(|| self.open_and_follow())).unwrap_or_else(panicked)
+        {
             (self.report)(None);
             *self.shared.tables.write() = None;
             if let IndexError::Unusable(cause) = error {
-                tracing::warn!(cause, "the indexes are unusable, and are made again from the log");
+                tracing::warn!(
+                    cause,
+                    "the indexes are unusable, and are made again from the log"
+                );
                 // If this fails, so does the next opening, and that says why.
                 fs::remove_dir_all(&self.folder).ok();
             }
@@ -128,11 +149,15 @@ impl<R: Fn(Option<u64>)> Feed<R> {
         let opened = Tables::open(&self.folder, &*self.shared.history)?;
         *self.shared.tables.write() = Some(opened);
         let tables = self.shared.tables.read();
-        let Some(tables) = &*tables else { return Ok(()) };
+        let Some(tables) = &*tables else {
+            return Ok(());
+        };
         loop {
             (self.report)(Some(tables.indexed()));
             let is_condemned = || tables.condemned.load(Ordering::Relaxed);
-            let is_idle = |goal: &mut Option<u64>| goal.is_some_and(|goal| goal <= tables.indexed()) && !is_condemned();
+            let is_idle = |goal: &mut Option<u64>| {
+                goal.is_some_and(|goal| goal <= tables.indexed()) && !is_condemned()
+            };
             let mut goal = self.shared.goal.lock();
             self.shared.changed.wait_while(&mut goal, is_idle);
             let Some(last) = *goal else { return Ok(()) };
@@ -150,7 +175,9 @@ impl<R: Fn(Option<u64>)> Feed<R> {
     fn add_table(&self, tables: &Tables, goal: u64) -> Result<bool, IndexError> {
         let (mut draft, mut last) = (Draft::default(), None);
         for sequence in tables.indexed() + 1..=goal.min(tables.indexed() + FULL_TABLE_LEDGERS) {
-            let Some(ledger) = self.shared.history.ledger(sequence)? else { break };
+            let Some(ledger) = self.shared.history.ledger(sequence)? else {
+                break;
+            };
             draft.add(&self.shared.network, &tables.salt, &ledger);
             last = Some(ledger.header);
             if draft.payments() >= FULL_TABLE_PAYMENTS {
@@ -163,7 +190,9 @@ impl<R: Fn(Option<u64>)> Feed<R> {
     /// Whether to go on afterwards.
     fn pause(&self) -> bool {
         let mut goal = self.shared.goal.lock();
-        self.shared.changed.wait_while_for(&mut goal, |goal| goal.is_some(), PAUSE);
+        self.shared
+            .changed
+            .wait_while_for(&mut goal, |goal| goal.is_some(), PAUSE);
         goal.is_some()
     }
 }

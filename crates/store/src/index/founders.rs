@@ -34,12 +34,22 @@ pub(super) struct Founders {
 impl Founders {
     pub fn new(path: PathBuf, history: Arc<dyn History>) -> Founders {
         let genesis = history.genesis();
-        Founders { path, history, network: genesis.hash(), chunks: genesis.chunks.len() as u64, making: Arc::default() }
+        Founders {
+            path,
+            history,
+            network: genesis.hash(),
+            chunks: genesis.chunks.len() as u64,
+            making: Arc::default(),
+        }
     }
 
     /// The owner's first outputs, spent or not: number, asset and amount.
     pub fn outputs_of(&self, owner: &PublicKey) -> Result<Vec<(u64, AssetId, u64)>, IndexError> {
-        let chunks = if self.chunks <= FEW_CHUNKS { Ok((0..self.chunks).collect()) } else { self.chunks_of(owner) };
+        let chunks = if self.chunks <= FEW_CHUNKS {
+            Ok((0..self.chunks).collect())
+        } else {
+            self.chunks_of(owner)
+        };
         let chunks = chunks.map_err(|_| self.make_in_background())?;
         let mut outputs = Vec::new();
         for chunk in chunks {
@@ -51,8 +61,16 @@ impl Founders {
     }
 
     fn chunk(&self, index: u64) -> Result<Vec<Output>, IndexError> {
-        let bytes = self.history.genesis_chunk(index)?.ok_or(IndexError::IndexingGenesis)?;
-        Ok(bytes.as_chunks::<OUTPUT_BYTES>().0.iter().map(Output::from_bytes).collect())
+        let bytes = self
+            .history
+            .genesis_chunk(index)?
+            .ok_or(IndexError::IndexingGenesis)?;
+        Ok(bytes
+            .as_chunks::<OUTPUT_BYTES>()
+            .0
+            .iter()
+            .map(Output::from_bytes)
+            .collect())
     }
 
     /// The bits of an entry that hold the chunk's number.
@@ -72,12 +90,21 @@ impl Founders {
         let (mut low, mut high) = (0, pages);
         while high - low > 1 {
             let middle = low.midpoint(high);
-            *(if self.page(&file, middle, pages)?[0] < *wanted.start() { &mut low } else { &mut high }) = middle;
+            *(if self.page(&file, middle, pages)?[0] < *wanted.start() {
+                &mut low
+            } else {
+                &mut high
+            }) = middle;
         }
         let mut chunks = Vec::new();
         for page in low..pages {
             let entries = self.page(&file, page, pages)?;
-            chunks.extend(entries.iter().filter(|entry| wanted.contains(entry)).map(|entry| entry & self.chunk_mask()));
+            chunks.extend(
+                entries
+                    .iter()
+                    .filter(|entry| wanted.contains(entry))
+                    .map(|entry| entry & self.chunk_mask()),
+            );
             if entries[PAGE_ENTRIES - 1] > *wanted.end() {
                 break;
             }
@@ -93,13 +120,21 @@ impl Founders {
         if checksum != self.checksum(entries, page, pages) {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        Ok(entries.as_chunks().0.iter().map(|entry| u64::from_be_bytes(*entry)).collect())
+        Ok(entries
+            .as_chunks()
+            .0
+            .iter()
+            .map(|entry| u64::from_be_bytes(*entry))
+            .collect())
     }
 
     /// It covers the network and the file's length too, so a file that is cut short or is another's fails everywhere.
     fn checksum(&self, entries: &[u8], page: u64, pages: u64) -> [u8; 8] {
         let mut hasher = blake3::Hasher::new_keyed(&self.network.0);
-        hasher.update(entries).update(&page.to_le_bytes()).update(&pages.to_le_bytes());
+        hasher
+            .update(entries)
+            .update(&page.to_le_bytes())
+            .update(&pages.to_le_bytes());
         hasher.finalize().as_bytes().as_chunks().0[0]
     }
 
@@ -124,7 +159,11 @@ impl Founders {
         let mut entries = Vec::new();
         for chunk in 0..self.chunks {
             let outputs = self.chunk(chunk)?;
-            entries.extend(outputs.chunk_by(|a, b| a.owner == b.owner).map(|run| self.entry(&run[0].owner, chunk)));
+            entries.extend(
+                outputs
+                    .chunk_by(|a, b| a.owner == b.owner)
+                    .map(|run| self.entry(&run[0].owner, chunk)),
+            );
         }
         entries.sort_unstable();
         entries.dedup();
@@ -133,7 +172,10 @@ impl Founders {
         self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut file = BufWriter::new(File::create(&unfinished)?);
         for (page, entries) in (0..).zip(entries.chunks(PAGE_ENTRIES)) {
-            let filled = entries.iter().chain(entries.last().into_iter().cycle()).take(PAGE_ENTRIES);
+            let filled = entries
+                .iter()
+                .chain(entries.last().into_iter().cycle())
+                .take(PAGE_ENTRIES);
             let bytes: Vec<u8> = filled.flat_map(|entry| entry.to_be_bytes()).collect();
             file.write_all(&bytes)?;
             file.write_all(&self.checksum(&bytes, page, pages))?;

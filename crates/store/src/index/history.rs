@@ -53,7 +53,10 @@ pub struct Statement {
 
 impl Posting {
     fn cursor(&self) -> Cursor {
-        Cursor { ledger: self.ledger, index: self.index }
+        Cursor {
+            ledger: self.ledger,
+            index: self.index,
+        }
     }
 }
 
@@ -67,16 +70,27 @@ impl Reader<'_> {
         limit: usize,
     ) -> Result<(Vec<Entry>, bool), IndexError> {
         let (tag, founding) = (self.tables.salt.of_owner(owner), self.founding(owner)?);
-        let resume = after.map(|cursor| self.header(cursor.ledger.min(self.as_of.ledger))).transpose()?;
+        let resume = after
+            .map(|cursor| self.header(cursor.ledger.min(self.as_of.ledger)))
+            .transpose()?;
         let resume = resume.as_ref().map(When::from);
-        let founded = (!founding.outputs.is_empty()).then(|| Ok(vec![founding.clone()])).into_iter();
+        let founded = (!founding.outputs.is_empty())
+            .then(|| Ok(vec![founding.clone()]))
+            .into_iter();
         let ledgers: Box<dyn Iterator<Item = Result<Vec<Posting>, IndexError>>> = match order {
-            Order::OldestFirst => {
-                Box::new(founded.chain(self.tables.postings(&tag, resume.unwrap_or(BEGINNING), self.as_of)))
-            }
-            Order::NewestFirst => {
-                Box::new(founded.chain(self.tables.postings(&tag, BEGINNING, resume.unwrap_or(self.as_of))).rev())
-            }
+            Order::OldestFirst => Box::new(founded.chain(self.tables.postings(
+                &tag,
+                resume.unwrap_or(BEGINNING),
+                self.as_of,
+            ))),
+            Order::NewestFirst => Box::new(
+                founded
+                    .chain(
+                        self.tables
+                            .postings(&tag, BEGINNING, resume.unwrap_or(self.as_of)),
+                    )
+                    .rev(),
+            ),
         };
         let (mut entries, mut inputs) = (Vec::new(), 0);
         for postings in ledgers {
@@ -92,7 +106,10 @@ impl Reader<'_> {
                     return Ok((entries, true));
                 }
                 inputs += posting.inputs.len();
-                let owned = posting.inputs.iter().filter_map(|input| self.owned(&tag, &founding, *input).transpose());
+                let owned = posting
+                    .inputs
+                    .iter()
+                    .filter_map(|input| self.owned(&tag, &founding, *input).transpose());
                 entries.push(self.entry(&posting, owned.collect::<Result<_, _>>()?)?);
             }
         }
@@ -106,12 +123,24 @@ impl Reader<'_> {
         period_ms: Range<u64>,
         limit: usize,
     ) -> Result<Option<Statement>, IndexError> {
-        let ledgers = self.first_closed_from(period_ms.start)?..self.first_closed_from(period_ms.end)?;
-        let totals = |held: &Holdings| held.balances().into_iter().map(|(asset, (total, _))| (asset, total)).collect();
+        let ledgers =
+            self.first_closed_from(period_ms.start)?..self.first_closed_from(period_ms.end)?;
+        let totals = |held: &Holdings| {
+            held.balances()
+                .into_iter()
+                .map(|(asset, (total, _))| (asset, total))
+                .collect()
+        };
         let (mut holdings, mut opening, mut entries) = (Holdings::default(), None, Vec::new());
         let founded = Some(self.founding(owner)?).filter(|founding| !founding.outputs.is_empty());
-        let later = self.tables.postings(&self.tables.salt.of_owner(owner), BEGINNING, self.as_of);
-        'ledgers: for postings in founded.map(|founding| Ok(vec![founding])).into_iter().chain(later) {
+        let later = self
+            .tables
+            .postings(&self.tables.salt.of_owner(owner), BEGINNING, self.as_of);
+        'ledgers: for postings in founded
+            .map(|founding| Ok(vec![founding]))
+            .into_iter()
+            .chain(later)
+        {
             for posting in postings? {
                 if posting.ledger < ledgers.start {
                     holdings.apply(&posting);
@@ -126,7 +155,11 @@ impl Reader<'_> {
             }
         }
         let closing: BTreeMap<AssetId, u64> = totals(&holdings);
-        Ok(Some(Statement { opening: opening.unwrap_or_else(|| closing.clone()), entries, closing }))
+        Ok(Some(Statement {
+            opening: opening.unwrap_or_else(|| closing.clone()),
+            entries,
+            closing,
+        }))
     }
 
     /// The first ledger that closed at `time_ms` or later, or else the one that is yet to close.
@@ -134,23 +167,45 @@ impl Reader<'_> {
         let (mut low, mut high) = (0, self.as_of.ledger + 1);
         while low < high {
             let middle = low.midpoint(high);
-            if self.header(middle)?.close_time_ms < time_ms { low = middle + 1 } else { high = middle }
+            if self.header(middle)?.close_time_ms < time_ms {
+                low = middle + 1
+            } else {
+                high = middle
+            }
         }
         Ok(low)
     }
 
     /// The asset and amount of output `number`, if it was ever the owner's.
-    fn owned(&self, owner: &Tag, founding: &Posting, number: u64) -> Result<Option<(AssetId, u64)>, IndexError> {
+    fn owned(
+        &self,
+        owner: &Tag,
+        founding: &Posting,
+        number: u64,
+    ) -> Result<Option<(AssetId, u64)>, IndexError> {
         let among = |posting: &Posting| {
-            let place = posting.outputs.binary_search_by_key(&number, |output| output.0).ok()?;
+            let place = posting
+                .outputs
+                .binary_search_by_key(&number, |output| output.0)
+                .ok()?;
             Some((posting.outputs[place].1, posting.outputs[place].2))
         };
         if let Some(found) = among(founding) {
             return Ok(Some(found));
         }
         // If the owner has an entry for the ledger that created it, that is its first entry that ends above it.
-        let mut above = self.tables.postings(owner, When { end: number.saturating_add(1), ledger: 0 }, self.as_of);
-        Ok(above.next().transpose()?.and_then(|postings| postings.iter().find_map(among)))
+        let mut above = self.tables.postings(
+            owner,
+            When {
+                end: number.saturating_add(1),
+                ledger: 0,
+            },
+            self.as_of,
+        );
+        Ok(above
+            .next()
+            .transpose()?
+            .and_then(|postings| postings.iter().find_map(among)))
     }
 
     fn entry(&self, posting: &Posting, spent: Vec<(AssetId, u64)>) -> Result<Entry, IndexError> {
@@ -164,7 +219,8 @@ impl Reader<'_> {
             let total = &mut movements.entry(*asset).or_default().received;
             *total = total.saturating_add(*amount);
         }
-        let named = (posting.ledger > 0).then(|| self.tables.id_and_reference(posting.ledger, posting.index));
+        let named = (posting.ledger > 0)
+            .then(|| self.tables.id_and_reference(posting.ledger, posting.index));
         let (payment, reference) = named.transpose()?.unzip();
         let close_time_ms = self.header(posting.ledger)?.close_time_ms;
         Ok(Entry {

@@ -19,7 +19,9 @@ pub struct Holdings(BTreeMap<u64, (AssetId, u64)>);
 impl Holdings {
     /// Number, asset and amount, by rising number.
     pub fn from(&self, number: u64) -> impl Iterator<Item = (u64, AssetId, u64)> {
-        self.0.range(number..).map(|(number, (asset, amount))| (*number, *asset, *amount))
+        self.0
+            .range(number..)
+            .map(|(number, (asset, amount))| (*number, *asset, *amount))
     }
 
     /// For each asset held, the total and the count of outputs.
@@ -35,8 +37,17 @@ impl Holdings {
 
     /// Gives the asset and amount of each of the owner's outputs that the posting spends.
     pub(super) fn apply(&mut self, posting: &Posting) -> Vec<(AssetId, u64)> {
-        let spent = posting.inputs.iter().filter_map(|input| self.0.remove(input)).collect();
-        self.0.extend(posting.outputs.iter().map(|(number, asset, amount)| (*number, (*asset, *amount))));
+        let spent = posting
+            .inputs
+            .iter()
+            .filter_map(|input| self.0.remove(input))
+            .collect();
+        self.0.extend(
+            posting
+                .outputs
+                .iter()
+                .map(|(number, asset, amount)| (*number, (*asset, *amount))),
+        );
         spent
     }
 }
@@ -49,8 +60,12 @@ impl HoldingsCache {
     /// The owner's holdings after some ledger no later than `latest`.
     pub fn take(&self, owner: &PublicKey, latest: u64) -> Option<(When, Holdings)> {
         let mut cached = self.0.lock();
-        let place = cached.iter().position(|(key, when, _)| key == owner && when.ledger <= latest)?;
-        cached.remove(place).map(|(_, when, holdings)| (when, holdings))
+        let place = cached
+            .iter()
+            .position(|(key, when, _)| key == owner && when.ledger <= latest)?;
+        cached
+            .remove(place)
+            .map(|(_, when, holdings)| (when, holdings))
     }
 
     pub fn put(&self, owner: PublicKey, when: When, holdings: Holdings) {
@@ -58,10 +73,13 @@ impl HoldingsCache {
         cached.retain(|(key, ..)| *key != owner);
         cached.push_front((owner, when, holdings));
         let mut outputs = 0;
-        let fitting = cached.iter().take(MAX_CACHED_OWNERS).take_while(|(.., holdings)| {
-            outputs += holdings.0.len();
-            outputs <= MAX_CACHED_OUTPUTS
-        });
+        let fitting = cached
+            .iter()
+            .take(MAX_CACHED_OWNERS)
+            .take_while(|(.., holdings)| {
+                outputs += holdings.0.len();
+                outputs <= MAX_CACHED_OUTPUTS
+            });
         let fitting = fitting.count();
         cached.truncate(fitting);
     }

@@ -31,7 +31,10 @@ impl Salt {
     }
 
     fn tag(&self, bytes: &[u8; 32]) -> Tag {
-        *blake3::keyed_hash(&self.0, bytes).as_bytes().first_chunk().expect("a hash is longer than a tag")
+        *blake3::keyed_hash(&self.0, bytes)
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash is longer than a tag")
     }
 }
 
@@ -52,7 +55,10 @@ pub(super) struct When {
 
 impl From<&Header> for When {
     fn from(header: &Header) -> When {
-        When { end: header.output_count, ledger: header.sequence }
+        When {
+            end: header.output_count,
+            ledger: header.sequence,
+        }
     }
 }
 
@@ -74,7 +80,10 @@ pub(super) fn owner_key(tag: &Tag, when: When) -> Vec<u8> {
 pub(super) fn when_of(owner_key: &[u8]) -> Result<When, IndexError> {
     let mut fields = Fields(owner_key);
     fields.bytes(1 + size_of::<Tag>())?;
-    Ok(When { end: fields.sortable()?, ledger: fields.sortable()? })
+    Ok(When {
+        end: fields.sortable()?,
+        ledger: fields.sortable()?,
+    })
 }
 
 pub(super) fn run_key(ledger: u64, run: u32) -> Vec<u8> {
@@ -109,14 +118,26 @@ impl<'a> Fields<'a> {
     }
 
     pub fn number<T: TryFrom<u64>>(&mut self) -> Result<T, IndexError> {
-        let length = self.0.iter().take(10).position(|byte| *byte < 0x80).ok_or_else(garbled)? + 1;
-        let number = self.bytes(length)?.iter().rfold(0, |number, byte| number << 7 | u64::from(byte & 0x7f));
+        let length = self
+            .0
+            .iter()
+            .take(10)
+            .position(|byte| *byte < 0x80)
+            .ok_or_else(garbled)?
+            + 1;
+        let number = self
+            .bytes(length)?
+            .iter()
+            .rfold(0, |number, byte| number << 7 | u64::from(byte & 0x7f));
         number.try_into().map_err(|_| garbled())
     }
 
     fn sortable(&mut self) -> Result<u64, IndexError> {
         let length = self.bytes(1)?[0];
-        Ok(self.bytes(length.into())?.iter().fold(0, |number, byte| number << 8 | u64::from(*byte)))
+        Ok(self
+            .bytes(length.into())?
+            .iter()
+            .fold(0, |number, byte| number << 8 | u64::from(*byte)))
     }
 }
 

@@ -20,11 +20,18 @@ pub(super) const BEGINNING: When = When { end: 0, ledger: 0 };
 impl Reader<'_> {
     /// `None` means that no ledger up to this one has taken the payment.
     pub fn place(&self, id: &Hash) -> Result<Option<Place>, IndexError> {
-        Ok(self.tables.place(id)?.filter(|place| place.ledger <= self.as_of.ledger))
+        Ok(self
+            .tables
+            .place(id)?
+            .filter(|place| place.ledger <= self.as_of.ledger))
     }
 
     /// Shows `look` the owner's unspent outputs.
-    pub fn holdings<T>(&self, owner: &PublicKey, look: impl FnOnce(&Holdings) -> T) -> Result<T, IndexError> {
+    pub fn holdings<T>(
+        &self,
+        owner: &PublicKey,
+        look: impl FnOnce(&Holdings) -> T,
+    ) -> Result<T, IndexError> {
         let (known, mut holdings) = match self.shared.holdings.take(owner, self.as_of.ledger) {
             Some(cached) => cached,
             None => {
@@ -33,8 +40,14 @@ impl Reader<'_> {
                 (BEGINNING, holdings)
             }
         };
-        let next = When { ledger: known.ledger + 1, ..known };
-        for postings in self.tables.postings(&self.tables.salt.of_owner(owner), next, self.as_of) {
+        let next = When {
+            ledger: known.ledger + 1,
+            ..known
+        };
+        for postings in self
+            .tables
+            .postings(&self.tables.salt.of_owner(owner), next, self.as_of)
+        {
             for posting in postings? {
                 holdings.apply(&posting);
             }
@@ -46,10 +59,16 @@ impl Reader<'_> {
 
     /// What the genesis gave the owner, as if ledger 0 had one payment.
     pub(super) fn founding(&self, owner: &PublicKey) -> Result<Posting, IndexError> {
-        Ok(Posting { outputs: self.shared.founders.outputs_of(owner)?, ..Posting::default() })
+        Ok(Posting {
+            outputs: self.shared.founders.outputs_of(owner)?,
+            ..Posting::default()
+        })
     }
 
     pub(super) fn header(&self, sequence: u64) -> Result<Header, IndexError> {
-        self.shared.history.header(sequence)?.ok_or(IndexError::Behind)
+        self.shared
+            .history
+            .header(sequence)?
+            .ok_or(IndexError::Behind)
     }
 }

@@ -13,7 +13,9 @@ use trellis_replica::History;
 
 use super::IndexError;
 use super::entries::{self, Draft, Posting};
-use super::keys::{MARKER, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, run_key};
+use super::keys::{
+    MARKER, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, run_key,
+};
 
 /// Indexes of any other format are made again.
 const FORMAT: u32 = 1;
@@ -43,7 +45,9 @@ pub(super) struct Tables {
 
 impl Tables {
     pub fn open(folder: &Path, history: &dyn History) -> Result<Tables, IndexError> {
-        let builder = Database::builder(folder).cache_size(CACHE_BYTES).max_cached_files(Some(MAX_OPEN_FILES));
+        let builder = Database::builder(folder)
+            .cache_size(CACHE_BYTES)
+            .max_cached_files(Some(MAX_OPEN_FILES));
         let database = builder.worker_threads(1).open()?;
         let entries = database.keyspace("entries", options)?;
         let (salt, indexed) = match entries.get(MARKER)? {
@@ -52,12 +56,20 @@ impl Tables {
                 let marker = Marker::try_from_slice(&bytes)?;
                 let header = history.header(marker.sequence)?.map(|header| header.hash());
                 if marker.format != FORMAT || header != Some(marker.header) {
-                    return Err(IndexError::Unusable("they are of another format, or of another log".into()));
+                    return Err(IndexError::Unusable(
+                        "they are of another format, or of another log".into(),
+                    ));
                 }
                 (marker.salt, marker.sequence)
             }
         };
-        Ok(Tables { entries, _database: database, salt, indexed: indexed.into(), condemned: false.into() })
+        Ok(Tables {
+            entries,
+            _database: database,
+            salt,
+            indexed: indexed.into(),
+            condemned: false.into(),
+        })
     }
 
     pub fn indexed(&self) -> u64 {
@@ -70,7 +82,12 @@ impl Tables {
         if draft.payments() > 0 || last.sequence / 1024 > self.indexed() / 1024 {
             let mut table = self.entries.start_ingestion()?;
             draft.write(|key, value| table.write(key, value))?;
-            let marker = Marker { format: FORMAT, salt: self.salt, sequence: last.sequence, header: last.hash() };
+            let marker = Marker {
+                format: FORMAT,
+                salt: self.salt,
+                sequence: last.sequence,
+                header: last.hash(),
+            };
             table.write(MARKER, encode(&marker))?;
             table.finish()?;
         }
@@ -79,11 +96,17 @@ impl Tables {
     }
 
     pub fn place(&self, id: &Hash) -> Result<Option<Place>, IndexError> {
-        self.entries.get(id_key(&self.salt.of_id(id)))?.map(|value| entries::place(&value)).transpose()
+        self.entries
+            .get(id_key(&self.salt.of_id(id)))?
+            .map(|value| entries::place(&value))
+            .transpose()
     }
 
     pub fn id_and_reference(&self, ledger: u64, index: u32) -> Result<(Hash, Vec<u8>), IndexError> {
-        let run = self.entries.get(run_key(ledger, index / RUN_PAYMENTS))?.ok_or_else(garbled)?;
+        let run = self
+            .entries
+            .get(run_key(ledger, index / RUN_PAYMENTS))?
+            .ok_or_else(garbled)?;
         entries::id_and_reference(&run, index)
     }
 
@@ -95,7 +118,10 @@ impl Tables {
         last: When,
     ) -> impl DoubleEndedIterator<Item = Result<Vec<Posting>, IndexError>> + use<> {
         let (first, last) = (owner_key(owner, first), owner_key(owner, last));
-        let range = (first <= last).then(|| self.entries.range((Bound::Included(first), Bound::Included(last))));
+        let range = (first <= last).then(|| {
+            self.entries
+                .range((Bound::Included(first), Bound::Included(last)))
+        });
         range.into_iter().flatten().map(|entry| {
             let (key, value) = entry.into_inner()?;
             entries::postings(&key, &value)
@@ -109,5 +135,7 @@ fn options() -> KeyspaceCreateOptions {
         .filter_policy(FilterPolicy::disabled())
         .data_block_compression_policy(CompressionPolicy::disabled())
         .data_block_size_policy(BlockSizePolicy::all(16 << 10))
-        .compaction_strategy(Arc::new(fjall::compaction::Leveled::default().with_l0_threshold(NEW_TABLES)))
+        .compaction_strategy(Arc::new(
+            fjall::compaction::Leveled::default().with_l0_threshold(NEW_TABLES),
+        ))
 }

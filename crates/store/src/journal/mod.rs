@@ -41,12 +41,23 @@ impl VoteJournal {
     }
 
     /// Replaces whatever is there. Until it returns, a start finds either that, no journal, or `journal`.
-    pub fn create(files: &Files, file_bytes: u64, journal: Journal) -> Result<VoteJournal, StorageError> {
+    pub fn create(
+        files: &Files,
+        file_bytes: u64,
+        journal: Journal,
+    ) -> Result<VoteJournal, StorageError> {
         NAMES.into_iter().try_for_each(|name| files.remove(name))?;
         files.sync_names()?;
         let pair = [files.create(NAMES[0])?, files.create(NAMES[1])?];
-        let mut created =
-            VoteJournal { files: pair, file_bytes, journal, generation: 0, current: 1, writes: 0, end: 0 };
+        let mut created = VoteJournal {
+            files: pair,
+            file_bytes,
+            journal,
+            generation: 0,
+            current: 1,
+            writes: 0,
+            end: 0,
+        };
         created.fill()?;
         created.begin_generation()?;
         files.sync_names()?;
@@ -55,7 +66,9 @@ impl VoteJournal {
 
     /// `None` if it is missing or damaged.
     pub fn open(files: &Files, file_bytes: u64) -> Result<Option<VoteJournal>, StorageError> {
-        let (Some(first), Some(second)) = (files.open(NAMES[0])?, files.open(NAMES[1])?) else { return Ok(None) };
+        let (Some(first), Some(second)) = (files.open(NAMES[0])?, files.open(NAMES[1])?) else {
+            return Ok(None);
+        };
         let contents = [first.read_all()?, second.read_all()?];
         if contents.iter().any(Vec::is_empty) {
             return Ok(None);
@@ -63,7 +76,11 @@ impl VoteJournal {
         let mut generations = Vec::new();
         for (file, content) in contents.iter().enumerate() {
             let found = sector::gather(NAMES[file], content)?;
-            generations.extend(found.into_iter().map(|(generation, writes)| (generation, file, writes)));
+            generations.extend(
+                found
+                    .into_iter()
+                    .map(|(generation, writes)| (generation, file, writes)),
+            );
         }
         generations.sort_by_key(|(generation, ..)| *generation);
         let generation = generations.last().map_or(0, |(generation, ..)| *generation);
@@ -73,14 +90,23 @@ impl VoteJournal {
                 Reading::Unborn => continue,
                 Reading::Damaged => break,
             };
-            let mut opened =
-                VoteJournal { files: [first, second], file_bytes, journal, generation, current, writes: 0, end: 0 };
+            let mut opened = VoteJournal {
+                files: [first, second],
+                file_bytes,
+                journal,
+                generation,
+                current,
+                writes: 0,
+                end: 0,
+            };
             opened.fill()?;
             // The last write may have been found in one copy only, and is about to be relied on.
             opened.begin_generation()?;
             return Ok(Some(opened));
         }
-        tracing::warn!("the vote journal is damaged; this node will not sign for slots that it may have voted in");
+        tracing::warn!(
+            "the vote journal is damaged; this node will not sign for slots that it may have voted in"
+        );
         Ok(None)
     }
 
@@ -89,9 +115,19 @@ impl VoteJournal {
     }
 
     pub fn write(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError> {
-        entries.iter().for_each(|entry| self.journal.apply(entry.clone()));
-        let sectors = sector::encode(self.generation, self.writes, &trellis_ledger::encode(entries));
-        if self.end + sectors.len() as u64 > self.file_bytes { self.begin_generation() } else { self.append(&sectors) }
+        entries
+            .iter()
+            .for_each(|entry| self.journal.apply(entry.clone()));
+        let sectors = sector::encode(
+            self.generation,
+            self.writes,
+            &trellis_ledger::encode(entries),
+        );
+        if self.end + sectors.len() as u64 > self.file_bytes {
+            self.begin_generation()
+        } else {
+            self.append(&sectors)
+        }
     }
 
     /// Syncs both files too: one must be durable before the other is overwritten.
@@ -107,8 +143,13 @@ impl VoteJournal {
     }
 
     fn begin_generation(&mut self) -> Result<(), StorageError> {
-        (self.generation, self.current, self.writes, self.end) = (self.generation + 1, 1 - self.current, 0, 0);
-        self.append(&sector::encode(self.generation, 0, &trellis_ledger::encode(&self.journal)))
+        (self.generation, self.current, self.writes, self.end) =
+            (self.generation + 1, 1 - self.current, 0, 0);
+        self.append(&sector::encode(
+            self.generation,
+            0,
+            &trellis_ledger::encode(&self.journal),
+        ))
     }
 
     fn append(&mut self, sectors: &[u8]) -> Result<(), StorageError> {
@@ -125,8 +166,14 @@ impl VoteJournal {
 fn read(writes: &sector::Writes) -> Reading {
     let last = writes.keys().next_back().copied().unwrap_or(0);
     let bytes = |write| writes.get(&write).and_then(sector::Parts::join);
-    let Some(mut journal) = bytes(0).and_then(|bytes| borsh::from_slice::<Box<Journal>>(&bytes).ok()) else {
-        return if last == 0 { Reading::Unborn } else { Reading::Damaged };
+    let Some(mut journal) =
+        bytes(0).and_then(|bytes| borsh::from_slice::<Box<Journal>>(&bytes).ok())
+    else {
+        return if last == 0 {
+            Reading::Unborn
+        } else {
+            Reading::Damaged
+        };
     };
     for write in 1..=last {
         match bytes(write).map(|bytes| borsh::from_slice::<Vec<JournalEntry>>(&bytes)) {

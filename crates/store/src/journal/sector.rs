@@ -31,7 +31,13 @@ pub(super) fn encode(generation: u64, write: u32, bytes: &[u8]) -> Vec<u8> {
     let mut sectors = Vec::new();
     for (part, content) in (0..).zip(bytes.chunks(PART_BYTES)) {
         let start = sectors.len();
-        let label = Label { version: FORMAT_VERSION, generation, write, part, length: bytes.len() as u32 };
+        let label = Label {
+            version: FORMAT_VERSION,
+            generation,
+            write,
+            part,
+            length: bytes.len() as u32,
+        };
         sectors.extend(trellis_ledger::encode(&label));
         sectors.extend_from_slice(content);
         sectors.resize(start + SECTOR_BYTES - 4, 0);
@@ -50,7 +56,8 @@ pub(super) struct Parts<'a> {
 
 impl Parts<'_> {
     pub fn join(&self) -> Option<Vec<u8>> {
-        let parts = (0..self.length.div_ceil(PART_BYTES) as u32).map(|part| self.parts.get(&part).copied());
+        let parts =
+            (0..self.length.div_ceil(PART_BYTES) as u32).map(|part| self.parts.get(&part).copied());
         let mut bytes = parts.collect::<Option<Vec<_>>>()?.concat();
         bytes.truncate(self.length);
         Some(bytes)
@@ -68,11 +75,17 @@ pub(super) fn gather(name: Name, file: &[u8]) -> Result<BTreeMap<u64, Writes<'_>
         if crc32fast::hash(content).to_le_bytes() != check {
             continue;
         }
-        let Ok(label) = Label::deserialize(&mut content) else { continue };
+        let Ok(label) = Label::deserialize(&mut content) else {
+            continue;
+        };
         if label.version != FORMAT_VERSION {
             return Err(crate::other_format(name, label.version));
         }
-        let write = generations.entry(label.generation).or_default().entry(label.write).or_default();
+        let write = generations
+            .entry(label.generation)
+            .or_default()
+            .entry(label.write)
+            .or_default();
         write.length = label.length as usize;
         write.parts.insert(label.part, content);
     }

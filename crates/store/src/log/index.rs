@@ -40,7 +40,10 @@ pub(crate) struct Table<T> {
 impl Index {
     pub fn open(files: &Files) -> Result<Index, StorageError> {
         Ok(Index {
-            ledgers: Table::new(files.open_or_create(Name::LedgerIndex)?, HEADER_BYTES + PLACE_BYTES),
+            ledgers: Table::new(
+                files.open_or_create(Name::LedgerIndex)?,
+                HEADER_BYTES + PLACE_BYTES,
+            ),
             seals: Table::new(files.open_or_create(Name::SealIndex)?, PLACE_BYTES),
         })
     }
@@ -49,8 +52,12 @@ impl Index {
     pub fn note(&self, place: Place, found: &Found) -> Result<(), StorageError> {
         match found {
             Found::Ledger(record) => {
-                let entry = LedgerEntry { header: record.header.clone(), place };
-                self.ledgers.put_if(entry.header.sequence, &entry, |held| held.place < place)
+                let entry = LedgerEntry {
+                    header: record.header.clone(),
+                    place,
+                };
+                self.ledgers
+                    .put_if(entry.header.sequence, &entry, |held| held.place < place)
             }
             Found::Seals { sequence } => self.seals.put_if(*sequence, &place, |held| *held < place),
             Found::Batch { .. } | Found::Proposal(_) => Ok(()),
@@ -60,20 +67,30 @@ impl Index {
     /// The last segment that a ledger after `sequence` is in, or was in until its file was lost.
     pub fn last_segment_after(&self, sequence: u64) -> Result<u32, StorageError> {
         (sequence + 1..self.ledgers.extent()?).try_fold(0, |last, sequence| {
-            Ok(self.ledgers.get(sequence)?.map_or(last, |entry| entry.place.start.segment.max(last)))
+            Ok(self
+                .ledgers
+                .get(sequence)?
+                .map_or(last, |entry| entry.place.start.segment.max(last)))
         })
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {
         // Not under the locks, which the way to "confirmed" needs.
-        let files = [self.ledgers.file.read().clone(), self.seals.file.read().clone()];
+        let files = [
+            self.ledgers.file.read().clone(),
+            self.seals.file.read().clone(),
+        ];
         files.iter().try_for_each(Handle::sync)
     }
 }
 
 impl<T: BorshSerialize + BorshDeserialize> Table<T> {
     fn new(file: Handle, entry_bytes: usize) -> Table<T> {
-        Table { file: RwLock::new(file), width: entry_bytes + 4, entry: PhantomData }
+        Table {
+            file: RwLock::new(file),
+            width: entry_bytes + 4,
+            entry: PhantomData,
+        }
     }
 
     /// One more than the highest sequence that the file has room for.
@@ -87,8 +104,12 @@ impl<T: BorshSerialize + BorshDeserialize> Table<T> {
     }
 
     fn read(&self, file: &Handle, sequence: u64) -> Result<Option<T>, StorageError> {
-        let Some(bytes) = file.read_vec(sequence * self.width as u64, self.width)? else { return Ok(None) };
-        let sound = bytes.split_last_chunk().filter(|(entry, check)| checksum(sequence, entry) == **check);
+        let Some(bytes) = file.read_vec(sequence * self.width as u64, self.width)? else {
+            return Ok(None);
+        };
+        let sound = bytes
+            .split_last_chunk()
+            .filter(|(entry, check)| checksum(sequence, entry) == **check);
         Ok(sound.and_then(|(entry, _)| borsh::from_slice(entry).ok()))
     }
 
@@ -96,12 +117,20 @@ impl<T: BorshSerialize + BorshDeserialize> Table<T> {
         self.put_if(sequence, entry, |_| true)
     }
 
-    fn put_if(&self, sequence: u64, entry: &T, replaces: impl Fn(&T) -> bool) -> Result<(), StorageError> {
+    fn put_if(
+        &self,
+        sequence: u64,
+        entry: &T,
+        replaces: impl Fn(&T) -> bool,
+    ) -> Result<(), StorageError> {
         let mut bytes = trellis_ledger::encode(entry);
         bytes.extend(checksum(sequence, &bytes));
         assert_eq!(bytes.len(), self.width, "the index's entries have one size");
         let file = self.file.write();
-        if self.read(&file, sequence)?.is_none_or(|held| replaces(&held)) {
+        if self
+            .read(&file, sequence)?
+            .is_none_or(|held| replaces(&held))
+        {
             file.write(sequence * self.width as u64, &bytes)?;
         }
         Ok(())

@@ -17,7 +17,9 @@ pub(crate) use reader::Reader;
 pub(crate) use scan::{Found, scan};
 pub(crate) use writer::Writer;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub(crate) struct Position {
     pub segment: u32,
     pub offset: u32,

@@ -45,15 +45,27 @@ impl Reader {
     pub(super) fn segment(&self, number: u32) -> Result<Option<Segment>, StorageError> {
         match self.files.open(Name::Log(number.into()))? {
             Some(file) => Ok(Some(Segment::Local(file))),
-            None => Ok(Archived::open(&self.files, self.archive.as_ref(), number.into())?.map(Segment::Archived)),
+            None => Ok(
+                Archived::open(&self.files, self.archive.as_ref(), number.into())?
+                    .map(Segment::Archived),
+            ),
         }
     }
 
     /// The ledger, if all of it is what the entry's header commits to.
     pub fn ledger(&self, entry: &LedgerEntry) -> Result<Option<Ledger>, StorageError> {
-        let Some(record) = self.record::<LedgerRecord>(Kind::Ledger, entry.place)? else { return Ok(None) };
-        let Some(batches) = self.batches(&record.batches)? else { return Ok(None) };
-        let ledger = Ledger { header: record.header, proposal: record.proposal, batches, results: record.results };
+        let Some(record) = self.record::<LedgerRecord>(Kind::Ledger, entry.place)? else {
+            return Ok(None);
+        };
+        let Some(batches) = self.batches(&record.batches)? else {
+            return Ok(None);
+        };
+        let ledger = Ledger {
+            header: record.header,
+            proposal: record.proposal,
+            batches,
+            results: record.results,
+        };
         Ok((ledger.header == entry.header && ledger.check_body().is_ok()).then_some(ledger))
     }
 
@@ -69,7 +81,9 @@ impl Reader {
             && may_read(place.start.segment)?
         {
             let record = self.record::<SealsRecord>(Kind::Seals, place)?;
-            let Some(record) = record.filter(|record| record.sequence == sequence) else { break };
+            let Some(record) = record.filter(|record| record.sequence == sequence) else {
+                break;
+            };
             for seal in record.seals.into_iter().rev() {
                 seals.entry(seal.signer).or_insert(seal);
             }
@@ -79,36 +93,62 @@ impl Reader {
     }
 
     pub fn batch(&self, place: Place) -> Result<Option<Batch>, StorageError> {
-        Ok(self.record::<(u64, Batch)>(Kind::Batch, place)?.map(|(_, batch)| batch))
+        Ok(self
+            .record::<(u64, Batch)>(Kind::Batch, place)?
+            .map(|(_, batch)| batch))
     }
 
     fn batches(&self, places: &[Place]) -> Result<Option<Vec<Batch>>, StorageError> {
         let mut in_log_order = places.to_vec();
         in_log_order.sort();
         let near = |one: &Place, next: &Place| {
-            one.start.segment == next.start.segment && u64::from(next.start.offset) <= one.end() + BRIDGED_GAP_BYTES
+            one.start.segment == next.start.segment
+                && u64::from(next.start.offset) <= one.end() + BRIDGED_GAP_BYTES
         };
         let mut batches = BTreeMap::new();
         for run in in_log_order.chunk_by(near) {
             let start = run[0].start;
-            let end = run.iter().map(|place| place.end()).max().unwrap_or_default();
-            let Some(bytes) = self.bytes(Place { start, length: (end - u64::from(start.offset)) as u32 })? else {
+            let end = run
+                .iter()
+                .map(|place| place.end())
+                .max()
+                .unwrap_or_default();
+            let Some(bytes) = self.bytes(Place {
+                start,
+                length: (end - u64::from(start.offset)) as u32,
+            })?
+            else {
                 return Ok(None);
             };
             for place in run {
-                let record = &bytes[(place.start.offset - start.offset) as usize..][..place.length as usize];
-                batches.extend(decode::<(u64, Batch)>(Kind::Batch, *place, record).map(|(_, batch)| (*place, batch)));
+                let record =
+                    &bytes[(place.start.offset - start.offset) as usize..][..place.length as usize];
+                batches.extend(
+                    decode::<(u64, Batch)>(Kind::Batch, *place, record)
+                        .map(|(_, batch)| (*place, batch)),
+                );
             }
         }
-        Ok(places.iter().map(|place| batches.get(place).cloned()).collect())
+        Ok(places
+            .iter()
+            .map(|place| batches.get(place).cloned())
+            .collect())
     }
 
-    fn record<T: BorshDeserialize>(&self, kind: Kind, place: Place) -> Result<Option<T>, StorageError> {
-        Ok(self.bytes(place)?.and_then(|bytes| decode(kind, place, &bytes)))
+    fn record<T: BorshDeserialize>(
+        &self,
+        kind: Kind,
+        place: Place,
+    ) -> Result<Option<T>, StorageError> {
+        Ok(self
+            .bytes(place)?
+            .and_then(|bytes| decode(kind, place, &bytes)))
     }
 
     fn bytes(&self, place: Place) -> Result<Option<Vec<u8>>, StorageError> {
-        let Some(segment) = self.segment(place.start.segment)? else { return Ok(None) };
+        let Some(segment) = self.segment(place.start.segment)? else {
+            return Ok(None);
+        };
         segment.read(place.start.offset.into(), place.length as usize)
     }
 }

@@ -26,16 +26,37 @@ pub(crate) fn scan(
     mut visit: impl FnMut(Place, Found) -> Result<(), StorageError>,
 ) -> Result<(), StorageError> {
     let mut numbers: Vec<u32> = (reader.files.list()?.into_iter())
-        .filter_map(|name| if let Name::Log(number) | Name::Archived(number) = name { Some(number) } else { None })
+        .filter_map(|name| {
+            if let Name::Log(number) | Name::Archived(number) = name {
+                Some(number)
+            } else {
+                None
+            }
+        })
         .filter_map(|number| number.try_into().ok())
         .filter(|number| *number >= from.segment)
         .collect();
     numbers.sort_unstable();
     numbers.dedup();
     for number in numbers {
-        let Some(segment) = reader.segment(number)? else { continue };
-        let window = Window { size: segment.size()?.min(u32::MAX.into()), segment, offset: 0, bytes: Vec::new() };
-        scan_segment(window, salt, from.max(Position { segment: number, offset: 0 }), &mut visit)?;
+        let Some(segment) = reader.segment(number)? else {
+            continue;
+        };
+        let window = Window {
+            size: segment.size()?.min(u32::MAX.into()),
+            segment,
+            offset: 0,
+            bytes: Vec::new(),
+        };
+        scan_segment(
+            window,
+            salt,
+            from.max(Position {
+                segment: number,
+                offset: 0,
+            }),
+            &mut visit,
+        )?;
     }
     Ok(())
 }
@@ -49,7 +70,9 @@ fn scan_segment(
     let name = Name::Log(at.segment.into());
     let (mut searching, mut bad_since) = (false, None);
     while let Some(bytes) = window.get(at.offset.into(), FRAME_BYTES as u64)? {
-        let Some(frame) = Frame::decode(at, bytes).filter(|frame| !searching || frame.is_marked(salt, at)) else {
+        let Some(frame) =
+            Frame::decode(at, bytes).filter(|frame| !searching || frame.is_marked(salt, at))
+        else {
             searching = true;
             bad_since.get_or_insert(at.offset);
             at.offset += 1;
@@ -59,11 +82,27 @@ fn scan_segment(
         if frame.version != FORMAT_VERSION {
             return Err(crate::other_format(name, frame.version));
         }
-        let Some(body) = window.get(u64::from(at.offset) + FRAME_BYTES as u64, frame.body_bytes.into())? else { break };
-        let place = Place { start: at, length: FRAME_BYTES as u32 + frame.body_bytes };
-        if let Some(found) = frame.kind().filter(|_| frame.fits(body)).and_then(|kind| Found::decode(kind, body)) {
+        let Some(body) = window.get(
+            u64::from(at.offset) + FRAME_BYTES as u64,
+            frame.body_bytes.into(),
+        )?
+        else {
+            break;
+        };
+        let place = Place {
+            start: at,
+            length: FRAME_BYTES as u32 + frame.body_bytes,
+        };
+        if let Some(found) = frame
+            .kind()
+            .filter(|_| frame.fits(body))
+            .and_then(|kind| Found::decode(kind, body))
+        {
             if let Some(offset) = bad_since.take() {
-                tracing::warn!("bytes {offset} to {} of {name} are torn or damaged", at.offset);
+                tracing::warn!(
+                    "bytes {offset} to {} of {name} are torn or damaged",
+                    at.offset
+                );
             }
             visit(place, found)?;
         } else {
@@ -77,10 +116,14 @@ fn scan_segment(
 impl Found {
     fn decode(kind: Kind, body: &[u8]) -> Option<Found> {
         Some(match kind {
-            Kind::Batch => Found::Batch { kept_at: u64::from_le_bytes(*body.first_chunk()?) },
+            Kind::Batch => Found::Batch {
+                kept_at: u64::from_le_bytes(*body.first_chunk()?),
+            },
             Kind::Proposal => Found::Proposal(borsh::from_slice(body).ok()?),
             Kind::Ledger => Found::Ledger(Box::new(borsh::from_slice(body).ok()?)),
-            Kind::Seals => Found::Seals { sequence: borsh::from_slice::<SealsRecord>(body).ok()?.sequence },
+            Kind::Seals => Found::Seals {
+                sequence: borsh::from_slice::<SealsRecord>(body).ok()?.sequence,
+            },
         })
     }
 }
@@ -100,9 +143,13 @@ impl Window {
         }
         if offset + length > self.offset + self.bytes.len() as u64 {
             let wanted = length.max(WINDOW_BYTES).min(self.size - offset);
-            let Some(bytes) = self.segment.read(offset, wanted as usize)? else { return Ok(None) };
+            let Some(bytes) = self.segment.read(offset, wanted as usize)? else {
+                return Ok(None);
+            };
             (self.offset, self.bytes) = (offset, bytes);
         }
-        Ok(Some(&self.bytes[(offset - self.offset) as usize..][..length as usize]))
+        Ok(Some(
+            &self.bytes[(offset - self.offset) as usize..][..length as usize],
+        ))
     }
 }

@@ -60,7 +60,10 @@ impl Writer {
 
     /// Where the next record goes.
     pub fn end(&self) -> Position {
-        Position { offset: self.flushed.offset + self.buffer.len() as u32, ..self.flushed }
+        Position {
+            offset: self.flushed.offset + self.buffer.len() as u32,
+            ..self.flushed
+        }
     }
 
     /// Since the store was opened.
@@ -68,14 +71,22 @@ impl Writer {
         self.appended_bytes
     }
 
-    pub fn append(&mut self, kind: Kind, body: &impl BorshSerialize) -> Result<Place, StorageError> {
+    pub fn append(
+        &mut self,
+        kind: Kind,
+        body: &impl BorshSerialize,
+    ) -> Result<Place, StorageError> {
         let place = self.buffer_record(kind, body);
         self.flush_if_past(FLUSH_BYTES)?;
         Ok(place)
     }
 
     /// For a part of a ledger that the others closed without us.
-    pub fn append_fetched(&mut self, kind: Kind, body: &impl BorshSerialize) -> Result<Place, StorageError> {
+    pub fn append_fetched(
+        &mut self,
+        kind: Kind,
+        body: &impl BorshSerialize,
+    ) -> Result<Place, StorageError> {
         let place = self.buffer_record(kind, body);
         self.fetched_bytes += place.length;
         self.flush_if_past(FETCHED_FLUSH_BYTES)?;
@@ -85,13 +96,18 @@ impl Writer {
     pub fn sync(&mut self) -> Result<(), StorageError> {
         self.flush()?;
         let finished = self.finished.iter().map(|finished| &finished.file);
-        finished.chain(self.segment.iter().filter(|_| self.unsynced)).try_for_each(Handle::sync)?;
+        finished
+            .chain(self.segment.iter().filter(|_| self.unsynced))
+            .try_for_each(Handle::sync)?;
         if self.unsynced_name {
             self.files.sync_names()?;
         }
         // Gigabytes of old ledgers would push the outputs out of the cache. And memory that was just given back is
         // much quicker to fill than memory that a virtual machine has yet to get from its host.
-        self.finished.drain(..).filter(|it| it.is_mostly_fetched).for_each(|it| it.file.drop_from_cache());
+        self.finished
+            .drain(..)
+            .filter(|it| it.is_mostly_fetched)
+            .for_each(|it| it.file.drop_from_cache());
         (self.unsynced, self.unsynced_name) = (false, false);
         Ok(())
     }
@@ -109,8 +125,15 @@ impl Writer {
         if end.offset >= self.segment_bytes {
             self.flush_early()?;
             let is_mostly_fetched = self.fetched_bytes > end.offset / 2;
-            self.finished.extend(self.segment.take().map(|file| Finished { file, is_mostly_fetched }));
-            self.flushed = Position { segment: end.segment + 1, offset: 0 };
+            self.finished
+                .extend(self.segment.take().map(|file| Finished {
+                    file,
+                    is_mostly_fetched,
+                }));
+            self.flushed = Position {
+                segment: end.segment + 1,
+                offset: 0,
+            };
             (self.written_back, self.fetched_bytes, self.unsynced) = (0, 0, false);
         } else if self.buffer.len() >= buffer_bytes {
             self.flush_early()?;

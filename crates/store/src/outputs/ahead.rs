@@ -19,14 +19,21 @@ struct Shelf {
 }
 
 impl Readers {
-    pub fn read(&self, library: &Library, numbers: &[u64]) -> Result<Vec<Option<Output>>, StorageError> {
+    pub fn read(
+        &self,
+        library: &Library,
+        numbers: &[u64],
+    ) -> Result<Vec<Option<Output>>, StorageError> {
         let (idle, edition) = {
             let mut shelf = self.0.lock();
             (shelf.idle.pop(), shelf.edition)
         };
         let (first, mut created) = match idle {
             Some(reader) => reader,
-            None => (First::open(&library.files, &library.genesis)?, Created::new(library)),
+            None => (
+                First::open(&library.files, &library.genesis)?,
+                Created::new(library),
+            ),
         };
         let count = library.output_count();
         let read = |number: &u64| match *number {

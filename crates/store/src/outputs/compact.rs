@@ -20,7 +20,10 @@ pub(crate) fn compact(library: &Library, state: &State) -> Result<(), StorageErr
     let names: BTreeSet<Name> = library.files.list()?.into_iter().collect();
     let finished = layout.segment_of(state.tip().output_count);
     for segment in (0..finished).take_while(|_| !library.queue.is_closed()) {
-        let (whole, packed) = (names.contains(&Name::Outputs(segment)), names.contains(&Name::Packed(segment)));
+        let (whole, packed) = (
+            names.contains(&Name::Outputs(segment)),
+            names.contains(&Name::Packed(segment)),
+        );
         let damaged = library.damage.lock().segments.remove(&segment);
         if !(whole || packed || damaged) {
             continue;
@@ -51,12 +54,18 @@ fn pack(library: &Library, state: &State, segment: u64) -> Result<bool, StorageE
     let source = Segment::open(&library.files, segment)?;
     let (mut outputs, mut recreated) = (Vec::new(), None::<Recreated>);
     for number in state.spent().unspent_in(numbers.clone()) {
-        let mut output = source.read(numbers.start, number)?.or_else(|| recreated.as_ref()?.get(number));
+        let mut output = source
+            .read(numbers.start, number)?
+            .or_else(|| recreated.as_ref()?.get(number));
         if output.is_none() {
             recreated = recreate(library, number)?.ok();
-            output = recreated.as_ref().and_then(|recreated| recreated.get(number));
+            output = recreated
+                .as_ref()
+                .and_then(|recreated| recreated.get(number));
         }
-        let Some(output) = output else { return Ok(false) };
+        let Some(output) = output else {
+            return Ok(false);
+        };
         outputs.push((number, output));
     }
     let draft = library.files.draft(Name::Packed(segment))?;

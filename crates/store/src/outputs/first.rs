@@ -20,18 +20,29 @@ const OUTPUTS_PER_FILE: u64 = CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS;
 
 /// The file that holds a chunk, and the chunk's offset in it.
 pub(crate) fn chunk_place(index: u64) -> (u64, u64) {
-    (index / CHUNKS_PER_FILE, index % CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS * RECORD_BYTES as u64)
+    (
+        index / CHUNKS_PER_FILE,
+        index % CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS * RECORD_BYTES as u64,
+    )
 }
 
 /// The bytes that the genesis lists the hash of, unless they are damaged in the chunk's `file`.
-pub(crate) fn read_chunk(file: &Handle, genesis: &Genesis, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
+pub(crate) fn read_chunk(
+    file: &Handle,
+    genesis: &Genesis,
+    index: u64,
+) -> Result<Option<Vec<u8>>, StorageError> {
     let (_, offset) = chunk_place(index);
     let first = index * GENESIS_CHUNK_OUTPUTS;
     let count = GENESIS_CHUNK_OUTPUTS.min(genesis.output_count - first) as usize;
-    let Some(records) = file.read_vec(offset, count * RECORD_BYTES)? else { return Ok(None) };
+    let Some(records) = file.read_vec(offset, count * RECORD_BYTES)? else {
+        return Ok(None);
+    };
     let mut outputs = Vec::with_capacity(count * OUTPUT_BYTES);
     for (number, bytes) in (first..).zip(records.chunks(RECORD_BYTES)) {
-        let Some(output) = record::decode(number, bytes) else { return Ok(None) };
+        let Some(output) = record::decode(number, bytes) else {
+            return Ok(None);
+        };
         outputs.extend_from_slice(&output.to_bytes());
     }
     Ok((Genesis::chunk_hash(&outputs) == genesis.chunks[index as usize]).then_some(outputs))
@@ -48,8 +59,14 @@ pub(crate) struct First {
 impl First {
     pub fn open(files: &Files, genesis: &Genesis) -> Result<First, StorageError> {
         let chunks = genesis.chunks.len() as u64;
-        let whole = (0..chunks.div_ceil(CHUNKS_PER_FILE)).map(|file| files.open(Name::GenesisOutputs(file)));
-        Ok(First { files: files.clone(), chunks, whole: whole.collect::<Result<_, _>>()?, drafts: BTreeMap::new() })
+        let whole = (0..chunks.div_ceil(CHUNKS_PER_FILE))
+            .map(|file| files.open(Name::GenesisOutputs(file)));
+        Ok(First {
+            files: files.clone(),
+            chunks,
+            whole: whole.collect::<Result<_, _>>()?,
+            drafts: BTreeMap::new(),
+        })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -58,12 +75,19 @@ impl First {
 
     /// The chunks of the files that are not there.
     pub fn absent_chunks(&self) -> impl Iterator<Item = u64> {
-        (0..).zip(&self.whole).filter(|(_, file)| file.is_none()).flat_map(|(file, _)| self.chunks_of(file))
+        (0..)
+            .zip(&self.whole)
+            .filter(|(_, file)| file.is_none())
+            .flat_map(|(file, _)| self.chunks_of(file))
     }
 
     pub fn read(&self, number: u64) -> Result<Option<Output>, StorageError> {
         let file = number / OUTPUTS_PER_FILE;
-        self.whole[file as usize].as_ref().map_or(Ok(None), |whole| read_record(whole, file * OUTPUTS_PER_FILE, number))
+        self.whole[file as usize]
+            .as_ref()
+            .map_or(Ok(None), |whole| {
+                read_record(whole, file * OUTPUTS_PER_FILE, number)
+            })
     }
 
     pub fn write_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
@@ -76,7 +100,9 @@ impl First {
         let chunks = self.chunks_of(file).count();
         let (draft, written) = match self.drafts.entry(file) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert((self.files.draft(Name::GenesisOutputs(file))?, 0)),
+            Entry::Vacant(entry) => {
+                entry.insert((self.files.draft(Name::GenesisOutputs(file))?, 0))
+            }
         };
         draft.write_through(offset, &records)?;
         *written |= 1 << (index % CHUNKS_PER_FILE);

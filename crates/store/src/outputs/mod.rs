@@ -44,7 +44,10 @@ struct Layout {
 
 impl Layout {
     fn of(library: &Library) -> Layout {
-        Layout { first: library.genesis.output_count, per_segment: library.options.segment_outputs.into() }
+        Layout {
+            first: library.genesis.output_count,
+            per_segment: library.options.segment_outputs.into(),
+        }
     }
 
     fn segment_of(self, number: u64) -> u64 {
@@ -82,7 +85,8 @@ impl Created {
     /// `None` if it is damaged or gone.
     pub fn read(&mut self, number: u64) -> Result<Option<Output>, StorageError> {
         let numbers = self.layout.numbers(self.layout.segment_of(number));
-        self.segment(self.layout.segment_of(number))?.read(numbers.start, number)
+        self.segment(self.layout.segment_of(number))?
+            .read(numbers.start, number)
     }
 
     /// `outputs` are laid end to end. Returns the packed segments among theirs, which cannot be written to.
@@ -91,13 +95,18 @@ impl Created {
         while !outputs.is_empty() {
             let segment = self.layout.segment_of(first);
             let numbers = self.layout.numbers(segment);
-            let (part, rest) = outputs.split_at(outputs.len().min((numbers.end - first) as usize * OUTPUT_BYTES));
+            let (part, rest) = outputs.split_at(
+                outputs
+                    .len()
+                    .min((numbers.end - first) as usize * OUTPUT_BYTES),
+            );
             if let Some(file) = self.writable(segment)? {
                 self.records.clear();
                 record::encode(first, part, &mut self.records);
                 let offset = (first - numbers.start) * RECORD_BYTES as u64;
                 file.write(offset, &self.records)?;
-                self.write_back.add(&file, offset..offset + self.records.len() as u64);
+                self.write_back
+                    .add(&file, offset..offset + self.records.len() as u64);
                 self.unsynced.insert(segment, file);
             } else {
                 packed.push(segment);
@@ -133,6 +142,10 @@ impl Created {
         if matches!(segment, Segment::Gone) {
             *segment = Segment::Whole(files.open_or_create(Name::Outputs(number))?);
         }
-        Ok(if let Segment::Whole(file) = segment { Some(file.clone()) } else { None })
+        Ok(if let Segment::Whole(file) = segment {
+            Some(file.clone())
+        } else {
+            None
+        })
     }
 }

@@ -15,12 +15,19 @@ pub(crate) struct Lacking(pub u64);
 impl Recreated {
     pub fn get(&self, number: u64) -> Option<Output> {
         let position = usize::try_from(number.checked_sub(self.first)?).ok()?;
-        self.outputs.as_chunks::<OUTPUT_BYTES>().0.get(position).map(Output::from_bytes)
+        self.outputs
+            .as_chunks::<OUTPUT_BYTES>()
+            .0
+            .get(position)
+            .map(Output::from_bytes)
     }
 }
 
 /// `number` must have been created by a ledger that is durable.
-pub(crate) fn recreate(history: &dyn History, number: u64) -> Result<Result<Recreated, Lacking>, StorageError> {
+pub(crate) fn recreate(
+    history: &dyn History,
+    number: u64,
+) -> Result<Result<Recreated, Lacking>, StorageError> {
     let (mut low, mut high) = (1, history.tip());
     while low < high {
         let middle = low.midpoint(high);
@@ -30,7 +37,16 @@ pub(crate) fn recreate(history: &dyn History, number: u64) -> Result<Result<Recr
             None => return Ok(Err(Lacking(middle))),
         }
     }
-    let Some(ledger) = history.ledger(low)? else { return Ok(Err(Lacking(low))) };
-    let outputs: Vec<u8> = ledger.applied().flat_map(|(payment, _)| payment.output_bytes()).copied().collect();
-    Ok(Ok(Recreated { first: ledger.header.output_count - (outputs.len() / OUTPUT_BYTES) as u64, outputs }))
+    let Some(ledger) = history.ledger(low)? else {
+        return Ok(Err(Lacking(low)));
+    };
+    let outputs: Vec<u8> = ledger
+        .applied()
+        .flat_map(|(payment, _)| payment.output_bytes())
+        .copied()
+        .collect();
+    Ok(Ok(Recreated {
+        first: ledger.header.output_count - (outputs.len() / OUTPUT_BYTES) as u64,
+        outputs,
+    }))
 }

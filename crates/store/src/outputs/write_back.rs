@@ -24,7 +24,9 @@ pub(crate) struct WriteBack {
 impl WriteBack {
     pub(super) fn add(&mut self, file: &Handle, range: Range<u64>) {
         match self.owed.back_mut() {
-            Some((last, owed)) if last.name() == file.name() && owed.end == range.start => owed.end = range.end,
+            Some((last, owed)) if last.name() == file.name() && owed.end == range.start => {
+                owed.end = range.end
+            }
             _ => self.owed.push_back((file.clone(), range)),
         }
         while self.owed_bytes() > MAX_OWED_BYTES || self.owed.len() > MAX_OWED_RANGES {
@@ -42,11 +44,16 @@ impl WriteBack {
     }
 
     fn owed_bytes(&self) -> u64 {
-        self.owed.iter().map(|(_, range)| range.end - range.start).sum()
+        self.owed
+            .iter()
+            .map(|(_, range)| range.end - range.start)
+            .sum()
     }
 
     fn send(&mut self, bytes: u64) {
-        let Some((file, range)) = self.owed.front_mut() else { return };
+        let Some((file, range)) = self.owed.front_mut() else {
+            return;
+        };
         let end = range.end.min(range.start + bytes);
         // The page that is still filling goes with the next range.
         let [from, to] = [range.start, end].map(|offset| offset / PAGE_BYTES * PAGE_BYTES);

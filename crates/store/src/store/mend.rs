@@ -9,7 +9,11 @@ use crate::{Name, Store};
 impl Store {
     /// Takes the output from the log instead, and puts its file right.
     pub(super) fn recreate(&mut self, number: u64) -> Result<Output, StorageError> {
-        if let Some(output) = self.recreated.as_ref().and_then(|recreated| recreated.get(number)) {
+        if let Some(output) = self
+            .recreated
+            .as_ref()
+            .and_then(|recreated| recreated.get(number))
+        {
             return Ok(output);
         }
         tracing::warn!("output {number} is damaged; making it again from the log");
@@ -25,7 +29,10 @@ impl Store {
     }
 
     pub(super) fn want_chunk_of(&mut self, number: u64) -> Result<StorageError, StorageError> {
-        self.library.damage.lock().note_chunk(number / GENESIS_CHUNK_OUTPUTS);
+        self.library
+            .damage
+            .lock()
+            .note_chunk(number / GENESIS_CHUNK_OUTPUTS);
         self.want(Name::WantedChunk(number / GENESIS_CHUNK_OUTPUTS), number)
     }
 
@@ -38,7 +45,11 @@ impl Store {
     }
 
     pub(super) fn no_longer_want(&mut self, marker: Name) -> Result<(), StorageError> {
-        if self.wanted.remove(&marker) { self.library.files.remove(marker) } else { Ok(()) }
+        if self.wanted.remove(&marker) {
+            self.library.files.remove(marker)
+        } else {
+            Ok(())
+        }
     }
 
     pub(super) fn list_missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError> {
@@ -52,11 +63,22 @@ impl Store {
         }
         let (mut missing, ledgers): (Vec<_>, Vec<_>) = {
             let damage = self.library.damage.lock();
-            let chunks = damage.chunks.iter().take(limit).copied().map(Missing::Chunk);
-            (chunks.collect(), damage.ledgers.iter().rev().take(limit).copied().collect())
+            let chunks = damage
+                .chunks
+                .iter()
+                .take(limit)
+                .copied()
+                .map(Missing::Chunk);
+            (
+                chunks.collect(),
+                damage.ledgers.iter().rev().take(limit).copied().collect(),
+            )
         };
         for sequence in ledgers.into_iter().take(limit - missing.len()) {
-            missing.extend(self.header_hash(sequence)?.map(|header| Missing::Ledger { sequence, header }));
+            missing.extend(
+                self.header_hash(sequence)?
+                    .map(|header| Missing::Ledger { sequence, header }),
+            );
         }
         Ok(missing)
     }

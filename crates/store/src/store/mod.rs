@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::{Applied, Batch, Hash, Header, Ledger, Output, Proposal, Seal, State};
-use trellis_replica::{History, Journal, JournalEntry, LOOSE_BATCH_LEDGERS, Missing, Storage, StorageError};
+use trellis_replica::{
+    History, Journal, JournalEntry, LOOSE_BATCH_LEDGERS, Missing, Storage, StorageError,
+};
 
 use crate::Name;
 use crate::checkpoint::{Checkpoint, Due};
@@ -57,13 +59,27 @@ pub struct Store {
 impl Store {
     /// The checkpoint becomes a chore only at the next sync, so that it is never ahead of the log.
     fn checkpoint(&mut self, state: &State) {
-        let tail = self.loose.values().map(|loose| loose.place.start).fold(self.log.end(), Ord::min);
-        self.unsynced.checkpoint = Some(Box::new(Checkpoint { tail, state: state.clone() }));
-        self.checkpoint_due = Due::after(&self.library.options, self.tip.sequence, self.log.appended_bytes());
+        let tail = self
+            .loose
+            .values()
+            .map(|loose| loose.place.start)
+            .fold(self.log.end(), Ord::min);
+        self.unsynced.checkpoint = Some(Box::new(Checkpoint {
+            tail,
+            state: state.clone(),
+        }));
+        self.checkpoint_due = Due::after(
+            &self.library.options,
+            self.tip.sequence,
+            self.log.appended_bytes(),
+        );
     }
 
     fn is_checkpoint_due(&self) -> bool {
-        let Due { sequence, appended_bytes } = self.checkpoint_due;
+        let Due {
+            sequence,
+            appended_bytes,
+        } = self.checkpoint_due;
         (self.tip.sequence >= sequence || self.log.appended_bytes() >= appended_bytes)
             && self.unsynced.checkpoint.is_none()
             && !self.library.queue.is_checkpointing()
@@ -74,13 +90,27 @@ impl Store {
         for batch in &ledger.batches {
             batches.push(match self.loose.remove(&batch.hash()) {
                 Some(loose) => loose.place,
-                None => self.log.append_fetched(Kind::Batch, &(self.tip.sequence, batch))?,
+                None => self
+                    .log
+                    .append_fetched(Kind::Batch, &(self.tip.sequence, batch))?,
             });
         }
-        let (header, proposal, results) = (ledger.header.clone(), ledger.proposal.clone(), ledger.results.clone());
-        let record = LedgerRecord { header, proposal, results, batches };
+        let (header, proposal, results) = (
+            ledger.header.clone(),
+            ledger.proposal.clone(),
+            ledger.results.clone(),
+        );
+        let record = LedgerRecord {
+            header,
+            proposal,
+            results,
+            batches,
+        };
         let place = self.log.append(Kind::Ledger, &record)?;
-        self.unsynced.ledgers.push(LedgerEntry { header: record.header, place });
+        self.unsynced.ledgers.push(LedgerEntry {
+            header: record.header,
+            place,
+        });
         Ok(())
     }
 }
@@ -88,7 +118,11 @@ impl Store {
 impl Storage for Store {
     fn output(&mut self, number: u64) -> Result<Output, StorageError> {
         let is_first = number < self.library.genesis.output_count;
-        match if is_first { self.first.read(number)? } else { self.created.read(number)? } {
+        match if is_first {
+            self.first.read(number)?
+        } else {
+            self.created.read(number)?
+        } {
             Some(output) => Ok(output),
             None if is_first => Err(self.want_chunk_of(number)?),
             None => self.recreate(number),
@@ -97,7 +131,11 @@ impl Storage for Store {
 
     fn keep_batch(&mut self, batch: &Batch) -> Result<(), StorageError> {
         let kept_at = self.tip.sequence;
-        if self.loose.get(&batch.hash()).is_none_or(|loose| loose.kept_at < kept_at) {
+        if self
+            .loose
+            .get(&batch.hash())
+            .is_none_or(|loose| loose.kept_at < kept_at)
+        {
             let place = self.log.append(Kind::Batch, &(kept_at, batch))?;
             self.loose.insert(batch.hash(), Loose { place, kept_at });
             self.created.write_back.keep_pace(batch.size());
@@ -109,17 +147,31 @@ impl Storage for Store {
         self.log.append(Kind::Proposal, proposal).map(drop)
     }
 
-    fn append_ledger(&mut self, ledger: &Ledger, applied: &Applied, state: &State) -> Result<(), StorageError> {
+    fn append_ledger(
+        &mut self,
+        ledger: &Ledger,
+        applied: &Applied,
+        state: &State,
+    ) -> Result<(), StorageError> {
         let sequence = ledger.header.sequence;
-        assert_eq!(sequence, self.tip.sequence + 1, "ledgers are appended in order");
-        if self.library.stranded_ledger(sequence)?.is_none_or(|held| held.header != ledger.header) {
+        assert_eq!(
+            sequence,
+            self.tip.sequence + 1,
+            "ledgers are appended in order"
+        );
+        if self
+            .library
+            .stranded_ledger(sequence)?
+            .is_none_or(|held| held.header != ledger.header)
+        {
             self.write_ledger(ledger)?;
         }
         for segment in self.library.queue.take_replaced() {
             self.created.close(segment);
             self.library.readers.close();
         }
-        self.created.write(self.tip.output_count, &applied.created)?;
+        self.created
+            .write(self.tip.output_count, &applied.created)?;
         self.tip = ledger.header.clone();
         self.loose.retain(|_, loose| loose.outlasts(sequence));
         if self.is_checkpoint_due() {
@@ -136,22 +188,40 @@ impl Storage for Store {
             Some(place) => Some(*place),
             None => self.library.index.seals.get(sequence)?,
         };
-        let place = self.log.append(Kind::Seals, &SealsRecord { sequence, earlier, seals: seals.to_vec() })?;
+        let place = self.log.append(
+            Kind::Seals,
+            &SealsRecord {
+                sequence,
+                earlier,
+                seals: seals.to_vec(),
+            },
+        )?;
         self.unsynced.seals.insert(sequence, place);
         Ok(())
     }
 
     fn sync_log(&mut self) -> Result<(), StorageError> {
         self.log.sync()?;
-        let Unsynced { ledgers, seals, checkpoint } = std::mem::take(&mut self.unsynced);
+        let Unsynced {
+            ledgers,
+            seals,
+            checkpoint,
+        } = std::mem::take(&mut self.unsynced);
         let Library { index, queue, .. } = &*self.library;
-        ledgers.into_iter().try_for_each(|entry| index.ledgers.put(entry.header.sequence, &entry))?;
-        seals.into_iter().try_for_each(|(sequence, place)| index.seals.put(sequence, &place))?;
+        ledgers
+            .into_iter()
+            .try_for_each(|entry| index.ledgers.put(entry.header.sequence, &entry))?;
+        seals
+            .into_iter()
+            .try_for_each(|(sequence, place)| index.seals.put(sequence, &place))?;
         self.library.set_output_count(self.tip.output_count);
         self.library.set_tip(self.tip.sequence);
         queue.note_synced(self.log.end())?;
         if let Some(checkpoint) = checkpoint {
-            queue.add(Chore::Checkpoint { checkpoint, outputs: self.created.take_unsynced() });
+            queue.add(Chore::Checkpoint {
+                checkpoint,
+                outputs: self.created.take_unsynced(),
+            });
         }
         Ok(())
     }
@@ -160,9 +230,18 @@ impl Storage for Store {
         if let Some(journal) = &mut self.journal {
             return journal.write(entries);
         }
-        let mut journal = Journal { amnesia: true, ..Journal::default() };
-        entries.iter().for_each(|entry| journal.apply(entry.clone()));
-        self.journal = Some(VoteJournal::create(&self.library.files, self.library.options.journal_bytes, journal)?);
+        let mut journal = Journal {
+            amnesia: true,
+            ..Journal::default()
+        };
+        entries
+            .iter()
+            .for_each(|entry| journal.apply(entry.clone()));
+        self.journal = Some(VoteJournal::create(
+            &self.library.files,
+            self.library.options.journal_bytes,
+            journal,
+        )?);
         Ok(())
     }
 
@@ -187,7 +266,11 @@ impl Storage for Store {
     fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
         self.write_ledger(ledger)?;
         self.sync_log()?;
-        self.library.damage.lock().ledgers.remove(&ledger.header.sequence);
+        self.library
+            .damage
+            .lock()
+            .ledgers
+            .remove(&ledger.header.sequence);
         self.no_longer_want(Name::WantedLedger(ledger.header.sequence))
     }
 }

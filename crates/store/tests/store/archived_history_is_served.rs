@@ -25,17 +25,34 @@ impl Archive for Shelf {
     }
 
     fn read(&self, object: &str, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.objects.lock().get(object).map(|bytes| bytes[offset as usize..][..length].to_vec()))
+        Ok(self
+            .objects
+            .lock()
+            .get(object)
+            .map(|bytes| bytes[offset as usize..][..length].to_vec()))
     }
 }
 
 fn open<'a>(chain: &'a Chain, tape: &Tape, shelf: &Arc<Shelf>) -> Node<'a> {
-    let archiving = Some(Archiving { archive: shelf.clone(), keep_bytes: 10_000 });
-    Node::open_with(chain, tape, Options { archiving, ..Options::tiny(&key()) })
+    let archiving = Some(Archiving {
+        archive: shelf.clone(),
+        keep_bytes: 10_000,
+    });
+    Node::open_with(
+        chain,
+        tape,
+        Options {
+            archiving,
+            ..Options::tiny(&key())
+        },
+    )
 }
 
 fn count(tape: &Tape, stem: &str) -> usize {
-    tape.image().keys().filter(|name| name.starts_with(stem)).count()
+    tape.image()
+        .keys()
+        .filter(|name| name.starts_with(stem))
+        .count()
 }
 
 #[test]
@@ -46,13 +63,24 @@ fn old_segments_leave_the_folder_and_no_crash_loses_one() {
     open(&chain, &tape, &shelf).run_to(chain.tip()).unwrap();
     assert!(count(&tape, "log") <= 6 && count(&tape, "archived") >= 6);
     for moment in start..=tape.moment() {
-        open(&chain, &tape.crashed(moment, Crash::Torn(moment as u64)), &shelf).assert_whole();
+        open(
+            &chain,
+            &tape.crashed(moment, Crash::Torn(moment as u64)),
+            &shelf,
+        )
+        .assert_whole();
     }
 }
 
 #[test]
 fn a_segment_stays_until_the_archive_gives_it_back() {
-    let (chain, shelf) = (Chain::new(40), Arc::new(Shelf { garbles: true.into(), ..Shelf::default() }));
+    let (chain, shelf) = (
+        Chain::new(40),
+        Arc::new(Shelf {
+            garbles: true.into(),
+            ..Shelf::default()
+        }),
+    );
     let tape = founded(&chain);
     open(&chain, &tape, &shelf).run_to(chain.tip()).unwrap();
     assert!(!shelf.objects.lock().is_empty() && count(&tape, "archived") == 0);
@@ -66,7 +94,10 @@ fn a_node_runs_without_its_archive_and_says_what_it_lacks() {
     open(&chain, &tape, &shelf).run_to(40).unwrap();
     let mut node = Node::open(&chain, &tape);
     node.run_to(chain.tip()).unwrap();
-    assert!(matches!(node.store.history().ledger(1), Err(StorageError::Unreachable(_))));
+    assert!(matches!(
+        node.store.history().ledger(1),
+        Err(StorageError::Unreachable(_))
+    ));
     assert_eq!(node.store.history().seals_at_hand(1), Ok(vec![]));
 }
 

@@ -4,7 +4,8 @@ use std::convert::Infallible;
 
 use trellis_ledger::trust::NetworkFile;
 use trellis_ledger::{
-    Applied, Asset, Batch, Checked, Genesis, Ledger, Output, PaymentBuilder, Proposal, Seal, SecretKey, State,
+    Applied, Asset, Batch, Checked, Genesis, Ledger, Output, PaymentBuilder, Proposal, Seal,
+    SecretKey, State,
 };
 
 const NETWORK: &str = r#"
@@ -45,20 +46,42 @@ impl Chain {
 
     pub fn with_first_outputs(count: u64, ledgers: u64) -> Chain {
         let owner = key().public();
-        let named = |name: &str| if name == "alone-1" { key() } else { SecretKey::from_seed([2; 32]) };
+        let named = |name: &str| {
+            if name == "alone-1" {
+                key()
+            } else {
+                SecretKey::from_seed([2; 32])
+            }
+        };
         let network = NetworkFile::parse(NETWORK).unwrap();
         let mut genesis = Genesis {
             name: "store tests".into(),
             close_time_ms: 0,
             map: network.to_map(named, |_| "127.0.0.1:1".into()).unwrap(),
             charter: network.charter,
-            assets: vec![Asset { code: "USD".into(), decimals: 2, issuer: owner, supply: 0 }],
+            assets: vec![Asset {
+                code: "USD".into(),
+                decimals: 2,
+                issuer: owner,
+                supply: 0,
+            }],
             output_count: 0,
             chunks: Vec::new(),
         };
-        let outputs: Vec<Output> = (0..count).map(|n| Output { owner, asset: 0, amount: (1 << 40) + n }).collect();
+        let outputs: Vec<Output> = (0..count)
+            .map(|n| Output {
+                owner,
+                asset: 0,
+                amount: (1 << 40) + n,
+            })
+            .collect();
         let first_outputs = genesis.fund(&outputs).unwrap();
-        let mut chain = Chain { genesis, first_outputs, outputs, steps: Vec::new() };
+        let mut chain = Chain {
+            genesis,
+            first_outputs,
+            outputs,
+            steps: Vec::new(),
+        };
         (0..ledgers).for_each(|_| chain.extend());
         chain
     }
@@ -72,37 +95,77 @@ impl Chain {
     }
 
     pub fn state(&self, sequence: u64) -> State {
-        if sequence == 0 { State::at_genesis(&self.genesis) } else { self.step(sequence).state.clone() }
+        if sequence == 0 {
+            State::at_genesis(&self.genesis)
+        } else {
+            self.step(sequence).state.clone()
+        }
     }
 
     /// Six payments spend the oldest outputs, but every 23rd is saved for good, so that segments thin out and some empty.
     fn extend(&mut self) {
         let (mut state, sequence) = (self.state(self.tip()), self.tip() + 1);
         let network = state.network();
-        let spendable = state.spent().unspent_in(0..state.tip().output_count).filter(|number| number % 23 != 0);
+        let spendable = state
+            .spent()
+            .unspent_in(0..state.tip().output_count)
+            .filter(|number| number % 23 != 0);
         let pay = |number: u64| {
             let input = self.outputs[number as usize];
-            let change = number.is_multiple_of(12).then_some(input.amount / 2).filter(|half| *half > 0);
+            let change = number
+                .is_multiple_of(12)
+                .then_some(input.amount / 2)
+                .filter(|half| *half > 0);
             let amounts = [Some(input.amount - change.unwrap_or(0)), change];
-            let outputs = amounts.into_iter().flatten().map(|amount| Output { amount, ..input }).collect();
-            let payment =
-                PaymentBuilder { expiry_ms: sequence + 9, inputs: vec![number], outputs, ..PaymentBuilder::default() };
+            let outputs = amounts
+                .into_iter()
+                .flatten()
+                .map(|amount| Output { amount, ..input })
+                .collect();
+            let payment = PaymentBuilder {
+                expiry_ms: sequence + 9,
+                inputs: vec![number],
+                outputs,
+                ..PaymentBuilder::default()
+            };
             payment.sign(&network, &[&key()]).unwrap().bytes().to_vec()
         };
         let payments: Vec<Vec<u8>> = spendable.take(6).map(pay).collect();
-        let batch = |number, payments: &[Vec<u8>]| Batch::sign(&network, &key(), number, vec![], payments.concat());
-        let batches: Vec<Batch> =
-            (3 * sequence..).zip(payments.chunks(3)).flat_map(|(n, part)| batch(n, part)).collect();
+        let batch = |number, payments: &[Vec<u8>]| {
+            Batch::sign(&network, &key(), number, vec![], payments.concat())
+        };
+        let batches: Vec<Batch> = (3 * sequence..)
+            .zip(payments.chunks(3))
+            .flat_map(|(n, part)| batch(n, part))
+            .collect();
         let payments = batches.iter().flat_map(Batch::payments);
-        let checked: Vec<Checked> =
-            payments.map(|payment| Checked { id: payment.id(&network), signed: true, funded: false }).collect();
-        let proposal = Proposal::sign(&key(), state.tip(), sequence, batches.iter().map(Batch::hash).collect());
+        let checked: Vec<Checked> = payments
+            .map(|payment| Checked {
+                id: payment.id(&network),
+                signed: true,
+                funded: false,
+            })
+            .collect();
+        let proposal = Proposal::sign(
+            &key(),
+            state.tip(),
+            sequence,
+            batches.iter().map(Batch::hash).collect(),
+        );
         let read = |number: u64| Ok::<_, Infallible>(self.outputs[number as usize]);
         let Ok((ledger, applied)) = state.close(&self.genesis, proposal, batches, &checked, read);
         assert_eq!(applied.confirmations.len(), 6);
-        self.outputs.extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
-        let mut seals = [key(), SecretKey::from_seed([3; 32])].map(|key| Seal::sign(&network, &key, &ledger.header));
+        self.outputs
+            .extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
+        let mut seals = [key(), SecretKey::from_seed([3; 32])]
+            .map(|key| Seal::sign(&network, &key, &ledger.header));
         seals.sort_by_key(|seal| seal.signer);
-        self.steps.push(Step { ledger, applied, state, passed_over: batch(3 * sequence + 2, &[]).unwrap(), seals });
+        self.steps.push(Step {
+            ledger,
+            applied,
+            state,
+            passed_over: batch(3 * sequence + 2, &[]).unwrap(),
+            seals,
+        });
     }
 }

@@ -14,15 +14,27 @@ struct Promise {
 /// A run with a restart in the middle, so that crashes fall into a start as well.
 fn recorded_run(chain: &Chain) -> (Tape, Vec<Promise>) {
     let tape = founded(chain);
-    let mut promises = vec![Promise { moment: tape.moment(), closed: 0, prepared: 0 }];
+    let mut promises = vec![Promise {
+        moment: tape.moment(),
+        closed: 0,
+        prepared: 0,
+    }];
     for end in [chain.tip() / 2, chain.tip()] {
         let mut node = Node::open(chain, &tape);
         for sequence in node.tip() + 1..=end {
             node.prepare().unwrap();
-            promises.push(Promise { moment: tape.moment(), closed: sequence - 1, prepared: sequence });
+            promises.push(Promise {
+                moment: tape.moment(),
+                closed: sequence - 1,
+                prepared: sequence,
+            });
             node.chores.run_one();
             node.close().unwrap();
-            promises.push(Promise { moment: tape.moment(), closed: sequence, prepared: sequence });
+            promises.push(Promise {
+                moment: tape.moment(),
+                closed: sequence,
+                prepared: sequence,
+            });
         }
     }
     (tape, promises)
@@ -33,16 +45,29 @@ fn assert_kept(chain: &Chain, node: &mut Node, promise: &Promise) {
     assert!(tip >= promise.closed);
     assert_eq!(node.recovered.state.tip(), chain.state(tip).tip());
     assert!(node.recovered.journal.is_some());
-    let is_loose = |batch| node.recovered.batches.iter().any(|(loose, _)| loose == batch);
+    let is_loose = |batch| {
+        node.recovered
+            .batches
+            .iter()
+            .any(|(loose, _)| loose == batch)
+    };
     if promise.prepared > tip {
         let ledger = &chain.step(promise.prepared).ledger;
-        assert!(is_loose(&ledger.batches[0]) && node.recovered.proposals.contains(&ledger.proposal));
+        assert!(
+            is_loose(&ledger.batches[0]) && node.recovered.proposals.contains(&ledger.proposal)
+        );
     }
     for sequence in (tip + 1).saturating_sub(LOOSE_BATCH_LEDGERS).max(1)..=promise.closed {
-        assert!(is_loose(&chain.step(sequence).passed_over) && !is_loose(&chain.step(sequence).ledger.batches[0]));
+        assert!(
+            is_loose(&chain.step(sequence).passed_over)
+                && !is_loose(&chain.step(sequence).ledger.batches[0])
+        );
     }
     for sequence in 1..=promise.closed {
-        assert_eq!(node.store.history().seals(sequence).unwrap(), chain.step(sequence).seals);
+        assert_eq!(
+            node.store.history().seals(sequence).unwrap(),
+            chain.step(sequence).seals
+        );
     }
     node.assert_whole();
 }
@@ -51,10 +76,21 @@ fn assert_kept(chain: &Chain, node: &mut Node, promise: &Promise) {
 fn a_crash_at_any_write_keeps_all_that_was_synced_and_the_node_goes_on() {
     let chain = Chain::new(22);
     let (tape, promises) = recorded_run(&chain);
-    assert!(tape.image().keys().any(|name| name.starts_with("packed")), "the run reaches compaction");
+    assert!(
+        tape.image().keys().any(|name| name.starts_with("packed")),
+        "the run reaches compaction"
+    );
     for moment in promises[0].moment..=tape.moment() {
-        let promise = promises.iter().rfind(|promise| promise.moment <= moment).unwrap();
-        for crash in [Crash::Kill, Crash::PowerCut, Crash::Torn(moment as u64), Crash::Torn(!(moment as u64))] {
+        let promise = promises
+            .iter()
+            .rfind(|promise| promise.moment <= moment)
+            .unwrap();
+        for crash in [
+            Crash::Kill,
+            Crash::PowerCut,
+            Crash::Torn(moment as u64),
+            Crash::Torn(!(moment as u64)),
+        ] {
             let after = tape.crashed(moment, crash);
             let mut node = Node::open(&chain, &after);
             assert_kept(&chain, &mut node, promise);
@@ -73,7 +109,10 @@ fn what_a_start_finds_after_a_kill_outlasts_a_power_cut() {
         let killed = tape.crashed(moment, Crash::Kill);
         let found = Node::open(&chain, &killed).recovered;
         let again = Node::open(&chain, &killed.crashed(killed.moment(), Crash::PowerCut)).recovered;
-        assert_eq!((found.state.tip(), found.batches), (again.state.tip(), again.batches));
+        assert_eq!(
+            (found.state.tip(), found.batches),
+            (again.state.tip(), again.batches)
+        );
     }
 }
 
@@ -88,7 +127,10 @@ fn a_full_disk_stops_the_store_and_with_room_it_goes_on() {
             break;
         }
         tape.fill_at(Some(tape.moment() + moment));
-        assert!(matches!(node.run_to(chain.tip()), Err(StorageError::Full(_))), "at {moment}");
+        assert!(
+            matches!(node.run_to(chain.tip()), Err(StorageError::Full(_))),
+            "at {moment}"
+        );
         let shown = node.tip();
         drop(node);
         tape.fill_at(None);

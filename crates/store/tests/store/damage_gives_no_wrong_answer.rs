@@ -10,16 +10,40 @@ fn read_all_and_repair(chain: &Chain, image: Image) -> Vec<Missing> {
     let mut node = Node::open(chain, &tape);
     let (history, state) = (node.store.history(), chain.state(node.tip()));
     assert_eq!(node.recovered.state.tip(), state.tip());
-    assert!(history.genesis_chunk(0).unwrap().is_none_or(|chunk| chunk == chain.first_outputs));
+    assert!(
+        history
+            .genesis_chunk(0)
+            .unwrap()
+            .is_none_or(|chunk| chunk == chain.first_outputs)
+    );
     for sequence in 1..=node.tip() {
         let step = chain.step(sequence);
-        assert!(history.header(sequence).unwrap().is_none_or(|header| header == step.ledger.header));
-        assert!(history.ledger(sequence).unwrap().is_none_or(|ledger| ledger == step.ledger));
-        assert!(history.seals(sequence).unwrap().iter().all(|seal| step.seals.contains(seal)));
+        assert!(
+            history
+                .header(sequence)
+                .unwrap()
+                .is_none_or(|header| header == step.ledger.header)
+        );
+        assert!(
+            history
+                .ledger(sequence)
+                .unwrap()
+                .is_none_or(|ledger| ledger == step.ledger)
+        );
+        assert!(
+            history
+                .seals(sequence)
+                .unwrap()
+                .iter()
+                .all(|seal| step.seals.contains(seal))
+        );
     }
     for number in state.spent().unspent_in(0..state.tip().output_count) {
         let read = node.store.output(number);
-        assert!(read == Ok(chain.outputs[number as usize]) || matches!(read, Err(StorageError::Damaged(_))));
+        assert!(
+            read == Ok(chain.outputs[number as usize])
+                || matches!(read, Err(StorageError::Damaged(_)))
+        );
     }
     node.finish_chores();
     let mended = node.mend();
@@ -31,7 +55,15 @@ fn read_all_and_repair(chain: &Chain, image: Image) -> Vec<Missing> {
 }
 
 fn is_from_the_log(name: &str) -> bool {
-    ["checkpoint", "outputs", "packed", "ledger-index", "seal-index"].iter().any(|stem| name.starts_with(stem))
+    [
+        "checkpoint",
+        "outputs",
+        "packed",
+        "ledger-index",
+        "seal-index",
+    ]
+    .iter()
+    .any(|stem| name.starts_with(stem))
 }
 
 #[test]
@@ -39,12 +71,22 @@ fn a_flipped_bit_anywhere_is_repaired_and_only_the_log_and_genesis_need_peers() 
     let chain = Chain::new(20);
     let image = finished(&chain).image();
     let mut fetched = 0;
-    for (name, bytes) in image.iter().filter(|(name, _)| *name != "genesis" && !name.starts_with("votes")) {
-        for at in (0..bytes.len()).step_by(if name.starts_with("checkpoint") { 997 } else { 19 }) {
+    for (name, bytes) in image
+        .iter()
+        .filter(|(name, _)| *name != "genesis" && !name.starts_with("votes"))
+    {
+        for at in (0..bytes.len()).step_by(if name.starts_with("checkpoint") {
+            997
+        } else {
+            19
+        }) {
             let mut image = image.clone();
             image.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
             let mended = read_all_and_repair(&chain, image);
-            assert!(mended.len() <= usize::from(!is_from_the_log(name)), "{name} at {at} cost {mended:?}");
+            assert!(
+                mended.len() <= usize::from(!is_from_the_log(name)),
+                "{name} at {at} cost {mended:?}"
+            );
             fetched += mended.len();
         }
     }
@@ -60,7 +102,10 @@ fn any_file_may_be_lost_or_cut_short() {
         lost.remove(name);
         short.get_mut(name).unwrap().truncate(image[name].len() / 2);
         for image in [lost, short] {
-            assert!(read_all_and_repair(&chain, image).is_empty() || !is_from_the_log(name), "{name}");
+            assert!(
+                read_all_and_repair(&chain, image).is_empty() || !is_from_the_log(name),
+                "{name}"
+            );
         }
     }
 }
@@ -76,9 +121,19 @@ fn all_else_is_made_again_from_the_log_alone() {
 }
 
 fn damage_ledger(chain: &Chain, image: &mut Image, sequence: u64) {
-    let payment = chain.step(sequence).ledger.payments().next().unwrap().0.bytes();
+    let payment = chain
+        .step(sequence)
+        .ledger
+        .payments()
+        .next()
+        .unwrap()
+        .0
+        .bytes();
     for bytes in image.values_mut() {
-        if let Some(at) = bytes.windows(payment.len()).position(|window| window == payment) {
+        if let Some(at) = bytes
+            .windows(payment.len())
+            .position(|window| window == payment)
+        {
             bytes[at] ^= 1;
         }
     }
@@ -93,7 +148,10 @@ fn ledgers_beyond_a_damaged_one_are_kept() {
     let tape = Tape::of(image);
     let mut node = Node::open(&chain, &tape);
     assert_eq!(node.tip(), 2);
-    assert_eq!(node.store.history().stranded_ledger(4).unwrap().as_ref(), Some(&chain.step(4).ledger));
+    assert_eq!(
+        node.store.history().stranded_ledger(4).unwrap().as_ref(),
+        Some(&chain.step(4).ledger)
+    );
     node.run_to(3).unwrap();
     drop(node);
     let mut node = Node::open(&chain, &tape);
@@ -106,14 +164,25 @@ fn an_output_lost_with_its_ledger_is_asked_for_first_thing_at_the_next_start() {
     let chain = Chain::new(30);
     let mut image = finished(&chain).image();
     let saved = 23;
-    let sequence = (1..).find(|sequence| chain.step(*sequence).ledger.header.output_count > saved).unwrap();
+    let sequence = (1..)
+        .find(|sequence| chain.step(*sequence).ledger.header.output_count > saved)
+        .unwrap();
     image.retain(|name, _| !name.starts_with("packed"));
     damage_ledger(&chain, &mut image, sequence);
     let tape = Tape::of(image);
-    assert!(matches!(Node::open(&chain, &tape).store.output(saved), Err(StorageError::Damaged(_))));
+    assert!(matches!(
+        Node::open(&chain, &tape).store.output(saved),
+        Err(StorageError::Damaged(_))
+    ));
     let mut node = Node::open(&chain, &tape);
     assert!(!node.store.has_all_outputs());
-    assert_eq!(node.mend(), [Missing::Ledger { sequence, header: chain.step(sequence).ledger.header.hash() }]);
+    assert_eq!(
+        node.mend(),
+        [Missing::Ledger {
+            sequence,
+            header: chain.step(sequence).ledger.header.hash()
+        }]
+    );
     node.assert_whole();
 }
 

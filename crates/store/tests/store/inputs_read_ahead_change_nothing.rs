@@ -3,7 +3,8 @@
 use std::convert::Infallible;
 
 use trellis_ledger::{
-    Batch, Checked, Ledger, Output, Payment, PaymentBuilder, Proposal, SecretKey, check_batches, encode,
+    Batch, Checked, Ledger, Output, Payment, PaymentBuilder, Proposal, SecretKey, check_batches,
+    encode,
 };
 use trellis_replica::{Storage, mark_funded};
 
@@ -12,10 +13,22 @@ use crate::node::{Node, finished, founded};
 use crate::tape::Tape;
 
 fn pay(chain: &Chain, signer: &SecretKey, inputs: &[u64], surplus: u64) -> Payment {
-    let amount =
-        inputs.iter().filter_map(|input| chain.outputs.get(*input as usize)).map(|input| input.amount).sum::<u64>();
-    let outputs = vec![Output { owner: key().public(), asset: 0, amount: amount + surplus }];
-    let payment = PaymentBuilder { expiry_ms: 1_000, inputs: inputs.into(), outputs, ..PaymentBuilder::default() };
+    let amount = inputs
+        .iter()
+        .filter_map(|input| chain.outputs.get(*input as usize))
+        .map(|input| input.amount)
+        .sum::<u64>();
+    let outputs = vec![Output {
+        owner: key().public(),
+        asset: 0,
+        amount: amount + surplus,
+    }];
+    let payment = PaymentBuilder {
+        expiry_ms: 1_000,
+        inputs: inputs.into(),
+        outputs,
+        ..PaymentBuilder::default()
+    };
     payment.sign(&chain.genesis.hash(), &[signer]).unwrap()
 }
 
@@ -26,7 +39,10 @@ fn with_bad_signature(payment: Payment) -> Payment {
 }
 
 fn batch_of(chain: &Chain, payments: &[Payment]) -> Batch {
-    let bytes = payments.iter().flat_map(|payment| payment.bytes().to_vec()).collect();
+    let bytes = payments
+        .iter()
+        .flat_map(|payment| payment.bytes().to_vec())
+        .collect();
     Batch::sign(&chain.genesis.hash(), &key(), 1_000, Vec::new(), bytes).unwrap()
 }
 
@@ -41,11 +57,18 @@ fn marked(chain: &Chain, node: &Node, batch: &Batch) -> Vec<Checked> {
 }
 
 fn marks(chain: &Chain, node: &Node, payments: &[Payment]) -> Vec<bool> {
-    marked(chain, node, &batch_of(chain, payments)).iter().map(|checked| checked.funded).collect()
+    marked(chain, node, &batch_of(chain, payments))
+        .iter()
+        .map(|checked| checked.funded)
+        .collect()
 }
 
 fn unspent(chain: &Chain) -> Vec<u64> {
-    chain.state(chain.tip()).spent().unspent_in(0..chain.outputs.len() as u64).collect()
+    chain
+        .state(chain.tip())
+        .spent()
+        .unspent_in(0..chain.outputs.len() as u64)
+        .collect()
 }
 
 /// The ledger after the chain's tip, the state that it leaves, and how many inputs had to be read for it.
@@ -62,9 +85,16 @@ fn close(chain: &Chain, batch: &Batch, checked: &[Checked]) -> (Ledger, Vec<u8>,
 
 /// Sound payments between flawed ones, so that none may be judged by its neighbour's inputs. Each has whether it is sound.
 fn mixed_payments(chain: &Chain) -> (Vec<Payment>, Vec<bool>) {
-    let (inputs, not_yet, thief) = (unspent(chain), chain.outputs.len() as u64, SecretKey::from_seed([9; 32]));
+    let (inputs, not_yet, thief) = (
+        unspent(chain),
+        chain.outputs.len() as u64,
+        SecretKey::from_seed([9; 32]),
+    );
     let payments = [
-        (with_bad_signature(pay(chain, &key(), &inputs[0..2], 0)), false),
+        (
+            with_bad_signature(pay(chain, &key(), &inputs[0..2], 0)),
+            false,
+        ),
         (pay(chain, &key(), &inputs[0..1], 0), true),
         (pay(chain, &thief, &inputs[1..3], 0), false),
         (pay(chain, &key(), &inputs[3..5], 0), true),
@@ -80,7 +110,10 @@ fn mixed_payments(chain: &Chain) -> (Vec<Payment>, Vec<bool>) {
 fn wrong_owners_wrong_sums_bad_signatures_and_inputs_that_do_not_exist_are_never_marked() {
     let chain = Chain::new(12);
     let (payments, sound) = mixed_payments(&chain);
-    assert_eq!(marks(&chain, &Node::open(&chain, &finished(&chain)), &payments), sound);
+    assert_eq!(
+        marks(&chain, &Node::open(&chain, &finished(&chain)), &payments),
+        sound
+    );
 }
 
 #[test]
@@ -88,18 +121,28 @@ fn a_ledger_is_the_same_whenever_its_inputs_were_read_ahead_and_if_they_never_we
     let chain = Chain::new(12);
     let (inputs, (mut payments, _)) = (unspent(&chain), mixed_payments(&chain));
     // Each of these is funded, yet no ledger may take it: its input is spent in this ledger, twice over, or long ago.
-    payments.extend([&inputs[3..4], &[inputs[1]; 2], &[1]].map(|inputs| pay(&chain, &key(), inputs, 0)));
+    payments.extend(
+        [&inputs[3..4], &[inputs[1]; 2], &[1]].map(|inputs| pay(&chain, &key(), inputs, 0)),
+    );
     let batch = batch_of(&chain, &payments);
     let (ledger, state, all_reads) = close(&chain, &batch, &unmarked(&chain, &batch));
     assert_eq!(ledger.header.confirmed_count, 3);
     let (mut node, mut reads_saved) = (Node::open(&chain, &founded(&chain)), Vec::new());
     for tip in 0..=chain.tip() {
         node.run_to(tip).unwrap();
-        let (same_ledger, same_state, reads) = close(&chain, &batch, &marked(&chain, &node, &batch));
-        assert_eq!((&same_ledger, &same_state), (&ledger, &state), "read ahead at ledger {tip}");
+        let (same_ledger, same_state, reads) =
+            close(&chain, &batch, &marked(&chain, &node, &batch));
+        assert_eq!(
+            (&same_ledger, &same_state),
+            (&ledger, &state),
+            "read ahead at ledger {tip}"
+        );
         reads_saved.push(all_reads - reads);
     }
-    assert_eq!((reads_saved.first(), reads_saved.last()), (Some(&1), Some(&6)));
+    assert_eq!(
+        (reads_saved.first(), reads_saved.last()),
+        (Some(&1), Some(&6))
+    );
 }
 
 #[test]
@@ -109,7 +152,9 @@ fn an_output_is_marked_only_once_the_ledger_that_made_it_is_synced() {
     node.run_to(1).unwrap();
     let payment = [pay(&chain, &key(), &[chain.outputs.len() as u64 - 1], 0)];
     let step = chain.step(2);
-    node.store.append_ledger(&step.ledger, &step.applied, &step.state).unwrap();
+    node.store
+        .append_ledger(&step.ledger, &step.applied, &step.state)
+        .unwrap();
     assert_eq!(marks(&chain, &node, &payment), [false]);
     node.store.sync_log().unwrap();
     assert_eq!(marks(&chain, &node, &payment), [true]);
@@ -121,17 +166,41 @@ fn a_damaged_output_funds_neither_its_true_amount_nor_the_one_that_it_now_shows(
     let (tape, inputs) = (finished(&chain), unspent(&chain));
     for input in [inputs[0], inputs[inputs.len() - 1]] {
         let output = chain.outputs[input as usize];
-        let (sound, altered) = (output.to_bytes(), Output { amount: output.amount + 1, ..output }.to_bytes());
+        let (sound, altered) = (
+            output.to_bytes(),
+            Output {
+                amount: output.amount + 1,
+                ..output
+            }
+            .to_bytes(),
+        );
         // The store must be open first, or it would write the newest outputs again from its log.
         let tape = Tape::of(tape.image());
         let node = Node::open(&chain, &tape);
         let payments = [0, 1].map(|surplus| pay(&chain, &key(), &[input], surplus));
         assert_eq!(marks(&chain, &node, &payments), [true, false]);
-        for (name, bytes) in tape.image().iter().filter(|(name, _)| name.contains("outputs")) {
-            for (at, _) in bytes.windows(sound.len()).enumerate().filter(|(_, window)| *window == sound) {
-                tape.disk().open(name).unwrap().unwrap().write_at(at as u64, &altered).unwrap();
+        for (name, bytes) in tape
+            .image()
+            .iter()
+            .filter(|(name, _)| name.contains("outputs"))
+        {
+            for (at, _) in bytes
+                .windows(sound.len())
+                .enumerate()
+                .filter(|(_, window)| *window == sound)
+            {
+                tape.disk()
+                    .open(name)
+                    .unwrap()
+                    .unwrap()
+                    .write_at(at as u64, &altered)
+                    .unwrap();
             }
         }
-        assert_eq!(marks(&chain, &node, &payments), [false, false], "output {input}");
+        assert_eq!(
+            marks(&chain, &node, &payments),
+            [false, false],
+            "output {input}"
+        );
     }
 }

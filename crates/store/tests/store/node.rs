@@ -33,8 +33,17 @@ impl<'a> Node<'a> {
     }
 
     pub fn open_with(chain: &'a Chain, tape: &Tape, options: Options) -> Node<'a> {
-        let Opened { store, recovered, chores } = Store::open(tape.disk(), options).unwrap();
-        Node { chain, store, chores, recovered }
+        let Opened {
+            store,
+            recovered,
+            chores,
+        } = Store::open(tape.disk(), options).unwrap();
+        Node {
+            chain,
+            store,
+            chores,
+            recovered,
+        }
     }
 
     pub fn tip(&self) -> u64 {
@@ -53,9 +62,16 @@ impl<'a> Node<'a> {
     pub fn close(&mut self) -> Result<(), StorageError> {
         let sequence = self.tip() + 1;
         let step = self.chain.step(sequence);
-        self.store.append_ledger(&step.ledger, &step.applied, &step.state)?;
-        step.seals.chunks(1).try_for_each(|seal| self.store.append_seals(sequence, seal))?;
-        assert_eq!(self.store.history().ledger(sequence), Ok(None), "nothing shows before it is synced");
+        self.store
+            .append_ledger(&step.ledger, &step.applied, &step.state)?;
+        step.seals
+            .chunks(1)
+            .try_for_each(|seal| self.store.append_seals(sequence, seal))?;
+        assert_eq!(
+            self.store.history().ledger(sequence),
+            Ok(None),
+            "nothing shows before it is synced"
+        );
         self.store.sync_log()
     }
 
@@ -80,12 +96,19 @@ impl<'a> Node<'a> {
         while let [piece] = self.store.missing(1).unwrap()[..] {
             match piece {
                 Missing::Chunk(index) => {
-                    let mut chunks = self.chain.first_outputs.chunks(16_384 * trellis_ledger::OUTPUT_BYTES);
-                    self.store.mend_chunk(index, chunks.nth(index as usize).unwrap()).unwrap();
+                    let mut chunks = self
+                        .chain
+                        .first_outputs
+                        .chunks(16_384 * trellis_ledger::OUTPUT_BYTES);
+                    self.store
+                        .mend_chunk(index, chunks.nth(index as usize).unwrap())
+                        .unwrap();
                 }
                 Missing::Ledger { sequence, header } => {
                     assert_eq!(header, self.chain.step(sequence).ledger.header.hash());
-                    self.store.mend_ledger(&self.chain.step(sequence).ledger).unwrap();
+                    self.store
+                        .mend_ledger(&self.chain.step(sequence).ledger)
+                        .unwrap();
                 }
             }
             mended.push(piece);
@@ -97,10 +120,17 @@ impl<'a> Node<'a> {
     pub fn assert_whole(&mut self) {
         let (history, state) = (self.store.history(), self.chain.state(self.tip()));
         for sequence in 1..=self.tip() {
-            assert_eq!(history.ledger(sequence).unwrap().as_ref(), Some(&self.chain.step(sequence).ledger));
+            assert_eq!(
+                history.ledger(sequence).unwrap().as_ref(),
+                Some(&self.chain.step(sequence).ledger)
+            );
         }
         for number in state.spent().unspent_in(0..state.tip().output_count) {
-            assert_eq!(self.store.output(number), Ok(self.chain.outputs[number as usize]), "output {number}");
+            assert_eq!(
+                self.store.output(number),
+                Ok(self.chain.outputs[number as usize]),
+                "output {number}"
+            );
         }
         assert_eq!(self.store.missing(1), Ok(vec![]));
         assert!(self.store.has_all_outputs());

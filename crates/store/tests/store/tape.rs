@@ -27,8 +27,16 @@ struct Reel {
 
 #[derive(Clone)]
 enum Event {
-    Name { file: usize, from: Option<String>, to: Option<String> },
-    Write { file: usize, offset: usize, bytes: Vec<u8> },
+    Name {
+        file: usize,
+        from: Option<String>,
+        to: Option<String>,
+    },
+    Write {
+        file: usize,
+        offset: usize,
+        bytes: Vec<u8>,
+    },
     Sync(usize),
     SyncNames,
 }
@@ -53,10 +61,15 @@ impl Folder {
     fn play(&mut self, event: &Event) {
         match event {
             Event::Name { file, from, to } => {
-                self.names.retain(|name, held| Some(name) != from.as_ref() || held != file);
+                self.names
+                    .retain(|name, held| Some(name) != from.as_ref() || held != file);
                 self.names.extend(to.clone().map(|to| (to, *file)));
             }
-            Event::Write { file, offset, bytes } => {
+            Event::Write {
+                file,
+                offset,
+                bytes,
+            } => {
                 let content = self.files.entry(*file).or_default();
                 content.resize(content.len().max(offset + bytes.len()), 0);
                 content[*offset..][..bytes.len()].copy_from_slice(bytes);
@@ -68,7 +81,12 @@ impl Folder {
     fn image(&self) -> Image {
         self.names
             .iter()
-            .map(|(name, file)| (name.clone(), self.files.get(file).cloned().unwrap_or_default()))
+            .map(|(name, file)| {
+                (
+                    name.clone(),
+                    self.files.get(file).cloned().unwrap_or_default(),
+                )
+            })
             .collect()
     }
 }
@@ -113,7 +131,11 @@ impl Tape {
     pub fn crashed(&self, moment: usize, crash: Crash) -> Tape {
         let events = self.0.lock().events[..moment].to_vec();
         let mut folder = Folder::default();
-        let mut dice = ChaCha8Rng::seed_from_u64(if let Crash::Torn(seed) = crash { seed } else { 0 });
+        let mut dice = ChaCha8Rng::seed_from_u64(if let Crash::Torn(seed) = crash {
+            seed
+        } else {
+            0
+        });
         for (at, event) in events.iter().enumerate() {
             let synced = events[at..].iter().any(|later| match (event, later) {
                 (Event::Write { file, .. }, Event::Sync(synced)) => file == synced,
@@ -123,9 +145,20 @@ impl Tape {
             match (crash, event) {
                 _ if synced => folder.play(event),
                 (Crash::Kill, _) => folder.play(event),
-                (Crash::Torn(_), Event::Write { file, offset, bytes }) => {
+                (
+                    Crash::Torn(_),
+                    Event::Write {
+                        file,
+                        offset,
+                        bytes,
+                    },
+                ) => {
                     let size = [64, 512, 4096][dice.random_range(0..3)];
-                    for (index, piece) in bytes.chunks(size).enumerate().filter(|_| dice.random_bool(0.8)) {
+                    for (index, piece) in bytes
+                        .chunks(size)
+                        .enumerate()
+                        .filter(|_| dice.random_bool(0.8))
+                    {
                         folder.play(&Event::Write {
                             file: *file,
                             offset: offset + index * size,
@@ -138,14 +171,20 @@ impl Tape {
             }
         }
         match crash {
-            Crash::Kill => Tape(Arc::new(Mutex::new(Reel { events, now: folder, ..Reel::default() }))),
+            Crash::Kill => Tape(Arc::new(Mutex::new(Reel {
+                events,
+                now: folder,
+                ..Reel::default()
+            }))),
             _ => Tape::of(folder.image()),
         }
     }
 
     fn record(&self, event: Event) -> io::Result<()> {
         let mut reel = self.0.lock();
-        if matches!(event, Event::Write { .. }) && reel.full_from.is_some_and(|from| reel.events.len() >= from) {
+        if matches!(event, Event::Write { .. })
+            && reel.full_from.is_some_and(|from| reel.events.len() >= from)
+        {
             return Err(ErrorKind::StorageFull.into());
         }
         reel.now.play(&event);
@@ -162,12 +201,18 @@ impl Disk for Tape {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         assert_eq!(self.file_of(name), None, "{name} is taken");
         let file = self.moment();
-        self.record(Event::Name { file, from: None, to: Some(name.into()) })?;
+        self.record(Event::Name {
+            file,
+            from: None,
+            to: Some(name.into()),
+        })?;
         Ok(Arc::new(Track(self.clone(), file)))
     }
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        Ok(self.file_of(name).map(|file| Arc::new(Track(self.clone(), file)) as _))
+        Ok(self
+            .file_of(name)
+            .map(|file| Arc::new(Track(self.clone(), file)) as _))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -176,11 +221,21 @@ impl Disk for Tape {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let file = self.file_of(from).ok_or(ErrorKind::NotFound)?;
-        self.record(Event::Name { file, from: Some(from.into()), to: Some(to.into()) })
+        self.record(Event::Name {
+            file,
+            from: Some(from.into()),
+            to: Some(to.into()),
+        })
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.file_of(name).map_or(Ok(()), |file| self.record(Event::Name { file, from: Some(name.into()), to: None }))
+        self.file_of(name).map_or(Ok(()), |file| {
+            self.record(Event::Name {
+                file,
+                from: Some(name.into()),
+                to: None,
+            })
+        })
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -192,14 +247,24 @@ struct Track(Tape, usize);
 
 impl File for Track {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.0.lock().now.files.get(&self.1).map_or(0, |content| content.len() as u64))
+        Ok(self
+            .0
+            .0
+            .lock()
+            .now
+            .files
+            .get(&self.1)
+            .map_or(0, |content| content.len() as u64))
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut reel = self.0.0.lock();
         reel.bytes_read += buffer.len();
         let range = offset as usize..offset as usize + buffer.len();
-        if reel.bad_sector.is_some_and(|(file, at)| file == self.1 && range.contains(&at)) {
+        if reel
+            .bad_sector
+            .is_some_and(|(file, at)| file == self.1 && range.contains(&at))
+        {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         let content = reel.now.files.get(&self.1).map_or(&[][..], Vec::as_slice);
@@ -209,7 +274,11 @@ impl File for Track {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.record(Event::Write { file: self.1, offset: offset as usize, bytes: bytes.to_vec() })
+        self.0.record(Event::Write {
+            file: self.1,
+            offset: offset as usize,
+            bytes: bytes.to_vec(),
+        })
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -9,9 +9,18 @@ use crate::tape::{Crash, Tape};
 /// Entries that each leave a different journal, which grows past a sector and then past a page.
 fn entries(chain: &Chain, write: u64) -> [JournalEntry; 2] {
     let step = chain.step(1);
-    let seal = trellis_ledger::Seal { signer: PublicKey([write as u8; 32]), ..step.seals[0] };
+    let seal = trellis_ledger::Seal {
+        signer: PublicKey([write as u8; 32]),
+        ..step.seals[0]
+    };
     let sealed = (step.ledger.header.clone(), seal);
-    [JournalEntry::Fence(write), JournalEntry::Evidence(Box::new(Evidence::Seals(Box::new([sealed.clone(), sealed]))))]
+    [
+        JournalEntry::Fence(write),
+        JournalEntry::Evidence(Box::new(Evidence::Seals(Box::new([
+            sealed.clone(),
+            sealed,
+        ])))),
+    ]
 }
 
 /// Each journal that was synced, with the moment by which it was.
@@ -20,7 +29,9 @@ fn write_journals(chain: &Chain, tape: &Tape, writes: u64) -> Vec<(usize, Journa
     let mut node = Node::open(chain, tape);
     for write in 1..=writes {
         let mut journal = journals.last().unwrap().1.clone();
-        entries(chain, write).into_iter().for_each(|entry| journal.apply(entry));
+        entries(chain, write)
+            .into_iter()
+            .for_each(|entry| journal.apply(entry));
         node.store.write_journal(&entries(chain, write)).unwrap();
         journals.push((tape.moment(), journal));
     }
@@ -38,9 +49,19 @@ fn a_crash_leaves_the_last_synced_journal_or_the_next() {
     let journals = write_journals(&chain, &tape, 20);
     for moment in journals[0].0..=tape.moment() {
         let synced = journals.iter().rposition(|(by, _)| *by <= moment).unwrap();
-        for crash in [Crash::Kill, Crash::PowerCut].into_iter().chain((0..8).map(Crash::Torn)) {
-            let journal = found(&chain, &tape.crashed(moment, crash)).expect("a crash is no damage");
-            assert!(journals[synced..].iter().take(2).any(|(_, allowed)| *allowed == journal), "{moment}, {crash:?}");
+        for crash in [Crash::Kill, Crash::PowerCut]
+            .into_iter()
+            .chain((0..8).map(Crash::Torn))
+        {
+            let journal =
+                found(&chain, &tape.crashed(moment, crash)).expect("a crash is no damage");
+            assert!(
+                journals[synced..]
+                    .iter()
+                    .take(2)
+                    .any(|(_, allowed)| *allowed == journal),
+                "{moment}, {crash:?}"
+            );
         }
     }
 }
@@ -50,7 +71,9 @@ fn no_flipped_bit_or_lost_page_takes_a_synced_vote() {
     let chain = Chain::new(1);
     for writes in [1, 5, 6, 7] {
         let tape = founded(&chain);
-        let last = write_journals(&chain, &tape, writes).pop().map(|(_, journal)| journal);
+        let last = write_journals(&chain, &tape, writes)
+            .pop()
+            .map(|(_, journal)| journal);
         for name in ["votes-00000000", "votes-00000001"] {
             for at in (0..tape.image()[name].len()).step_by(509) {
                 let (mut flipped, mut lost) = (tape.image(), tape.image());
@@ -80,10 +103,19 @@ fn a_ruined_journal_never_comes_back_without_amnesia() {
     for tape in ruined(&chain) {
         let start = tape.moment();
         assert_eq!(found(&chain, &tape), None);
-        Node::open(&chain, &tape).store.write_journal(&[JournalEntry::Amnesia]).unwrap();
+        Node::open(&chain, &tape)
+            .store
+            .write_journal(&[JournalEntry::Amnesia])
+            .unwrap();
         for moment in start..=tape.moment() {
-            for crash in [Crash::Kill, Crash::PowerCut].into_iter().chain((0..8).map(Crash::Torn)) {
-                assert!(found(&chain, &tape.crashed(moment, crash)).is_none_or(|journal| journal.amnesia));
+            for crash in [Crash::Kill, Crash::PowerCut]
+                .into_iter()
+                .chain((0..8).map(Crash::Torn))
+            {
+                assert!(
+                    found(&chain, &tape.crashed(moment, crash))
+                        .is_none_or(|journal| journal.amnesia)
+                );
             }
         }
         assert!(found(&chain, &tape.crashed(tape.moment(), Crash::PowerCut)).is_some());

@@ -8,11 +8,11 @@
 //! Bounds are given in units of U = 2^50, so 8 U is the limit. A "+" after one stands for less than 2^12 more.
 
 use std::arch::x86_64::{
-    __m256d, _CMP_EQ_OQ, _CMP_LT_OQ, _mm256_add_pd as add, _mm256_and_si256, _mm256_blendv_pd, _mm256_castpd_ps,
-    _mm256_castpd_si256, _mm256_castps_pd, _mm256_castsi256_pd, _mm256_cmp_pd, _mm256_cmpeq_epi64,
-    _mm256_fmadd_pd as mul_add, _mm256_fmsub_pd as mul_sub, _mm256_movemask_pd, _mm256_mul_pd as mul,
-    _mm256_permutevar8x32_ps, _mm256_set1_epi64x, _mm256_set1_pd as splat, _mm256_setr_epi64x, _mm256_setr_pd,
-    _mm256_slli_epi64, _mm256_sub_pd as sub,
+    __m256d, _CMP_EQ_OQ, _CMP_LT_OQ, _mm256_add_pd as add, _mm256_and_si256, _mm256_blendv_pd,
+    _mm256_castpd_ps, _mm256_castpd_si256, _mm256_castps_pd, _mm256_castsi256_pd, _mm256_cmp_pd,
+    _mm256_cmpeq_epi64, _mm256_fmadd_pd as mul_add, _mm256_fmsub_pd as mul_sub, _mm256_movemask_pd,
+    _mm256_mul_pd as mul, _mm256_permutevar8x32_ps, _mm256_set1_epi64x, _mm256_set1_pd as splat,
+    _mm256_setr_epi64x, _mm256_setr_pd, _mm256_slli_epi64, _mm256_sub_pd as sub,
 };
 
 const RADIX: f64 = (1u64 << 51) as f64;

@@ -1,7 +1,8 @@
 //! Between three numbers in each lane, and a row for each lane with their fifteen limbs side by side.
 
 use std::arch::x86_64::{
-    __m256d, _mm256_permute2f128_pd, _mm256_setzero_pd as zero, _mm256_unpackhi_pd, _mm256_unpacklo_pd,
+    __m256d, _mm256_permute2f128_pd, _mm256_setzero_pd as zero, _mm256_unpackhi_pd,
+    _mm256_unpacklo_pd,
 };
 
 use super::field::Field;

@@ -4,9 +4,10 @@
 
 use std::arch::x86_64::{
     __m512i, __mmask8, _mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_cmpeq_epi64_mask,
-    _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_mask_blend_epi64, _mm512_or_si512,
-    _mm512_permutexvar_epi64, _mm512_set1_epi64, _mm512_setr_epi64, _mm512_setzero_si512 as zero,
-    _mm512_slli_epi64 as up, _mm512_srli_epi64 as down, _mm512_sub_epi64 as sub, _mm512_test_epi64_mask,
+    _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_mask_blend_epi64,
+    _mm512_or_si512, _mm512_permutexvar_epi64, _mm512_set1_epi64, _mm512_setr_epi64,
+    _mm512_setzero_si512 as zero, _mm512_slli_epi64 as up, _mm512_srli_epi64 as down,
+    _mm512_sub_epi64 as sub, _mm512_test_epi64_mask,
 };
 
 const LIMB_MASK: u64 = (1 << 51) - 1;
@@ -163,8 +164,18 @@ impl Field {
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn square(&self) -> Field {
-        const PAIRS: [(usize, usize); 10] =
-            [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
+        const PAIRS: [(usize, usize); 10] = [
+            (0, 1),
+            (0, 2),
+            (0, 3),
+            (0, 4),
+            (1, 2),
+            (1, 3),
+            (1, 4),
+            (2, 3),
+            (2, 4),
+            (3, 4),
+        ];
         let (a, mut columns) = (self.0, [zero(); 10]);
         for (i, j) in PAIRS {
             columns[i + j + 1] = add_high(columns[i + j + 1], a[i], a[j]);

@@ -15,7 +15,11 @@ fn broken_by(doctor: impl FnOnce(&mut Run)) -> Vec<Promise> {
 fn said_of_flipped(position: usize, promise: Promise) -> String {
     let mut run = Run::sound();
     run.ledgers.last_mut().unwrap().results.0[position / 8] ^= 1 << (position % 8);
-    run.findings().broken.get(&promise).map(|breaches| breaches.examples.join("\n")).unwrap_or_default()
+    run.findings()
+        .broken
+        .get(&promise)
+        .map(|breaches| breaches.examples.join("\n"))
+        .unwrap_or_default()
 }
 
 fn position_of(flaw: Flaw) -> usize {
@@ -30,7 +34,10 @@ fn a_sound_record_passes() {
 
 #[test]
 fn a_node_that_ends_with_another_ledger_breaks_agreement() {
-    assert_eq!(broken_by(|run| run.headers[1].state = Hash::default()), [Promise::Agreement]);
+    assert_eq!(
+        broken_by(|run| run.headers[1].state = Hash::default()),
+        [Promise::Agreement]
+    );
 }
 
 #[test]
@@ -43,7 +50,10 @@ fn a_node_that_once_served_another_ledger_breaks_agreement() {
 
 #[test]
 fn a_confirmed_payment_that_no_ledger_has_breaks_durability() {
-    assert_eq!(broken_by(|run| run.record.exchanges[0].id = Hash::default()), [Promise::Durability]);
+    assert_eq!(
+        broken_by(|run| run.record.exchanges[0].id = Hash::default()),
+        [Promise::Durability]
+    );
 }
 
 #[test]
@@ -54,7 +64,10 @@ fn a_confirmation_with_the_wrong_outputs_breaks_durability() {
 
 #[test]
 fn a_node_that_lacks_a_confirmed_ledger_breaks_durability() {
-    assert_eq!(broken_by(|run| _ = run.headers.pop()), [Promise::Durability]);
+    assert_eq!(
+        broken_by(|run| _ = run.headers.pop()),
+        [Promise::Durability]
+    );
 }
 
 #[test]
@@ -65,19 +78,29 @@ fn a_served_ledger_that_every_node_has_lost_breaks_durability() {
 
 #[test]
 fn an_output_spent_twice_is_caught() {
-    for position in [VALID, position_of(Flaw::SpentInput), position_of(Flaw::RepeatedInput)] {
+    for position in [
+        VALID,
+        position_of(Flaw::SpentInput),
+        position_of(Flaw::RepeatedInput),
+    ] {
         assert!(said_of_flipped(position, Promise::SingleSpend).contains("a second time"));
     }
 }
 
 #[test]
 fn a_poll_that_goes_backward_breaks_order() {
-    assert_eq!(broken_by(|run| run.record.polls[2].served = run.record.polls[0].served), [Promise::Order]);
+    assert_eq!(
+        broken_by(|run| run.record.polls[2].served = run.record.polls[0].served),
+        [Promise::Order]
+    );
 }
 
 #[test]
 fn an_answer_that_goes_backward_breaks_order() {
-    assert_eq!(broken_by(|run| run.record.exchanges.last_mut().unwrap().as_of = Some(1)), [Promise::Order]);
+    assert_eq!(
+        broken_by(|run| run.record.exchanges.last_mut().unwrap().as_of = Some(1)),
+        [Promise::Order]
+    );
 }
 
 #[test]
@@ -92,31 +115,49 @@ fn reads_that_overlap_may_come_in_either_order() {
 #[test]
 fn ledgers_out_of_sequence_break_order() {
     assert_eq!(broken_by(|run| run.headers.swap(0, 1)), [Promise::Order]);
-    assert!(broken_by(|run| run.ledgers[1].header.parent = Hash::default()).contains(&Promise::Order));
+    assert!(
+        broken_by(|run| run.ledgers[1].header.parent = Hash::default()).contains(&Promise::Order)
+    );
 }
 
 #[test]
 fn money_from_nowhere_breaks_conservation() {
-    for flaw in [Flaw::Overspend, Flaw::Overflow, Flaw::WrongAsset, Flaw::UnknownInput] {
-        assert!(said_of_flipped(position_of(flaw), Promise::Conservation).contains("changed the total"), "{flaw:?}");
+    for flaw in [
+        Flaw::Overspend,
+        Flaw::Overflow,
+        Flaw::WrongAsset,
+        Flaw::UnknownInput,
+    ] {
+        assert!(
+            said_of_flipped(position_of(flaw), Promise::Conservation).contains("changed the total"),
+            "{flaw:?}"
+        );
     }
 }
 
 #[test]
 fn a_header_that_names_other_outputs_breaks_conservation() {
-    assert!(broken_by(|run| run.ledgers[2].header.created = Hash::default()).contains(&Promise::Conservation));
+    assert!(
+        broken_by(|run| run.ledgers[2].header.created = Hash::default())
+            .contains(&Promise::Conservation)
+    );
 }
 
 #[test]
 fn a_payment_that_its_owner_did_not_sign_is_caught() {
     for flaw in [Flaw::BadSignature, Flaw::WrongOwner] {
-        assert!(said_of_flipped(position_of(flaw), Promise::Rules).contains("lacks a good signature"), "{flaw:?}");
+        assert!(
+            said_of_flipped(position_of(flaw), Promise::Rules).contains("lacks a good signature"),
+            "{flaw:?}"
+        );
     }
 }
 
 #[test]
 fn a_payment_applied_after_its_expiry_is_caught() {
-    assert!(broken_by(|run| run.ledgers[2].header.close_time_ms += 141_000).contains(&Promise::Rules));
+    assert!(
+        broken_by(|run| run.ledgers[2].header.close_time_ms += 141_000).contains(&Promise::Rules)
+    );
 }
 
 #[test]
@@ -126,22 +167,47 @@ fn a_valid_payment_that_a_ledger_passed_over_is_caught() {
 
 #[test]
 fn an_invalid_submission_may_never_confirm() {
-    assert_eq!(broken_by(|run| run.record.exchanges[0].ask = Ask::Invalid(Flaw::Overspend)), [Promise::Rules]);
-    assert_eq!(broken_by(|run| run.record.exchanges[0].ask = Ask::Invalid(Flaw::SpoiledCopy)), [Promise::Rules]);
+    assert_eq!(
+        broken_by(|run| run.record.exchanges[0].ask = Ask::Invalid(Flaw::Overspend)),
+        [Promise::Rules]
+    );
+    assert_eq!(
+        broken_by(|run| run.record.exchanges[0].ask = Ask::Invalid(Flaw::SpoiledCopy)),
+        [Promise::Rules]
+    );
 }
 
 #[test]
 fn a_confirmed_payment_may_never_be_called_rejected_or_expired() {
     let spent = Run::sound().record.exchanges[VALID].word;
-    for (place, word) in [(0, spent), (0, Word::Expired { expiry_ms: 0 }), (0, Word::Refused), (VALID + 1, spent)] {
-        assert_eq!(broken_by(|run| run.record.exchanges[place].word = word), [Promise::FinalAnswers], "{word:?}");
+    for (place, word) in [
+        (0, spent),
+        (0, Word::Expired { expiry_ms: 0 }),
+        (0, Word::Refused),
+        (VALID + 1, spent),
+    ] {
+        assert_eq!(
+            broken_by(|run| run.record.exchanges[place].word = word),
+            [Promise::FinalAnswers],
+            "{word:?}"
+        );
     }
 }
 
 #[test]
 fn a_final_answer_needs_a_reason_that_the_ledgers_bear_out() {
     let unspent = Word::Rejected(Rejection::SpentInput { input: 1 << 40 });
-    for word in [unspent, Word::Rejected(Rejection::TooEarly), Word::Expired { expiry_ms: u64::MAX }] {
-        assert_eq!(broken_by(|run| run.record.exchanges[VALID].word = word), [Promise::FinalAnswers], "{word:?}");
+    for word in [
+        unspent,
+        Word::Rejected(Rejection::TooEarly),
+        Word::Expired {
+            expiry_ms: u64::MAX,
+        },
+    ] {
+        assert_eq!(
+            broken_by(|run| run.record.exchanges[VALID].word = word),
+            [Promise::FinalAnswers],
+            "{word:?}"
+        );
     }
 }

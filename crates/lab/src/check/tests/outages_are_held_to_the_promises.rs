@@ -19,7 +19,12 @@ fn findings(episode: Episode, misses: impl Fn(usize, f64) -> bool) -> Findings {
     let closed_s: Vec<f64> = (0..20).map(|sequence| f64::from(3 * sequence)).collect();
     let seen_by = |node| {
         let served = (1..20).filter(|sequence| !misses(node, closed_s[*sequence as usize]));
-        (node, served.map(|sequence| Sighting(3_000 * sequence + 1_000, sequence)).collect())
+        (
+            node,
+            served
+                .map(|sequence| Sighting(3_000 * sequence + 1_000, sequence))
+                .collect(),
+        )
     };
     let timeline = Timeline {
         network: &setting.network,
@@ -35,7 +40,13 @@ fn findings(episode: Episode, misses: impl Fn(usize, f64) -> bool) -> Findings {
 }
 
 fn from_10_to_30_s(action: Action, targets: &[usize]) -> Episode {
-    Episode { action, targets: targets.into(), from_s: 10.0, until_s: 30.0, catch_up_s: Some(10.0) }
+    Episode {
+        action,
+        targets: targets.into(),
+        from_s: 10.0,
+        until_s: 30.0,
+        catch_up_s: Some(10.0),
+    }
 }
 
 fn is_during(closed_s: f64) -> bool {
@@ -44,7 +55,12 @@ fn is_during(closed_s: f64) -> bool {
 
 #[test]
 fn no_node_may_go_on_while_there_is_no_quorum() {
-    for action in [KILL, Action::Pause, CUT, Action::Partition { one_way: true }] {
+    for action in [
+        KILL,
+        Action::Pause,
+        CUT,
+        Action::Partition { one_way: true },
+    ] {
         let episode = from_10_to_30_s(action, &BLOCKING);
         assert!(findings(episode.clone(), |_, closed_s| is_during(closed_s)).is_clean());
         let one_goes_on = findings(episode, |node, closed_s| node != 0 && is_during(closed_s));
@@ -54,19 +70,45 @@ fn no_node_may_go_on_while_there_is_no_quorum() {
 
 #[test]
 fn a_minority_that_is_cut_off_must_stall_while_the_rest_go_on() {
-    assert!(findings(from_10_to_30_s(CUT, &[OUTER]), |node, closed_s| node == OUTER && is_during(closed_s)).is_clean());
-    assert!(findings(from_10_to_30_s(CUT, &[OUTER]), |_, _| false).broken.contains_key(&Promise::Stall));
+    assert!(
+        findings(from_10_to_30_s(CUT, &[OUTER]), |node, closed_s| node
+            == OUTER
+            && is_during(closed_s))
+        .is_clean()
+    );
+    assert!(
+        findings(from_10_to_30_s(CUT, &[OUTER]), |_, _| false)
+            .broken
+            .contains_key(&Promise::Stall)
+    );
 }
 
 #[test]
 fn a_node_that_still_hears_a_quorum_may_follow_it() {
-    assert!(findings(from_10_to_30_s(Action::Partition { one_way: true }, &[OUTER]), |_, _| false).is_clean());
+    assert!(
+        findings(
+            from_10_to_30_s(Action::Partition { one_way: true }, &[OUTER]),
+            |_, _| false
+        )
+        .is_clean()
+    );
 }
 
 #[test]
 fn a_node_that_catches_up_late_misses_its_bound() {
-    let back_at = |back_s: f64| move |node, closed_s| node == OUTER && (10.0..back_s).contains(&closed_s);
+    let back_at =
+        |back_s: f64| move |node, closed_s| node == OUTER && (10.0..back_s).contains(&closed_s);
     assert!(findings(from_10_to_30_s(KILL, &[OUTER]), back_at(39.0)).is_clean());
-    assert_eq!(findings(from_10_to_30_s(KILL, &[OUTER]), back_at(42.0)).misses.len(), 1);
-    assert_eq!(findings(from_10_to_30_s(KILL, &[OUTER]), back_at(100.0)).misses.len(), 1);
+    assert_eq!(
+        findings(from_10_to_30_s(KILL, &[OUTER]), back_at(42.0))
+            .misses
+            .len(),
+        1
+    );
+    assert_eq!(
+        findings(from_10_to_30_s(KILL, &[OUTER]), back_at(100.0))
+            .misses
+            .len(),
+        1
+    );
 }

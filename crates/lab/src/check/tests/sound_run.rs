@@ -1,8 +1,12 @@
 //! A short run in which nothing went wrong, made by the ledger's own code, for tests to doctor.
 
-use trellis_ledger::{Batch, Genesis, Header, Ledger, Output, Proposal, Rejection, State, check_batches};
+use trellis_ledger::{
+    Batch, Genesis, Header, Ledger, Output, Proposal, Rejection, State, check_batches,
+};
 
-use crate::check::{Examined, Findings, Promise, Replay, check_answers, check_headers, check_reads};
+use crate::check::{
+    Examined, Findings, Promise, Replay, check_answers, check_headers, check_reads,
+};
 use crate::fixtures::{SMOKE, setting};
 use crate::load::{Mint, Mix, Order, Signed, Spender};
 use crate::network::test_key;
@@ -38,37 +42,73 @@ impl Run {
     pub fn sound() -> Run {
         let setting = setting(SMOKE);
         let wallets = setting.wallets.clone();
-        let genesis = crate::genesis::make(&wallets, setting.charter(), setting.map().unwrap(), 0, None).unwrap();
-        let (mix, mint) =
-            (Mix::new(&setting.workload.phases[0].traffic, wallets.count), Mint::new(wallets.clone(), &genesis));
-        let (mut spender, mut state) = (Spender::new(wallets.clone(), Slice::ALL, 7), State::at_genesis(&genesis));
+        let genesis =
+            crate::genesis::make(&wallets, setting.charter(), setting.map().unwrap(), 0, None)
+                .unwrap();
+        let (mix, mint) = (
+            Mix::new(&setting.workload.phases[0].traffic, wallets.count),
+            Mint::new(wallets.clone(), &genesis),
+        );
+        let (mut spender, mut state) = (
+            Spender::new(wallets.clone(), Slice::ALL, 7),
+            State::at_genesis(&genesis),
+        );
         let mut outputs = wallets.first_outputs(0..wallets.output_count());
-        let mut run = Run { setting, genesis, ledgers: Vec::new(), headers: Vec::new(), record: Record::default() };
+        let mut run = Run {
+            setting,
+            genesis,
+            ledgers: Vec::new(),
+            headers: Vec::new(),
+            record: Record::default(),
+        };
         for sequence in 1..=LEDGERS {
             let order = |_| match spender.take_newest() {
-                Some((payee, coin)) if sequence == LEDGERS => spender.spend_one(&mix, payee, coin).unwrap(),
+                Some((payee, coin)) if sequence == LEDGERS => {
+                    spender.spend_one(&mix, payee, coin).unwrap()
+                }
                 _ => spender.order(&mix).unwrap(),
             };
-            let (orders, now): (Vec<Order>, _) = ((0..VALID).map(order).collect(), 3_000 * sequence);
-            let rival = spender.spend_one(&mix, orders[0].sender, orders[0].inputs[0]).unwrap();
-            let mut signed: Vec<Signed> = orders.iter().map(|order| mint.sign(order, now)).collect();
+            let (orders, now): (Vec<Order>, _) =
+                ((0..VALID).map(order).collect(), 3_000 * sequence);
+            let rival = spender
+                .spend_one(&mix, orders[0].sender, orders[0].inputs[0])
+                .unwrap();
+            let mut signed: Vec<Signed> =
+                orders.iter().map(|order| mint.sign(order, now)).collect();
             signed.push(mint.sign_rival(&rival, now));
             signed.extend(FLAWS.map(|flaw| match flaw {
                 Flaw::SpentInput => mint.sign_flawed(&rival, flaw, now),
                 _ => mint.sign_flawed(&spender.draft(&mix, Shape::PLAIN).unwrap(), flaw, now),
             }));
             let firsts = run.close(&mut state, &mut outputs, &signed, now);
-            assert_eq!(firsts.len(), VALID, "the ledger's own rules take the valid payments, and no other");
+            assert_eq!(
+                firsts.len(),
+                VALID,
+                "the ledger's own rules take the valid payments, and no other"
+            );
             for ((order, signed), first_output) in orders.iter().zip(&signed).zip(firsts) {
                 spender.settle(order, first_output);
-                run.hear(Ask::Payment, signed, Word::Confirmed { ledger: sequence, first_output });
+                run.hear(
+                    Ask::Payment,
+                    signed,
+                    Word::Confirmed {
+                        ledger: sequence,
+                        first_output,
+                    },
+                );
             }
             run.hear(
                 Ask::Payment,
                 &signed[VALID],
-                Word::Rejected(Rejection::SpentInput { input: rival.inputs[0].number }),
+                Word::Rejected(Rejection::SpentInput {
+                    input: rival.inputs[0].number,
+                }),
             );
-            run.hear(Ask::Invalid(Flaw::SpoiledCopy), &signed[0].spoiled(), Word::Refused);
+            run.hear(
+                Ask::Invalid(Flaw::SpoiledCopy),
+                &signed[0].spoiled(),
+                Word::Refused,
+            );
         }
         run
     }
@@ -81,34 +121,80 @@ impl Run {
     pub fn findings(&self) -> Findings {
         let (mut replay, network) = (Replay::new(&self.genesis), &self.setting.network);
         for ledger in &self.ledgers {
-            replay.apply(Examined::new(ledger.clone(), &self.genesis.hash(), &self.setting.wallets));
+            replay.apply(Examined::new(
+                ledger.clone(),
+                &self.genesis.hash(),
+                &self.setting.wallets,
+            ));
         }
         let mut findings = replay.findings.clone();
         check_answers(network, &replay, &self.record.exchanges, &mut findings);
         check_reads(network, &replay, &self.record, &mut findings);
-        check_headers(network.name(1), &self.headers, LEDGERS, &replay, &mut findings);
+        check_headers(
+            network.name(1),
+            &self.headers,
+            LEDGERS,
+            &replay,
+            &mut findings,
+        );
         findings
     }
 
     /// Returns the first output of each payment that was applied.
-    fn close(&mut self, state: &mut State, outputs: &mut Vec<Output>, signed: &[Signed], now: u64) -> Vec<u64> {
-        let (network, key, sequence) = (state.network(), test_key("m01-1"), state.tip().sequence + 1);
-        let payments = signed.iter().flat_map(|signed| signed.bytes.to_vec()).collect();
+    fn close(
+        &mut self,
+        state: &mut State,
+        outputs: &mut Vec<Output>,
+        signed: &[Signed],
+        now: u64,
+    ) -> Vec<u64> {
+        let (network, key, sequence) =
+            (state.network(), test_key("m01-1"), state.tip().sequence + 1);
+        let payments = signed
+            .iter()
+            .flat_map(|signed| signed.bytes.to_vec())
+            .collect();
         let batches = vec![Batch::sign(&network, &key, sequence, Vec::new(), payments).unwrap()];
         let proposal = Proposal::sign(&key, state.tip(), now, vec![batches[0].hash()]);
         let checked = check_batches(&network, &batches).concat();
         let read = |number: u64| Ok::<_, ()>(outputs[number as usize]);
-        let (ledger, applied) = state.close(&self.genesis, proposal, batches, &checked, read).unwrap();
+        let (ledger, applied) = state
+            .close(&self.genesis, proposal, batches, &checked, read)
+            .unwrap();
         outputs.extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
-        let served = Some(Served { sequence, hash: ledger.header.hash(), close_time_ms: now });
-        self.record.polls.push(Poll { node: 0, sent: now * 1_000, heard: now * 1_000 + 10, served });
+        let served = Some(Served {
+            sequence,
+            hash: ledger.header.hash(),
+            close_time_ms: now,
+        });
+        self.record.polls.push(Poll {
+            node: 0,
+            sent: now * 1_000,
+            heard: now * 1_000 + 10,
+            served,
+        });
         self.headers.push(ledger.header.clone());
         self.ledgers.push(ledger);
-        applied.confirmations.iter().map(|confirmation| confirmation.first_output).collect()
+        applied
+            .confirmations
+            .iter()
+            .map(|confirmation| confirmation.first_output)
+            .collect()
     }
 
     fn hear(&mut self, ask: Ask, signed: &Signed, word: Word) {
-        let (as_of, heard) = (Some(self.ledgers.len() as u64), self.record.polls.last().unwrap().heard);
-        self.record.exchanges.push(Exchange { node: 0, id: signed.id, ask, sent: heard - 5, heard, as_of, word });
+        let (as_of, heard) = (
+            Some(self.ledgers.len() as u64),
+            self.record.polls.last().unwrap().heard,
+        );
+        self.record.exchanges.push(Exchange {
+            node: 0,
+            id: signed.id,
+            ask,
+            sent: heard - 5,
+            heard,
+            as_of,
+            word,
+        });
     }
 }

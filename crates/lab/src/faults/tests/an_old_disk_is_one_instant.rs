@@ -20,6 +20,10 @@ fn the_copy_is_the_folder_as_it_was_when_the_node_froze() {
     };
     photograph(&data, &copy, node).unwrap();
 
-    let copied = ["log", "new", "gone", "still"].map(|name| fs::read_to_string(copy.join("store").join(name)).ok());
-    assert_eq!(copied.each_ref().map(Option::as_deref), [Some("frozen"), Some("frozen"), None, Some("early")]);
+    let copied = ["log", "new", "gone", "still"]
+        .map(|name| fs::read_to_string(copy.join("store").join(name)).ok());
+    assert_eq!(
+        copied.each_ref().map(Option::as_deref),
+        [Some("frozen"), Some("frozen"), None, Some("early")]
+    );
 }

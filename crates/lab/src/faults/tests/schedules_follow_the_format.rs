@@ -9,13 +9,20 @@ const SMOKE: &str = include_str!("../../../../../workloads/smoke.toml");
 const PEAK_FAULTS: &str = include_str!("../../../../../workloads/peak-faults.toml");
 
 fn schedule(network: &str, workload: &str) -> Schedule {
-    Schedule::new(&Network::parse(network).unwrap(), &Workload::parse(workload, Scale::default()).unwrap()).unwrap()
+    Schedule::new(
+        &Network::parse(network).unwrap(),
+        &Workload::parse(workload, Scale::default()).unwrap(),
+    )
+    .unwrap()
 }
 
 /// Twenty strict seconds, then twenty that may stall, with these faults.
 fn with_faults(network: &str, faults: &[&str]) -> Schedule {
     let stall = "[[phase]]\nname = 'stall'\nduration_s = 20\nrate = 1\nmay_stall = true";
-    schedule(network, &format!("fault = [{}]\n{SMOKE}\n{stall}", faults.join(",")))
+    schedule(
+        network,
+        &format!("fault = [{}]\n{SMOKE}\n{stall}", faults.join(",")),
+    )
 }
 
 #[test]
@@ -32,9 +39,17 @@ fn the_peak_faults_fit_both_networks_and_come_out_the_same_on_every_host() {
 fn repeats_pick_afresh_among_nodes_that_are_not_under_a_fault() {
     let fault = "{ at_s = 1, action = 'lag', target = { from = 'outer', validators = 1 }, times = 4, every_s = 2 }";
     let planned = with_faults(SMALL, &[fault]);
-    let times: Vec<_> = planned.episodes.iter().map(|episode| (episode.from_s, episode.until_s)).collect();
+    let times: Vec<_> = planned
+        .episodes
+        .iter()
+        .map(|episode| (episode.from_s, episode.until_s))
+        .collect();
     assert_eq!(times, [(1.0, 40.0), (3.0, 40.0), (5.0, 40.0)]);
-    let mut targets: Vec<usize> = planned.episodes.iter().flat_map(|episode| episode.targets.clone()).collect();
+    let mut targets: Vec<usize> = planned
+        .episodes
+        .iter()
+        .flat_map(|episode| episode.targets.clone())
+        .collect();
     targets.sort_unstable();
     assert_eq!(targets, [12, 13, 14]);
     assert!(planned.skipped[0].ends_with("no node is left to pick"));
@@ -42,9 +57,13 @@ fn repeats_pick_afresh_among_nodes_that_are_not_under_a_fault() {
 
 #[test]
 fn a_small_network_loses_its_quorum_only_where_it_may_stall() {
-    let outage = |at_s: u32| format!("{{ at_s = {at_s}, for_s = 5, action = 'kill', target = 'all' }}");
+    let outage =
+        |at_s: u32| format!("{{ at_s = {at_s}, for_s = 5, action = 'kill', target = 'all' }}");
     let planned = with_faults(SMALL, &[&outage(5), &outage(25)]);
-    assert_eq!((planned.episodes.len(), planned.episodes[0].from_s), (1, 25.0));
+    assert_eq!(
+        (planned.episodes.len(), planned.episodes[0].from_s),
+        (1, 25.0)
+    );
     assert!(planned.skipped[0].ends_with("without a quorum"));
     assert_eq!(with_faults(MERIDIAN, &[&outage(5)]).episodes.len(), 1);
 }
@@ -52,7 +71,13 @@ fn a_small_network_loses_its_quorum_only_where_it_may_stall() {
 #[test]
 fn liars_and_lost_disks_that_could_split_a_small_network_are_skipped_even_where_it_may_stall() {
     let liars = "{ at_s = 21, action = 'lie', mode = 'equivocate', target = ['m01', 'm02'] }";
-    let planned = with_faults(SMALL, &[liars, "{ at_s = 22, action = 'kill', disk = 'empty', target = 'm04' }"]);
+    let planned = with_faults(
+        SMALL,
+        &[
+            liars,
+            "{ at_s = 22, action = 'kill', disk = 'empty', target = 'm04' }",
+        ],
+    );
     assert_eq!(planned.episodes.len(), 1);
     assert!(planned.skipped[0].ends_with("could split this network"));
 }
@@ -71,7 +96,17 @@ fn faults_on_one_node_add_up_and_end_one_by_one() {
         let conditions = planned.conditions(14, at_s);
         (conditions.lag_ms, conditions.loss, conditions.cuts)
     };
-    assert_eq!(at(4.0), (130, 0.75, vec![Cut { side: vec![13, 14], one_way: true }]));
+    assert_eq!(
+        at(4.0),
+        (
+            130,
+            0.75,
+            vec![Cut {
+                side: vec![13, 14],
+                one_way: true
+            }]
+        )
+    );
     assert_eq!(at(7.0), (30, 0.5, vec![]));
     assert_eq!(at(10.0), (0, 0.0, vec![]));
 }

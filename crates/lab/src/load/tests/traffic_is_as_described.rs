@@ -11,7 +11,10 @@ use crate::run::Setting;
 use crate::wallets::Slice;
 
 fn assert_near(found: usize, expected: f64) {
-    assert!((found as f64 - expected).abs() < 4.0 * expected.sqrt(), "{found} is far from {expected}");
+    assert!(
+        (found as f64 - expected).abs() < 4.0 * expected.sqrt(),
+        "{found} is far from {expected}"
+    );
 }
 
 fn spender(setting: &Setting, slice: Slice) -> (Spender, Mix) {
@@ -27,11 +30,23 @@ fn orders(setting: &Setting, slice: Slice, count: usize) -> Vec<Order> {
 #[test]
 fn payments_fall_due_at_the_rate_of_the_ramp_and_of_each_burst() {
     let phase = "[[phase]]\nname = 'p'\nduration_s = 20\nrate = 0\nrate_to = 2000\nburst = { every_s = 10, for_s = 2, rate = 5000 }";
-    let due: Vec<u64> = arrivals(&setting(&smoke_with(phase)).workload.phases[0], 100.0, 0.5, 1).collect();
-    for (from_s, until_s, mean_rate) in
-        [(100, 102, 5_000.0), (102, 110, 600.0), (110, 112, 5_000.0), (112, 120, 1_600.0)]
-    {
-        let found = due.iter().filter(|due| (from_s * SECOND..until_s * SECOND).contains(due)).count();
+    let due: Vec<u64> = arrivals(
+        &setting(&smoke_with(phase)).workload.phases[0],
+        100.0,
+        0.5,
+        1,
+    )
+    .collect();
+    for (from_s, until_s, mean_rate) in [
+        (100, 102, 5_000.0),
+        (102, 110, 600.0),
+        (110, 112, 5_000.0),
+        (112, 120, 1_600.0),
+    ] {
+        let found = due
+            .iter()
+            .filter(|due| (from_s * SECOND..until_s * SECOND).contains(due))
+            .count();
         assert_near(found, 0.5 * mean_rate * (until_s - from_s) as f64);
     }
 }
@@ -40,12 +55,25 @@ fn payments_fall_due_at_the_rate_of_the_ramp_and_of_each_burst() {
 fn shapes_and_hot_wallets_have_their_shares_and_no_output_is_spent_twice() {
     let orders = orders(&setting(SMOKE), Slice::ALL, 5_000);
     let count = |fits: fn(&Order) -> bool| orders.iter().filter(|order| fits(order)).count();
-    assert_near(count(|order| (order.inputs.len(), order.payees.len()) == (2, 2)), 1_000.0);
+    assert_near(
+        count(|order| (order.inputs.len(), order.payees.len()) == (2, 2)),
+        1_000.0,
+    );
     assert_near(count(|order| order.inputs.len() == 4), 150.0);
     // A fifth are hot, and Zipf gives the first ten 7.9% of the rest.
-    assert_near(count(|order| order.payees[0] < 10), 5_000.0 * (0.2 + 0.8 * 0.079));
-    assert_eq!(count(|order| order.payees.len() > 1 && order.payees.last() != Some(&order.sender)), 0);
-    let mut spent: Vec<u64> = orders.iter().flat_map(|order| &order.inputs).map(|coin| coin.number).collect();
+    assert_near(
+        count(|order| order.payees[0] < 10),
+        5_000.0 * (0.2 + 0.8 * 0.079),
+    );
+    assert_eq!(
+        count(|order| order.payees.len() > 1 && order.payees.last() != Some(&order.sender)),
+        0
+    );
+    let mut spent: Vec<u64> = orders
+        .iter()
+        .flat_map(|order| &order.inputs)
+        .map(|coin| coin.number)
+        .collect();
     spent.sort_unstable();
     assert!(spent.windows(2).all(|pair| pair[0] != pair[1]));
 }
@@ -53,14 +81,22 @@ fn shapes_and_hot_wallets_have_their_shares_and_no_output_is_spent_twice() {
 #[test]
 fn hosts_never_share_a_wallet() {
     let setting = setting(SMOKE);
-    let (one, other) = (orders(&setting, Slice(0.0..0.3), 1_000), orders(&setting, Slice(0.3..1.0), 1_000));
-    assert!(one.iter().all(|one| other.iter().all(|other| one.sender != other.sender)));
+    let (one, other) = (
+        orders(&setting, Slice(0.0..0.3), 1_000),
+        orders(&setting, Slice(0.3..1.0), 1_000),
+    );
+    assert!(
+        one.iter()
+            .all(|one| other.iter().all(|other| one.sender != other.sender))
+    );
 }
 
 #[test]
 fn the_run_is_void_once_no_business_can_pay() {
     let (mut spender, mix) = spender(&setting(SMOKE), Slice::ALL);
-    let void = std::iter::repeat_with(|| spender.order(&mix)).take(30_000).find_map(Result::err);
+    let void = std::iter::repeat_with(|| spender.order(&mix))
+        .take(30_000)
+        .find_map(Result::err);
     assert!(matches!(void, Some(Void::NoOutputs(_))));
 }
 
@@ -68,10 +104,22 @@ fn the_run_is_void_once_no_business_can_pay() {
 fn clients_enter_by_the_shares_and_avoid_a_node_that_broke_unless_no_other_is_left() {
     let (setting, mut rng) = (setting(SMOKE), SmallRng::seed_from_u64(1));
     let home: Vec<usize> = (0..10).collect();
-    let entrances =
-        Entrances::new(&setting.network, &setting.shares, &home, Arc::default(), Clock::starting_at(unix_ms()));
-    let mut entering = |fits: &dyn Fn(usize) -> bool| (0..3_000).filter(|_| fits(entrances.first(0, &mut rng))).count();
-    assert_near(entering(&|node| entrances.firm_of(node) == 0), 3_000.0 / 2.929);
+    let entrances = Entrances::new(
+        &setting.network,
+        &setting.shares,
+        &home,
+        Arc::default(),
+        Clock::starting_at(unix_ms()),
+    );
+    let mut entering = |fits: &dyn Fn(usize) -> bool| {
+        (0..3_000)
+            .filter(|_| fits(entrances.first(0, &mut rng)))
+            .count()
+    };
+    assert_near(
+        entering(&|node| entrances.firm_of(node) == 0),
+        3_000.0 / 2.929,
+    );
     (0..14).for_each(|node| entrances.avoid(node));
     assert_eq!(entering(&|node| node == 14), 3_000);
     entrances.avoid(14);

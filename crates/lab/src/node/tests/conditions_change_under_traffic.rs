@@ -14,7 +14,8 @@ use crate::node::weather::Weather;
 #[test]
 fn a_change_in_the_middle_of_a_send_does_not_freeze_the_node() {
     let network = Network::parse(include_str!("../../../../../networks/small.toml")).unwrap();
-    let weather = Arc::new(Weather::new(&network, Hash::default(), test_key("m01-1"), true).unwrap());
+    let weather =
+        Arc::new(Weather::new(&network, Hash::default(), test_key("m01-1"), true).unwrap());
     let (peer, (done, delays)) = (test_key("m02-1").public(), mpsc::channel());
     thread::spawn(move || {
         weather.outgoing(vec![peer], Message::Ping(0), &mut |_, _| {
@@ -24,5 +25,8 @@ fn a_change_in_the_middle_of_a_send_does_not_freeze_the_node() {
             done.send(weather.delay(&peer)).unwrap();
         });
     });
-    assert_eq!(delays.recv_timeout(Duration::from_secs(20)), Ok(Duration::from_millis(45)));
+    assert_eq!(
+        delays.recv_timeout(Duration::from_secs(20)),
+        Ok(Duration::from_millis(45))
+    );
 }

@@ -23,19 +23,28 @@ impl Answers {
     pub fn check(&self, books: &Books, tip: u64, id: &Hash, answer: Answer) -> Verdict {
         let confirmed = books.confirmed.get(id).copied();
         let true_answer = match answer {
-            Answer::Confirmed { ledger, first_output } => confirmed == Some((ledger, first_output)) && ledger <= tip,
+            Answer::Confirmed {
+                ledger,
+                first_output,
+            } => confirmed == Some((ledger, first_output)) && ledger <= tip,
             Answer::Rejected(_) | Answer::Expired => {
                 // The next close time is at least a millisecond on.
                 let next_ms = books.tip().close_time_ms + 1;
                 let barred = self.payments.get(id).is_some_and(|payment| match answer {
                     Answer::Expired => payment.view().expiry_ms() < next_ms,
-                    _ => books.bar(payment.view(), next_ms, books.outputs.len()).is_some_and(|bar| bar != Bar::ForNow),
+                    _ => books
+                        .bar(payment.view(), next_ms, books.outputs.len())
+                        .is_some_and(|bar| bar != Bar::ForNow),
                 });
                 confirmed.is_none() && barred
             }
             Answer::Pending | Answer::Unknown | Answer::TryLater(_) => true,
         };
-        ensure!(true_answer, Answer, "at ledger {tip} it says {answer:?} of {id:?}; the chain has it at {confirmed:?}");
+        ensure!(
+            true_answer,
+            Answer,
+            "at ledger {tip} it says {answer:?} of {id:?}; the chain has it at {confirmed:?}"
+        );
         Ok(())
     }
 
@@ -46,7 +55,11 @@ impl Answers {
             Some((_, Some(spent_in))) if *spent_in <= tip => OutputState::Spent,
             Some((output, _)) => OutputState::Unspent(*output),
         };
-        ensure!(read == expected, Answer, "at ledger {tip} it reads output {number} as {read:?}, not {expected:?}");
+        ensure!(
+            read == expected,
+            Answer,
+            "at ledger {tip} it reads output {number} as {read:?}, not {expected:?}"
+        );
         Ok(())
     }
 }

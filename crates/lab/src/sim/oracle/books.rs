@@ -43,24 +43,53 @@ impl Books {
 
     /// Takes in the next ledger, and checks that it applied exactly the payments that it should.
     pub fn extend(&mut self, ledger: &Ledger) -> Verdict {
-        let Header { sequence, parent, close_time_ms, output_count, .. } = ledger.header;
+        let Header {
+            sequence,
+            parent,
+            close_time_ms,
+            output_count,
+            ..
+        } = ledger.header;
         let follows = parent == self.tip().hash() && close_time_ms > self.tip().close_time_ms;
-        ensure!(follows && ledger.check_body().is_ok(), Order, "ledger {sequence} does not follow from the last");
-        let authentic = ledger.batches.iter().all(|batch| batch.is_signed_by_its_author(&self.network));
-        ensure!(authentic, Money, "ledger {sequence} holds a batch that its author did not sign");
+        ensure!(
+            follows && ledger.check_body().is_ok(),
+            Order,
+            "ledger {sequence} does not follow from the last"
+        );
+        let authentic = ledger
+            .batches
+            .iter()
+            .all(|batch| batch.is_signed_by_its_author(&self.network));
+        ensure!(
+            authentic,
+            Money,
+            "ledger {sequence} holds a batch that its author did not sign"
+        );
         let existing = self.outputs.len();
         for (payment, applied) in ledger.payments() {
             let id = payment.id(&self.network);
             let bar = self.bar(payment, close_time_ms, existing);
             let due = bar.is_none() && payment.is_signed(&id);
-            ensure!(applied == due, Money, "ledger {sequence} has {id:?} as applied: {applied}; its bar is {bar:?}");
+            ensure!(
+                applied == due,
+                Money,
+                "ledger {sequence} has {id:?} as applied: {applied}; its bar is {bar:?}"
+            );
             if applied {
-                payment.inputs().for_each(|input| self.outputs[input as usize].1 = Some(sequence));
-                self.confirmed.insert(id, (sequence, self.outputs.len() as u64));
-                self.outputs.extend(payment.outputs().map(|output| (output, None)));
+                payment
+                    .inputs()
+                    .for_each(|input| self.outputs[input as usize].1 = Some(sequence));
+                self.confirmed
+                    .insert(id, (sequence, self.outputs.len() as u64));
+                self.outputs
+                    .extend(payment.outputs().map(|output| (output, None)));
             }
         }
-        ensure!(output_count == self.outputs.len() as u64, Money, "ledger {sequence} miscounts its outputs");
+        ensure!(
+            output_count == self.outputs.len() as u64,
+            Money,
+            "ledger {sequence} miscounts its outputs"
+        );
         self.headers.push(ledger.header.clone());
         Ok(())
     }
@@ -68,21 +97,43 @@ impl Books {
     /// What keeps `payment`, signatures apart, out of a ledger that can spend the first `existing` outputs.
     pub fn bar(&self, payment: PaymentView, close_time_ms: u64, existing: usize) -> Option<Bar> {
         let inputs: BTreeSet<u64> = payment.inputs().collect();
-        let known: Vec<_> = inputs.iter().filter_map(|input| self.outputs[..existing].get(*input as usize)).collect();
+        let known: Vec<_> = inputs
+            .iter()
+            .filter_map(|input| self.outputs[..existing].get(*input as usize))
+            .collect();
         let signed_by = |key| payment.signers().any(|signer| signer == key);
-        let issuer = |asset: u16| self.genesis.assets.get(usize::from(asset)).map(|asset| asset.issuer);
+        let issuer = |asset: u16| {
+            self.genesis
+                .assets
+                .get(usize::from(asset))
+                .map(|asset| asset.issuer)
+        };
         let mut balance: BTreeMap<u16, i128> = BTreeMap::new();
         let mut book = |asset, amount: i128| *balance.entry(asset).or_default() += amount;
-        known.iter().for_each(|(output, _)| book(output.asset, output.amount.into()));
-        payment.outputs().for_each(|output| book(output.asset, -i128::from(output.amount)));
-        payment.supply_changes().for_each(|change| book(change.asset, change.issued as i128 - change.redeemed as i128));
+        known
+            .iter()
+            .for_each(|(output, _)| book(output.asset, output.amount.into()));
+        payment
+            .outputs()
+            .for_each(|output| book(output.asset, -i128::from(output.amount)));
+        payment.supply_changes().for_each(|change| {
+            book(
+                change.asset,
+                change.issued as i128 - change.redeemed as i128,
+            )
+        });
         let flawed = inputs.is_empty()
             || inputs.len() < payment.inputs().len()
             || payment.outputs().any(|output| output.amount == 0)
-            || payment.supply_changes().any(|change| !issuer(change.asset).is_some_and(signed_by))
-            || known.iter().any(|(output, spent)| spent.is_some() || !signed_by(output.owner))
+            || payment
+                .supply_changes()
+                .any(|change| !issuer(change.asset).is_some_and(signed_by))
+            || known
+                .iter()
+                .any(|(output, spent)| spent.is_some() || !signed_by(output.owner))
             || (known.len() == inputs.len() && balance.values().any(|left| *left != 0));
-        let early = payment.expiry_ms() > close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
+        let early = payment.expiry_ms()
+            > close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
         if flawed {
             Some(Bar::ForGood)
         } else if payment.expiry_ms() < close_time_ms {
@@ -96,7 +147,11 @@ impl Books {
     pub fn check_header(&self, header: &Header) -> Result<(), Broken> {
         let (sequence, theirs) = (header.sequence, self.headers.get(header.sequence as usize));
         let (ours, others) = (header.hash(), theirs.map(Header::hash));
-        ensure!(theirs == Some(header), Agreement, "its ledger {sequence} is {ours:?}, and another's is {others:?}");
+        ensure!(
+            theirs == Some(header),
+            Agreement,
+            "its ledger {sequence} is {ours:?}, and another's is {others:?}"
+        );
         Ok(())
     }
 }

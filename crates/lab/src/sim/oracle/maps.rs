@@ -25,17 +25,30 @@ pub struct Maps {
 impl Maps {
     pub fn new(genesis: &Genesis) -> Maps {
         let (charter, state) = (genesis.charter.clone(), State::at_genesis(genesis));
-        Maps { charter, state, signed: BTreeSet::new(), endorsers: BTreeMap::new(), serials: BTreeMap::new() }
+        Maps {
+            charter,
+            state,
+            signed: BTreeSet::new(),
+            endorsers: BTreeMap::new(),
+            serials: BTreeMap::new(),
+        }
     }
 
     /// Takes in the next ledger, and tells whether it changed the map.
     pub fn extend(&mut self, ledger: &Ledger, liars: &BTreeSet<PublicKey>) -> Result<bool, Broken> {
         let (before, sequence) = (self.state.roster().clone(), ledger.header.sequence);
-        ensure!(self.state.replay(ledger).is_ok(), Order, "ledger {sequence} does not replay to its header");
+        ensure!(
+            self.state.replay(ledger).is_ok(),
+            Order,
+            "ledger {sequence} does not replay to its header"
+        );
         for batch in &ledger.batches {
             for notice in batch.notices() {
                 if let Notice::Endorsement { edit, map } = notice {
-                    self.endorsers.entry((*edit, *map)).or_default().insert(batch.lane());
+                    self.endorsers
+                        .entry((*edit, *map))
+                        .or_default()
+                        .insert(batch.lane());
                 }
             }
         }
@@ -43,16 +56,45 @@ impl Maps {
             return Ok(false);
         }
         let enacted = Stage::Enacted { ledger: sequence };
-        let edits: Vec<_> =
-            self.state.governance().motions().values().filter(|motion| motion.stage == enacted).collect();
-        ensure!(edits.len() == 1, Trust, "ledger {sequence} changes the map by {} edits", edits.len());
+        let edits: Vec<_> = self
+            .state
+            .governance()
+            .motions()
+            .values()
+            .filter(|motion| motion.stage == enacted)
+            .collect();
+        ensure!(
+            edits.len() == 1,
+            Trust,
+            "ledger {sequence} changes the map by {} edits",
+            edits.len()
+        );
         let (edit, old) = (&edits[0].edit, Sets::of(before.map()));
-        ensure!(self.signed.contains(&edit.id()), Trust, "no admin signed {edit:?}, which took effect");
+        ensure!(
+            self.signed.contains(&edit.id()),
+            Trust,
+            "no admin signed {edit:?}, which took effect"
+        );
         let last = self.serials.insert(edit.firm.clone(), edit.serial);
-        ensure!(last < Some(edit.serial), Trust, "{edit:?} took effect after a later one, or again");
-        ensure!(ledger.header.close_time_ms <= edit.expiry_ms, Trust, "{edit:?} took effect after its expiry");
-        let endorsers = self.endorsers.remove(&(edit.id(), before.hash())).unwrap_or_default();
-        ensure!(old.standing(old.with_keys(&endorsers), 0) != 0, Trust, "no quorum endorsed {edit:?} for this map");
+        ensure!(
+            last < Some(edit.serial),
+            Trust,
+            "{edit:?} took effect after a later one, or again"
+        );
+        ensure!(
+            ledger.header.close_time_ms <= edit.expiry_ms,
+            Trust,
+            "{edit:?} took effect after its expiry"
+        );
+        let endorsers = self
+            .endorsers
+            .remove(&(edit.id(), before.hash()))
+            .unwrap_or_default();
+        ensure!(
+            old.standing(old.with_keys(&endorsers), 0) != 0,
+            Trust,
+            "no quorum endorsed {edit:?} for this map"
+        );
         if old.standing(old.with_keys(liars), 0) == 0 {
             self.check_margins(edit, &old, &Sets::of(self.state.roster().map()))?;
         }
@@ -62,15 +104,28 @@ impl Maps {
     fn check_margins(&self, edit: &Edit, old: &Sets, new: &Sets) -> Verdict {
         for liars in new.of_few_firms(self.charter.safety_margin) {
             let honest = new.all & !liars;
-            let is_side = |side: &usize| side & !honest == 0 && new.satisfied[side | liars] & side == *side;
-            let split = (1..=new.all).filter(is_side).find(|side| new.standing(honest & !side, liars) != 0);
-            ensure!(split.is_none(), Trust, "after {edit:?}, the nodes {liars:b} can split {split:?} off");
+            let is_side =
+                |side: &usize| side & !honest == 0 && new.satisfied[side | liars] & side == *side;
+            let split = (1..=new.all)
+                .filter(is_side)
+                .find(|side| new.standing(honest & !side, liars) != 0);
+            ensure!(
+                split.is_none(),
+                Trust,
+                "after {edit:?}, the nodes {liars:b} can split {split:?} off"
+            );
         }
         for (index, firm) in new.map.firms.iter().enumerate() {
             let chose = firm.name == edit.firm && matches!(edit.change, Change::Trust(_));
             let before = old.map.firms.iter().position(|old| old.name == firm.name);
-            let owed = chose || before.is_none_or(|index| old.is_live(index, self.charter.liveness_margin));
-            ensure!(!owed || new.is_live(index, self.charter.liveness_margin), Trust, "{edit:?} strands {}", firm.name);
+            let owed = chose
+                || before.is_none_or(|index| old.is_live(index, self.charter.liveness_margin));
+            ensure!(
+                !owed || new.is_live(index, self.charter.liveness_margin),
+                Trust,
+                "{edit:?} strands {}",
+                firm.name
+            );
         }
         Ok(())
     }
@@ -88,17 +143,34 @@ struct Sets<'a> {
 
 impl<'a> Sets<'a> {
     fn of(map: &'a TrustMap) -> Sets<'a> {
-        let numbered = || map.firms.iter().flat_map(|firm| firm.nodes.iter().map(move |node| (firm, node))).enumerate();
-        let (mut named, mut of_firm) = (BTreeMap::<&str, usize>::new(), BTreeMap::<&str, usize>::new());
+        let numbered = || {
+            map.firms
+                .iter()
+                .flat_map(|firm| firm.nodes.iter().map(move |node| (firm, node)))
+                .enumerate()
+        };
+        let (mut named, mut of_firm) = (
+            BTreeMap::<&str, usize>::new(),
+            BTreeMap::<&str, usize>::new(),
+        );
         for (number, (firm, node)) in numbered() {
             *of_firm.entry(&firm.name).or_default() |= 1 << number;
-            for name in [&firm.name, &node.name].into_iter().filter(|_| node.role == Role::Validator) {
+            for name in [&firm.name, &node.name]
+                .into_iter()
+                .filter(|_| node.role == Role::Validator)
+            {
                 *named.entry(name).or_default() |= 1 << number;
             }
         }
         let nodes = |firm: &Firm| of_firm[firm.name.as_str()];
         let all = map.firms.iter().map(nodes).sum();
-        let satisfied_by = |set| map.firms.iter().filter(|firm| satisfies(set, &firm.trusts, &named)).map(nodes).sum();
+        let satisfied_by = |set| {
+            map.firms
+                .iter()
+                .filter(|firm| satisfies(set, &firm.trusts, &named))
+                .map(nodes)
+                .sum()
+        };
         Sets {
             map,
             all,
@@ -108,26 +180,45 @@ impl<'a> Sets<'a> {
     }
 
     fn with_keys(&self, keys: &BTreeSet<PublicKey>) -> usize {
-        let nodes = self.map.firms.iter().flat_map(|firm| &firm.nodes).enumerate();
-        nodes.filter(|(_, node)| keys.contains(&node.key)).map(|(number, _)| 1 << number).sum()
+        let nodes = self
+            .map
+            .firms
+            .iter()
+            .flat_map(|firm| &firm.nodes)
+            .enumerate();
+        nodes
+            .filter(|(_, node)| keys.contains(&node.key))
+            .map(|(number, _)| 1 << number)
+            .sum()
     }
 
     /// The largest part of `set` that is satisfied by itself and `liars`.
     fn standing(&self, set: usize, liars: usize) -> usize {
         let rest = set & self.satisfied[set | liars];
-        if rest == set { set } else { self.standing(rest, liars) }
+        if rest == set {
+            set
+        } else {
+            self.standing(rest, liars)
+        }
     }
 
     fn of_few_firms(&self, most: u32) -> impl Iterator<Item = usize> {
-        let choices = (0usize..1 << self.nodes.len()).filter(move |firms| firms.count_ones() <= most);
+        let choices =
+            (0usize..1 << self.nodes.len()).filter(move |firms| firms.count_ones() <= most);
         choices.map(|firms| {
-            self.nodes.iter().enumerate().filter(|(at, _)| firms >> at & 1 == 1).map(|(_, nodes)| nodes).sum()
+            self.nodes
+                .iter()
+                .enumerate()
+                .filter(|(at, _)| firms >> at & 1 == 1)
+                .map(|(_, nodes)| nodes)
+                .sum()
         })
     }
 
     fn is_live(&self, firm: usize, margin: u32) -> bool {
         let own = self.nodes[firm];
-        self.of_few_firms(margin).all(|down| down & own != 0 || self.standing(self.all & !down, 0) & own != 0)
+        self.of_few_firms(margin)
+            .all(|down| down & own != 0 || self.standing(self.all & !down, 0) & own != 0)
     }
 }
 

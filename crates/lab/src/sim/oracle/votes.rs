@@ -56,18 +56,35 @@ impl Votes {
         if earlier.iter().any(|said| said.envelope == *envelope) {
             return Ok(false);
         }
-        ensure!(envelope.statement.check().is_ok(), Consistency, "it made the ill-formed {envelope:?}");
+        ensure!(
+            envelope.statement.check().is_ok(),
+            Consistency,
+            "it made the ill-formed {envelope:?}"
+        );
         let mut excused = false;
-        for Said { envelope: before, memory, .. } in earlier.iter() {
+        for Said {
+            envelope: before,
+            memory,
+            ..
+        } in earlier.iter()
+        {
             let commit = before.statement.accepted_commit();
             let consistent = before.serial < envelope.serial
                 && commit.is_none_or(|value| envelope.statement.accepted_commit() == Some(value))
                 && !before.statement.contradicts(&envelope.statement);
             let unaware = *memory == Memory::RolledBack && !self.exposed;
-            ensure!(consistent || unaware, Consistency, "it stated {before:?}, and then {envelope:?}");
+            ensure!(
+                consistent || unaware,
+                Consistency,
+                "it stated {before:?}, and then {envelope:?}"
+            );
             excused |= !consistent;
         }
-        earlier.push(Said { number: self.count, envelope: envelope.clone(), memory: Memory::Held });
+        earlier.push(Said {
+            number: self.count,
+            envelope: envelope.clone(),
+            memory: Memory::Held,
+        });
         self.count += 1;
         Ok(excused)
     }
@@ -78,27 +95,38 @@ impl Votes {
     }
 
     pub fn lose(&mut self) {
-        self.all().filter(|said| said.memory == Memory::Held).for_each(|said| said.memory = Memory::Lost);
+        self.all()
+            .filter(|said| said.memory == Memory::Held)
+            .for_each(|said| said.memory = Memory::Lost);
     }
 
     /// The disk is now as it was when [`Votes::count`] gave `count`.
     pub fn roll_back(&mut self, count: u64) {
-        self.all().filter(|said| said.number >= count).for_each(|said| said.memory = Memory::RolledBack);
+        self.all()
+            .filter(|said| said.number >= count)
+            .for_each(|said| said.memory = Memory::RolledBack);
     }
 
     /// The node has been handed `shown`, as something that it said, by a peer that it asked.
     pub fn show(&mut self, shown: &Envelope) {
         let newest_held = self.newest_held().max(self.kept);
-        let forgotten = self.all().any(|said| said.memory == Memory::RolledBack && said.envelope == *shown);
-        self.exposed |= forgotten && Some(shown.position()) > newest_held && shown.slot > self.fence;
+        let forgotten = self
+            .all()
+            .any(|said| said.memory == Memory::RolledBack && said.envelope == *shown);
+        self.exposed |=
+            forgotten && Some(shown.position()) > newest_held && shown.slot > self.fence;
     }
 
     /// Unless its disk is `damaged`, its journal must hold the newest statement that it let out.
     pub fn restart(&mut self, journal: Option<&Journal>, damaged: bool) -> Verdict {
-        let kept = journal.and_then(|journal| journal.vote.as_ref()).map(|vote| vote.envelope.position());
+        let kept = journal
+            .and_then(|journal| journal.vote.as_ref())
+            .map(|vote| vote.envelope.position());
         let sent = self.newest_held();
         (self.exposed, self.kept) = (false, kept);
-        self.fence = journal.filter(|journal| !journal.amnesia).map_or(0, |journal| journal.fence);
+        self.fence = journal
+            .filter(|journal| !journal.amnesia)
+            .map_or(0, |journal| journal.fence);
         ensure!(
             damaged || kept >= sent,
             Durability,
@@ -108,7 +136,11 @@ impl Votes {
     }
 
     fn newest_held(&self) -> Option<(u64, u32)> {
-        let held = self.said.values().flatten().filter(|said| said.memory == Memory::Held);
+        let held = self
+            .said
+            .values()
+            .flatten()
+            .filter(|said| said.memory == Memory::Held);
         held.map(|said| said.envelope.position()).max()
     }
 

@@ -15,17 +15,36 @@ const LEDGERS: u64 = 1_200;
 /// Meridian's busiest region: 7 firms, 21 nodes and 30% of the peak, for ten minutes, with two ledgers a second.
 #[test]
 fn the_busiest_load_host_hands_back_no_more_than_its_share() {
-    let setting = setting(&smoke_with(&"[[phase]]\nname = 'p'\nduration_s = 100\nrate = 1800\n".repeat(6)));
+    let setting = setting(&smoke_with(
+        &"[[phase]]\nname = 'p'\nduration_s = 100\nrate = 1800\n".repeat(6),
+    ));
     let mut rng = SmallRng::seed_from_u64(1);
     let mut errand = || {
         let (due, firm) = (rng.random_range(0..600 * SECOND), rng.random_range(0..7));
-        let (phase, ended) = ((due / SECOND / 100) as u16, due + rng.random_range(SECOND..4 * SECOND));
+        let (phase, ended) = (
+            (due / SECOND / 100) as u16,
+            due + rng.random_range(SECOND..4 * SECOND),
+        );
         let ledger = Some(2 * ended / SECOND);
-        Errand { phase, firm, due, timed_from: due, sent: Some(due), ended, ledger, loser_rejected: None }
+        Errand {
+            phase,
+            firm,
+            due,
+            timed_from: due,
+            sent: Some(due),
+            ended,
+            ledger,
+            loser_rejected: None,
+        }
     };
-    let record = Record { errands: (0..600 * 1_800).map(|_| errand()).collect(), ..Record::default() };
-    let mut clients =
-        ClientSummary { tally: Tally::new(&setting.network, &setting.workload, &record), ..ClientSummary::default() };
+    let record = Record {
+        errands: (0..600 * 1_800).map(|_| errand()).collect(),
+        ..Record::default()
+    };
+    let mut clients = ClientSummary {
+        tally: Tally::new(&setting.network, &setting.workload, &record),
+        ..ClientSummary::default()
+    };
     for sequence in 0..LEDGERS {
         clients.ledgers.push(LedgerDigest {
             hash: rng.random(),
@@ -41,8 +60,15 @@ fn the_busiest_load_host_hands_back_no_more_than_its_share() {
         }
     }
     let folder = tempfile::tempdir().unwrap();
-    Summary { clients: Some(clients), ..Summary::default() }.write(folder.path()).unwrap();
-    let bytes = std::fs::metadata(Summary::path(folder.path(), 0)).unwrap().len();
+    Summary {
+        clients: Some(clients),
+        ..Summary::default()
+    }
+    .write(folder.path())
+    .unwrap();
+    let bytes = std::fs::metadata(Summary::path(folder.path(), 0))
+        .unwrap()
+        .len();
     assert!(bytes <= SHARE_BYTES, "{bytes} bytes");
     println!("{bytes} bytes");
 }

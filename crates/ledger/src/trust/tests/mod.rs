@@ -35,7 +35,15 @@ fn admit(name: &str, trusts: TrustSet) -> Change {
 }
 
 fn edit(firm: &str, serial: u64, change: Change) -> SignedEdit {
-    Edit { network: NETWORK, firm: firm.into(), serial, expiry_ms: u64::MAX, change }.unsigned().signed_by(&key(firm))
+    Edit {
+        network: NETWORK,
+        firm: firm.into(),
+        serial,
+        expiry_ms: u64::MAX,
+        change,
+    }
+    .unsigned()
+    .signed_by(&key(firm))
 }
 
 struct Small {
@@ -49,7 +57,12 @@ impl Small {
     fn new() -> Small {
         let file = NetworkFile::parse(include_str!("../../../../../networks/small.toml")).unwrap();
         let governance = Governance::new(file.to_map(key, |_| "localhost:1".into()).unwrap());
-        Small { charter: file.charter, governance, sequence: 0, now_ms: 1000 }
+        Small {
+            charter: file.charter,
+            governance,
+            sequence: 0,
+            now_ms: 1000,
+        }
     }
 
     fn roster(&self) -> &Roster {
@@ -58,8 +71,9 @@ impl Small {
 
     /// Closes a ledger with one batch for each notice, in the lane of the key with that name.
     fn close(&mut self, notices: impl IntoIterator<Item = (String, Notice)>) {
-        let batch =
-            |(lane, notice): (String, _)| Batch::sign(&NETWORK, &key(&lane), 1, vec![notice], Vec::new()).unwrap();
+        let batch = |(lane, notice): (String, _)| {
+            Batch::sign(&NETWORK, &key(&lane), 1, vec![notice], Vec::new()).unwrap()
+        };
         self.sequence += 1;
         self.governance.apply(
             &NETWORK,
@@ -75,19 +89,35 @@ impl Small {
 
     /// Endorsements from every node of `firms`, watchers too, for the map in force.
     fn endorsements(&self, signed: &SignedEdit, firms: &[&str]) -> Vec<(String, Notice)> {
-        let nodes = firms.iter().flat_map(|firm| &self.roster().map().firm(firm).unwrap().nodes);
-        let endorsement = Notice::Endorsement { edit: signed.edit.id(), map: self.roster().hash() };
-        nodes.map(|node| (node.name.clone(), endorsement.clone())).collect()
+        let nodes = firms
+            .iter()
+            .flat_map(|firm| &self.roster().map().firm(firm).unwrap().nodes);
+        let endorsement = Notice::Endorsement {
+            edit: signed.edit.id(),
+            map: self.roster().hash(),
+        };
+        nodes
+            .map(|node| (node.name.clone(), endorsement.clone()))
+            .collect()
     }
 
     fn enact(&mut self, signed: &SignedEdit) {
         self.submit(signed);
         self.close(self.endorsements(signed, &TOP));
-        assert_eq!(self.stage(signed), Some(Stage::Enacted { ledger: self.sequence }));
+        assert_eq!(
+            self.stage(signed),
+            Some(Stage::Enacted {
+                ledger: self.sequence
+            })
+        );
     }
 
     fn stage(&self, signed: &SignedEdit) -> Option<Stage> {
-        self.governance.motions().values().find(|motion| motion.id == signed.edit.id()).map(|motion| motion.stage)
+        self.governance
+            .motions()
+            .values()
+            .find(|motion| motion.id == signed.edit.id())
+            .map(|motion| motion.stage)
     }
 
     fn check(&self, signed: &SignedEdit) -> Result<(), EditError> {
@@ -95,7 +125,10 @@ impl Small {
     }
 
     fn gate(&self) -> Gate<'_> {
-        Gate { charter: &self.charter, keep_going: &|| true }
+        Gate {
+            charter: &self.charter,
+            keep_going: &|| true,
+        }
     }
 
     fn without(&self, absent: &[&str]) -> NodeSet {
@@ -107,6 +140,10 @@ impl Small {
     }
 
     fn judge(&self, firm: &str, change: Change, absent: &[&str]) -> Verdict {
-        self.gate().judge(self.roster(), &edit(firm, 1, change).edit, &self.without(absent))
+        self.gate().judge(
+            self.roster(),
+            &edit(firm, 1, change).edit,
+            &self.without(absent),
+        )
     }
 }

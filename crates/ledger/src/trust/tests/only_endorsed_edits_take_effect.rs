@@ -10,15 +10,25 @@ fn an_edit_waits_for_endorsers_that_contain_a_quorum() {
     small.submit(&signed);
     // Five of seven satisfy m01, but not m03, whom it would count on.
     small.close(small.endorsements(&signed, &["m01", "m02", "m03", "m04", "m05", "m09", "m10"]));
-    assert_eq!((small.stage(&signed), small.roster().hash()), (Some(Stage::Pending), before));
+    assert_eq!(
+        (small.stage(&signed), small.roster().hash()),
+        (Some(Stage::Pending), before)
+    );
     small.close(small.endorsements(&signed, &["m07"]));
     assert_eq!(small.stage(&signed), Some(Stage::Enacted { ledger: 3 }));
-    assert_eq!(small.roster().map().firm("m10").unwrap().trusts, TrustSet::of_firms(6, TOP));
+    assert_eq!(
+        small.roster().map().firm("m10").unwrap().trusts,
+        TrustSet::of_firms(6, TOP)
+    );
 }
 
 #[test]
 fn of_two_edits_endorsed_at_once_the_older_wins_and_the_other_starts_again() {
-    let (mut small, older, younger) = (Small::new(), edit("m10", 1, trust(6, &TOP)), edit("m09", 1, trust(6, &TOP)));
+    let (mut small, older, younger) = (
+        Small::new(),
+        edit("m10", 1, trust(6, &TOP)),
+        edit("m09", 1, trust(6, &TOP)),
+    );
     small.submit(&older);
     small.submit(&younger);
     let for_old_map = small.endorsements(&younger, &TOP);
@@ -45,12 +55,25 @@ fn a_replayed_edit_does_nothing() {
 
 #[test]
 fn a_replaced_edit_loses_its_endorsements() {
-    let (mut small, first, second) = (Small::new(), edit("m10", 1, trust(6, &TOP)), edit("m10", 2, trust(1, &["m10"])));
+    let (mut small, first, second) = (
+        Small::new(),
+        edit("m10", 1, trust(6, &TOP)),
+        edit("m10", 2, trust(1, &["m10"])),
+    );
     small.submit(&first);
     small.close(small.endorsements(&first, &TOP[..4]));
     small.submit(&second);
-    small.close([small.endorsements(&first, &TOP), small.endorsements(&second, &TOP[4..])].concat());
-    assert_eq!((small.stage(&first), small.stage(&second)), (None, Some(Stage::Pending)));
+    small.close(
+        [
+            small.endorsements(&first, &TOP),
+            small.endorsements(&second, &TOP[4..]),
+        ]
+        .concat(),
+    );
+    assert_eq!(
+        (small.stage(&first), small.stage(&second)),
+        (None, Some(Stage::Pending))
+    );
 }
 
 #[test]
@@ -66,14 +89,47 @@ fn a_pending_edit_lapses_however_late_its_expiry() {
 fn no_ledger_takes_an_edit_that_its_firm_did_not_sign_for_here_and_now() {
     let (mut small, good) = (Small::new(), edit("m10", 1, trust(6, &TOP)));
     let signed = |edit: Edit, by| edit.unsigned().signed_by(&key(by));
-    let altered = SignedEdit { edit: Edit { serial: 2, ..good.edit.clone() }, ..good.clone() };
+    let altered = SignedEdit {
+        edit: Edit {
+            serial: 2,
+            ..good.edit.clone()
+        },
+        ..good.clone()
+    };
     let cases = [
-        (signed(Edit { network: Hash([8; 32]), ..good.edit.clone() }, "m10"), EditError::Network),
-        (signed(Edit { expiry_ms: 999, ..good.edit.clone() }, "m10"), EditError::Expired),
-        (signed(good.edit.clone(), "m10-1"), EditError::Unsigned("the admin key of m10".into())),
+        (
+            signed(
+                Edit {
+                    network: Hash([8; 32]),
+                    ..good.edit.clone()
+                },
+                "m10",
+            ),
+            EditError::Network,
+        ),
+        (
+            signed(
+                Edit {
+                    expiry_ms: 999,
+                    ..good.edit.clone()
+                },
+                "m10",
+            ),
+            EditError::Expired,
+        ),
+        (
+            signed(good.edit.clone(), "m10-1"),
+            EditError::Unsigned("the admin key of m10".into()),
+        ),
         (altered, EditError::Signature(key("m10").public())),
-        (good.clone().signed_by(&key("m09")), EditError::StraySigner(key("m09").public())),
-        (edit("m10", 1, trust(1, &["m01"; 9000])), EditError::TooLarge),
+        (
+            good.clone().signed_by(&key("m09")),
+            EditError::StraySigner(key("m09").public()),
+        ),
+        (
+            edit("m10", 1, trust(1, &["m01"; 9000])),
+            EditError::TooLarge,
+        ),
     ];
     for (bad, error) in cases {
         assert_eq!(small.check(&bad), Err(error));
@@ -84,29 +140,60 @@ fn no_ledger_takes_an_edit_that_its_firm_did_not_sign_for_here_and_now() {
 
 #[test]
 fn an_edit_that_peers_could_not_decode_is_not_taken_on() {
-    let nest = |set, _| TrustSet { need: 1, members: vec![Member::Group(set)] };
-    let nested = |levels| edit("m10", 1, Change::Trust((1..levels).fold(TrustSet::of_firms(5, TOP), nest)));
-    assert_eq!([4, 5].map(|levels| Small::new().check(&nested(levels))), [Ok(()), Err(EditError::TooLarge)]);
+    let nest = |set, _| TrustSet {
+        need: 1,
+        members: vec![Member::Group(set)],
+    };
+    let nested = |levels| {
+        edit(
+            "m10",
+            1,
+            Change::Trust((1..levels).fold(TrustSet::of_firms(5, TOP), nest)),
+        )
+    };
+    assert_eq!(
+        [4, 5].map(|levels| Small::new().check(&nested(levels))),
+        [Ok(()), Err(EditError::TooLarge)]
+    );
 }
 
 #[test]
 fn a_lane_full_of_forgeries_crowds_out_only_itself() {
     let mut small = Small::new();
-    let (own, other) = (edit("m10", 1, trust(6, &TOP)), edit("m09", 1, trust(6, &TOP)));
-    let forged = SignedEdit { edit: Edit { serial: 9, ..other.edit.clone() }, ..other.clone() };
-    let notice = |lane: &str, signed: &SignedEdit| (lane.to_string(), Notice::Edit(signed.clone().into()));
+    let (own, other) = (
+        edit("m10", 1, trust(6, &TOP)),
+        edit("m09", 1, trust(6, &TOP)),
+    );
+    let forged = SignedEdit {
+        edit: Edit {
+            serial: 9,
+            ..other.edit.clone()
+        },
+        ..other.clone()
+    };
+    let notice =
+        |lane: &str, signed: &SignedEdit| (lane.to_string(), Notice::Edit(signed.clone().into()));
     small.close(
         vec![notice("m10-1", &forged); MAX_LANE_EDITS]
             .into_iter()
             .chain([notice("m10-1", &own), notice("m09-1", &other)]),
     );
-    assert_eq!((small.stage(&own), small.stage(&other)), (None, Some(Stage::Pending)));
+    assert_eq!(
+        (small.stage(&own), small.stage(&other)),
+        (None, Some(Stage::Pending))
+    );
 }
 
 #[test]
 fn a_new_admin_key_signs_itself_in_and_the_old_one_out() {
-    let (mut small, rotation) = (Small::new(), edit("m10", 1, Change::RotateAdmin(key("next").public())));
-    assert_eq!(small.check(&rotation), Err(EditError::Unsigned("the new admin key".into())));
+    let (mut small, rotation) = (
+        Small::new(),
+        edit("m10", 1, Change::RotateAdmin(key("next").public())),
+    );
+    assert_eq!(
+        small.check(&rotation),
+        Err(EditError::Unsigned("the new admin key".into()))
+    );
     small.enact(&rotation.signed_by(&key("next")));
     let by_old_key = edit("m10", 2, trust(6, &TOP));
     assert!(small.check(&by_old_key).is_err());
@@ -114,14 +201,22 @@ fn a_new_admin_key_signs_itself_in_and_the_old_one_out() {
 }
 
 fn approved(signed: SignedEdit, admins: &[&str]) -> SignedEdit {
-    admins.iter().fold(signed, |signed, admin| signed.signed_by(&key(admin)))
+    admins
+        .iter()
+        .fold(signed, |signed, admin| signed.signed_by(&key(admin)))
 }
 
 #[test]
 fn admitting_and_expelling_need_the_admins_of_a_quorum() {
     let mut small = Small::new();
-    let admission = approved(edit("m01", 1, admit("m11", TrustSet::of_firms(5, TOP))), &["m11"]);
-    assert_eq!(small.check(&approved(admission.clone(), &TOP[..5])), Err(EditError::NoQuorumOfAdmins));
+    let admission = approved(
+        edit("m01", 1, admit("m11", TrustSet::of_firms(5, TOP))),
+        &["m11"],
+    );
+    assert_eq!(
+        small.check(&approved(admission.clone(), &TOP[..5])),
+        Err(EditError::NoQuorumOfAdmins)
+    );
     small.enact(&approved(admission, &TOP));
     assert!(small.roster().validator(&key("m11-1").public()).is_some());
 
@@ -130,7 +225,10 @@ fn admitting_and_expelling_need_the_admins_of_a_quorum() {
     let by_the_expelled = edit("m08", 1, trust(6, &TOP));
     small.submit(&by_the_expelled);
     small.enact(&approved(expulsion, &TOP));
-    assert_eq!(small.roster().map().firm("m03").unwrap().trusts, TrustSet::of_firms(6, TOP));
+    assert_eq!(
+        small.roster().map().firm("m03").unwrap().trusts,
+        TrustSet::of_firms(6, TOP)
+    );
     assert_eq!(small.stage(&by_the_expelled), Some(Stage::Lapsed));
 }
 

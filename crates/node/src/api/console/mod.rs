@@ -1,16 +1,23 @@
 //! The console: plain pages and modules, compiled into the program. They use the public API and nothing else.
 
 use axum::Router;
-use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
+};
 use axum::routing::get;
 
 /// The browser itself then refuses to load anything from elsewhere, or to run anything that a ledger carried.
-const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 macro_rules! file {
     ($name:literal, $media_type:expr) => {
-        (concat!("/console/", $name), $media_type, include_str!($name))
+        (
+            concat!("/console/", $name),
+            $media_type,
+            include_str!($name),
+        )
     };
 }
 
@@ -32,13 +39,15 @@ const FILES: &[(&str, &str, &str)] = &[
 ];
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.iter().fold(Router::new(), |router, &(path, media_type, text)| {
-        let headers = [
-            (CONTENT_TYPE, media_type),
-            (CONTENT_SECURITY_POLICY, POLICY),
-            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
-            (CACHE_CONTROL, "no-cache"),
-        ];
-        router.route(path, get(async move || (headers, text)))
-    })
+    FILES
+        .iter()
+        .fold(Router::new(), |router, &(path, media_type, text)| {
+            let headers = [
+                (CONTENT_TYPE, media_type),
+                (CONTENT_SECURITY_POLICY, POLICY),
+                (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+                (CACHE_CONTROL, "no-cache"),
+            ];
+            router.route(path, get(async move || (headers, text)))
+        })
 }

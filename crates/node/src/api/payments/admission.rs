@@ -39,7 +39,11 @@ pub(super) fn start(handle: Handle, door: Arc<Door>) -> mpsc::UnboundedSender<Su
     let network = handle.genesis().hash();
     tokio::spawn(async move {
         let mut thick_until = Instant::now();
-        while let Some(Submission { mut items, mut places }) = queued.recv().await {
+        while let Some(Submission {
+            mut items,
+            mut places,
+        }) = queued.recv().await
+        {
             let screens = is_refusing(&handle);
             if handle.view().borrow().rationing {
                 call_for_naps();
@@ -53,8 +57,13 @@ pub(super) fn start(handle: Handle, door: Arc<Door>) -> mpsc::UnboundedSender<Su
                 places.merge(next.places);
             }
             // Two that come close together by chance prove nothing.
-            thick_until = Instant::now() + THICK_GAP * items.len().min(FAIR_GROUP).saturating_sub(2) as u32;
-            let items = if screens { screen(&handle, items).await } else { items };
+            thick_until =
+                Instant::now() + THICK_GAP * items.len().min(FAIR_GROUP).saturating_sub(2) as u32;
+            let items = if screens {
+                screen(&handle, items).await
+            } else {
+                items
+            };
             let signed = keep_signed(network, items).await;
             if !signed.is_empty() {
                 submit(&handle, signed, places, door.clone()).await;
@@ -73,24 +82,36 @@ fn is_refusing(handle: &Handle) -> bool {
 async fn screen(handle: &Handle, items: Vec<Item>) -> Vec<Item> {
     let sort_out = |replica: &mut Replica, now| {
         let mut screen = replica.screen(now);
-        let refusals = Vec::from_iter(items.iter().map(|item| screen(item.payment.view(), &item.id, item.which)));
+        let refusals = Vec::from_iter(
+            items
+                .iter()
+                .map(|item| screen(item.payment.view(), &item.id, item.which)),
+        );
         Ok((items, refusals))
     };
     // Telling and freeing are cheapest on the thread that listens and that allocated.
     let (items, refusals) = handle.call(sort_out).await.unwrap_or_default();
     let passed = |(item, refusal): (Item, Option<TryLater>)| {
-        refusal.inspect(|why| item.asker.tell(Word::Answer(Answer::TryLater(*why)))).is_none().then_some(item)
+        refusal
+            .inspect(|why| item.asker.tell(Word::Answer(Answer::TryLater(*why))))
+            .is_none()
+            .then_some(item)
     };
     items.into_iter().zip(refusals).filter_map(passed).collect()
 }
 
 async fn keep_signed(network: Hash, items: Vec<Item>) -> Vec<Item> {
-    let signatures: usize = items.iter().map(|item| item.payment.view().signers().len()).sum();
+    let signatures: usize = items
+        .iter()
+        .map(|item| item.payment.view().signers().len())
+        .sum();
     let check = move || {
         let views: Vec<PaymentView> = items.iter().map(|item| item.payment.view()).collect();
         // One bad signature makes its whole group cost several times as much.
-        let checked: Vec<Checked> =
-            views.chunks(FULL_GROUP).flat_map(|group| check_payments(&network, group)).collect();
+        let checked: Vec<Checked> = views
+            .chunks(FULL_GROUP)
+            .flat_map(|group| check_payments(&network, group))
+            .collect();
         let signed = |(item, Checked { signed, .. }): (Item, Checked)| {
             if !signed {
                 item.asker.tell(Word::BadSignature);
@@ -99,14 +120,23 @@ async fn keep_signed(network: Hash, items: Vec<Item>) -> Vec<Item> {
         };
         items.into_iter().zip(checked).filter_map(signed).collect()
     };
-    if signatures <= FEW_SIGNATURES { check() } else { tokio::task::spawn_blocking(check).await.unwrap_or_default() }
+    if signatures <= FEW_SIGNATURES {
+        check()
+    } else {
+        tokio::task::spawn_blocking(check).await.unwrap_or_default()
+    }
 }
 
 /// If the replica has stopped, the askers are dropped, and their inquiries say "try later".
 async fn submit(handle: &Handle, items: Vec<Item>, places: OwnedSemaphorePermit, door: Arc<Door>) {
     let submit = move |replica: &mut Replica, now| {
-        let first_words = items.into_iter().map(|item| Ok((item.id, first_word(replica, now, &item)?, item.asker)));
-        door.first_words(first_words.collect::<Result<_, Halt>>()?, Some(Instant::now()));
+        let first_words = items
+            .into_iter()
+            .map(|item| Ok((item.id, first_word(replica, now, &item)?, item.asker)));
+        door.first_words(
+            first_words.collect::<Result<_, Halt>>()?,
+            Some(Instant::now()),
+        );
         drop(places);
         Ok(())
     };
@@ -118,9 +148,16 @@ fn first_word(replica: &mut Replica, now: Now, item: &Item) -> Result<Word, Halt
         return Ok(Word::Answer(Answer::TryLater(TryLater::NotInSync)));
     }
     let answer = replica.submit(now, item.payment.view().to_payment(), item.id, item.which)?;
-    let ruled_out = (answer == Answer::Unknown).then(|| ruled_out(replica.state(), item.payment.view())).flatten();
+    let ruled_out = (answer == Answer::Unknown)
+        .then(|| ruled_out(replica.state(), item.payment.view()))
+        .flatten();
     let as_of = replica.state().tip().sequence;
-    Ok(ruled_out.map_or(Word::Answer(answer), |otherwise| Word::TooOld { as_of, otherwise }))
+    Ok(
+        ruled_out.map_or(Word::Answer(answer), |otherwise| Word::TooOld {
+            as_of,
+            otherwise,
+        }),
+    )
 }
 
 /// Why no later ledger can take the payment, if it is for one of the two reasons that a confirmed payment would give.
@@ -128,6 +165,8 @@ fn ruled_out(state: &State, payment: PaymentView) -> Option<Answer> {
     if payment.expiry_ms() <= state.tip().close_time_ms {
         return Some(Answer::Expired);
     }
-    let spent = payment.inputs().find(|input| state.spent().is_spent(*input));
+    let spent = payment
+        .inputs()
+        .find(|input| state.spent().is_spent(*input));
     spent.map(|input| Answer::Rejected(Rejection::SpentInput { input }))
 }

@@ -40,7 +40,8 @@ impl Door {
         // An inquiry rings when its wait is over. With the clock read under the lock, either that finds these words,
         // or we find that it is over.
         let now = Some(Instant::now());
-        let can_lie = |(_, word, asker): &(Hash, Word, Asker)| word.is_pending() && asker.waits_until > now;
+        let can_lie =
+            |(_, word, asker): &(Hash, Word, Asker)| word.is_pending() && asker.waits_until > now;
         *lying += words.len();
         if *lying >= MAX_LYING_WORDS || !words.iter().all(can_lie) {
             self.ring();

@@ -22,7 +22,12 @@ pub(crate) struct Habits {
 
 impl Habits {
     /// Which try each payment of a request is, by its index and the life that it has left.
-    pub fn judge(&mut self, steady_ms: u64, retried: Option<u32>, is_rush: bool) -> impl FnMut(u32, u64) -> Try {
+    pub fn judge(
+        &mut self,
+        steady_ms: u64,
+        retried: Option<u32>,
+        is_rush: bool,
+    ) -> impl FnMut(u32, u64) -> Try {
         self.says |= retried.is_some();
         let period = steady_ms / PERIOD_MS;
         match period.saturating_sub(std::mem::replace(&mut self.period, period)) {
@@ -35,7 +40,11 @@ impl Habits {
             *latest = life_ms.max(*latest);
             // After a stall, first tries are old too.
             let seems_old = is_rush && !self.says && (*latest).max(*before) - life_ms > OLD_MS;
-            if index < retried.unwrap_or(0) || seems_old { Try::Again } else { Try::First }
+            if index < retried.unwrap_or(0) || seems_old {
+                Try::Again
+            } else {
+                Try::First
+            }
         }
     }
 }

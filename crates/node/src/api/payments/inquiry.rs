@@ -57,7 +57,8 @@ impl Inquiry {
         let (now, is_rush) = (api.handle.now(), api.handle.view().borrow().rationing);
         let mut which_try = habits.judge(now.steady_ms, retried, is_rush);
         let (mut inquiry, asker) = Inquiry::new(api, payments.len(), wait);
-        let overdue = Duration::from_millis(api.genesis.charter.ledger_ms.max(USUAL_LEDGER_MS)) + OVERDUE;
+        let overdue =
+            Duration::from_millis(api.genesis.charter.ledger_ms.max(USUAL_LEDGER_MS)) + OVERDUE;
         inquiry.overdue = (overdue < wait).then(|| Instant::now() + overdue);
         let mut items = Vec::with_capacity(payments.len());
         for (index, payment) in (0..).zip(payments) {
@@ -67,9 +68,20 @@ impl Inquiry {
                     inquiry.payments[index as usize].0 = id;
                     let life_ms = payment.view().expiry_ms().saturating_sub(now.wall_ms);
                     let which = which_try(index, life_ms.min(api.genesis.charter.max_lifetime_ms));
-                    items.push(Item { asker: Asker { index, ..asker.clone() }, id, payment, which });
+                    items.push(Item {
+                        asker: Asker {
+                            index,
+                            ..asker.clone()
+                        },
+                        id,
+                        payment,
+                        which,
+                    });
                 }
-                Err(malformed) => inquiry.reply(index, Reply::Error(ErrorCode::MalformedPayment.because(malformed))),
+                Err(malformed) => inquiry.reply(
+                    index,
+                    Reply::Error(ErrorCode::MalformedPayment.because(malformed)),
+                ),
             }
         }
         if api.desk.room.available_permits() < KEPT_FOR_FIRST_TRIES {
@@ -80,9 +92,16 @@ impl Inquiry {
         while !items.is_empty() {
             let rest = items.split_off(items.len().min(FULL_GROUP));
             let items = std::mem::replace(&mut items, rest);
-            match api.desk.room.clone().try_acquire_many_owned(items.len() as u32) {
+            match api
+                .desk
+                .room
+                .clone()
+                .try_acquire_many_owned(items.len() as u32)
+            {
                 Ok(places) => _ = api.desk.queue.send(Submission { items, places }),
-                Err(_) => items.iter().for_each(|item| item.asker.tell(try_later(TryLater::Overloaded))),
+                Err(_) => items
+                    .iter()
+                    .for_each(|item| item.asker.tell(try_later(TryLater::Overloaded))),
             }
         }
         inquiry
@@ -114,7 +133,14 @@ impl Inquiry {
             overdue: None,
             began_at,
         };
-        (inquiry, Asker { words: sender, index: 0, waits_until: deadline })
+        (
+            inquiry,
+            Asker {
+                words: sender,
+                index: 0,
+                waits_until: deadline,
+            },
+        )
     }
 
     pub fn is_over(&self) -> bool {
@@ -149,15 +175,26 @@ impl Inquiry {
         match heard {
             Err(_) if self.overdue.take().is_some() => {
                 let is_rush = self.api.handle.view().borrow().rationing;
-                return self.all(|progress| is_rush && progress != Progress::Replied, try_later(TryLater::Overloaded));
+                return self.all(
+                    |progress| is_rush && progress != Progress::Replied,
+                    try_later(TryLater::Overloaded),
+                );
             }
             Err(_) => {
                 self.deadline = None;
                 self.api.desk.door.ring();
-                return self.all(|progress| progress == Progress::Pending, Word::Answer(Answer::Pending));
+                return self.all(
+                    |progress| progress == Progress::Pending,
+                    Word::Answer(Answer::Pending),
+                );
             }
             // Nobody is left to say more, so the replica has stopped.
-            Ok(0) => return self.all(|progress| progress != Progress::Replied, try_later(TryLater::NotInSync)),
+            Ok(0) => {
+                return self.all(
+                    |progress| progress != Progress::Replied,
+                    try_later(TryLater::NotInSync),
+                );
+            }
             Ok(_) => {}
         }
         words.retain(|(index, word)| {
@@ -182,12 +219,16 @@ impl Inquiry {
     async fn answer(&mut self, mut words: Vec<(u32, Word)>) {
         // The reply must reflect at least the ledger that the words do.
         for (_, word) in &words {
-            if let Word::Answer(Answer::Confirmed { ledger: as_of, .. }) | Word::TooOld { as_of, .. } = word {
+            if let Word::Answer(Answer::Confirmed { ledger: as_of, .. })
+            | Word::TooOld { as_of, .. } = word
+            {
                 self.api.show(*as_of);
             }
         }
         let (mut view, mut asked_at) = (self.api.served().await.ok(), None);
-        let has_moved = view.as_ref().is_some_and(|view| view.tip.sequence > self.began_at);
+        let has_moved = view
+            .as_ref()
+            .is_some_and(|view| view.tip.sequence > self.began_at);
         if has_moved && words.iter().any(|(_, word)| word.can_go_stale()) {
             asked_at = self.ask_again(&mut words).await;
             view = self.api.served().await.ok().filter(|_| asked_at.is_some());
@@ -206,26 +247,51 @@ impl Inquiry {
             let status = match (word, &view, &is_searched) {
                 (Word::BadSignature, ..) => {
                     let message = "a signature fails; sign again for this network. Another copy may be well signed";
-                    self.reply(index, Reply::Error(ErrorCode::BadSignature.because(message)));
+                    self.reply(
+                        index,
+                        Reply::Error(ErrorCode::BadSignature.because(message)),
+                    );
                     continue;
                 }
                 (Word::Answer(Answer::TryLater(TryLater::Overloaded)), Some(view), _) => {
-                    self.reply(index, Reply::Overloaded { id, as_of: asked_at.unwrap_or(view.tip.sequence) });
+                    self.reply(
+                        index,
+                        Reply::Overloaded {
+                            id,
+                            as_of: asked_at.unwrap_or(view.tip.sequence),
+                        },
+                    );
                     continue;
                 }
                 (_, None, _) => TryLater::NotInSync.into(),
-                (Word::Answer(Answer::Unknown) | Word::TooOld { .. }, Some(view), searched) => match searched {
-                    Ok(true) => PaymentStatus::Unknown { watchers: Vec::new() },
-                    Ok(false) => PaymentStatus::Unknown { watchers: watchers(&view.roster) },
-                    Err(Failure(error)) => {
-                        PaymentStatus::TryLater { reason: Delay::NotInSync, message: error.message.clone() }
+                (Word::Answer(Answer::Unknown) | Word::TooOld { .. }, Some(view), searched) => {
+                    match searched {
+                        Ok(true) => PaymentStatus::Unknown {
+                            watchers: Vec::new(),
+                        },
+                        Ok(false) => PaymentStatus::Unknown {
+                            watchers: watchers(&view.roster),
+                        },
+                        Err(Failure(error)) => PaymentStatus::TryLater {
+                            reason: Delay::NotInSync,
+                            message: error.message.clone(),
+                        },
                     }
-                },
+                }
                 (Word::Answer(answer), ..) => status(answer),
             };
             // The node may have come into sync since it refused, but the refusal reflects no ledger.
-            let is_in_sync = !matches!(status, PaymentStatus::TryLater { reason: Delay::NotInSync, .. });
-            let tip = view.as_ref().filter(|_| is_in_sync).map(|view| view.tip.sequence);
+            let is_in_sync = !matches!(
+                status,
+                PaymentStatus::TryLater {
+                    reason: Delay::NotInSync,
+                    ..
+                }
+            );
+            let tip = view
+                .as_ref()
+                .filter(|_| is_in_sync)
+                .map(|view| view.tip.sequence);
             let as_of = tip.map(|tip| asked_at.filter(|_| word.can_go_stale()).unwrap_or(tip));
             self.reply(index, Reply::Answer(api::Answer { id, as_of, status }));
         }
@@ -235,11 +301,19 @@ impl Inquiry {
     /// ledger must say so. Returns the ledger that the words then reflect.
     async fn ask_again(&self, words: &mut [(u32, Word)]) -> Option<u64> {
         let stale = words.iter().filter(|(_, word)| word.can_go_stale());
-        let ids: Vec<Hash> = stale.map(|(index, _)| self.payments[*index as usize].0).collect();
-        let ask = move |replica: &mut Replica, _| Ok(Vec::from_iter(ids.iter().map(|id| replica.payment(id))));
+        let ids: Vec<Hash> = stale
+            .map(|(index, _)| self.payments[*index as usize].0)
+            .collect();
+        let ask = move |replica: &mut Replica, _| {
+            Ok(Vec::from_iter(ids.iter().map(|id| replica.payment(id))))
+        };
         // Boxed because it is rare, and would otherwise be part of every waiting request.
         let (as_of, answers) = Box::pin(self.api.ask(ask)).await.ok()?;
-        for ((_, word), answer) in words.iter_mut().filter(|(_, word)| word.can_go_stale()).zip(answers) {
+        for ((_, word), answer) in words
+            .iter_mut()
+            .filter(|(_, word)| word.can_go_stale())
+            .zip(answers)
+        {
             if matches!(answer, Answer::Confirmed { .. }) {
                 *word = Word::Answer(answer);
             }
@@ -248,19 +322,42 @@ impl Inquiry {
     }
 
     /// Settles what the replica could not, where the indexes can. Says whether they were searched.
-    async fn search_indexes(&self, view: &View, words: &mut [(u32, Word)]) -> Result<bool, Failure> {
-        let is_open = |word: &Word| matches!(word, Word::Answer(Answer::Unknown) | Word::TooOld { .. });
-        let ids: Vec<Hash> =
-            words.iter().filter(|(_, word)| is_open(word)).map(|(index, _)| self.payments[*index as usize].0).collect();
+    async fn search_indexes(
+        &self,
+        view: &View,
+        words: &mut [(u32, Word)],
+    ) -> Result<bool, Failure> {
+        let is_open =
+            |word: &Word| matches!(word, Word::Answer(Answer::Unknown) | Word::TooOld { .. });
+        let ids: Vec<Hash> = words
+            .iter()
+            .filter(|(_, word)| is_open(word))
+            .map(|(index, _)| self.payments[*index as usize].0)
+            .collect();
         if ids.is_empty() || self.api.indexes.are_off() {
             return Ok(false);
         }
-        let search = move |_: &Api, reader: &Reader| ids.iter().map(|id| reader.place(id)).collect();
+        let search =
+            move |_: &Api, reader: &Reader| ids.iter().map(|id| reader.place(id)).collect();
         // Boxed because it is rare and large, and would otherwise be part of every waiting request.
-        let places: Vec<Option<Place>> = Box::pin(self.api.read_index(view.tip.clone(), search)).await?;
-        for ((_, word), place) in words.iter_mut().filter(|(_, word)| is_open(word)).zip(places) {
+        let places: Vec<Option<Place>> =
+            Box::pin(self.api.read_index(view.tip.clone(), search)).await?;
+        for ((_, word), place) in words
+            .iter_mut()
+            .filter(|(_, word)| is_open(word))
+            .zip(places)
+        {
             *word = Word::Answer(match (place, *word) {
-                (Some(Place { ledger, first_output }), _) => Answer::Confirmed { ledger, first_output },
+                (
+                    Some(Place {
+                        ledger,
+                        first_output,
+                    }),
+                    _,
+                ) => Answer::Confirmed {
+                    ledger,
+                    first_output,
+                },
                 (None, Word::TooOld { otherwise, .. }) => otherwise,
                 (None, _) => Answer::Unknown,
             });
@@ -270,7 +367,9 @@ impl Inquiry {
 
     /// Only the first reply to each payment counts.
     fn reply(&mut self, index: u32, reply: Reply) {
-        if std::mem::replace(&mut self.payments[index as usize].1, Progress::Replied) != Progress::Replied {
+        if std::mem::replace(&mut self.payments[index as usize].1, Progress::Replied)
+            != Progress::Replied
+        {
             self.unreplied -= 1;
             self.ready.push((index, reply));
         }
@@ -283,11 +382,22 @@ fn try_later(why: TryLater) -> Word {
 
 fn status(answer: Answer) -> PaymentStatus {
     match answer {
-        Answer::Confirmed { ledger, first_output } => PaymentStatus::Confirmed { ledger, first_output },
-        Answer::Rejected(rejection) => PaymentStatus::Rejected { rejection, message: rejection.to_string() },
+        Answer::Confirmed {
+            ledger,
+            first_output,
+        } => PaymentStatus::Confirmed {
+            ledger,
+            first_output,
+        },
+        Answer::Rejected(rejection) => PaymentStatus::Rejected {
+            rejection,
+            message: rejection.to_string(),
+        },
         Answer::Expired => PaymentStatus::Expired,
         Answer::Pending => PaymentStatus::Pending,
-        Answer::Unknown => PaymentStatus::Unknown { watchers: Vec::new() },
+        Answer::Unknown => PaymentStatus::Unknown {
+            watchers: Vec::new(),
+        },
         Answer::TryLater(why) => why.into(),
     }
 }

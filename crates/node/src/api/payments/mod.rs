@@ -52,7 +52,15 @@ pub(super) fn open(handle: &Handle) -> (Desk, impl Observer + use<>) {
     let door = Arc::new(Door::default());
     let waits = waiting::start(handle.metrics(), door.clone());
     let queue = admission::start(handle.clone(), door.clone());
-    (Desk { queue, room: Arc::new(Semaphore::new(MAX_QUEUED_PAYMENTS)), door: door.clone(), waits }, door)
+    (
+        Desk {
+            queue,
+            room: Arc::new(Semaphore::new(MAX_QUEUED_PAYMENTS)),
+            door: door.clone(),
+            waits,
+        },
+        door,
+    )
 }
 
 /// One payment of one inquiry.
@@ -90,7 +98,10 @@ impl Word {
     }
 
     fn can_go_stale(&self) -> bool {
-        matches!(self, Word::Answer(Answer::Pending | Answer::Unknown | Answer::TryLater(_)))
+        matches!(
+            self,
+            Word::Answer(Answer::Pending | Answer::Unknown | Answer::TryLater(_))
+        )
     }
 }
 

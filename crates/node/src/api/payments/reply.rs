@@ -13,7 +13,8 @@ use crate::api::body::push_line;
 
 /// The fields of that status, with the braces that enclose them.
 static OVERLOADED: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    serde_json::to_vec(&PaymentStatus::from(TryLater::Overloaded)).expect("a status has only strings for keys")
+    serde_json::to_vec(&PaymentStatus::from(TryLater::Overloaded))
+        .expect("a status has only strings for keys")
 });
 
 pub(crate) enum Reply {
@@ -27,20 +28,39 @@ impl Reply {
         match self {
             Reply::Answer(answer) => Ok(answer),
             Reply::Error(error) => Err(error),
-            Reply::Overloaded { id, as_of } => {
-                Ok(Answer { id, as_of: Some(as_of), status: TryLater::Overloaded.into() })
-            }
+            Reply::Overloaded { id, as_of } => Ok(Answer {
+                id,
+                as_of: Some(as_of),
+                status: TryLater::Overloaded.into(),
+            }),
         }
     }
 
     /// Adds the [`AnswerLine`] for the payment at `index`.
     pub fn push_to(self, lines: &mut Vec<u8>, index: u32) {
         match self {
-            Reply::Answer(answer) => push_line(lines, &AnswerLine { index, answer: Some(answer), error: None }),
-            Reply::Error(error) => push_line(lines, &AnswerLine { index, answer: None, error: Some(error) }),
+            Reply::Answer(answer) => push_line(
+                lines,
+                &AnswerLine {
+                    index,
+                    answer: Some(answer),
+                    error: None,
+                },
+            ),
+            Reply::Error(error) => push_line(
+                lines,
+                &AnswerLine {
+                    index,
+                    answer: None,
+                    error: Some(error),
+                },
+            ),
             Reply::Overloaded { id, as_of } => {
-                write!(lines, r#"{{"index":{index},"answer":{{"id":"{id}","as_of":{as_of},"#)
-                    .expect("a vector takes all");
+                write!(
+                    lines,
+                    r#"{{"index":{index},"answer":{{"id":"{id}","as_of":{as_of},"#
+                )
+                .expect("a vector takes all");
                 lines.extend_from_slice(&OVERLOADED[1..]);
                 lines.extend_from_slice(b"}\n");
             }

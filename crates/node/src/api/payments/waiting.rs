@@ -39,11 +39,32 @@ struct Room {
 }
 
 pub(super) fn start(metrics: &Metrics, door: Arc<Door>) -> Arc<Waits> {
-    let histogram = Histogram::new([0.25, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0, 7.5, 10.0, 20.0, 60.0]);
-    let (waits, waiters_gauge) = (Arc::new(Waits { histogram, latest_ms: Mutex::default() }), Gauge::default());
-    metrics.register("confirm_seconds", "From taking a payment on to its confirmation", waits.histogram.clone());
-    metrics.register("api_waiters", "Clients' payments that wait for their answers", waiters_gauge.clone());
-    let mut room = Room { pending: HashMap::new(), waiters: 0, waiters_gauge, waits: waits.clone() };
+    let histogram = Histogram::new([
+        0.25, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0, 7.5, 10.0, 20.0, 60.0,
+    ]);
+    let (waits, waiters_gauge) = (
+        Arc::new(Waits {
+            histogram,
+            latest_ms: Mutex::default(),
+        }),
+        Gauge::default(),
+    );
+    metrics.register(
+        "confirm_seconds",
+        "From taking a payment on to its confirmation",
+        waits.histogram.clone(),
+    );
+    metrics.register(
+        "api_waiters",
+        "Clients' payments that wait for their answers",
+        waiters_gauge.clone(),
+    );
+    let mut room = Room {
+        pending: HashMap::new(),
+        waiters: 0,
+        waiters_gauge,
+        waits: waits.clone(),
+    };
     tokio::spawn(async move {
         let mut swept = Instant::now();
         loop {
@@ -72,7 +93,10 @@ impl Room {
                 asker.tell(word);
                 continue;
             }
-            let pending = self.pending.entry(id).or_insert(Pending { submitted, askers: Vec::with_capacity(1) });
+            let pending = self.pending.entry(id).or_insert(Pending {
+                submitted,
+                askers: Vec::with_capacity(1),
+            });
             if asker.waits_until.is_some() && self.waiters >= MAX_WAITERS {
                 asker.tell(Word::Answer(Answer::TryLater(TryLater::Overloaded)));
                 continue;
@@ -87,9 +111,13 @@ impl Room {
 
     fn last_words(&mut self, answers: Vec<(Hash, Answer)>, now: Instant) {
         for (id, answer) in answers {
-            let Some(Pending { submitted, askers }) = self.pending.remove(&id) else { continue };
+            let Some(Pending { submitted, askers }) = self.pending.remove(&id) else {
+                continue;
+            };
             self.waiters -= askers.len();
-            askers.iter().for_each(|asker| asker.tell(Word::Answer(answer)));
+            askers
+                .iter()
+                .for_each(|asker| asker.tell(Word::Answer(answer)));
             if let (Answer::Confirmed { .. }, Some(submitted)) = (answer, submitted) {
                 self.waits.record(now - submitted);
             }
@@ -97,8 +125,14 @@ impl Room {
     }
 
     fn sweep(&mut self) {
-        self.pending.values_mut().for_each(|pending| pending.askers.retain(|asker| !asker.words.is_closed()));
-        self.waiters = self.pending.values().map(|pending| pending.askers.len()).sum();
+        self.pending
+            .values_mut()
+            .for_each(|pending| pending.askers.retain(|asker| !asker.words.is_closed()));
+        self.waiters = self
+            .pending
+            .values()
+            .map(|pending| pending.askers.len())
+            .sum();
     }
 }
 
@@ -119,6 +153,10 @@ impl Waits {
         let mut sorted = Vec::from(self.latest_ms.lock().clone());
         sorted.sort_unstable();
         let percentile = |percent: usize| sorted.get(sorted.len() * percent / 100).copied();
-        Some(Wait { payments: sorted.len() as u32, p50_ms: percentile(50)?, p99_ms: percentile(99)? })
+        Some(Wait {
+            payments: sorted.len() as u32,
+            p50_ms: percentile(50)?,
+            p99_ms: percentile(99)?,
+        })
     }
 }

@@ -4,8 +4,8 @@ use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
 use trellis_client::api::{
-    Address, Amount, Balance, Balances, ErrorCode, HistoryEntry, HistoryPage, Movement, OutputInfo, OutputPage,
-    OutputReply, OutputStatus,
+    Address, Amount, Balance, Balances, ErrorCode, HistoryEntry, HistoryPage, Movement, OutputInfo,
+    OutputPage, OutputReply, OutputStatus,
 };
 use trellis_ledger::AssetId;
 use trellis_replica::OutputState;
@@ -18,10 +18,15 @@ use crate::api::failure::{Failure, InPath, InQuery};
 /// An output, by its number
 #[utoipa::path(get, path = "/v1/outputs/{number}", tag = "addresses", params(("number" = u64, Path)),
     responses((status = 200, description = "Whether it can be spent, and if so what it is", body = OutputReply)))]
-pub(super) async fn output(api: Shared, InPath(number): InPath<u64>) -> Result<Json<OutputReply>, Failure> {
+pub(super) async fn output(
+    api: Shared,
+    InPath(number): InPath<u64>,
+) -> Result<Json<OutputReply>, Failure> {
     let (as_of, state) = api.ask(move |replica, _| replica.output(number)).await?;
     let status = match state {
-        OutputState::Unspent(output) => OutputStatus::Unspent { output: (number, output).into() },
+        OutputState::Unspent(output) => OutputStatus::Unspent {
+            output: (number, output).into(),
+        },
         OutputState::Spent => OutputStatus::Spent,
         OutputState::NotYet => OutputStatus::NotYet,
     };
@@ -31,13 +36,26 @@ pub(super) async fn output(api: Shared, InPath(number): InPath<u64>) -> Result<J
 /// An address's balances
 #[utoipa::path(get, path = "/v1/addresses/{address}/balances", tag = "addresses", params(("address" = Address, Path)),
     responses((status = 200, description = "One for each asset that it holds", body = Balances)))]
-pub(super) async fn balances(api: Shared, InPath(owner): InPath<Address>) -> Result<Json<Balances>, Failure> {
+pub(super) async fn balances(
+    api: Shared,
+    InPath(owner): InPath<Address>,
+) -> Result<Json<Balances>, Failure> {
     let tip = api.served().await?.tip;
     let as_of = tip.sequence;
-    let held = api.read_index(tip, move |_, reader| reader.holdings(&owner.0, Holdings::balances)).await?;
-    let balances =
-        held.into_iter().map(|(asset, (amount, outputs))| Balance { asset, amount: Amount(amount), outputs });
-    Ok(Json(Balances { as_of, balances: balances.collect() }))
+    let held = api
+        .read_index(tip, move |_, reader| {
+            reader.holdings(&owner.0, Holdings::balances)
+        })
+        .await?;
+    let balances = held.into_iter().map(|(asset, (amount, outputs))| Balance {
+        asset,
+        amount: Amount(amount),
+        outputs,
+    });
+    Ok(Json(Balances {
+        as_of,
+        balances: balances.collect(),
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -66,11 +84,23 @@ pub(super) async fn outputs(
     let page = move |holdings: &Holdings| {
         let mut wanted = (holdings.from(query.from.unwrap_or(0)))
             .filter(|(_, asset, _)| query.asset.is_none_or(|wanted| wanted == *asset))
-            .map(|(number, asset, amount)| OutputInfo { number, owner, asset, amount: Amount(amount) });
+            .map(|(number, asset, amount)| OutputInfo {
+                number,
+                owner,
+                asset,
+                amount: Amount(amount),
+            });
         let outputs = wanted.by_ref().take(page_size(query.limit)).collect();
-        OutputPage { as_of, outputs, next: wanted.next().map(|output| output.number) }
+        OutputPage {
+            as_of,
+            outputs,
+            next: wanted.next().map(|output| output.number),
+        }
     };
-    api.read_index(tip, move |api, reader| Ok(api.download_json(as_of, &reader.holdings(&owner.0, page)?))).await?
+    api.read_index(tip, move |api, reader| {
+        Ok(api.download_json(as_of, &reader.holdings(&owner.0, page)?))
+    })
+    .await?
 }
 
 #[derive(Clone, Copy, Deserialize, ToSchema)]
@@ -102,28 +132,63 @@ pub(super) async fn history(
     InPath(owner): InPath<Address>,
     InQuery(query): InQuery<HistoryQuery>,
 ) -> Result<Response, Failure> {
-    let not_a_cursor = || Failure::new(ErrorCode::BadRequest, "that is no cursor; use the one of an entry");
-    let after = query.cursor.map(|text| parse_cursor(&text).ok_or_else(not_a_cursor)).transpose()?;
-    let order = if let Some(First::Oldest) = query.order { Order::OldestFirst } else { Order::NewestFirst };
+    let not_a_cursor = || {
+        Failure::new(
+            ErrorCode::BadRequest,
+            "that is no cursor; use the one of an entry",
+        )
+    };
+    let after = query
+        .cursor
+        .map(|text| parse_cursor(&text).ok_or_else(not_a_cursor))
+        .transpose()?;
+    let order = if let Some(First::Oldest) = query.order {
+        Order::OldestFirst
+    } else {
+        Order::NewestFirst
+    };
     let tip = api.served().await?.tip;
     let as_of = tip.sequence;
     // Going back from a ledger that this node has yet to reach would skip what lies between.
-    if let Some(Cursor { ledger, .. }) = after.filter(|after| order == Order::NewestFirst && after.ledger > as_of) {
-        return Err(Failure::new(ErrorCode::NotYet, format!("this node has yet to reach ledger {ledger}; ask again")));
+    if let Some(Cursor { ledger, .. }) =
+        after.filter(|after| order == Order::NewestFirst && after.ledger > as_of)
+    {
+        return Err(Failure::new(
+            ErrorCode::NotYet,
+            format!("this node has yet to reach ledger {ledger}; ask again"),
+        ));
     }
     api.read_index(tip, move |api, reader| {
         let (entries, more) = reader.history(&owner.0, order, after, page_size(query.limit))?;
-        Ok(api.download_json(as_of, &HistoryPage { as_of, entries: entries.into_iter().map(entry).collect(), more }))
+        Ok(api.download_json(
+            as_of,
+            &HistoryPage {
+                as_of,
+                entries: entries.into_iter().map(entry).collect(),
+                more,
+            },
+        ))
     })
     .await?
 }
 
 fn parse_cursor(text: &str) -> Option<Cursor> {
     let (ledger, index) = text.split_once('-')?;
-    Some(Cursor { ledger: ledger.parse().ok()?, index: index.parse().ok()? })
+    Some(Cursor {
+        ledger: ledger.parse().ok()?,
+        index: index.parse().ok()?,
+    })
 }
 
-fn entry(Entry { cursor, close_time_ms, payment, reference, movements }: Entry) -> HistoryEntry {
+fn entry(
+    Entry {
+        cursor,
+        close_time_ms,
+        payment,
+        reference,
+        movements,
+    }: Entry,
+) -> HistoryEntry {
     let movements = movements.into_iter().map(|(asset, moved)| Movement {
         asset,
         spent: Amount(moved.spent),

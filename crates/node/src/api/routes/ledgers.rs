@@ -27,12 +27,17 @@ pub(super) struct Page {
 /// Consecutive headers
 #[utoipa::path(get, path = "/v1/ledgers", tag = "ledgers", params(Page),
     responses((status = 200, description = "Oldest first; none if `from` is past the tip", body = HeaderPage)))]
-pub(super) async fn headers(api: Shared, InQuery(page): InQuery<Page>) -> Result<Response, Failure> {
+pub(super) async fn headers(
+    api: Shared,
+    InQuery(page): InQuery<Page>,
+) -> Result<Response, Failure> {
     let view = api.served().await?;
     api.work(move |api| {
         let as_of = view.tip.sequence;
         let sequences = (page.from.unwrap_or(0)..=as_of).take(page_size(page.limit));
-        let headers = sequences.map(|sequence| api.header(&view, sequence)).collect::<Result<_, _>>()?;
+        let headers = sequences
+            .map(|sequence| api.header(&view, sequence))
+            .collect::<Result<_, _>>()?;
         api.download_json(as_of, &HeaderPage { as_of, headers })
     })
     .await
@@ -43,17 +48,28 @@ pub(super) async fn headers(api: Shared, InQuery(page): InQuery<Page>) -> Result
     responses((status = 200, description = "Its header", body = LedgerInfo)))]
 pub(super) async fn latest_ledger(api: Shared) -> Result<Json<LedgerInfo>, Failure> {
     let header = api.served().await?.tip;
-    Ok(Json(LedgerInfo { as_of: header.sequence, hash: header.hash(), header }))
+    Ok(Json(LedgerInfo {
+        as_of: header.sequence,
+        hash: header.hash(),
+        header,
+    }))
 }
 
 /// A ledger's header
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}", tag = "ledgers", params(("sequence" = u64, Path)),
     responses((status = 200, description = "Its header", body = LedgerInfo)))]
-pub(super) async fn ledger(api: Shared, InPath(sequence): InPath<u64>) -> Result<Json<LedgerInfo>, Failure> {
+pub(super) async fn ledger(
+    api: Shared,
+    InPath(sequence): InPath<u64>,
+) -> Result<Json<LedgerInfo>, Failure> {
     let view = api.served().await?;
     let as_of = view.tip.sequence;
     let header = api.work(move |api| api.header(&view, sequence)).await?;
-    Ok(Json(LedgerInfo { as_of, hash: header.hash(), header }))
+    Ok(Json(LedgerInfo {
+        as_of,
+        hash: header.hash(),
+        header,
+    }))
 }
 
 /// The payments that a ledger applied
@@ -66,17 +82,27 @@ pub(super) async fn ledger_payments(
 ) -> Result<Response, Failure> {
     let view = api.served().await?;
     api.work(move |api| {
-        let mut reply = PaymentPage { as_of: view.tip.sequence, payments: Vec::new(), next: None };
-        let ledger = (sequence > 0).then(|| api.ledger(&view, sequence)).transpose()?;
+        let mut reply = PaymentPage {
+            as_of: view.tip.sequence,
+            payments: Vec::new(),
+            next: None,
+        };
+        let ledger = (sequence > 0)
+            .then(|| api.ledger(&view, sequence))
+            .transpose()?;
         let applied = (0..).zip(ledger.iter().flat_map(|ledger| ledger.applied()));
         let mut parts = 0;
-        for (index, (payment, first_output)) in applied.filter(|(index, _)| Some(u64::from(*index)) >= page.from) {
+        for (index, (payment, first_output)) in
+            applied.filter(|(index, _)| Some(u64::from(*index)) >= page.from)
+        {
             if reply.payments.len() >= page_size(page.limit) || parts >= FULL_PAGE_PARTS {
                 reply.next = Some(index);
                 break;
             }
             parts += payment.inputs().len() + payment.outputs().len();
-            reply.payments.push(PaymentInfo::new(&api.network, payment, first_output));
+            reply
+                .payments
+                .push(PaymentInfo::new(&api.network, payment, first_output));
         }
         api.download_json(reply.as_of, &reply)
     })
@@ -88,9 +114,19 @@ pub(super) async fn ledger_payments(
 /// For checkers and auditors: the header, the proposal, every batch and the results.
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}/raw", tag = "ledgers", params(("sequence" = u64, Path)),
     responses((status = 200, description = "The ledger", body = RawBytes, content_type = "application/octet-stream")))]
-pub(super) async fn ledger_bytes(api: Shared, InPath(sequence): InPath<u64>) -> Result<Response, Failure> {
+pub(super) async fn ledger_bytes(
+    api: Shared,
+    InPath(sequence): InPath<u64>,
+) -> Result<Response, Failure> {
     let view = api.served().await?;
-    api.work(move |api| api.download(view.tip.sequence, BYTES, encode(&api.ledger(&view, sequence)?))).await
+    api.work(move |api| {
+        api.download(
+            view.tip.sequence,
+            BYTES,
+            encode(&api.ledger(&view, sequence)?),
+        )
+    })
+    .await
 }
 
 /// A header with the seals that the node holds
@@ -100,7 +136,14 @@ pub(super) async fn seals(api: Shared, InPath(sequence): InPath<u64>) -> Result<
     let view = api.served().await?;
     let header = api.work(move |api| api.header(&view, sequence)).await?;
     let (as_of, seals) = api.seals(sequence).await?;
-    api.download_json(as_of, &SealedHeader { as_of, header, seals })
+    api.download_json(
+        as_of,
+        &SealedHeader {
+            as_of,
+            header,
+            seals,
+        },
+    )
 }
 
 /// The trust map that a ledger left
@@ -108,7 +151,13 @@ pub(super) async fn seals(api: Shared, InPath(sequence): InPath<u64>) -> Result<
 /// The next ledger was agreed under it. The header's `trust_map` is its hash.
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}/trust-map", tag = "ledgers", params(("sequence" = u64, Path)),
     responses((status = 200, description = "The map", body = TrustMap)))]
-pub(super) async fn trust_map_after(api: Shared, InPath(sequence): InPath<u64>) -> Result<Response, Failure> {
+pub(super) async fn trust_map_after(
+    api: Shared,
+    InPath(sequence): InPath<u64>,
+) -> Result<Response, Failure> {
     let view = api.served().await?;
-    api.work(move |api| api.download_json(view.tip.sequence, api.roster_after(&view, sequence)?.map())).await
+    api.work(move |api| {
+        api.download_json(view.tip.sequence, api.roster_after(&view, sequence)?.map())
+    })
+    .await
 }

@@ -28,17 +28,35 @@ pub(super) async fn margins(api: Shared) -> Result<Json<Margins>, Failure> {
     // It goes on if its client leaves, so that clients who come and go cannot start one search after another.
     let search = tokio::spawn(async move {
         let mut last = api.margins.lock().await;
-        let asked = api.ask(|replica, now| Ok((replica.state().roster().clone(), replica.status(now).present)));
+        let asked = api.ask(|replica, now| {
+            Ok((
+                replica.state().roster().clone(),
+                replica.status(now).present,
+            ))
+        });
         let (as_of, (roster, names)) = asked.await?;
-        let present: NodeSet = roster.validators().iter().filter(|id| names.contains(&roster.node(*id).name)).collect();
-        let (map, known) = (roster.hash(), last.take_if(|(map, ..)| *map == roster.hash()));
+        let present: NodeSet = roster
+            .validators()
+            .iter()
+            .filter(|id| names.contains(&roster.node(*id).name))
+            .collect();
+        let (map, known) = (
+            roster.hash(),
+            last.take_if(|(map, ..)| *map == roster.hash()),
+        );
         let margins = match known {
             Some((_, then, margins)) if then == present => margins,
             known => {
                 let liars = known.map(|(.., margins)| margins.liars);
                 let liars = move |roster: &Roster| liars.unwrap_or_else(|| safety(roster));
-                api.work(move |_| Ok(Margins { as_of, liars: liars(&roster), firms: liveness(&roster, &present) }))
-                    .await?
+                api.work(move |_| {
+                    Ok(Margins {
+                        as_of,
+                        liars: liars(&roster),
+                        firms: liveness(&roster, &present),
+                    })
+                })
+                .await?
             }
         };
         *last = Some((map, present, margins.clone()));
@@ -50,7 +68,11 @@ pub(super) async fn margins(api: Shared) -> Result<Json<Margins>, Failure> {
 fn safety(roster: &Roster) -> Margin {
     let (began, parties, mut margin) = (Instant::now(), roster.parties(), Margin::default());
     for liars in 0..=parties.count() {
-        let Ok(split) = find_split(roster.fbas(), &parties, liars, &|| began.elapsed() < SEARCH_TIME) else { break };
+        let Ok(split) = find_split(roster.fbas(), &parties, liars, &|| {
+            began.elapsed() < SEARCH_TIME
+        }) else {
+            break;
+        };
         margin.broken_by = split.map(|split| roster.firm_names(&split.liars));
         if margin.broken_by.is_some() {
             break;
@@ -65,8 +87,15 @@ fn liveness(roster: &Roster, present: &NodeSet) -> Vec<FirmMargin> {
     let mut margins = vec![Margin::default(); parties.count()];
     for failures in 0..parties.count() {
         let keep_going = || failures == 0 || began.elapsed() < SEARCH_TIME;
-        let Ok(outages) = halting_outages(roster.fbas(), &parties, present, failures, &keep_going) else { break };
-        for (margin, outage) in margins.iter_mut().zip(outages).filter(|(margin, _)| margin.broken_by.is_none()) {
+        let Ok(outages) = halting_outages(roster.fbas(), &parties, present, failures, &keep_going)
+        else {
+            break;
+        };
+        for (margin, outage) in margins
+            .iter_mut()
+            .zip(outages)
+            .filter(|(margin, _)| margin.broken_by.is_none())
+        {
             match outage {
                 Some(down) => margin.broken_by = Some(roster.firm_names(&down)),
                 None => margin.takes = Some(failures as u32),
@@ -77,5 +106,10 @@ fn liveness(roster: &Roster, present: &NodeSet) -> Vec<FirmMargin> {
         }
     }
     let firms = roster.map().firms.iter().zip(margins);
-    firms.map(|(firm, outages)| FirmMargin { firm: firm.name.clone(), outages }).collect()
+    firms
+        .map(|(firm, outages)| FirmMargin {
+            firm: firm.name.clone(),
+            outages,
+        })
+        .collect()
 }

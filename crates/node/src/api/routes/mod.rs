@@ -31,8 +31,11 @@ type Shared = axum::extract::State<Arc<Api>>;
 
 const DEFAULT_PAGE: u32 = 100;
 
-static DOCUMENT: LazyLock<String> =
-    LazyLock::new(|| openapi().to_json().expect("the document has only strings for keys"));
+static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
+    openapi()
+        .to_json()
+        .expect("the document has only strings for keys")
+});
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
@@ -86,10 +89,23 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
 }
 
 pub(super) fn router(api: Arc<Api>) -> Router {
-    let no_route = async || Failure::new(ErrorCode::NotFound, "there is no such route; /openapi.json lists them");
-    let no_method = async || Failure::new(ErrorCode::MethodNotAllowed, "this route does not take that method");
+    let no_route = async || {
+        Failure::new(
+            ErrorCode::NotFound,
+            "there is no such route; /openapi.json lists them",
+        )
+    };
+    let no_method = async || {
+        Failure::new(
+            ErrorCode::MethodNotAllowed,
+            "this route does not take that method",
+        )
+    };
     Router::from(documented())
-        .route("/openapi.json", get(async || ([(CONTENT_TYPE, JSON)], DOCUMENT.as_str())))
+        .route(
+            "/openapi.json",
+            get(async || ([(CONTENT_TYPE, JSON)], DOCUMENT.as_str())),
+        )
         .merge(super::console::routes())
         .fallback(no_route)
         .method_not_allowed_fallback(no_method)
@@ -100,13 +116,27 @@ pub(super) fn router(api: Arc<Api>) -> Router {
 pub fn openapi() -> OpenApi {
     let mut document = documented().into_openapi();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", token);
+    document
+        .components
+        .get_or_insert_default()
+        .add_security_scheme("token", token);
     let paths = document.paths.paths.values_mut();
-    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
-        for (status, meaning) in [("4XX", "The request is refused"), ("503", "Try later, or try another node")] {
+    for operation in paths
+        .flat_map(|path| [&mut path.get, &mut path.post])
+        .flatten()
+    {
+        for (status, meaning) in [
+            ("4XX", "The request is refused"),
+            ("503", "Try later, or try another node"),
+        ] {
             let content = Content::new(Some(Ref::from_schema_name("ApiError")));
-            let response = ResponseBuilder::new().description(meaning).content(JSON, content);
-            operation.responses.responses.insert(status.into(), response.into());
+            let response = ResponseBuilder::new()
+                .description(meaning)
+                .content(JSON, content);
+            operation
+                .responses
+                .responses
+                .insert(status.into(), response.into());
         }
     }
     document

@@ -13,17 +13,33 @@ use crate::api::failure::{Failure, InPath};
 #[utoipa::path(get, path = "/v1/network", tag = "network",
     responses((status = 200, description = "The network's identity, charter and assets", body = Network)))]
 pub(super) async fn network(api: Shared) -> Result<Json<Network>, Failure> {
-    let asked = api.ask(|replica, _| Ok((replica.state().tip().close_time_ms, replica.state().supplies().to_vec())));
-    let (as_of, (close_time_ms, supplies)) = asked.await?;
-    let assets = (0..=u16::MAX).zip(&api.genesis.assets).zip(supplies).map(|((id, asset), supply)| AssetInfo {
-        id,
-        code: asset.code.clone(),
-        decimals: asset.decimals,
-        issuer: Address(asset.issuer),
-        supply: Amount(supply),
+    let asked = api.ask(|replica, _| {
+        Ok((
+            replica.state().tip().close_time_ms,
+            replica.state().supplies().to_vec(),
+        ))
     });
+    let (as_of, (close_time_ms, supplies)) = asked.await?;
+    let assets =
+        (0..=u16::MAX)
+            .zip(&api.genesis.assets)
+            .zip(supplies)
+            .map(|((id, asset), supply)| AssetInfo {
+                id,
+                code: asset.code.clone(),
+                decimals: asset.decimals,
+                issuer: Address(asset.issuer),
+                supply: Amount(supply),
+            });
     let (name, charter) = (api.genesis.name.clone(), api.genesis.charter.clone());
-    Ok(Json(Network { as_of, close_time_ms, network: api.network, name, charter, assets: assets.collect() }))
+    Ok(Json(Network {
+        as_of,
+        close_time_ms,
+        network: api.network,
+        name,
+        charter,
+        assets: assets.collect(),
+    }))
 }
 
 /// The genesis, in its canonical bytes
@@ -40,14 +56,29 @@ pub(super) async fn genesis(api: Shared) -> Result<Response, Failure> {
 /// The genesis lists each chunk's hash.
 #[utoipa::path(get, path = "/v1/genesis/chunks/{index}", tag = "network", params(("index" = u64, Path)),
     responses((status = 200, description = "Outputs", body = RawBytes, content_type = "application/octet-stream")))]
-pub(super) async fn genesis_chunk(api: Shared, InPath(index): InPath<u64>) -> Result<Response, Failure> {
+pub(super) async fn genesis_chunk(
+    api: Shared,
+    InPath(index): InPath<u64>,
+) -> Result<Response, Failure> {
     let chunks = api.genesis.chunks.len() as u64;
     if index >= chunks {
-        return Err(Failure::new(ErrorCode::NotFound, format!("the genesis has {chunks} chunks, numbered from 0")));
+        return Err(Failure::new(
+            ErrorCode::NotFound,
+            format!("the genesis has {chunks} chunks, numbered from 0"),
+        ));
     }
     api.work(move |api| {
-        let lacking = || Failure::new(ErrorCode::TryLater, "this node does not hold that chunk now; try another");
-        api.download(0, BYTES, api.history().genesis_chunk(index)?.ok_or_else(lacking)?)
+        let lacking = || {
+            Failure::new(
+                ErrorCode::TryLater,
+                "this node does not hold that chunk now; try another",
+            )
+        };
+        api.download(
+            0,
+            BYTES,
+            api.history().genesis_chunk(index)?.ok_or_else(lacking)?,
+        )
     })
     .await
 }

@@ -17,7 +17,10 @@ use crate::api::failure::Failure;
 #[utoipa::path(get, path = "/v1/node", tag = "node",
     responses((status = 200, description = "Its account of itself", body = NodeStatus)))]
 pub(super) async fn node_status(api: Shared) -> Result<Json<NodeStatus>, Failure> {
-    let status = api.handle.call(|replica, now| Ok(replica.status(now))).await?;
+    let status = api
+        .handle
+        .call(|replica, now| Ok(replica.status(now)))
+        .await?;
     let applied = api.show(status.tip.sequence);
     Ok(Json(NodeStatus {
         network: api.network,
@@ -46,10 +49,17 @@ pub(super) async fn node_status(api: Shared) -> Result<Json<NodeStatus>, Failure
 #[utoipa::path(get, path = "/v1/evidence", tag = "node",
     responses((status = 200, description = "All that this node has seen", body = EvidenceList)))]
 pub(super) async fn evidence(api: Shared) -> Result<Response, Failure> {
-    let held =
-        api.ask(|replica, _| Ok((Vec::from_iter(replica.evidence().cloned()), replica.state().roster().clone())));
+    let held = api.ask(|replica, _| {
+        Ok((
+            Vec::from_iter(replica.evidence().cloned()),
+            replica.state().roster().clone(),
+        ))
+    });
     let (as_of, (evidence, roster)) = held.await?;
-    let evidence = evidence.iter().map(|evidence| describe(evidence, &roster)).collect();
+    let evidence = evidence
+        .iter()
+        .map(|evidence| describe(evidence, &roster))
+        .collect();
     api.download_json(as_of, &EvidenceList { as_of, evidence })
 }
 
@@ -57,13 +67,20 @@ fn describe(evidence: &Evidence, roster: &Roster) -> EvidenceInfo {
     let (kind, said) = match evidence {
         Evidence::Statements(pair) => (
             EvidenceKind::Statements,
-            pair.iter().map(|said| format!("#{} {:?}", said.serial, said.statement)).collect(),
+            pair.iter()
+                .map(|said| format!("#{} {:?}", said.serial, said.statement))
+                .collect(),
         ),
-        Evidence::Seals(pair) => {
-            (EvidenceKind::Seals, pair.iter().map(|(header, _)| format!("sealed {}", header.hash())).collect())
-        }
+        Evidence::Seals(pair) => (
+            EvidenceKind::Seals,
+            pair.iter()
+                .map(|(header, _)| format!("sealed {}", header.hash()))
+                .collect(),
+        ),
     };
-    let name = roster.id(&evidence.liar()).map(|id| roster.node(id).name.clone());
+    let name = roster
+        .id(&evidence.liar())
+        .map(|id| roster.node(id).name.clone());
     EvidenceInfo {
         liar: evidence.liar(),
         name,
@@ -101,5 +118,9 @@ pub(super) async fn ready(api: Shared) -> Result<&'static str, Failure> {
     responses((status = 200, description = "Metrics", body = String, content_type = "application/openmetrics-text")))]
 pub(super) async fn metrics(api: Shared) -> Result<Response, Failure> {
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    Ok(([(CONTENT_TYPE, media_type)], api.handle.metrics_text().await?).into_response())
+    Ok((
+        [(CONTENT_TYPE, media_type)],
+        api.handle.metrics_text().await?,
+    )
+        .into_response())
 }

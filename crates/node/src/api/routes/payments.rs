@@ -9,7 +9,9 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::stream;
 use serde::Deserialize;
-use trellis_client::api::{Answer, AnswerLine, ErrorCode, MAX_SUBMIT_PAYMENTS, MAX_WAIT_MS, SubmitMany, SubmitOne};
+use trellis_client::api::{
+    Answer, AnswerLine, ErrorCode, MAX_SUBMIT_PAYMENTS, MAX_WAIT_MS, SubmitMany, SubmitOne,
+};
 use trellis_ledger::{Hash, Malformed, Payment, PaymentView};
 use utoipa::IntoParams;
 
@@ -54,7 +56,13 @@ pub(super) async fn submit(
     upload: Upload,
 ) -> Result<Json<Answer>, Failure> {
     let payment = Payment::from_base64(&upload.json::<SubmitOne>()?.payment);
-    let inquiry = Inquiry::submit(&api, vec![payment], retrying.0.retried, &mut pass.habits(), query.0.duration());
+    let inquiry = Inquiry::submit(
+        &api,
+        vec![payment],
+        retrying.0.retried,
+        &mut pass.habits(),
+        query.0.duration(),
+    );
     inquiry.only().await.map(Json)
 }
 
@@ -74,18 +82,38 @@ pub(super) async fn submit_many(
 ) -> Result<Response, Failure> {
     let payments = unpack(upload, &api.uploads)?;
     pass.charge(payments.len())?;
-    let mut inquiry = Inquiry::submit(&api, payments, retrying.0.retried, &mut pass.habits(), query.0.duration());
+    let mut inquiry = Inquiry::submit(
+        &api,
+        payments,
+        retrying.0.retried,
+        &mut pass.habits(),
+        query.0.duration(),
+    );
     // The headers wait for the first lines, which are often all of them. Then the whole reply is one write.
     let first = next_lines(&mut inquiry).await;
     let body = if inquiry.is_over() {
         Body::from(first)
     } else {
-        Body::from_stream(stream::unfold((Some(first), inquiry), async |(first, mut inquiry)| {
-            let lines = if let Some(first) = first { first } else { next_lines(&mut inquiry).await };
-            (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, inquiry)))
-        }))
+        Body::from_stream(stream::unfold(
+            (Some(first), inquiry),
+            async |(first, mut inquiry)| {
+                let lines = if let Some(first) = first {
+                    first
+                } else {
+                    next_lines(&mut inquiry).await
+                };
+                (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, inquiry)))
+            },
+        ))
     };
-    Ok(([(CONTENT_TYPE, const { axum::http::HeaderValue::from_static(LINES) })], body).into_response())
+    Ok((
+        [(
+            CONTENT_TYPE,
+            const { axum::http::HeaderValue::from_static(LINES) },
+        )],
+        body,
+    )
+        .into_response())
 }
 
 fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
@@ -97,17 +125,26 @@ fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malform
         while !rest.is_empty() && payments.len() <= MAX_SUBMIT_PAYMENTS {
             // Past a payment that is malformed, nobody can say where the next begins, so all are refused.
             let (payment, after) = PaymentView::split_first(rest).map_err(|error| {
-                Failure::new(ErrorCode::MalformedPayment, format!("at index {}: {error}", payments.len()))
+                Failure::new(
+                    ErrorCode::MalformedPayment,
+                    format!("at index {}: {error}", payments.len()),
+                )
             })?;
             payments.push(Payment::parse(body.slice_ref(payment.bytes())));
             rest = after;
         }
     } else {
         let texts = upload.json::<SubmitMany>()?.payments;
-        payments.extend(texts.iter().take(MAX_SUBMIT_PAYMENTS + 1).map(|text| Payment::from_base64(text)));
+        payments.extend(
+            texts
+                .iter()
+                .take(MAX_SUBMIT_PAYMENTS + 1)
+                .map(|text| Payment::from_base64(text)),
+        );
     }
     if payments.len() > MAX_SUBMIT_PAYMENTS {
-        let message = format!("a request takes at most {MAX_SUBMIT_PAYMENTS} payments; send them in parts");
+        let message =
+            format!("a request takes at most {MAX_SUBMIT_PAYMENTS} payments; send them in parts");
         return Err(Failure::new(ErrorCode::TooLarge, message));
     }
     Ok(payments)
@@ -132,5 +169,9 @@ pub(super) async fn payment_status(
     InPath(id): InPath<Hash>,
     query: InQuery<Waiting>,
 ) -> Result<Json<Answer>, Failure> {
-    Inquiry::look_up(&api, id, query.0.duration()).await.only().await.map(Json)
+    Inquiry::look_up(&api, id, query.0.duration())
+        .await
+        .only()
+        .await
+        .map(Json)
 }

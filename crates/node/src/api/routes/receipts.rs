@@ -18,16 +18,28 @@ use crate::api::seals::{enough_seals, own_quorum_set};
 /// A confirmed payment, decoded
 #[utoipa::path(get, path = "/v1/payments/{id}/details", tag = "payments", params(("id" = Hash, Path)),
     responses((status = 200, description = "The payment", body = PaymentReply)))]
-pub(super) async fn payment_details(api: Shared, InPath(id): InPath<Hash>) -> Result<Json<PaymentReply>, Failure> {
+pub(super) async fn payment_details(
+    api: Shared,
+    InPath(id): InPath<Hash>,
+) -> Result<Json<PaymentReply>, Failure> {
     let sequence = ledger_of(&api, id).await?;
     let view = api.served().await?;
     api.work(move |api| {
         let ledger = api.ledger(&view, sequence)?;
-        let found = ledger.applied().find(|(payment, _)| payment.id(&api.network) == id);
+        let found = ledger
+            .applied()
+            .find(|(payment, _)| payment.id(&api.network) == id);
         let (payment, first_output) = found.ok_or_else(|| not_in(sequence))?;
-        let (payment, close_time_ms) =
-            (PaymentInfo::new(&api.network, payment, first_output), ledger.header.close_time_ms);
-        Ok(Json(PaymentReply { as_of: view.tip.sequence, ledger: sequence, close_time_ms, payment }))
+        let (payment, close_time_ms) = (
+            PaymentInfo::new(&api.network, payment, first_output),
+            ledger.header.close_time_ms,
+        );
+        Ok(Json(PaymentReply {
+            as_of: view.tip.sequence,
+            ledger: sequence,
+            close_time_ms,
+            payment,
+        }))
     })
     .await
 }
@@ -52,36 +64,69 @@ pub(super) async fn receipt(
     InPath(id): InPath<Hash>,
     InQuery(query): InQuery<ReceiptQuery>,
 ) -> Result<Json<ReceiptReply>, Failure> {
-    let sequence = if let Some(sequence) = query.ledger { sequence } else { ledger_of(&api, id).await? };
+    let sequence = if let Some(sequence) = query.ledger {
+        sequence
+    } else {
+        ledger_of(&api, id).await?
+    };
     let view = api.served().await?;
     let current = view.roster.clone();
     let unsealed = api.work(move |api| {
         let receipt = Receipt::make(&api.network, &api.ledger(&view, sequence)?, &id, Vec::new());
-        Ok((receipt.ok_or_else(|| not_in(sequence))?, api.roster_after(&view, sequence - 1)?))
+        Ok((
+            receipt.ok_or_else(|| not_in(sequence))?,
+            api.roster_after(&view, sequence - 1)?,
+        ))
     });
     let (mut receipt, roster) = unsealed.await?;
     let quorum_set = match query.firm {
         Some(firm) => roster.quorum_set_of(&firm),
         None => own_quorum_set(&api, &current, &roster),
     };
-    let no_firm = || Failure::new(ErrorCode::NotFound, format!("that firm was no member at ledger {sequence}"));
+    let no_firm = || {
+        Failure::new(
+            ErrorCode::NotFound,
+            format!("that firm was no member at ledger {sequence}"),
+        )
+    };
     let as_of;
-    (as_of, receipt.seals) = enough_seals(&api, &receipt.header, &roster, quorum_set.ok_or_else(no_firm)?).await?;
-    Ok(Json(ReceiptReply { as_of, receipt, trust_map: roster.hash() }))
+    (as_of, receipt.seals) = enough_seals(
+        &api,
+        &receipt.header,
+        &roster,
+        quorum_set.ok_or_else(no_firm)?,
+    )
+    .await?;
+    Ok(Json(ReceiptReply {
+        as_of,
+        receipt,
+        trust_map: roster.hash(),
+    }))
 }
 
 async fn ledger_of(api: &Arc<Api>, id: Hash) -> Result<u64, Failure> {
-    match Inquiry::look_up(api, id, Duration::ZERO).await.only().await?.status {
+    match Inquiry::look_up(api, id, Duration::ZERO)
+        .await
+        .only()
+        .await?
+        .status
+    {
         PaymentStatus::Confirmed { ledger, .. } => Ok(ledger),
         PaymentStatus::TryLater { message, .. } => Err(Failure::new(ErrorCode::TryLater, message)),
         PaymentStatus::Unknown { .. } if api.indexes.are_off() => Err(Failure::new(
             ErrorCode::NoIndex,
             "this node knows only recent payments, and not that one; ask a watcher",
         )),
-        _ => Err(Failure::new(ErrorCode::NotYet, "no ledger has taken that payment, as far as this node has come")),
+        _ => Err(Failure::new(
+            ErrorCode::NotYet,
+            "no ledger has taken that payment, as far as this node has come",
+        )),
     }
 }
 
 fn not_in(sequence: u64) -> Failure {
-    Failure::new(ErrorCode::NotFound, format!("ledger {sequence} did not apply that payment"))
+    Failure::new(
+        ErrorCode::NotFound,
+        format!("ledger {sequence} did not apply that payment"),
+    )
 }

@@ -45,43 +45,76 @@ pub(super) async fn statement(
         Ok(statement.map(|statement| csv(&statement, &api.genesis.assets)))
     });
     let too_long = format!("the period has over {MAX_ENTRIES} payments; ask for a shorter one");
-    let text = written.await?.ok_or_else(|| Failure::new(ErrorCode::TooLarge, too_long))?;
+    let text = written
+        .await?
+        .ok_or_else(|| Failure::new(ErrorCode::TooLarge, too_long))?;
     let mut response = api.download(as_of, "text/csv; charset=utf-8", text.into())?;
-    response.headers_mut().insert(CONTENT_DISPOSITION, HeaderValue::from_static("attachment; filename=statement.csv"));
+    response.headers_mut().insert(
+        CONTENT_DISPOSITION,
+        HeaderValue::from_static("attachment; filename=statement.csv"),
+    );
     Ok(response)
 }
 
 fn csv(statement: &Statement, assets: &[Asset]) -> String {
-    let moved = statement.entries.iter().flat_map(|entry| entry.movements.keys());
+    let moved = statement
+        .entries
+        .iter()
+        .flat_map(|entry| entry.movements.keys());
     let involved: BTreeSet<&AssetId> = statement.opening.keys().chain(moved).collect();
     let mut text = String::from("asset,kind,time,ledger,payment,reference,amount,balance\r\n");
-    for (id, Asset { code, decimals, .. }) in (0..).zip(assets).filter(|(id, _)| involved.contains(id)) {
+    for (id, Asset { code, decimals, .. }) in
+        (0..).zip(assets).filter(|(id, _)| involved.contains(id))
+    {
         let decimal = |amount: i128| decimal(amount, *decimals);
         let mut balance = i128::from(statement.opening.get(&id).copied().unwrap_or(0));
         text += &format!("{code},opening,,,,,,{}\r\n", decimal(balance));
-        for (entry, moved) in statement.entries.iter().filter_map(|entry| Some((entry, entry.movements.get(&id)?))) {
+        for (entry, moved) in statement
+            .entries
+            .iter()
+            .filter_map(|entry| Some((entry, entry.movements.get(&id)?)))
+        {
             let amount = i128::from(moved.received) - i128::from(moved.spent);
             balance += amount;
-            let (kind, payment) = entry.payment.map_or(("genesis", String::new()), |id| ("payment", id.to_string()));
-            let (time, ledger, reference) =
-                (utc(entry.close_time_ms), entry.cursor.ledger, reference(&entry.reference));
+            let (kind, payment) = entry
+                .payment
+                .map_or(("genesis", String::new()), |id| ("payment", id.to_string()));
+            let (time, ledger, reference) = (
+                utc(entry.close_time_ms),
+                entry.cursor.ledger,
+                reference(&entry.reference),
+            );
             let (amount, balance) = (decimal(amount), decimal(balance));
-            text += &format!("{code},{kind},{time},{ledger},{payment},{reference},{amount},{balance}\r\n");
+            text += &format!(
+                "{code},{kind},{time},{ledger},{payment},{reference},{amount},{balance}\r\n"
+            );
         }
-        text +=
-            &format!("{code},closing,,,,,,{}\r\n", decimal(statement.closing.get(&id).copied().unwrap_or(0).into()));
+        text += &format!(
+            "{code},closing,,,,,,{}\r\n",
+            decimal(statement.closing.get(&id).copied().unwrap_or(0).into())
+        );
     }
     text
 }
 
 fn decimal(amount: i128, decimals: u8) -> String {
-    let digits = format!("{:0width$}", amount.unsigned_abs(), width = usize::from(decimals) + 1);
+    let digits = format!(
+        "{:0width$}",
+        amount.unsigned_abs(),
+        width = usize::from(decimals) + 1
+    );
     let (whole, fraction) = digits.split_at(digits.len() - usize::from(decimals));
-    format!("{}{whole}{}{fraction}", if amount < 0 { "-" } else { "" }, if decimals > 0 { "." } else { "" })
+    format!(
+        "{}{whole}{}{fraction}",
+        if amount < 0 { "-" } else { "" },
+        if decimals > 0 { "." } else { "" }
+    )
 }
 
 fn utc(time_ms: u64) -> String {
-    let time = i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
+    let time = i64::try_from(time_ms)
+        .ok()
+        .and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
     time.map_or_else(|| time_ms.to_string(), |time| format!("{time:.3}"))
 }
 
@@ -90,7 +123,12 @@ fn utc(time_ms: u64) -> String {
 fn reference(bytes: &[u8]) -> String {
     let is_plain = |text: &&str| {
         text.chars().next().is_none_or(char::is_alphanumeric)
-            && text.chars().all(|letter| letter.is_alphanumeric() || " #-./:_".contains(letter))
+            && text
+                .chars()
+                .all(|letter| letter.is_alphanumeric() || " #-./:_".contains(letter))
     };
-    str::from_utf8(bytes).ok().filter(is_plain).map_or_else(|| format!("0x{}", hex::encode(bytes)), Into::into)
+    str::from_utf8(bytes)
+        .ok()
+        .filter(is_plain)
+        .map_or_else(|| format!("0x{}", hex::encode(bytes)), Into::into)
 }

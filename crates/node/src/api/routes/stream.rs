@@ -46,14 +46,26 @@ pub(super) async fn stream_ledgers(
         let (lines, next) = lines_from(&api, next).await.ok()?;
         Some((Ok::<_, Infallible>(lines), (api, pass, next)))
     });
-    Ok(([(CONTENT_TYPE, LINES), (CACHE_CONTROL, "no-store")], Body::from_stream(lines)).into_response())
+    Ok((
+        [(CONTENT_TYPE, LINES), (CACHE_CONTROL, "no-store")],
+        Body::from_stream(lines),
+    )
+        .into_response())
 }
 
 /// Some lines, and the ledger that comes after them.
 async fn lines_from(api: &Arc<Api>, next: u64) -> Result<(Vec<u8>, u64), Failure> {
     let mut views = api.handle.view().clone();
-    let closed = async { views.wait_for(|view| view.tip.sequence >= next).await.map_err(|_| crate::Stopped).map(drop) };
-    tokio::time::timeout(HEARTBEAT, closed).await.unwrap_or(Ok(()))?;
+    let closed = async {
+        views
+            .wait_for(|view| view.tip.sequence >= next)
+            .await
+            .map_err(|_| crate::Stopped)
+            .map(drop)
+    };
+    tokio::time::timeout(HEARTBEAT, closed)
+        .await
+        .unwrap_or(Ok(()))?;
     let view = api.served().await?;
     let as_of = view.tip.sequence;
     let headers = match next.cmp(&as_of) {
@@ -61,12 +73,24 @@ async fn lines_from(api: &Arc<Api>, next: u64) -> Result<(Vec<u8>, u64), Failure
         std::cmp::Ordering::Equal => vec![view.tip],
         std::cmp::Ordering::Less => {
             let sequences = (next..=as_of).take(LEDGERS_AT_ONCE);
-            api.work(move |api| sequences.map(|sequence| api.header(&view, sequence)).collect()).await?
+            api.work(move |api| {
+                sequences
+                    .map(|sequence| api.header(&view, sequence))
+                    .collect()
+            })
+            .await?
         }
     };
     let (mut lines, after) = (Vec::new(), next + headers.len() as u64);
     for header in headers {
-        push_line(&mut lines, &LedgerInfo { as_of, hash: header.hash(), header });
+        push_line(
+            &mut lines,
+            &LedgerInfo {
+                as_of,
+                hash: header.hash(),
+                header,
+            },
+        );
     }
     Ok((lines, after))
 }

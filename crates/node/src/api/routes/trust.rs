@@ -3,7 +3,9 @@
 use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
-use trellis_client::api::{EditInfo, EditList, EditState, EditSubmitted, ErrorCode, MapChangePage, TrustMapReply};
+use trellis_client::api::{
+    EditInfo, EditList, EditState, EditSubmitted, ErrorCode, MapChangePage, TrustMapReply,
+};
 use trellis_ledger::trust::{Motion, Roster, SignedEdit, Stage, Verdict};
 use trellis_replica::EditNotTaken;
 use utoipa::IntoParams;
@@ -22,7 +24,14 @@ const CHANGES_IN_A_PAGE: usize = 32;
 pub(super) async fn trust_map(api: Shared) -> Result<Response, Failure> {
     let view = api.served().await?;
     let as_of = view.tip.sequence;
-    api.download_json(as_of, &TrustMapReply { as_of, hash: view.roster.hash(), map: view.roster.map().clone() })
+    api.download_json(
+        as_of,
+        &TrustMapReply {
+            as_of,
+            hash: view.roster.hash(),
+            map: view.roster.map().clone(),
+        },
+    )
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -38,17 +47,29 @@ pub(super) struct ChangesQuery {
 /// result's hash with the header's `trust_map`.
 #[utoipa::path(get, path = "/v1/trust/changes", tag = "trust", params(ChangesQuery),
     responses((status = 200, description = "The next few", body = MapChangePage)))]
-pub(super) async fn map_changes(api: Shared, InQuery(query): InQuery<ChangesQuery>) -> Result<Response, Failure> {
+pub(super) async fn map_changes(
+    api: Shared,
+    InQuery(query): InQuery<ChangesQuery>,
+) -> Result<Response, Failure> {
     let view = api.served().await?;
     let as_of = view.tip.sequence;
-    let read = api.work(move |api| Ok(api.maps.lock().changes(query.after.unwrap_or(0), as_of, CHANGES_IN_A_PAGE)?));
+    let read = api.work(move |api| {
+        Ok(api
+            .maps
+            .lock()
+            .changes(query.after.unwrap_or(0), as_of, CHANGES_IN_A_PAGE)?)
+    });
     let mut changes = read.await?;
     // Seals reach the disk after their ledger, so a crash can leave too few. A change without them proves nothing.
     for change in &mut changes {
         let (served, before) = (view.clone(), change.header.sequence - 1);
-        let roster = api.work(move |api| api.roster_after(&served, before)).await?;
+        let roster = api
+            .work(move |api| api.roster_after(&served, before))
+            .await?;
         if let Some(quorum_set) = own_quorum_set(&api, &view.roster, &roster) {
-            change.seals = enough_seals(&api, &change.header, &roster, quorum_set).await?.1;
+            change.seals = enough_seals(&api, &change.header, &roster, quorum_set)
+                .await?
+                .1;
         }
     }
     api.download_json(as_of, &MapChangePage { as_of, changes })
@@ -60,7 +81,10 @@ pub(super) async fn map_changes(api: Shared, InQuery(query): InQuery<ChangesQuer
 /// Sending the same edit again does no harm.
 #[utoipa::path(post, path = "/v1/trust/edits", tag = "trust", request_body = SignedEdit,
     responses((status = 200, description = "The node has taken it on", body = EditSubmitted)))]
-pub(super) async fn submit_edit(api: Shared, upload: Upload) -> Result<Json<EditSubmitted>, Failure> {
+pub(super) async fn submit_edit(
+    api: Shared,
+    upload: Upload,
+) -> Result<Json<EditSubmitted>, Failure> {
     let roster = api.served().await?.roster;
     // Forgeries are stopped here, where they cost the replica nothing.
     let verified = api.work(move |_| {
@@ -69,14 +93,20 @@ pub(super) async fn submit_edit(api: Shared, upload: Upload) -> Result<Json<Edit
         Ok((signed.edit.id(), signed))
     });
     let (id, signed) = verified.await?;
-    let (as_of, taken) = api.ask(|replica, _| Ok(replica.submit_edit(signed))).await?;
+    let (as_of, taken) = api
+        .ask(|replica, _| Ok(replica.submit_edit(signed)))
+        .await?;
     taken?;
     Ok(Json(EditSubmitted { as_of, id }))
 }
 
 impl From<EditNotTaken> for Failure {
     fn from(why: EditNotTaken) -> Failure {
-        let code = if matches!(why, EditNotTaken::Invalid(_)) { ErrorCode::BadEdit } else { ErrorCode::TryLater };
+        let code = if matches!(why, EditNotTaken::Invalid(_)) {
+            ErrorCode::BadEdit
+        } else {
+            ErrorCode::TryLater
+        };
         Failure::new(code, why)
     }
 }
@@ -87,9 +117,13 @@ impl From<EditNotTaken> for Failure {
 #[utoipa::path(get, path = "/v1/trust/edits", tag = "trust",
     responses((status = 200, description = "The edits", body = EditList)))]
 pub(super) async fn edits(api: Shared) -> Result<Response, Failure> {
-    let (as_of, (edits, roster)) =
-        api.ask(|replica, _| Ok((replica.edits(), replica.state().roster().clone()))).await?;
-    let edits = edits.into_iter().map(|(motion, verdict)| describe(&motion, verdict, &roster)).collect();
+    let (as_of, (edits, roster)) = api
+        .ask(|replica, _| Ok((replica.edits(), replica.state().roster().clone())))
+        .await?;
+    let edits = edits
+        .into_iter()
+        .map(|(motion, verdict)| describe(&motion, verdict, &roster))
+        .collect();
     api.download_json(as_of, &EditList { as_of, edits })
 }
 
@@ -102,7 +136,11 @@ fn describe(motion: &Motion, verdict: Option<Verdict>, roster: &Roster) -> EditI
         (Stage::Pending, Some(Verdict::Refuse(_))) => (EditState::Refused, None),
         (Stage::Pending, Some(Verdict::Endorse)) => (EditState::Endorsed, None),
     };
-    let refusal = if let Some(Verdict::Refuse(refusal)) = verdict { Some(refusal) } else { None };
+    let refusal = if let Some(Verdict::Refuse(refusal)) = verdict {
+        Some(refusal)
+    } else {
+        None
+    };
     EditInfo {
         id: motion.id,
         edit: (*motion.edit).clone(),

@@ -16,21 +16,35 @@ fn long_messages_use_up_a_peers_rate_by_their_length() {
         one.send(&two, Message::WantBatches(vec![Hash::default(); 8 << 10]));
         two.next_message();
     }
-    assert!(began.elapsed() > Duration::from_secs(1), "6 MiB of votes came in {:?}", began.elapsed());
+    assert!(
+        began.elapsed() > Duration::from_secs(1),
+        "6 MiB of votes came in {:?}",
+        began.elapsed()
+    );
 }
 
 #[test]
 fn a_member_that_dials_over_and_over_gets_a_few_links() {
     let (address, began) = (free_address(), Instant::now());
     let member = Peer::start(1, &roster(&[(1, &address), (2, NOWHERE)]));
-    let (runtime, handshaker) = (tokio::runtime::Runtime::new().unwrap(), Handshaker::new(NETWORK, &key(2)).unwrap());
+    let (runtime, handshaker) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        Handshaker::new(NETWORK, &key(2)).unwrap(),
+    );
     for link_id in 0..100 {
-        let _held = Channel::ALL.map(|channel| runtime.block_on(handshaker.dial(&address, link_id, channel)));
+        let _held = Channel::ALL
+            .map(|channel| runtime.block_on(handshaker.dial(&address, link_id, channel)));
     }
     let mut inputs = Vec::new();
     member.inbox.take(Instant::now(), &mut inputs);
-    let links = inputs.iter().filter(|(item, _)| matches!(item, Item::Input(Input::LinkUp(_)))).count() as u64;
-    assert!((1..=12 + began.elapsed().as_secs()).contains(&links), "it got {links} links");
+    let links = inputs
+        .iter()
+        .filter(|(item, _)| matches!(item, Item::Input(Input::LinkUp(_))))
+        .count() as u64;
+    assert!(
+        (1..=12 + began.elapsed().as_secs()).contains(&links),
+        "it got {links} links"
+    );
 }
 
 #[test]
@@ -39,7 +53,10 @@ fn a_node_whose_address_another_has_claimed_is_still_dialled() {
     let mut config = NodeConfig::new(NETWORK);
     config.links.listen = Some("127.0.0.1:0".parse().unwrap());
     let map = roster(&[(1, &ours), (2, &claimed), (3, &claimed)]);
-    let (mut one, squatter) = (Peer::start(1, &map), Peer::configured(2, Some(map), &config));
+    let (mut one, squatter) = (
+        Peer::start(1, &map),
+        Peer::configured(2, Some(map), &config),
+    );
     one.until_linked(squatter.key);
     let victim = Peer::start(3, &roster(&[(1, NOWHERE), (3, &claimed)]));
     one.until_linked(victim.key);

@@ -23,17 +23,29 @@ fn a_stranger_and_a_node_of_another_network_are_told_why_they_get_no_link() {
     let _member = Peer::start(1, &roster(&[(1, &address), (2, NOWHERE)]));
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let dial = |number, network| {
-        runtime.block_on(Handshaker::new(network, &key(number)).unwrap().dial(&address, 0, Channel::Votes)).err()
+        runtime
+            .block_on(Handshaker::new(network, &key(number)).unwrap().dial(
+                &address,
+                0,
+                Channel::Votes,
+            ))
+            .err()
     };
     assert!(dial(2, NETWORK).is_none());
     assert!(matches!(dial(3, NETWORK), Some(LinkError::Unwelcome)));
-    assert!(matches!(dial(2, Hash([9; 32])), Some(LinkError::Network(NETWORK))));
+    assert!(matches!(
+        dial(2, Hash([9; 32])),
+        Some(LinkError::Network(NETWORK))
+    ));
 }
 
 #[test]
 fn links_follow_the_trust_map_as_it_changes() {
     let address = free_address();
-    let (alone, together) = (roster(&[(1, &address)]), roster(&[(1, &address), (2, &free_address())]));
+    let (alone, together) = (
+        roster(&[(1, &address)]),
+        roster(&[(1, &address), (2, &free_address())]),
+    );
     let (mut one, two) = (Peer::start(1, &alone), Peer::start(2, &together));
     one.links.follow(together);
     one.until_linked(two.key);
@@ -107,7 +119,10 @@ fn a_seed_that_was_retired_and_put_back_can_be_asked_for_the_ledgers_that_say_so
     let request = HistoryRequest::Headers { from: 1 };
     let reply = Message::HistoryReply(Box::new(HistoryReply::Unavailable(request)));
     node.send(&seed, Message::HistoryRequest(request));
-    assert_eq!(seed.next_message(), (node.key, Message::HistoryRequest(request)));
+    assert_eq!(
+        seed.next_message(),
+        (node.key, Message::HistoryRequest(request))
+    );
     seed.send(&node, reply.clone());
     assert_eq!(node.next_message(), (seed.key, reply));
 
@@ -119,7 +134,10 @@ fn a_seed_that_was_retired_and_put_back_can_be_asked_for_the_ledgers_that_say_so
         if seed.next_message().1 == Message::LeavingOut {
             break;
         }
-        assert!(began.elapsed() < PATIENCE, "it is a member again, and still told nothing");
+        assert!(
+            began.elapsed() < PATIENCE,
+            "it is a member again, and still told nothing"
+        );
     }
 }
 
@@ -127,7 +145,13 @@ fn a_seed_that_was_retired_and_put_back_can_be_asked_for_the_ledgers_that_say_so
 fn a_seed_outside_the_map_is_asked_and_never_told() {
     let (node, mut seed, _) = node_that_saw_its_seed_retired();
     // These share a channel, so the first would arrive first.
-    node.send(&seed, Message::Holding { slot: 1, batches: Vec::new() });
+    node.send(
+        &seed,
+        Message::Holding {
+            slot: 1,
+            batches: Vec::new(),
+        },
+    );
     node.send(&seed, Message::Ping(1));
     assert_eq!(seed.next_message(), (node.key, Message::Ping(1)));
 }

@@ -26,14 +26,41 @@ pub fn key(number: u8) -> SecretKey {
 
 /// On a loopback address of its own, so that no other test can take the port before it is used.
 pub fn free_address() -> String {
-    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+    let host = Ipv4Addr::new(
+        127,
+        rand::random_range(1..255),
+        rand::random(),
+        rand::random_range(1..255),
+    );
+    TcpListener::bind((host, 0))
+        .unwrap()
+        .local_addr()
+        .unwrap()
+        .to_string()
 }
 
 pub fn roster(nodes: &[(u8, &str)]) -> Arc<Roster> {
-    let node = |&(number, at): &(u8, &str)| Node::new("firm", &format!("n{number}"), Role::Validator, at, &key(number));
-    let (nodes, trusts) = (nodes.iter().map(node).collect(), TrustSet::of_firms(1, ["firm"]));
-    Arc::new(Roster::new(TrustMap { firms: vec![Firm { name: "firm".into(), admin: key(0).public(), trusts, nodes }] }))
+    let node = |&(number, at): &(u8, &str)| {
+        Node::new(
+            "firm",
+            &format!("n{number}"),
+            Role::Validator,
+            at,
+            &key(number),
+        )
+    };
+    let (nodes, trusts) = (
+        nodes.iter().map(node).collect(),
+        TrustSet::of_firms(1, ["firm"]),
+    );
+    Arc::new(Roster::new(TrustMap {
+        firms: vec![Firm {
+            name: "firm".into(),
+            admin: key(0).public(),
+            trusts,
+            nodes,
+        }],
+    }))
 }
 
 pub struct Peer {
@@ -51,26 +78,40 @@ impl Peer {
     /// It dials `seed`, and nobody can dial it.
     pub fn seeded(number: u8, roster: Option<Arc<Roster>>, seed: String) -> Peer {
         let mut config = NodeConfig::new(NETWORK);
-        (config.links.seeds, config.links.listen) = (vec![seed], Some("127.0.0.1:0".parse().unwrap()));
+        (config.links.seeds, config.links.listen) =
+            (vec![seed], Some("127.0.0.1:0".parse().unwrap()));
         Peer::configured(number, roster, &config)
     }
 
     pub fn configured(number: u8, roster: Option<Arc<Roster>>, config: &NodeConfig) -> Peer {
         let (key, inbox, metrics) = (key(number), Arc::default(), Arc::new(Metrics::new()));
-        let links = Links::start(config, &key, roster, &Hooks::default(), &inbox, &metrics).unwrap();
-        Peer { key: key.public(), links, inbox, taken: VecDeque::new() }
+        let links =
+            Links::start(config, &key, roster, &Hooks::default(), &inbox, &metrics).unwrap();
+        Peer {
+            key: key.public(),
+            links,
+            inbox,
+            taken: VecDeque::new(),
+        }
     }
 
     /// Passes over inputs until one is `wanted`.
     pub fn until<T>(&mut self, mut wanted: impl FnMut(Input) -> Option<T>) -> T {
         let (deadline, mut entries) = (Instant::now() + PATIENCE, Vec::new());
         loop {
-            if let Some(found) = std::iter::from_fn(|| self.taken.pop_front()).find_map(&mut wanted) {
+            if let Some(found) = std::iter::from_fn(|| self.taken.pop_front()).find_map(&mut wanted)
+            {
                 return found;
             }
             assert!(Instant::now() < deadline, "it never came");
             self.inbox.take(deadline, &mut entries);
-            let input = |(item, _)| if let Item::Input(input) = item { Some(input) } else { None };
+            let input = |(item, _)| {
+                if let Item::Input(input) = item {
+                    Some(input)
+                } else {
+                    None
+                }
+            };
             self.taken.extend(entries.drain(..).filter_map(input));
         }
     }
@@ -84,7 +125,13 @@ impl Peer {
     }
 
     pub fn next_message(&mut self) -> (PublicKey, Message) {
-        self.until(|input| if let Input::Message { from, message } = input { Some((from, message)) } else { None })
+        self.until(|input| {
+            if let Input::Message { from, message } = input {
+                Some((from, message))
+            } else {
+                None
+            }
+        })
     }
 
     pub fn send(&self, to: &Peer, message: Message) {
@@ -97,7 +144,10 @@ pub fn linked_pair() -> (Peer, Peer) {
     let roster = roster(&[(1, NOWHERE), (2, &free_address())]);
     let mut config = NodeConfig::new(NETWORK);
     config.links.listen = Some("127.0.0.1:0".parse().unwrap());
-    let (mut two, mut one) = (Peer::start(2, &roster), Peer::configured(1, Some(roster), &config));
+    let (mut two, mut one) = (
+        Peer::start(2, &roster),
+        Peer::configured(1, Some(roster), &config),
+    );
     one.until_linked(two.key);
     two.until_linked(one.key);
     (one, two)

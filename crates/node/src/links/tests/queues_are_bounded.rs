@@ -8,17 +8,29 @@ use super::peer::{NETWORK, key, linked_pair};
 use crate::links::outbox::{Frame, LENGTH_BYTES, Outbox};
 
 fn statement(author: u8, slot: u64, serial: u32) -> Message {
-    Message::Statement(Envelope::sign(&NETWORK, &key(author), slot, serial, Statement::externalized(Value([0; 32]))))
+    Message::Statement(Envelope::sign(
+        &NETWORK,
+        &key(author),
+        slot,
+        serial,
+        Statement::externalized(Value([0; 32])),
+    ))
 }
 
 fn push(outbox: &Outbox, message: &Message, delay: Duration) -> bool {
-    outbox.push(Frame::new(message, &key(1).public()), tokio::time::Instant::now(), delay)
+    outbox.push(
+        Frame::new(message, &key(1).public()),
+        tokio::time::Instant::now(),
+        delay,
+    )
 }
 
 /// What node 1 would write if it had queued these while its socket was blocked.
 async fn written(messages: &[Message], delay: Duration) -> Vec<Message> {
     let (outbox, mut written) = (Outbox::new(Channel::Votes), Vec::new());
-    messages.iter().for_each(|message| assert!(push(&outbox, message, delay)));
+    messages
+        .iter()
+        .for_each(|message| assert!(push(&outbox, message, delay)));
     while outbox.bytes() > 0 {
         let mut rest = &outbox.next().await.0[..];
         while let Some((length, after)) = rest.split_first_chunk::<LENGTH_BYTES>() {
@@ -32,7 +44,13 @@ async fn written(messages: &[Message], delay: Duration) -> Vec<Message> {
 
 #[tokio::test(start_paused = true)]
 async fn a_newer_statement_replaces_only_an_unsent_one_of_the_same_author_and_slot() {
-    let queued = [statement(1, 4, 9), statement(1, 5, 1), statement(2, 5, 1), statement(2, 5, 2), statement(1, 5, 2)];
+    let queued = [
+        statement(1, 4, 9),
+        statement(1, 5, 1),
+        statement(2, 5, 1),
+        statement(2, 5, 2),
+        statement(1, 5, 2),
+    ];
     let kept = [0, 2, 3, 4].map(|place| queued[place].clone());
     assert_eq!(written(&queued, Duration::ZERO).await, kept);
     assert_eq!(written(&queued, Duration::from_millis(50)).await, queued);
@@ -40,9 +58,17 @@ async fn a_newer_statement_replaces_only_an_unsent_one_of_the_same_author_and_sl
 
 #[tokio::test(start_paused = true)]
 async fn a_full_outbox_drops_all_but_the_newest_own_statement() {
-    let (outbox, filler) = (Outbox::new(Channel::Votes), Message::WantBatches(vec![Hash::default(); 1_000]));
+    let (outbox, filler) = (
+        Outbox::new(Channel::Votes),
+        Message::WantBatches(vec![Hash::default(); 1_000]),
+    );
     assert!(push(&outbox, &statement(1, 5, 1), Duration::ZERO));
-    assert_eq!((0..100).filter(|_| push(&outbox, &filler, Duration::ZERO)).count(), 33);
+    assert_eq!(
+        (0..100)
+            .filter(|_| push(&outbox, &filler, Duration::ZERO))
+            .count(),
+        33
+    );
     assert!(push(&outbox, &statement(1, 5, 2), Duration::ZERO));
 }
 
@@ -56,21 +82,31 @@ fn a_flood_takes_a_bounded_part_of_each_turn_and_leaves_other_channels_open() {
     while held.len() < 128 + 1 && Instant::now() < deadline {
         two.inbox.take(deadline, &mut held);
     }
-    two.inbox.take(Instant::now() + Duration::from_millis(200), &mut held);
+    two.inbox
+        .take(Instant::now() + Duration::from_millis(200), &mut held);
     assert_eq!(held.len(), 128 + 1);
 }
 
 #[test]
 fn history_that_nobody_asked_for_never_reaches_the_replica() {
     let (mut one, mut two) = linked_pair();
-    let reply = |index| Message::HistoryReply(Box::new(HistoryReply::GenesisChunk(index, vec![0; 1 << 20])));
-    one.send(&two, Message::HistoryRequest(HistoryRequest::GenesisChunk(1)));
+    let reply = |index| {
+        Message::HistoryReply(Box::new(HistoryReply::GenesisChunk(
+            index,
+            vec![0; 1 << 20],
+        )))
+    };
+    one.send(
+        &two,
+        Message::HistoryRequest(HistoryRequest::GenesisChunk(1)),
+    );
     two.next_message();
     two.send(&one, reply(1));
     two.send(&one, reply(2));
     assert!(one.next_message().1 == reply(1));
 
     let mut later = Vec::new();
-    one.inbox.take(Instant::now() + Duration::from_millis(300), &mut later);
+    one.inbox
+        .take(Instant::now() + Duration::from_millis(300), &mut later);
     assert!(later.is_empty());
 }

@@ -90,8 +90,15 @@ impl Allowance {
         (self.closed_ms, self.first_tries_taken) = (now.steady_ms, 0);
         let decided_ms = self.decided_ms.take().unwrap_or(now.steady_ms);
         // If each short ledger began the wait afresh, no ration would be drawn again, and a rush would never end.
-        let until_ms = self.finishing.as_ref().map_or(now.steady_ms + STRAGGLERS_MS, |last| last.until_ms);
-        self.finishing = Some(Finishing { decided_ms, until_ms, is_done_here: false });
+        let until_ms = self
+            .finishing
+            .as_ref()
+            .map_or(now.steady_ms + STRAGGLERS_MS, |last| last.until_ms);
+        self.finishing = Some(Finishing {
+            decided_ms,
+            until_ms,
+            is_done_here: false,
+        });
     }
 
     pub(super) fn note_taken(&mut self, which: Try, bytes: u64) {
@@ -107,8 +114,16 @@ impl Allowance {
         self.unreported.0 += bytes;
         let (before, since_ms) = self.refused;
         let is_recent = now.steady_ms < since_ms + span_ms(charter);
-        self.refused = if is_recent { (before + bytes, since_ms) } else { (bytes, now.steady_ms) };
-        if let Some(rush) = self.rush.as_mut().filter(|rush| self.refused.0 > rush.ration) {
+        self.refused = if is_recent {
+            (before + bytes, since_ms)
+        } else {
+            (bytes, now.steady_ms)
+        };
+        if let Some(rush) = self
+            .rush
+            .as_mut()
+            .filter(|rush| self.refused.0 > rush.ration)
+        {
             rush.refused_ms = now.steady_ms;
         }
     }
@@ -120,12 +135,27 @@ impl Replica {
             (self.allowance.decided_ms, self.allowance.taken_early) = (Some(now.steady_ms), 0);
         }
         if let Some(over_ms) = self.read_gauges(now) {
-            let Allowance { first_tries, first_try_rate, .. } = &mut self.allowance;
-            let bytes = scaled(*first_try_rate, FIRST_TRIES_MS, 1_000) + std::mem::take(first_tries);
+            let Allowance {
+                first_tries,
+                first_try_rate,
+                ..
+            } = &mut self.allowance;
+            let bytes =
+                scaled(*first_try_rate, FIRST_TRIES_MS, 1_000) + std::mem::take(first_tries);
             *first_try_rate = scaled(bytes, 1_000, FIRST_TRIES_MS + over_ms);
-            if let (None, Some(pace)) = (&self.allowance.rush, self.allowance.gauges.rush(&self.genesis.charter)) {
+            if let (None, Some(pace)) = (
+                &self.allowance.rush,
+                self.allowance.gauges.rush(&self.genesis.charter),
+            ) {
                 self.begin_rush(now, pace);
-                self.raise_alarm(now, Alarm { pace, refused: 0, is_swamped: false });
+                self.raise_alarm(
+                    now,
+                    Alarm {
+                        pace,
+                        refused: 0,
+                        is_swamped: false,
+                    },
+                );
             }
         }
         if let Some(finish_ms) = self.take_finish(now) {
@@ -137,7 +167,9 @@ impl Replica {
 
     /// When a proposal is due, so that all nodes have heard the same by the time that they draw up their rations.
     fn report_refusals(&mut self, now: Now) {
-        let Some(Rush { pace, ration, .. }) = self.allowance.rush else { return };
+        let Some(Rush { pace, ration, .. }) = self.allowance.rush else {
+            return;
+        };
         let (span_ms, due_ms) = (span_ms(&self.genesis.charter), self.open.due_ms);
         let (refused, since_ms) = self.allowance.unreported;
         if due_ms < since_ms + span_ms - span_ms / UNEVEN_PART || !self.is_due(now, due_ms) {
@@ -147,7 +179,14 @@ impl Replica {
         // Not for as long as we ration, or nodes would keep each other at it for ever.
         if refused > ration {
             let is_swamped = scaled(self.allowance.first_try_rate, span_ms, 1_000) > ration;
-            self.raise_alarm(now, Alarm { pace, refused, is_swamped });
+            self.raise_alarm(
+                now,
+                Alarm {
+                    pace,
+                    refused,
+                    is_swamped,
+                },
+            );
         }
     }
 
@@ -160,7 +199,10 @@ impl Replica {
             return None;
         }
         // We count too. Otherwise one slow validator of four would be too many to do without.
-        let (me, validators) = (self.seat.me.into_iter().collect(), self.seat.roster.validators());
+        let (me, validators) = (
+            self.seat.me.into_iter().collect(),
+            self.seat.roster.validators(),
+        );
         let those_at = |sequence| ((self.peers.at_least(sequence) | me) & validators).len();
         let keeping_up = those_at(self.tip().saturating_sub(KEEPING_UP_LEDGERS));
         let most_are_done = those_at(self.tip()) >= keeping_up - keeping_up / STRAGGLERS_PART;
@@ -170,52 +212,105 @@ impl Replica {
         if !std::mem::replace(&mut finishing.is_done_here, true) {
             self.allowance.gauges.note_own_finish(finish_ms);
         }
-        self.allowance.finishing.take_if(|_| is_done).map(|_| finish_ms)
+        self.allowance
+            .finishing
+            .take_if(|_| is_done)
+            .map(|_| finish_ms)
     }
 
     /// What lanes do now shows in the pool before it shows in a ledger. But just after a close the pool holds little
     /// except the heap that began the rush, whose firm would then get the room that the others were using.
     pub(super) fn begin_rush(&mut self, now: Now, pace: u64) {
         let (pace, at_ms) = (self.bounded(pace), now.steady_ms);
-        let of_lane = |lane: &_| self.pool.bytes_of(lane).max(self.allowance.gauges.taken_from(lane));
-        let Some(uses) = self.uses(of_lane) else { return };
+        let of_lane = |lane: &_| {
+            self.pool
+                .bytes_of(lane)
+                .max(self.allowance.gauges.taken_from(lane))
+        };
+        let Some(uses) = self.uses(of_lane) else {
+            return;
+        };
         self.allowance.unreported.0 = 0;
         let ration = self.own_part(pace - pace / ONSET_PART, uses);
-        tracing::warn!(bytes_a_span = pace, "more payments are coming than ledgers can take, so some will be refused");
-        self.allowance.rush =
-            Some(Rush { pace, ration, is_slow: false, is_new: true, drawn_ms: at_ms, refused_ms: at_ms });
+        tracing::warn!(
+            bytes_a_span = pace,
+            "more payments are coming than ledgers can take, so some will be refused"
+        );
+        self.allowance.rush = Some(Rush {
+            pace,
+            ration,
+            is_slow: false,
+            is_new: true,
+            drawn_ms: at_ms,
+            refused_ms: at_ms,
+        });
     }
 
     fn draw_ration(&mut self, now: Now, finish_ms: u64) {
-        let (span_ms, taken) = (span_ms(&self.genesis.charter), self.allowance.gauges.taken());
+        let (span_ms, taken) = (
+            span_ms(&self.genesis.charter),
+            self.allowance.gauges.taken(),
+        );
         let last_finish_ms = std::mem::replace(&mut self.allowance.last_finish_ms, finish_ms);
         self.allowance.alarms.lapse(now);
-        let aim = if self.do_alarms_block(|alarm| alarm.is_swamped) { Aim::BUSY } else { Aim::EASY };
-        let next_pace = |pace| Trial { taken, finish_ms, last_finish_ms }.next_pace(pace, span_ms, aim);
+        let aim = if self.do_alarms_block(|alarm| alarm.is_swamped) {
+            Aim::BUSY
+        } else {
+            Aim::EASY
+        };
+        let next_pace = |pace| {
+            Trial {
+                taken,
+                finish_ms,
+                last_finish_ms,
+            }
+            .next_pace(pace, span_ms, aim)
+        };
         let (pace, refused_ms, is_new) = match self.allowance.rush.take() {
             None if self.allowance.gauges.is_too_slow(now, finish_ms) => {
-                tracing::warn!(finish_ms, "ledgers are too slow for the payments that come, so some will be refused");
-                (scaled(taken, span_ms + aim.most_ms, span_ms + finish_ms), now.steady_ms, true)
+                tracing::warn!(
+                    finish_ms,
+                    "ledgers are too slow for the payments that come, so some will be refused"
+                );
+                (
+                    scaled(taken, span_ms + aim.most_ms, span_ms + finish_ms),
+                    now.steady_ms,
+                    true,
+                )
             }
             None => return,
             Some(rush) if now.steady_ms > rush.refused_ms + QUIET_SPANS * span_ms => {
                 return tracing::info!("the rush is over");
             }
             // Each node made its own first guess, and some are far out.
-            Some(Rush { pace, refused_ms, is_new: true, .. }) => {
+            Some(Rush {
+                pace,
+                refused_ms,
+                is_new: true,
+                ..
+            }) => {
                 let pace = self.common_pace().unwrap_or(pace);
                 (next_pace(self.bounded(pace)).max(pace), refused_ms, false)
             }
-            Some(Rush { pace, refused_ms, .. }) => (next_pace(pace), refused_ms, false),
+            Some(Rush {
+                pace, refused_ms, ..
+            }) => (next_pace(pace), refused_ms, false),
         };
         let pace = self.bounded(pace);
         let is_slow = finish_ms > SLOW_FINISH_MS || pace < self.bounded(u64::MAX);
         let Allowance { gauges, alarms, .. } = &self.allowance;
-        let wanted = |lane: &_| gauges.taken_from(lane) + alarms.refused_by(lane).min(pace) / REFUSED_PART;
+        let wanted =
+            |lane: &_| gauges.taken_from(lane) + alarms.refused_by(lane).min(pace) / REFUSED_PART;
         let ration = self.uses(wanted).map(|uses| self.own_part(pace, uses));
         tracing::info!(pace, ration, finish_ms, taken, "rationed, in bytes");
-        self.allowance.rush =
-            ration.map(|ration| Rush { pace, ration, is_slow, is_new, drawn_ms: now.steady_ms, refused_ms });
+        self.allowance.rush = ration.map(|ration| Rush {
+            pace,
+            ration,
+            is_slow,
+            is_new,
+            drawn_ms: now.steady_ms,
+            refused_ms,
+        });
     }
 
     fn bounded(&self, pace: u64) -> u64 {
@@ -225,8 +320,11 @@ impl Replica {
 
     fn share_leftovers(&mut self, now: Now) {
         let at_ms = self.open.due_ms.saturating_sub(LEFTOVERS_MS);
-        let Some(&Rush { pace, .. }) =
-            self.allowance.rush.as_ref().filter(|rush| !rush.is_slow && rush.drawn_ms < at_ms)
+        let Some(&Rush { pace, .. }) = self
+            .allowance
+            .rush
+            .as_ref()
+            .filter(|rush| !rush.is_slow && rush.drawn_ms < at_ms)
         else {
             return;
         };

@@ -9,7 +9,11 @@ fn run(intake: &mut Intake, for_ms: u64, percent: u64) -> bool {
         intake.note(LIMIT * percent / 100 * STEP_MS / 1_000, STEP_MS, LIMIT);
         intake.is_over_limit()
     };
-    (0..for_ms / STEP_MS).map(step).filter(|is_over| *is_over).count() > 0
+    (0..for_ms / STEP_MS)
+        .map(step)
+        .filter(|is_over| *is_over)
+        .count()
+        > 0
 }
 
 fn steady(percent: u64) -> Intake {
@@ -21,7 +25,11 @@ fn steady(percent: u64) -> Intake {
 #[test]
 fn a_heap_is_over_the_limit_only_if_it_was_not_missing_before() {
     let mut stalled = steady(90);
-    assert!(!run(&mut stalled, 2_000, 0) && !run(&mut stalled, STEP_MS, 990) && !run(&mut stalled, 10_000, 90));
+    assert!(
+        !run(&mut stalled, 2_000, 0)
+            && !run(&mut stalled, STEP_MS, 990)
+            && !run(&mut stalled, 10_000, 90)
+    );
     assert!(run(&mut steady(90), STEP_MS, 990));
 }
 
@@ -40,7 +48,8 @@ fn twice_the_limit_shows_in_about_a_second_and_is_forgotten_soon_after() {
 fn checks_show_their_rate_only_once_they_are_well_behind() {
     let rate_after = |steps: u64, growth: u64| {
         let mut checks = Checks::default();
-        (1..=steps).for_each(|step| checks.note(1_000_000 + growth, (1 << 20) + step * growth, STEP_MS));
+        (1..=steps)
+            .for_each(|step| checks.note(1_000_000 + growth, (1 << 20) + step * growth, STEP_MS));
         checks.rate_if_behind()
     };
     assert_eq!(rate_after(6, 1_000_000), Some(5_000_000));

@@ -4,13 +4,19 @@ use crate::dice::Dice;
 const WHOLE: u64 = 30_000_000;
 
 fn parts(uses: &[u64]) -> Vec<u64> {
-    uses.iter().map(|own| part(WHOLE, *own, uses.to_vec())).collect()
+    uses.iter()
+        .map(|own| part(WHOLE, *own, uses.to_vec()))
+        .collect()
 }
 
 /// What each uses after this many ledgers, if each wants as much in every one.
 fn settle(mut uses: Vec<u64>, wants: &[u64], ledgers: usize) -> Vec<u64> {
     for _ in 0..ledgers {
-        uses = parts(&uses).into_iter().zip(wants).map(|(part, want)| part.min(*want)).collect();
+        uses = parts(&uses)
+            .into_iter()
+            .zip(wants)
+            .map(|(part, want)| part.min(*want))
+            .collect();
     }
     uses
 }
@@ -19,10 +25,18 @@ fn settle(mut uses: Vec<u64>, wants: &[u64], ledgers: usize) -> Vec<u64> {
 fn parts_add_up_to_the_whole_and_nobody_gets_nothing() {
     let mut dice = Dice::new([1; 32]);
     for _ in 0..2_000 {
-        let uses: Vec<u64> = (0..=dice.roll() % 45).map(|_| (dice.roll() % WHOLE) >> (dice.roll() % 16)).collect();
+        let uses: Vec<u64> = (0..=dice.roll() % 45)
+            .map(|_| (dice.roll() % WHOLE) >> (dice.roll() % 16))
+            .collect();
         let (parts, sharers) = (parts(&uses), uses.len() as u64);
-        assert!((WHOLE - sharers..=WHOLE).contains(&parts.iter().sum()), "{uses:?}");
-        assert!(parts.iter().all(|part| *part >= WHOLE / sharers / 8), "{uses:?}");
+        assert!(
+            (WHOLE - sharers..=WHOLE).contains(&parts.iter().sum()),
+            "{uses:?}"
+        );
+        assert!(
+            parts.iter().all(|part| *part >= WHOLE / sharers / 8),
+            "{uses:?}"
+        );
     }
 }
 

@@ -11,8 +11,15 @@ fn ledgers(mut pace: u64, aim: Aim) -> Vec<(u64, u64)> {
     let mut last_finish_ms = QUICKEST_MS;
     let ledger = |_| {
         let taken = pace;
-        let finish_ms = (last_finish_ms + taken * SPAN_MS / CAPACITY).saturating_sub(SPAN_MS).max(QUICKEST_MS);
-        pace = Trial { taken, finish_ms, last_finish_ms }.next_pace(pace, SPAN_MS, aim);
+        let finish_ms = (last_finish_ms + taken * SPAN_MS / CAPACITY)
+            .saturating_sub(SPAN_MS)
+            .max(QUICKEST_MS);
+        pace = Trial {
+            taken,
+            finish_ms,
+            last_finish_ms,
+        }
+        .next_pace(pace, SPAN_MS, aim);
         last_finish_ms = finish_ms;
         (taken, finish_ms)
     };
@@ -23,20 +30,40 @@ fn ledgers(mut pace: u64, aim: Aim) -> Vec<(u64, u64)> {
 fn from_a_guess_that_is_a_third_out_it_keeps_them_busy_and_on_time_within_three_ledgers() {
     for guess in [CAPACITY * 2 / 3, CAPACITY * 4 / 3] {
         let ledgers = ledgers(guess, Aim::BUSY);
-        assert!(ledgers[3..].iter().all(|(taken, _)| *taken > CAPACITY * 8 / 10), "{ledgers:?}");
-        assert!(ledgers[..10].iter().map(|(taken, _)| taken).sum::<u64>() > 9 * CAPACITY, "{ledgers:?}");
-        assert!(ledgers[3..].iter().all(|(_, finish_ms)| *finish_ms < 1_500), "{ledgers:?}");
+        assert!(
+            ledgers[3..]
+                .iter()
+                .all(|(taken, _)| *taken > CAPACITY * 8 / 10),
+            "{ledgers:?}"
+        );
+        assert!(
+            ledgers[..10].iter().map(|(taken, _)| taken).sum::<u64>() > 9 * CAPACITY,
+            "{ledgers:?}"
+        );
+        assert!(
+            ledgers[3..].iter().all(|(_, finish_ms)| *finish_ms < 1_500),
+            "{ledgers:?}"
+        );
     }
 }
 
 #[test]
 fn a_backlog_is_worked_off_with_time_to_spare_for_new_payments() {
     let ledgers = ledgers(CAPACITY, Aim::EASY);
-    assert!(ledgers.iter().all(|(taken, finish_ms)| *taken > CAPACITY * 8 / 10 && *finish_ms < 1_000), "{ledgers:?}");
+    assert!(
+        ledgers
+            .iter()
+            .all(|(taken, finish_ms)| *taken > CAPACITY * 8 / 10 && *finish_ms < 1_000),
+        "{ledgers:?}"
+    );
 }
 
 #[test]
 fn a_pace_that_goes_unused_neither_rises_nor_falls() {
-    let trial = Trial { taken: CAPACITY / 4, finish_ms: 100, last_finish_ms: 100 };
+    let trial = Trial {
+        taken: CAPACITY / 4,
+        finish_ms: 100,
+        last_finish_ms: 100,
+    };
     assert_eq!(trial.next_pace(CAPACITY, SPAN_MS, Aim::BUSY), CAPACITY);
 }

@@ -53,7 +53,10 @@ impl CatchUp {
             self.downloads.clear();
         }
         // Headers that were not yet proved can still be, if they go on from the new tip under the same map.
-        if let Some(source) = self.source.as_mut().filter(|source| !source.headers.is_empty())
+        if let Some(source) = self
+            .source
+            .as_mut()
+            .filter(|source| !source.headers.is_empty())
             && (source.headers.pop_front().as_ref() != Some(tip) || source.headers.is_empty())
         {
             self.source = None;
@@ -71,7 +74,11 @@ impl CatchUp {
     /// The headers whose bodies are being fetched, and the fetching.
     fn run(&mut self) -> (&VecDeque<Header>, &mut Downloads) {
         match &mut self.source {
-            Some(Source { headers, lockstep: Some(lockstep), .. }) => (headers, &mut lockstep.downloads),
+            Some(Source {
+                headers,
+                lockstep: Some(lockstep),
+                ..
+            }) => (headers, &mut lockstep.downloads),
             _ => (&self.proved, &mut self.downloads),
         }
     }
@@ -101,8 +108,12 @@ impl Replica {
         }
         if self.catch_up.is_replaying() {
             self.replay(now)?;
-            let CatchUp { proved, downloads, .. } = &mut self.catch_up;
-            for (peer, request) in downloads.requests(now, proved, &self.peers, &mut self.sources, &mut self.dice) {
+            let CatchUp {
+                proved, downloads, ..
+            } = &mut self.catch_up;
+            for (peer, request) in
+                downloads.requests(now, proved, &self.peers, &mut self.sources, &mut self.dice)
+            {
                 self.send(peer, Message::HistoryRequest(request));
             }
             self.wake_at(self.catch_up.downloads.next_timeout_ms(now));
@@ -115,9 +126,16 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn on_history(&mut self, now: Now, from: PublicKey, reply: HistoryReply) -> Result<(), Halt> {
+    pub(crate) fn on_history(
+        &mut self,
+        now: Now,
+        from: PublicKey,
+        reply: HistoryReply,
+    ) -> Result<(), Halt> {
         match reply {
-            HistoryReply::Headers { headers, seals } => self.on_headers(now, from, headers, &seals)?,
+            HistoryReply::Headers { headers, seals } => {
+                self.on_headers(now, from, headers, &seals)?
+            }
             HistoryReply::Ledgers(ledgers) => {
                 if let [ledger] = &ledgers[..] {
                     self.on_old_ledger(now, from, ledger)?;
@@ -132,17 +150,30 @@ impl Replica {
                 }
                 self.sources.rest(now, from);
             }
-            HistoryReply::GenesisChunk(index, outputs) => self.on_chunk(now, from, index, &outputs)?,
+            HistoryReply::GenesisChunk(index, outputs) => {
+                self.on_chunk(now, from, index, &outputs)?
+            }
             HistoryReply::Genesis(_) => {}
         }
         Ok(())
     }
 
     pub(crate) fn catch_up_status(&self, now: Now) -> Option<CatchUpStatus> {
-        let (from, began_ms) =
-            self.catch_up.began.filter(|_| self.catch_up.is_replaying() || self.is_behind_by(FAR))?;
-        let target = self.catch_up.proved.back().map_or(self.tip() + FAR, |header| header.sequence);
-        let left_ms = ((now.steady_ms - began_ms) * (target - self.tip())).checked_div(self.tip() - from);
-        Some(CatchUpStatus { from, target, left_ms })
+        let (from, began_ms) = self
+            .catch_up
+            .began
+            .filter(|_| self.catch_up.is_replaying() || self.is_behind_by(FAR))?;
+        let target = self
+            .catch_up
+            .proved
+            .back()
+            .map_or(self.tip() + FAR, |header| header.sequence);
+        let left_ms =
+            ((now.steady_ms - began_ms) * (target - self.tip())).checked_div(self.tip() - from);
+        Some(CatchUpStatus {
+            from,
+            target,
+            left_ms,
+        })
     }
 }

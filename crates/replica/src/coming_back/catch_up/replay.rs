@@ -20,8 +20,17 @@ impl Replica {
     pub(super) fn replay(&mut self, now: Now) -> Result<(), Halt> {
         let mut bytes = 0;
         while let Some(fetched) = self.catch_up.downloads.take(self.tip() + 1) {
-            bytes += fetched.ledger.batches.iter().map(Batch::size).sum::<usize>();
-            self.replay_one(now, fetched.ledger.clone(), fetched.take_summary(&self.network))?;
+            bytes += fetched
+                .ledger
+                .batches
+                .iter()
+                .map(Batch::size)
+                .sum::<usize>();
+            self.replay_one(
+                now,
+                fetched.ledger.clone(),
+                fetched.take_summary(&self.network),
+            )?;
             if bytes >= REPLAY_BYTES_A_TURN {
                 self.wake_at(now.steady_ms);
                 break;
@@ -72,12 +81,30 @@ impl Replica {
         if !self.catch_up.is_replaying() || !self.can_follow_slots() || self.is_behind_by(1) {
             return;
         }
-        let since_ms = *self.catch_up.replaying_since_ms.get_or_insert(now.steady_ms);
+        let since_ms = *self
+            .catch_up
+            .replaying_since_ms
+            .get_or_insert(now.steady_ms);
         if self.is_due(now, since_ms + STARVED_MS) {
-            let CatchUp { proved, downloads, source, replaying_since_ms, .. } = &mut self.catch_up;
-            let lockstep = Some(Lockstep { downloads: take(downloads), has_moved: false, is_fallback: true });
+            let CatchUp {
+                proved,
+                downloads,
+                source,
+                replaying_since_ms,
+                ..
+            } = &mut self.catch_up;
+            let lockstep = Some(Lockstep {
+                downloads: take(downloads),
+                has_moved: false,
+                is_fallback: true,
+            });
             let until_ms = now.steady_ms + FALLBACK_MS;
-            *source = Some(Source { peer: self.key, until_ms, headers: take(proved), lockstep });
+            *source = Some(Source {
+                peer: self.key,
+                until_ms,
+                headers: take(proved),
+                lockstep,
+            });
             *replaying_since_ms = None;
         }
     }

@@ -16,20 +16,48 @@ fn of(threshold: usize, nodes: &[u16]) -> QuorumSet {
 }
 
 fn parse(text: &str) -> Option<Bounds> {
-    let [counters, window, infinity] = text.split(',').collect::<Vec<_>>()[..] else { return None };
-    Some(Bounds { counters: counters.parse().ok()?, window: window.parse().ok()?, infinity: infinity.parse().ok()? })
+    let [counters, window, infinity] = text.split(',').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    Some(Bounds {
+        counters: counters.parse().ok()?,
+        window: window.parse().ok()?,
+        infinity: infinity.parse().ok()?,
+    })
 }
 
 fn holds_on(graph: Graph, bounds: Bounds) {
-    let bounds = std::env::var("SCP_MODEL").map_or(bounds, |text| parse(&text).expect("SCP_MODEL is like 2,3,true"));
+    let bounds = std::env::var("SCP_MODEL").map_or(bounds, |text| {
+        parse(&text).expect("SCP_MODEL is like 2,3,true")
+    });
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let search = Network::new(graph, bounds).checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let search = Network::new(graph, bounds)
+        .checker()
+        .threads(threads)
+        .finish_when(HasDiscoveries::AnyFailures);
     let checker = search.spawn_bfs().join();
-    println!("{bounds:?}: {} states, {} steps", checker.unique_state_count(), checker.state_count());
-    let is_failure =
-        |property| matches!(checker.discovery_classification(property), DiscoveryClassification::Counterexample);
-    for (property, path) in checker.discoveries().into_iter().filter(|(property, _)| is_failure(*property)) {
-        println!("{property}: {:#?}", path.into_states().last().map(|state| checker.model().describe(state)));
+    println!(
+        "{bounds:?}: {} states, {} steps",
+        checker.unique_state_count(),
+        checker.state_count()
+    );
+    let is_failure = |property| {
+        matches!(
+            checker.discovery_classification(property),
+            DiscoveryClassification::Counterexample
+        )
+    };
+    for (property, path) in checker
+        .discoveries()
+        .into_iter()
+        .filter(|(property, _)| is_failure(*property))
+    {
+        println!(
+            "{property}: {:#?}",
+            path.into_states()
+                .last()
+                .map(|state| checker.model().describe(state))
+        );
     }
     checker.assert_properties();
 }
@@ -37,16 +65,30 @@ fn holds_on(graph: Graph, bounds: Bounds) {
 #[test]
 fn three_of_four_withstand_a_liar() {
     holds_on(
-        Graph { quorum_sets: vec![of(3, &[0, 1, 2, 3]); 4], intact: true },
-        Bounds { counters: 1, window: 2, infinity: false },
+        Graph {
+            quorum_sets: vec![of(3, &[0, 1, 2, 3]); 4],
+            intact: true,
+        },
+        Bounds {
+            counters: 1,
+            window: 2,
+            infinity: false,
+        },
     );
 }
 
 #[test]
 fn infinite_counters_do_not_strand_three_of_four() {
     holds_on(
-        Graph { quorum_sets: vec![of(3, &[0, 1, 2, 3]); 4], intact: true },
-        Bounds { counters: 1, window: 1, infinity: true },
+        Graph {
+            quorum_sets: vec![of(3, &[0, 1, 2, 3]); 4],
+            intact: true,
+        },
+        Bounds {
+            counters: 1,
+            window: 1,
+            infinity: true,
+        },
     );
 }
 
@@ -54,8 +96,15 @@ fn infinite_counters_do_not_strand_three_of_four() {
 #[test]
 fn a_lopsided_pair_withstands_a_liar() {
     holds_on(
-        Graph { quorum_sets: vec![of(2, &[0, 1, 2]), of(2, &[0, 1]), of(1, &[2])], intact: true },
-        Bounds { counters: 2, window: 1, infinity: false },
+        Graph {
+            quorum_sets: vec![of(2, &[0, 1, 2]), of(2, &[0, 1]), of(1, &[2])],
+            intact: true,
+        },
+        Bounds {
+            counters: 2,
+            window: 1,
+            infinity: false,
+        },
     );
 }
 
@@ -63,14 +112,36 @@ fn a_lopsided_pair_withstands_a_liar() {
 #[test]
 fn a_befouled_pair_may_stall_but_never_forks() {
     holds_on(
-        Graph { quorum_sets: vec![of(3, &[0, 1, 2]); 3], intact: false },
-        Bounds { counters: 1, window: 2, infinity: false },
+        Graph {
+            quorum_sets: vec![of(3, &[0, 1, 2]); 3],
+            intact: false,
+        },
+        Bounds {
+            counters: 1,
+            window: 2,
+            infinity: false,
+        },
     );
 }
 
 #[test]
 fn the_search_finds_a_fork_where_quorums_share_only_the_liar() {
-    let graph = Graph { quorum_sets: vec![of(2, &[0, 1, 2]); 3], intact: false };
-    let search = Network::new(graph, Bounds { counters: 1, window: 1, infinity: false }).checker();
-    search.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join().assert_any_discovery(NO_FORK);
+    let graph = Graph {
+        quorum_sets: vec![of(2, &[0, 1, 2]); 3],
+        intact: false,
+    };
+    let search = Network::new(
+        graph,
+        Bounds {
+            counters: 1,
+            window: 1,
+            infinity: false,
+        },
+    )
+    .checker();
+    search
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(NO_FORK);
 }

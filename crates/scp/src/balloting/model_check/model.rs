@@ -58,11 +58,18 @@ impl Network {
         let first = &graph.quorum_sets[0];
         let fbas = Arc::new(Fbas::new(graph.quorum_sets.clone()));
         Network {
-            honest: (0..fbas.node_count() as u16 - 1).map(|node| node::trust(&fbas, NodeId(node))).collect(),
+            honest: (0..fbas.node_count() as u16 - 1)
+                .map(|node| node::trust(&fbas, NodeId(node)))
+                .collect(),
             intact: graph.intact,
-            symmetric: first.nodes == fbas.nodes() && graph.quorum_sets.iter().all(|other| other == first),
+            symmetric: first.nodes == fbas.nodes()
+                && graph.quorum_sets.iter().all(|other| other == first),
             bounds,
-            lies: lies::all((0..=bounds.counters).chain(bounds.infinity.then_some(INFINITY)).collect()),
+            lies: lies::all(
+                (0..=bounds.counters)
+                    .chain(bounds.infinity.then_some(INFINITY))
+                    .collect(),
+            ),
             positions: RwLock::new(vec![Position::default()]),
             ids: Memo::default(),
             moves: Memo::default(),
@@ -71,7 +78,15 @@ impl Network {
     }
 
     pub fn describe(&self, state: &State) -> Vec<Vec<String>> {
-        state.iter().map(|history| history.iter().map(|id| format!("{:?}", self.position(*id))).collect()).collect()
+        state
+            .iter()
+            .map(|history| {
+                history
+                    .iter()
+                    .map(|id| format!("{:?}", self.position(*id)))
+                    .collect()
+            })
+            .collect()
     }
 
     fn position(&self, id: Id) -> Position {
@@ -84,7 +99,12 @@ impl Network {
             if !positions.contains(position) {
                 positions.push(*position);
             }
-            positions.iter().position(|known| known == position).unwrap().try_into().unwrap()
+            positions
+                .iter()
+                .position(|known| known == position)
+                .unwrap()
+                .try_into()
+                .unwrap()
         })
     }
 
@@ -97,27 +117,42 @@ impl Network {
             let lie = (NodeId(self.honest.len() as u16), *lie);
             reached.extend(from.after_hearing(trust, &[&heard[..], &[lie]].concat()));
         }
-        if from.said.is_some_and(|said| said.ballot().counter < self.bounds.counters) {
+        if from
+            .said
+            .is_some_and(|said| said.ballot().counter < self.bounds.counters)
+        {
             reached.extend(VALUES.map(|composite| from.after_bump(trust, composite)));
         }
         reached.remove(&from);
-        reached.iter().filter_map(|to| to.said).for_each(|next| assert_follows(from.said, next));
-        reached.into_iter().map(|position| self.id(position)).collect()
+        reached
+            .iter()
+            .filter_map(|to| to.said)
+            .for_each(|next| assert_follows(from.said, next));
+        reached
+            .into_iter()
+            .map(|position| self.id(position))
+            .collect()
     }
 
     fn latest(&self, state: &State) -> impl Iterator<Item = BallotStatement> {
-        latest_ids(state).into_iter().filter_map(|id| self.position(id).said)
+        latest_ids(state)
+            .into_iter()
+            .filter_map(|id| self.position(id).said)
     }
 
     fn externalized(&self, state: &State) -> Vec<Value> {
-        let externalizes = self.latest(state).filter(|said| matches!(said, BallotStatement::Externalize { .. }));
+        let externalizes = self
+            .latest(state)
+            .filter(|said| matches!(said, BallotStatement::Externalize { .. }));
         externalizes.map(|said| said.ballot().value).collect()
     }
 
     fn recovers(&self, state: &State) -> bool {
         self.recoveries.get(latest_ids(state), |ids| {
             let positions: Vec<Position> = ids.iter().map(|id| self.position(*id)).collect();
-            VALUES.iter().all(|composite| node::recover(&self.honest, &positions, *composite))
+            VALUES
+                .iter()
+                .all(|composite| node::recover(&self.honest, &positions, *composite))
         })
     }
 }
@@ -133,7 +168,9 @@ impl Model for Network {
     fn actions(&self, state: &State, actions: &mut Vec<(usize, Id)>) {
         for node in 0..state.len() {
             for view in views(state, node) {
-                let moves = self.moves.get((node, view), |(node, view)| self.moves(*node, view));
+                let moves = self
+                    .moves
+                    .get((node, view), |(node, view)| self.moves(*node, view));
                 actions.extend(moves.into_iter().map(|to| (node, to)));
             }
         }
@@ -144,7 +181,8 @@ impl Model for Network {
     fn next_state(&self, state: &State, (node, to): (usize, Id)) -> Option<State> {
         let mut next = state.clone();
         let history = &mut next[node];
-        history.pop_if(|last| *last == SILENT || self.position(*last).said == self.position(to).said);
+        history
+            .pop_if(|last| *last == SILENT || self.position(*last).said == self.position(to).said);
         history.push(to);
         history.drain(..history.len().saturating_sub(self.bounds.window));
         if self.symmetric {
@@ -157,12 +195,22 @@ impl Model for Network {
         type Claim = Property<Network>;
         vec![
             Claim::always(NO_FORK, |model, state| all_equal(model.externalized(state))),
-            Claim::always("intact nodes accept commit for the same value", |model, state| {
-                !model.intact || all_equal(model.latest(state).filter_map(|said| said.accepted_commit()).collect())
-            }),
-            Claim::always("intact nodes can finish without the liar", |model, state| {
-                !model.intact || model.recovers(state)
-            }),
+            Claim::always(
+                "intact nodes accept commit for the same value",
+                |model, state| {
+                    !model.intact
+                        || all_equal(
+                            model
+                                .latest(state)
+                                .filter_map(|said| said.accepted_commit())
+                                .collect(),
+                        )
+                },
+            ),
+            Claim::always(
+                "intact nodes can finish without the liar",
+                |model, state| !model.intact || model.recovers(state),
+            ),
             Claim::sometimes("all externalize the lesser value", |model, state| {
                 model.externalized(state) == vec![VALUES[0]; state.len()]
             }),
@@ -179,13 +227,19 @@ fn views(state: &State, node: usize) -> Vec<Vec<Id>> {
     for peer in (0..state.len()).filter(|peer| *peer != node) {
         let choices = || state[peer].iter().copied().chain([SILENT]);
         let with = |view: &[Id], choice| [&view[..peer], &[choice], &view[peer + 1..]].concat();
-        views = views.iter().flat_map(|view| choices().map(move |choice| with(view, choice))).collect();
+        views = views
+            .iter()
+            .flat_map(|view| choices().map(move |choice| with(view, choice)))
+            .collect();
     }
     views
 }
 
 fn latest_ids(state: &State) -> Vec<Id> {
-    state.iter().map(|history| history[history.len() - 1]).collect()
+    state
+        .iter()
+        .map(|history| history[history.len() - 1])
+        .collect()
 }
 
 fn all_equal(values: Vec<Value>) -> bool {
@@ -195,7 +249,10 @@ fn all_equal(values: Vec<Value>) -> bool {
 fn assert_follows(last: Option<BallotStatement>, next: BallotStatement) {
     assert_eq!(next.check(), Ok(()), "{next:?}");
     if let Some(last) = last.filter(|last| *last != next) {
-        assert!(next.supersedes(&last) && last.may_precede(&next), "{next:?} cannot follow {last:?}");
+        assert!(
+            next.supersedes(&last) && last.may_precede(&next),
+            "{next:?} cannot follow {last:?}"
+        );
     }
 }
 

@@ -20,7 +20,10 @@ const TIMING: Timing = Timing {
     max_ms: 1,
 };
 /// The worst that led rounds can do to a recovery: counters are not caught up with, and no leader speaks.
-const LEADERLESS: Timing = Timing { led_rounds: 6, ..TIMING };
+const LEADERLESS: Timing = Timing {
+    led_rounds: 6,
+    ..TIMING
+};
 /// Far more exchanges than any recovery takes.
 const PATIENCE: u64 = 100;
 
@@ -31,7 +34,12 @@ pub struct Position {
 }
 
 pub fn trust(fbas: &Arc<Fbas>, node: NodeId) -> Trust {
-    Trust::new(&Config { fbas: fbas.clone(), node, voting: true, timing: TIMING })
+    Trust::new(&Config {
+        fbas: fbas.clone(),
+        node,
+        voting: true,
+        timing: TIMING,
+    })
 }
 
 fn nominate(balloting: &mut Balloting, trust: &Trust, composite: Value) {
@@ -41,28 +49,48 @@ fn nominate(balloting: &mut Balloting, trust: &Trust, composite: Value) {
 
 impl Position {
     fn restore(self, trust: &Trust, timing: Timing) -> Balloting {
-        let statement = Statement { nomination: None, ballot: self.said };
-        let saved = Saved { statement, confirmed_prepared: self.confirmed_prepared, passed_first_ballot: false };
+        let statement = Statement {
+            nomination: None,
+            ballot: self.said,
+        };
+        let saved = Saved {
+            statement,
+            confirmed_prepared: self.confirmed_prepared,
+            passed_first_ballot: false,
+        };
         Balloting::new(trust, timing, &saved, 0)
     }
 
     fn of(balloting: &Balloting) -> Position {
-        Position { said: balloting.own(), confirmed_prepared: balloting.confirmed_prepared() }
+        Position {
+            said: balloting.own(),
+            confirmed_prepared: balloting.confirmed_prepared(),
+        }
     }
 
     /// Where a node can get to when it holds `heard`, whatever nomination yields, with both bodies or neither.
-    pub fn after_hearing(self, trust: &Trust, heard: &[(NodeId, BallotStatement)]) -> Vec<Position> {
+    pub fn after_hearing(
+        self,
+        trust: &Trust,
+        heard: &[(NodeId, BallotStatement)],
+    ) -> Vec<Position> {
         let mut informed = self.restore(trust, TIMING);
-        heard.iter().for_each(|(from, statement)| informed.record(trust, *from, *statement));
+        heard
+            .iter()
+            .for_each(|(from, statement)| informed.record(trust, *from, *statement));
         let run = |composite: Option<Value>, validated: &[Value]| {
             let mut balloting = informed.clone();
-            composite.into_iter().for_each(|value| nominate(&mut balloting, trust, value));
+            composite
+                .into_iter()
+                .for_each(|value| nominate(&mut balloting, trust, value));
             balloting.run(trust, &validated.iter().copied().collect(), 0);
             balloting
         };
         // A run that asked for neither a body nor a new value would go the same way with them.
         let bare = run(None, &[]);
-        let asked = [Path::CommitVoteAwaitedBody, Path::CounterCaughtUp].iter().any(|path| bare.paths.contains(*path));
+        let asked = [Path::CommitVoteAwaitedBody, Path::CounterCaughtUp]
+            .iter()
+            .any(|path| bare.paths.contains(*path));
         if self.said.is_some() && !asked {
             return vec![Position::of(&bare)];
         }
@@ -83,11 +111,22 @@ impl Position {
 
 /// Whether all externalize once the liar is silent, nomination agrees on `composite`, and messages outrun timers.
 pub fn recover(trusts: &[Trust], positions: &[Position], composite: Value) -> bool {
-    [TIMING, LEADERLESS].into_iter().all(|timing| recover_with(timing, trusts, positions, composite))
+    [TIMING, LEADERLESS]
+        .into_iter()
+        .all(|timing| recover_with(timing, trusts, positions, composite))
 }
 
-fn recover_with(timing: Timing, trusts: &[Trust], positions: &[Position], composite: Value) -> bool {
-    let mut nodes: Vec<Balloting> = positions.iter().zip(trusts).map(|(at, trust)| at.restore(trust, timing)).collect();
+fn recover_with(
+    timing: Timing,
+    trusts: &[Trust],
+    positions: &[Position],
+    composite: Value,
+) -> bool {
+    let mut nodes: Vec<Balloting> = positions
+        .iter()
+        .zip(trusts)
+        .map(|(at, trust)| at.restore(trust, timing))
+        .collect();
     let statements = |nodes: &[Balloting]| nodes.iter().map(Balloting::own).collect::<Vec<_>>();
     // Exchanges are a second apart, so that the ceiling on counters rises.
     (0..PATIENCE).map(|exchange| exchange * 1000).any(|now_ms| {
@@ -95,13 +134,19 @@ fn recover_with(timing: Timing, trusts: &[Trust], positions: &[Position], compos
         for (node, trust) in nodes.iter_mut().zip(trusts) {
             nominate(node, trust, composite);
             for (sender, statement) in trusts.iter().zip(&said) {
-                statement.iter().for_each(|statement| node.record(trust, sender.node, *statement));
+                statement
+                    .iter()
+                    .for_each(|statement| node.record(trust, sender.node, *statement));
             }
             node.run(trust, &BTreeSet::from(VALUES), now_ms);
         }
         if statements(&nodes) == said {
-            nodes.iter_mut().zip(trusts).for_each(|(node, trust)| node.expire(trust, now_ms));
+            nodes
+                .iter_mut()
+                .zip(trusts)
+                .for_each(|(node, trust)| node.expire(trust, now_ms));
         }
-        said.iter().all(|statement| matches!(statement, Some(BallotStatement::Externalize { .. })))
+        said.iter()
+            .all(|statement| matches!(statement, Some(BallotStatement::Externalize { .. })))
     })
 }

@@ -12,8 +12,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use trellis_ledger::trust::{Firm, Node, Role, TrustMap, TrustSet};
 use trellis_ledger::{
-    Asset, AssetId, Batch, Charter, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, Header, Ledger, OUTPUT_BYTES, Output,
-    PaymentBuilder, Proposal, PublicKey, Seal, SecretKey, Signature, State,
+    Asset, AssetId, Batch, Charter, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, Header, Ledger,
+    OUTPUT_BYTES, Output, PaymentBuilder, Proposal, PublicKey, Seal, SecretKey, Signature, State,
 };
 use trellis_replica::{History, StorageError};
 
@@ -42,7 +42,11 @@ impl History for Log {
     }
 
     fn genesis_chunk(&self, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.outputs.chunks(GENESIS_CHUNK_OUTPUTS as usize * OUTPUT_BYTES).nth(index as usize).map(Vec::from))
+        Ok(self
+            .outputs
+            .chunks(GENESIS_CHUNK_OUTPUTS as usize * OUTPUT_BYTES)
+            .nth(index as usize)
+            .map(Vec::from))
     }
 
     fn tip(&self) -> u64 {
@@ -50,11 +54,19 @@ impl History for Log {
     }
 
     fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
-        Ok(if sequence == 0 { Some(self.first.clone()) } else { self.ledger(sequence)?.map(|ledger| ledger.header) })
+        Ok(if sequence == 0 {
+            Some(self.first.clone())
+        } else {
+            self.ledger(sequence)?.map(|ledger| ledger.header)
+        })
     }
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
-        Ok(self.ledgers.lock().get((sequence as usize).wrapping_sub(1)).cloned())
+        Ok(self
+            .ledgers
+            .lock()
+            .get((sequence as usize).wrapping_sub(1))
+            .cloned())
     }
 
     fn stranded_ledger(&self, _: u64) -> Result<Option<Ledger>, StorageError> {
@@ -85,34 +97,84 @@ impl Chain {
     /// The last owner starts with nothing. The others' outputs lie scattered among those of `strangers`.
     pub fn new(seed: u64, strangers: usize) -> Chain {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut outputs: Vec<Output> =
-            (0..strangers).map(|_| Output { owner: PublicKey(rng.random()), asset: 0, amount: 1 }).collect();
+        let mut outputs: Vec<Output> = (0..strangers)
+            .map(|_| Output {
+                owner: PublicKey(rng.random()),
+                asset: 0,
+                amount: 1,
+            })
+            .collect();
         for owner in (0..OWNERS - 1).flat_map(|number| [owner(number); 20]) {
-            let output = Output { owner, asset: rng.random_range(0..2), amount: rng.random_range(1..1 << 50) };
+            let output = Output {
+                owner,
+                asset: rng.random_range(0..2),
+                amount: rng.random_range(1..1 << 50),
+            };
             outputs.insert(rng.random_range(0..=outputs.len()), output);
         }
-        let nodes = vec![Node::new("a", "a-1", Role::Validator, "localhost:1", &SecretKey::from_seed([1; 32]))];
-        let firm = Firm { name: "a".into(), admin: owner(99), trusts: TrustSet::of_firms(1, ["a"]), nodes };
+        let nodes = vec![Node::new(
+            "a",
+            "a-1",
+            Role::Validator,
+            "localhost:1",
+            &SecretKey::from_seed([1; 32]),
+        )];
+        let firm = Firm {
+            name: "a".into(),
+            admin: owner(99),
+            trusts: TrustSet::of_firms(1, ["a"]),
+            nodes,
+        };
         let mut genesis = Genesis {
             name: "test".into(),
             close_time_ms: 1_000,
             charter: Charter::default(),
-            assets: ["A", "B"].map(|code| Asset { code: code.into(), decimals: 2, issuer: owner(0), supply: 0 }).into(),
+            assets: ["A", "B"]
+                .map(|code| Asset {
+                    code: code.into(),
+                    decimals: 2,
+                    issuer: owner(0),
+                    supply: 0,
+                })
+                .into(),
             map: TrustMap { firms: vec![firm] },
             output_count: 0,
             chunks: Vec::new(),
         };
         let bytes = genesis.fund(&outputs).unwrap();
         let state = State::at_genesis(&genesis);
-        let log =
-            Log { genesis: genesis.into(), outputs: bytes, first: state.tip().clone(), ledgers: Mutex::default() };
+        let log = Log {
+            genesis: genesis.into(),
+            outputs: bytes,
+            first: state.tip().clone(),
+            ledgers: Mutex::default(),
+        };
         let owners: Vec<PublicKey> = (0..OWNERS).map(owner).collect();
-        let unspent: BTreeMap<u64, Output> =
-            (0..).zip(outputs.iter().copied()).filter(|(_, output)| owners.contains(&output.owner)).collect();
+        let unspent: BTreeMap<u64, Output> = (0..)
+            .zip(outputs.iter().copied())
+            .filter(|(_, output)| owners.contains(&output.owner))
+            .collect();
         let founded: Vec<Output> = unspent.values().copied().collect();
         let (entries, places) = Default::default();
-        let mut chain = Chain { log: log.into(), state, outputs, rng, unspent: vec![unspent], entries, places };
-        chain.record(Cursor { ledger: 0, index: 0 }, None, &[], &[], &founded);
+        let mut chain = Chain {
+            log: log.into(),
+            state,
+            outputs,
+            rng,
+            unspent: vec![unspent],
+            entries,
+            places,
+        };
+        chain.record(
+            Cursor {
+                ledger: 0,
+                index: 0,
+            },
+            None,
+            &[],
+            &[],
+            &founded,
+        );
         chain
     }
 
@@ -124,20 +186,59 @@ impl Chain {
     pub fn close(&mut self, payments: usize) {
         let (network, key) = (self.state.network(), SecretKey::from_seed([1; 32]));
         let bytes: Vec<u8> = (0..payments).flat_map(|_| self.payment()).collect();
-        let batch = Batch::sign(&network, &key, self.state.tip().sequence + 1, Vec::new(), bytes).unwrap();
-        let checked: Vec<Checked> =
-            batch.payments().map(|view| Checked { id: view.id(&network), signed: true, funded: false }).collect();
-        let proposal = Proposal::sign(&key, &self.tip(), self.tip().close_time_ms + 1_000, vec![batch.hash()]);
+        let batch = Batch::sign(
+            &network,
+            &key,
+            self.state.tip().sequence + 1,
+            Vec::new(),
+            bytes,
+        )
+        .unwrap();
+        let checked: Vec<Checked> = batch
+            .payments()
+            .map(|view| Checked {
+                id: view.id(&network),
+                signed: true,
+                funded: false,
+            })
+            .collect();
+        let proposal = Proposal::sign(
+            &key,
+            &self.tip(),
+            self.tip().close_time_ms + 1_000,
+            vec![batch.hash()],
+        );
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
-        let Ok((ledger, _)) = self.state.close(&self.log.genesis, proposal, vec![batch], &checked, read);
-        let (sequence, mut unspent) = (ledger.header.sequence, self.unspent.last().unwrap().clone());
+        let Ok((ledger, _)) =
+            self.state
+                .close(&self.log.genesis, proposal, vec![batch], &checked, read);
+        let (sequence, mut unspent) =
+            (ledger.header.sequence, self.unspent.last().unwrap().clone());
         for (index, (payment, first_output)) in (0..).zip(ledger.applied()) {
-            let spent: Vec<Output> = payment.inputs().map(|input| unspent.remove(&input).unwrap()).collect();
+            let spent: Vec<Output> = payment
+                .inputs()
+                .map(|input| unspent.remove(&input).unwrap())
+                .collect();
             let (id, created) = (payment.id(&network), Vec::from_iter(payment.outputs()));
             unspent.extend((first_output..).zip(payment.outputs()));
             self.outputs.extend(&created);
-            self.places.push((id, Place { ledger: sequence, first_output }));
-            self.record(Cursor { ledger: sequence, index }, Some(id), payment.reference(), &spent, &created);
+            self.places.push((
+                id,
+                Place {
+                    ledger: sequence,
+                    first_output,
+                },
+            ));
+            self.record(
+                Cursor {
+                    ledger: sequence,
+                    index,
+                },
+                Some(id),
+                payment.reference(),
+                &spent,
+                &created,
+            );
         }
         self.unspent.push(unspent);
         self.log.ledgers.lock().push(ledger);
@@ -147,17 +248,31 @@ impl Chain {
     fn payment(&mut self) -> Vec<u8> {
         let rng = &mut self.rng;
         let count = rng.random_range(1..=3);
-        let mut payment = PaymentBuilder { expiry_ms: self.state.tip().close_time_ms + 5_000, ..Default::default() };
+        let mut payment = PaymentBuilder {
+            expiry_ms: self.state.tip().close_time_ms + 5_000,
+            ..Default::default()
+        };
         for (number, output) in self.unspent.last().unwrap().iter().sample(rng, count) {
             payment.inputs.push(*number);
             payment.signers.push(output.owner);
             let part = rng.random_range(0..output.amount);
-            for amount in [part, output.amount - part].into_iter().filter(|amount| *amount > 0) {
-                payment.outputs.push(Output { owner: owner(rng.random_range(0..OWNERS)), amount, ..*output });
+            for amount in [part, output.amount - part]
+                .into_iter()
+                .filter(|amount| *amount > 0)
+            {
+                payment.outputs.push(Output {
+                    owner: owner(rng.random_range(0..OWNERS)),
+                    amount,
+                    ..*output
+                });
             }
         }
         payment.reference = (0..rng.random_range(0..4)).collect();
-        payment.with_signatures(&vec![Signature([0; 64]); count]).unwrap().bytes().to_vec()
+        payment
+            .with_signatures(&vec![Signature([0; 64]); count])
+            .unwrap()
+            .bytes()
+            .to_vec()
     }
 
     fn record(
@@ -170,14 +285,30 @@ impl Chain {
     ) {
         let mut moved = BTreeMap::<PublicKey, BTreeMap<AssetId, Movement>>::new();
         for output in spent {
-            moved.entry(output.owner).or_default().entry(output.asset).or_default().spent += output.amount;
+            moved
+                .entry(output.owner)
+                .or_default()
+                .entry(output.asset)
+                .or_default()
+                .spent += output.amount;
         }
         for output in created {
-            moved.entry(output.owner).or_default().entry(output.asset).or_default().received += output.amount;
+            moved
+                .entry(output.owner)
+                .or_default()
+                .entry(output.asset)
+                .or_default()
+                .received += output.amount;
         }
         for (owner, movements) in moved {
             let (close_time_ms, reference) = (self.state.tip().close_time_ms, reference.to_vec());
-            self.entries.entry(owner).or_default().push(Entry { cursor, close_time_ms, payment, reference, movements });
+            self.entries.entry(owner).or_default().push(Entry {
+                cursor,
+                close_time_ms,
+                payment,
+                reference,
+                movements,
+            });
         }
     }
 }
@@ -190,12 +321,17 @@ pub struct Running {
 impl Running {
     pub fn start(folder: &Path, chain: &Chain) -> Running {
         let (report, progress) = mpsc::channel();
-        let index = Index::start(folder, chain.log.clone(), move |indexed| report.send(indexed).unwrap_or(())).unwrap();
+        let index = Index::start(folder, chain.log.clone(), move |indexed| {
+            report.send(indexed).unwrap_or(())
+        })
+        .unwrap();
         Running { index, progress }
     }
 
     pub fn next_report(&self) -> Option<u64> {
-        self.progress.recv_timeout(Duration::from_secs(120)).expect("the feed reports its progress")
+        self.progress
+            .recv_timeout(Duration::from_secs(120))
+            .expect("the feed reports its progress")
     }
 
     pub fn catch_up(&self, chain: &Chain) {

@@ -22,17 +22,29 @@ fn indexed() -> (Chain, Running, tempfile::TempDir) {
 pub fn assert_holdings_and_places(chain: &Chain, index: &Index, sequence: u64) {
     let check = |reader: &Reader| {
         for owner in (0..OWNERS).map(owner) {
-            let owned = chain.unspent[sequence as usize].iter().filter(|(_, output)| output.owner == owner);
-            let expected: Vec<_> = owned.map(|(number, output)| (*number, output.asset, output.amount)).collect();
-            assert_eq!(reader.holdings(&owner, |holdings| Vec::from_iter(holdings.from(0)))?, expected);
+            let owned = chain.unspent[sequence as usize]
+                .iter()
+                .filter(|(_, output)| output.owner == owner);
+            let expected: Vec<_> = owned
+                .map(|(number, output)| (*number, output.asset, output.amount))
+                .collect();
+            assert_eq!(
+                reader.holdings(&owner, |holdings| Vec::from_iter(holdings.from(0)))?,
+                expected
+            );
         }
         for (id, place) in &chain.places {
-            assert_eq!(reader.place(id)?, (place.ledger <= sequence).then_some(*place));
+            assert_eq!(
+                reader.place(id)?,
+                (place.ledger <= sequence).then_some(*place)
+            );
         }
         assert_eq!(reader.place(&Hash([7; 32]))?, None);
         Ok(())
     };
-    index.read(&chain.log.header(sequence).unwrap().unwrap(), check).unwrap();
+    index
+        .read(&chain.log.header(sequence).unwrap().unwrap(), check)
+        .unwrap();
 }
 
 #[test]
@@ -42,7 +54,10 @@ fn a_read_is_exact_for_the_ledger_that_it_names() {
         assert_holdings_and_places(&chain, &running.index, sequence);
     }
     chain.close(1);
-    assert!(matches!(running.index.read(&chain.tip(), |_| Ok(())), Err(IndexError::Behind)));
+    assert!(matches!(
+        running.index.read(&chain.tip(), |_| Ok(())),
+        Err(IndexError::Behind)
+    ));
 }
 
 #[test]
@@ -54,8 +69,12 @@ fn pages_of_history_neither_skip_nor_repeat_in_either_order() {
             while more {
                 let after = entries.last().map(|entry| entry.cursor);
                 let page;
-                (page, more) =
-                    running.index.read(&chain.tip(), |reader| reader.history(owner, order, after, 7)).unwrap();
+                (page, more) = running
+                    .index
+                    .read(&chain.tip(), |reader| {
+                        reader.history(owner, order, after, 7)
+                    })
+                    .unwrap();
                 entries.extend(page);
             }
             if order == Order::NewestFirst {
@@ -73,16 +92,35 @@ fn a_statement_leads_from_its_opening_balance_to_its_closing_one() {
         let balances_before = |time_ms: u64| {
             let mut balances = BTreeMap::<AssetId, u64>::new();
             // Ledger n closes at n + 1 seconds.
-            let last = chain.unspent.iter().take(time_ms.saturating_sub(1) as usize / 1_000).next_back();
-            for output in last.into_iter().flat_map(BTreeMap::values).filter(|output| output.owner == *owner) {
+            let last = chain
+                .unspent
+                .iter()
+                .take(time_ms.saturating_sub(1) as usize / 1_000)
+                .next_back();
+            for output in last
+                .into_iter()
+                .flat_map(BTreeMap::values)
+                .filter(|output| output.owner == *owner)
+            {
                 *balances.entry(output.asset).or_default() += output.amount;
             }
             balances
         };
-        for period in [0..u64::MAX, 4_000..12_000, 4_001..12_001, 7_000..7_000, 0..1_000, 90_000..99_000] {
+        for period in [
+            0..u64::MAX,
+            4_000..12_000,
+            4_001..12_001,
+            7_000..7_000,
+            0..1_000,
+            90_000..99_000,
+        ] {
             let read = |reader: &Reader| reader.statement(owner, period.clone(), usize::MAX);
             let statement = running.index.read(&chain.tip(), read).unwrap().unwrap();
-            assert!(statement.entries.iter().eq(all.iter().filter(|entry| period.contains(&entry.close_time_ms))));
+            assert!(
+                statement.entries.iter().eq(all
+                    .iter()
+                    .filter(|entry| period.contains(&entry.close_time_ms)))
+            );
             assert_eq!(statement.opening, balances_before(period.start));
             assert_eq!(statement.closing, balances_before(period.end));
         }

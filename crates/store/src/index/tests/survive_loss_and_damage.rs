@@ -23,7 +23,10 @@ fn assert_mends(chain: &Chain, running: &Running) {
     running.index.extend_to(chain.log.tip());
     let ask = |reader: &Reader| {
         (0..OWNERS).try_for_each(|number| reader.holdings(&owner(number), |_| ()))?;
-        chain.places.iter().try_for_each(|(id, _)| reader.place(id).map(drop))
+        chain
+            .places
+            .iter()
+            .try_for_each(|(id, _)| reader.place(id).map(drop))
     };
     let deadline = Instant::now() + Duration::from_secs(120);
     while let Err(error) = running.index.read(&chain.tip(), ask) {
@@ -34,8 +37,18 @@ fn assert_mends(chain: &Chain, running: &Running) {
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+    let paths = fs::read_dir(folder)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| {
+            if path.is_dir() {
+                files(&path)
+            } else {
+                vec![path]
+            }
+        })
+        .collect()
 }
 
 #[test]
@@ -65,17 +78,36 @@ fn damage_to_any_file_costs_time_but_no_right_answer() {
     let chain = indexed(1, 0, folder.path());
     let damages: [fn(&mut Vec<u8>); 3] = [
         |bytes| bytes.truncate(bytes.len() / 2),
-        |bytes| bytes.iter_mut().skip(100).take(1).for_each(|byte| *byte ^= 1),
-        |bytes| bytes.iter_mut().rev().skip(9).take(1).for_each(|byte| *byte ^= 0x40),
+        |bytes| {
+            bytes
+                .iter_mut()
+                .skip(100)
+                .take(1)
+                .for_each(|byte| *byte ^= 1)
+        },
+        |bytes| {
+            bytes
+                .iter_mut()
+                .rev()
+                .skip(9)
+                .take(1)
+                .for_each(|byte| *byte ^= 0x40)
+        },
     ];
     let originals = files(folder.path());
     std::thread::scope(|threads| {
-        for (victim, damage) in originals.iter().flat_map(|victim| damages.map(|damage| (victim, damage))) {
+        for (victim, damage) in originals
+            .iter()
+            .flat_map(|victim| damages.map(|damage| (victim, damage)))
+        {
             let (chain, originals, folder) = (&chain, &originals, folder.path());
             threads.spawn(move || {
                 let copy = tempfile::tempdir().unwrap();
                 for original in originals {
-                    let (mut bytes, to) = (fs::read(original).unwrap(), original.strip_prefix(folder).unwrap());
+                    let (mut bytes, to) = (
+                        fs::read(original).unwrap(),
+                        original.strip_prefix(folder).unwrap(),
+                    );
                     if original == victim {
                         damage(&mut bytes);
                     }
@@ -97,7 +129,9 @@ fn a_large_genesis_is_indexed_when_first_asked_for_and_again_when_damaged() {
     for _ in 0..2 {
         let running = Running::start(folder.path(), &chain);
         running.catch_up(&chain);
-        let first = running.index.read(&chain.tip(), |reader| reader.holdings(&owner(1), |_| ()));
+        let first = running
+            .index
+            .read(&chain.tip(), |reader| reader.holdings(&owner(1), |_| ()));
         assert!(matches!(first, Err(IndexError::IndexingGenesis)));
         assert_mends(&chain, &running);
         fs::write(&file, &fs::read(&file).unwrap()[..40_960]).unwrap();
