@@ -1,6 +1,6 @@
 # Bugs found by the simulator, and by reading beside it
 
-Each has a named test in `crates/lab/tests/sim`. A seed repeats its failure only on the commit before the fix.
+Each has a named test in `crates/sim/tests/sim`. A seed repeats its failure only on the commit before the fix.
 
 | What it was | Found by | Test |
 | --- | --- | --- |

@@ -8,10 +8,10 @@ use std::sync::Mutex;
 
 use clap::Parser;
 use serde::Deserialize;
-use trellis_lab::liars::Lie;
-use trellis_lab::network::Network;
-use trellis_lab::sim::{Conduct, Dice, Graph, Plan, World};
 use trellis_ledger::trust::Roster;
+use trellis_sim::liars::Lie;
+use trellis_sim::network::Network;
+use trellis_sim::{Conduct, Dice, Graph, Plan, World};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

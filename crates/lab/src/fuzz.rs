@@ -6,7 +6,6 @@
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::{Rng, RngExt};
 use trellis_ledger::trust::{MapChange, NetworkFile, Notice, SignedEdit};
 use trellis_ledger::{
     Batch, Genesis, Hash, Ledger, Output, Payment, PaymentView, PublicKey, Receipt, State,
@@ -14,7 +13,7 @@ use trellis_ledger::{
 };
 use trellis_replica::{HistoryReply, Journal, JournalEntry, Message};
 
-use crate::sim::{Graph, Plan, genesis_of};
+use trellis_sim::{Graph, Plan, genesis_of};
 
 /// What decoded things are checked against: the network of [`plan`] as it was founded.
 static FOUNDED: LazyLock<(Genesis, Vec<Output>, State)> = LazyLock::new(|| {
@@ -164,8 +163,10 @@ fn use_batch(batch: Batch) {
     if state.check_manifest(genesis, &batches).is_ok() {
         let mut checked = check_batches(&state.network(), &batches).concat();
         checked.iter_mut().for_each(|payment| payment.signed = true);
-        let (proposer, manifest): (_, Vec<Hash>) =
-            (crate::network::test_key("f0-1"), vec![batches[0].hash()]);
+        let (proposer, manifest): (_, Vec<Hash>) = (
+            trellis_sim::network::test_key("f0-1"),
+            vec![batches[0].hash()],
+        );
         let proposal = trellis_ledger::Proposal::sign(
             &proposer,
             state.tip(),
@@ -199,31 +200,4 @@ fn use_edit(signed: &SignedEdit) {
         signed.edit.leading_to(state.roster().map(), state.tip()),
     );
     _ = signed.edit.change.to_string();
-}
-
-/// One small change, of the kinds that break parsers: a bit, a number at its limit, a piece cut out or repeated.
-pub fn mutate(dice: &mut impl Rng, bytes: &mut Vec<u8>) {
-    if bytes.is_empty() {
-        return bytes.push(dice.random());
-    }
-    // Tags, counts and sequence numbers crowd at the front.
-    let reach = if dice.random_bool(0.5) {
-        bytes.len()
-    } else {
-        bytes.len().min(64)
-    };
-    let at = dice.random_range(0..reach);
-    let piece = at..bytes
-        .len()
-        .min(at + [1, 4, 8, 8, 32][dice.random_range(0..5)]);
-    match dice.random_range(0..8) {
-        0 => bytes[at] ^= 1 << dice.random_range(0..8),
-        1 => bytes[at] = bytes[at].wrapping_add(1),
-        2 => bytes[at] = bytes[at].wrapping_sub(1),
-        3 => bytes[piece].fill(0),
-        4 => bytes[piece].fill(0xff),
-        5 => bytes[piece].fill(if dice.random_bool(0.5) { b'9' } else { 0xff }),
-        6 => _ = bytes.drain(piece),
-        _ => _ = bytes.splice(at..at, bytes[piece].to_vec()),
-    }
 }

@@ -7,8 +7,8 @@ use trellis_ledger::{
 };
 use trellis_store::GenesisWriter;
 
-use crate::network::test_key;
 use crate::wallets::Wallets;
+use trellis_sim::network::test_key;
 
 /// With a `writer` it also goes to disk, first outputs and all. A host that runs no node needs only the document.
 pub fn make(

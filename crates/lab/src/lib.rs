@@ -1,4 +1,4 @@
-//! The trellis-lab program: load, faults, liars, checker and simulator.
+//! The trellis-lab program: real processes under load and faults, their checker, and the simulator's command line.
 
 #[cfg(test)]
 mod fixtures;
@@ -11,10 +11,8 @@ pub mod faults;
 pub mod fuzz;
 pub mod genesis;
 pub mod hosts;
-pub mod liars;
 pub mod load;
 pub mod measure;
-pub mod network;
 pub mod node;
 pub mod record;
 pub mod report;

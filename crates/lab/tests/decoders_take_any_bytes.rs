@@ -8,11 +8,12 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use trellis_lab::fuzz::{Decoder, mutate, plan};
-use trellis_lab::sim::{Aftermath, Fault, World};
+use trellis_lab::fuzz::{Decoder, plan};
 use trellis_ledger::trust::{Change, MapChange, TrustSet};
 use trellis_ledger::{Receipt, encode};
 use trellis_replica::{Evidence, HistoryReply, Journal, JournalEntry, Message};
+use trellis_sim::mutate;
+use trellis_sim::{Aftermath, Fault, World};
 
 /// Of each kind and rough size of message, so that statements do not crowd out the rest.
 const SAMPLES_A_KIND: usize = 3;

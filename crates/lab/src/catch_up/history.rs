@@ -14,10 +14,10 @@ use trellis_store::{Folder, Opened, Options, Store};
 use super::Behind;
 use super::orders::Orders;
 use crate::load::{Mint, Order};
-use crate::network::test_key;
 use crate::report::BadInput;
 use crate::run::Setting;
 use crate::wallets::Purses;
+use trellis_sim::network::test_key;
 
 /// Ledgers that wait between one stage and the next.
 const IN_BETWEEN: usize = 4;

@@ -14,8 +14,8 @@ pub use figures::{Arrival, Figures, await_arrival};
 pub use history::make_history;
 
 use crate::measure::SLICE_S;
-use crate::network::Network;
 use crate::workload::{Action, DiskFate, Fault, Selector, Workload};
+use trellis_sim::network::Network;
 
 /// The healthy nodes run alone for this long, or for a third of a shorter workload.
 const ALONE_S: f64 = 30.0;

@@ -3,9 +3,9 @@
 use trellis_ledger::Rejection;
 
 use super::{Findings, Promise, Replay};
-use crate::network::Network;
 use crate::record::{Ask, Exchange, Word};
 use crate::workload::Flaw;
+use trellis_sim::network::Network;
 
 pub fn check_answers(
     network: &Network,

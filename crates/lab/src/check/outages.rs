@@ -8,9 +8,9 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::{Findings, Promise};
 use crate::faults::Episode;
-use crate::network::Network;
 use crate::record::Poll;
 use crate::workload::Action;
+use trellis_sim::network::Network;
 
 /// A fault takes a moment to set in, and a leader's clock may be a second ahead.
 const ONSET_S: f64 = 2.0;

@@ -6,8 +6,8 @@ use trellis_ledger::Header;
 
 use super::{Findings, Promise, Replay};
 use crate::clock::Micros;
-use crate::network::Network;
 use crate::record::{Record, Word};
+use trellis_sim::network::Network;
 
 /// A node said that it had come as far as `sequence` at some moment between the two times.
 #[derive(Clone, Copy)]

@@ -3,8 +3,8 @@
 use trellis_ledger::trust::{Change, Edit, TrustSet};
 use trellis_ledger::{Hash, SecretKey};
 
-use crate::network::{Network, test_key};
 use crate::workload::Expected;
+use trellis_sim::network::{Network, test_key};
 
 /// One occurrence: these firms each ask, at the same instant, for the same quorum set.
 #[derive(Clone, Debug, PartialEq)]

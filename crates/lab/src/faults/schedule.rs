@@ -9,9 +9,9 @@ use rand_chacha::ChaCha8Rng;
 use super::TrustRequest;
 use super::tolerance::Tolerance;
 use crate::catch_up::Latecomer;
-use crate::network::Network;
 use crate::node::{Conditions, Cut};
 use crate::workload::{Action, Fault, Workload};
+use trellis_sim::network::Network;
 
 /// Keeps the picks apart from every other draw that is made from the workload's seed.
 const PICKS_STREAM: u64 = 0xfa17;

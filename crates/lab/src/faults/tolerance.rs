@@ -9,8 +9,8 @@ use trellis_quorum::analysis::{Parties, find_split, for_steps};
 use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
 
 use super::{Episode, TrustRequest};
-use crate::network::{Network, test_key};
 use crate::workload::{Action, DiskFate, FULL_FIRMS};
+use trellis_sim::network::{Network, test_key};
 
 /// What the gate's search may take here. An edit that needs more is taken not to pass.
 const GATE_STEPS: u64 = 200_000;

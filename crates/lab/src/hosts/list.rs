@@ -5,8 +5,8 @@ use std::fmt::Write;
 use anyhow::{Context, bail, ensure};
 
 use crate::load::EntryShares;
-use crate::network::Network;
 use crate::run::Host;
+use trellis_sim::network::Network;
 
 struct Listed<'a> {
     name: &'a str,

@@ -12,10 +12,10 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 
 use crate::catch_up::Behind;
-use crate::network::Network;
 use crate::report::{BadInput, read_input};
 use crate::run::{Options, Plan, Setting, Summary};
 use crate::verdict;
+use trellis_sim::network::Network;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

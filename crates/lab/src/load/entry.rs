@@ -9,8 +9,8 @@ use rand::{Rng, SeedableRng};
 use super::mix::Weighted;
 use crate::clock::{Clock, SECOND, seconds};
 use crate::faults::Schedule;
-use crate::network::Network;
 use crate::workload::Workload;
+use trellis_sim::network::Network;
 
 const AVOID_FOR: u64 = 10 * SECOND;
 /// Draws to try before weighing all the nodes that are left.

@@ -35,9 +35,9 @@ use self::entry::Entrances;
 use self::line::{Line, Log};
 use crate::clock::Clock;
 use crate::faults::Schedule;
-use crate::network::Network;
 use crate::record::Record;
 use crate::workload::Workload;
+use trellis_sim::network::Network;
 
 /// A thread could send ten times this, but a whole ledger's answers come at once, and each is timed when it is read.
 const RATE_PER_THREAD: f64 = 1_500.0;

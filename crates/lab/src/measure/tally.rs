@@ -8,9 +8,9 @@ use trellis_client::api::Delay;
 use super::Latencies;
 use crate::clock::{Micros, SECOND, micros};
 use crate::load::GIVE_UP_AFTER;
-use crate::network::Network;
 use crate::record::{Ask, Errand, Exchange, Record, Word};
 use crate::workload::Workload;
+use trellis_sim::network::Network;
 
 pub const TICK: Micros = SECOND / 10;
 /// The worst 30 seconds are looked for in steps of this many.

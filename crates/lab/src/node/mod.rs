@@ -24,7 +24,7 @@ pub use conditions::{Conditions, Cut};
 pub use process::{Launch, NodeProcess};
 pub use tuning::tuned;
 
-use crate::network::Network;
+use trellis_sim::network::Network;
 use volatile_disk::VolatileDisk;
 use weather::Weather;
 

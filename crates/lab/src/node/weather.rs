@@ -13,9 +13,9 @@ use trellis_node::{Interceptor, Sender};
 use trellis_replica::Message;
 
 use super::{Conditions, Cut};
-use crate::liars::{Lie, Lying, Outgoing};
-use crate::network::{Network, test_key};
 use crate::workload::LieMode;
+use trellis_sim::liars::{Lie, Lying, Outgoing};
+use trellis_sim::network::{Network, test_key};
 
 pub(super) struct Weather {
     network: Hash,

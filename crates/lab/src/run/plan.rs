@@ -16,10 +16,10 @@ use crate::catch_up::{Behind, CORES};
 use crate::clock::unix_ms;
 use crate::faults::Schedule;
 use crate::load::EntryShares;
-use crate::network::{Network, test_key};
 use crate::report::{BadInput, read_input};
 use crate::wallets::{Slice, Wallets};
 use crate::workload::{Scale, Selector, Workload};
+use trellis_sim::network::{Network, test_key};
 
 const SEEDS: usize = 5;
 const PLAN: Domain = Domain::new("trellis-lab/plan");

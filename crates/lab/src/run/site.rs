@@ -23,9 +23,9 @@ use trellis_store::{Folder, GenesisWriter, link_genesis, link_history};
 use super::Setting;
 use crate::catch_up::make_history;
 use crate::genesis;
-use crate::network::test_key;
 use crate::node::Launch;
 use crate::wallets::Purses;
+use trellis_sim::network::test_key;
 
 /// The lab removes this folder freely, so it has a name that nothing else would.
 const FOLDER: &str = "trellis-lab-data";

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::measure::Usage;
-use crate::network::Network;
 use crate::run::{LedgerDigest, Summary};
+use trellis_sim::network::Network;
 
 /// The first four are each the median over validators.
 #[derive(Clone, Debug, Serialize)]

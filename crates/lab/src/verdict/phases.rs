@@ -8,9 +8,9 @@ use super::fairness;
 use crate::check::Findings;
 use crate::clock::{SECOND, seconds};
 use crate::measure::{Latencies, PhaseTally, SLICE_S, TICK, Tally};
-use crate::network::Network;
 use crate::run::Setting;
 use crate::workload::{Phase, Workload};
+use trellis_sim::network::Network;
 
 const WINDOW_S: u64 = 30;
 const STALL_TICKS: u64 = 10 * SECOND / TICK;

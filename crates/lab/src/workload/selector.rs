@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 
-use crate::network::Network;
+use trellis_sim::network::Network;
 
 const REGIONS: [&str; 7] = [
     "north-america",

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use trellis_lab::network::Network;
+use trellis_sim::network::Network;
 
 const BASE: &str = include_str!("base.toml");
 const NETWORK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../networks/small.toml");

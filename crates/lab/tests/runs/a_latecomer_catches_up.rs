@@ -3,10 +3,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use trellis_client::Client;
-use trellis_lab::network::Network;
 use trellis_lab::node::{Launch, NodeProcess};
 use trellis_lab::run::Ports;
 use trellis_node::NodeConfig;
+use trellis_sim::network::Network;
 
 use crate::{expect_exit, report_in};
 

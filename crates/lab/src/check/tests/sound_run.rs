@@ -9,11 +9,11 @@ use crate::check::{
 };
 use crate::fixtures::{SMOKE, setting};
 use crate::load::{Mint, Mix, Order, Signed, Spender};
-use crate::network::test_key;
 use crate::record::{Ask, Exchange, Poll, Record, Served, Word};
 use crate::run::Setting;
 use crate::wallets::Slice;
 use crate::workload::{Flaw, Shape};
+use trellis_sim::network::test_key;
 
 pub const LEDGERS: u64 = 3;
 /// Each ledger has this many valid payments, then a rival of the first, then these.

@@ -1,7 +1,7 @@
 use crate::faults::Schedule;
-use crate::network::Network;
 use crate::node::Cut;
 use crate::workload::{Scale, Workload};
+use trellis_sim::network::Network;
 
 const SMALL: &str = include_str!("../../../../../networks/small.toml");
 const MERIDIAN: &str = include_str!("../../../../../networks/meridian.toml");

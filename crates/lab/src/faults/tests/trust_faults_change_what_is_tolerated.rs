@@ -2,8 +2,8 @@ use trellis_ledger::Hash;
 use trellis_ledger::trust::{Edit, Gate, Roster, Verdict};
 
 use crate::faults::Schedule;
-use crate::network::{Network, test_key};
 use crate::workload::{Scale, Workload};
+use trellis_sim::network::{Network, test_key};
 
 const MERIDIAN: &str = include_str!("../../../../../networks/meridian.toml");
 const EDITS: &str = include_str!("../../../../../workloads/trust.toml");

@@ -6,9 +6,9 @@ use trellis_ledger::Hash;
 use trellis_node::Interceptor;
 use trellis_replica::Message;
 
-use crate::network::{Network, test_key};
 use crate::node::Conditions;
 use crate::node::weather::Weather;
+use trellis_sim::network::{Network, test_key};
 
 /// A node asks for a history reply's delay from within `send`.
 #[test]

@@ -4,8 +4,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::fixtures::{SMALL, SMOKE, smoke_with};
-use crate::network::Network;
 use crate::workload::{Action, DiskFate, Scale, Selector, Workload};
+use trellis_sim::network::Network;
 
 const PHASE: &str = "[[phase]]\nname = 'p'\nduration_s = 10\nrate = 100\n";
 

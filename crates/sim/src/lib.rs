@@ -1,0 +1,50 @@
+//! The deterministic simulator: the shipped replica and store, whole, on a simulated clock, network and disk.
+//!
+//! A seed draws a [`Plan`]: a trust graph, settings, liars and a mix of faults. A [`World`] runs it under real signed
+//! payments, and checks every [`Promise`] after each turn of each node. Then it heals a quorum, and demands progress.
+//! Nothing but the seed and the commit decides what happens, so any failure can be repeated.
+//!
+//! A scenario builds its own plan, and begins and ends each [`Fault`] by hand.
+
+pub mod liars;
+pub mod network;
+
+mod campaign;
+mod clients;
+mod dice;
+mod disk;
+mod edits;
+mod event;
+mod fault;
+mod graph;
+mod heal;
+mod inflict;
+mod join;
+mod life;
+mod links;
+mod machine;
+mod members;
+mod mutate;
+mod oracle;
+mod plan;
+mod readings;
+mod stopwatch;
+mod story;
+mod tally;
+mod tolerance;
+mod turn;
+mod watch;
+mod world;
+
+pub use campaign::{Campaign, Failure};
+pub use clients::genesis_of;
+pub use dice::Dice;
+pub use fault::{Aftermath, Damage, Fault, FaultKind, Topic};
+pub use graph::Graph;
+pub use inflict::FaultId;
+pub use mutate::mutate;
+pub use oracle::{Broken, Promise, Verdict};
+pub use plan::{Conduct, Plan};
+pub use tally::{Rarity, Tally};
+pub use tolerance::{intact, intertwined};
+pub use world::World;

@@ -1,0 +1,64 @@
+use trellis_replica::Answer;
+use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
+
+use crate::stage::{Scene, play};
+
+/// The oracle fails the run if any of these copies is called rejected or expired.
+#[test]
+fn a_copy_of_a_confirmed_payment_is_confirmed_or_unknown_at_any_age_and_after_any_restart() {
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(3, 4))
+    };
+    (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (1_000, 5_000);
+    play(plan, |world| {
+        let payment = world.sound_payment();
+        let id = payment
+            .view()
+            .id(&world.replica(0).unwrap().state().network());
+        let answer = |world: &World| world.replica(3).map(|replica| replica.payment(&id));
+        world.submit(0, payment.clone());
+        world.wait_for("confirmation", |world| {
+            matches!(answer(world), Some(Answer::Confirmed { .. }))
+        })?;
+        for ledger in 0..50 {
+            match ledger % 10 {
+                0 => world.restart([1], Aftermath::Synced),
+                5 => world.restart([2], Aftermath::Empty),
+                _ => {}
+            }
+            (0..4).for_each(|machine| world.submit(machine, payment.clone()));
+            world.close_ledgers(1)?;
+        }
+        assert_eq!(
+            answer(world),
+            Some(Answer::Unknown),
+            "the run should outlast the memory of ids"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_never_calls_a_payment_expired_that_the_others_confirmed() {
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(3, 4))
+    };
+    plan.charter.max_lifetime_ms = 5_000;
+    play(plan, |world| {
+        let payment = world.sound_payment();
+        let id = payment
+            .view()
+            .id(&world.replica(0).unwrap().state().network());
+        let answer = |world: &World| world.replica(0).unwrap().payment(&id);
+        let cut = world.begin(Fault::partition(&[0], 4, false));
+        (0..2).for_each(|machine| world.submit(machine, payment.clone()));
+        world.run_for(15_000)?;
+        assert_eq!(answer(world), Answer::Pending);
+        world.end(cut);
+        world.wait_for("confirmation", |world| {
+            matches!(answer(world), Answer::Confirmed { .. })
+        })
+    });
+}

@@ -1,0 +1,345 @@
+//! A node that has fallen behind gets level again, whatever it lacks a link to and however fast the others go on.
+
+use trellis_ledger::trust::TrustSet;
+use trellis_replica::Answer;
+use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
+
+use crate::stage::{Scene, TWO_SEEDS, apart, crash, nodes, play};
+
+#[test]
+fn a_decided_body_is_found_though_all_who_hold_it_have_restarted() {
+    for seed in TWO_SEEDS {
+        play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+            world.run_for(100)?;
+            let away = world.begin(crash([3], Aftermath::Synced));
+            // They keep only their own seals, which are too few to prove history.
+            let deaf = world.begin(Fault::Deaf {
+                machines: vec![0, 1],
+                to: Topic::Seals,
+            });
+            world.close_ledgers(2)?;
+            world.run_for(100)?;
+            world.begin(crash([2], Aftermath::Synced));
+            world.end(deaf);
+            world.restart(0..2, Aftermath::Synced);
+            world.end(away);
+            world.demand_progress(nodes([0, 1, 3])).map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_node_with_one_link_left_gets_level_with_ledgers_that_close_faster_than_it_can_ask_for_each() {
+    for (ledger_ms, one_way_ms, missed) in [(0, 2, 200), (500, 60, 5)] {
+        let mut plan = Plan::calm(0, Graph::flat(2, 3));
+        (plan.charter.ledger_ms, plan.graph.one_way_ms) = (ledger_ms, vec![vec![one_way_ms; 3]; 3]);
+        play(plan, |world| {
+            let away = world.begin(crash([0], Aftermath::Synced));
+            world.close_ledgers(missed)?;
+            world.begin(apart(0, [2], true));
+            world.end(away);
+            let is_level =
+                world.run_until(20_000, |world| world.tip_of(0) >= Some(world.height() - 1))?;
+            assert!(
+                is_level,
+                "it is at {:?} of {}",
+                world.tip_of(0),
+                world.height()
+            );
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in() {
+    for seed in TWO_SEEDS {
+        play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+            world.run_for(100)?;
+            let away = world.begin(crash([3], Aftermath::Synced));
+            let deaf = [Topic::AcceptedCommits, Topic::Seals];
+            let deaf = deaf.map(|to| {
+                world.begin(Fault::Deaf {
+                    machines: vec![1, 2],
+                    to,
+                })
+            });
+            world.close_ledgers(1)?;
+            world.restart([2], Aftermath::Empty);
+            deaf.into_iter().for_each(|fault| world.end(fault));
+            world.run_for(10_000)?;
+            assert!(world.tip_of(1) < world.tip_of(0));
+            world.begin(apart(3, [0], true));
+            world.end(away);
+            world.demand_progress(nodes([0, 1, 3])).map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_distant_watcher_with_one_peer_fetches_history_faster_than_it_grows() {
+    let mut plan = Plan::calm(0, Graph::flat(1, 1).with_watcher(0));
+    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (0, vec![vec![400]]);
+    play(plan, |world| {
+        world.run_for(40_000)?;
+        let behind = world.height() - world.tip_of(1).unwrap();
+        assert!(behind < 600, "it is {behind} ledgers behind");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_watcher_does_not_give_up_on_its_only_validator_for_being_far_away() {
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(3, 4).with_watcher(0))
+    };
+    (plan.charter.ledger_ms, plan.graph.one_way_ms[0]) = (1_000, vec![700; 4]);
+    play(plan, |world| {
+        let watcher = 1;
+        world.close_ledgers(5)?;
+        for _ in 0..10 {
+            let payment = world.sound_payment();
+            world.submit(watcher, payment.clone());
+            let answer = |world: &World| {
+                world
+                    .last_answer(watcher, &payment)
+                    .filter(|it| *it != Answer::Pending)
+            };
+            world.wait_for("an answer", |world| answer(world).is_some())?;
+            assert!(
+                matches!(answer(world), Some(Answer::Confirmed { .. })),
+                "{:?}",
+                answer(world)
+            );
+            world.run_for(370)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
+    let (top, all) = (
+        TrustSet::of_firms(2, ["f0", "f1"]),
+        TrustSet::of_firms(4, ["f0", "f1", "f2", "f3"]),
+    );
+    let graph = Graph::new("dependent", [vec![(1, top); 2], vec![(1, all); 2]].concat());
+    let mut plan = Plan {
+        work_ms: 0,
+        ..Plan::calm(0, graph)
+    };
+    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (0, vec![vec![1; 4]; 4]);
+    play(plan, |world| {
+        let away = world.begin(crash(2..4, Aftermath::Synced));
+        world.close_ledgers(600)?;
+        world.end(away);
+        let is_level =
+            world.run_until(10_000, |world| world.tip_of(2) >= Some(world.height() - 1))?;
+        assert!(
+            is_level,
+            "they are at {:?} of {}",
+            world.tip_of(2),
+            world.height()
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_watcher_hands_a_lost_payment_to_its_only_validator_again() {
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(3, 4).with_watcher(0))
+    };
+    plan.charter.ledger_ms = 1_000;
+    play(plan, |world| {
+        let (watcher, payment) = (1, world.sound_payment());
+        let loss = world.begin(Fault::Deaf {
+            machines: vec![0],
+            to: Topic::Batches,
+        });
+        world.submit(watcher, payment.clone());
+        world.run_for(100)?;
+        world.end(loss);
+        world.close_ledgers(6)?;
+        let answer = world.last_answer(watcher, &payment);
+        assert!(
+            matches!(answer, Some(Answer::Confirmed { .. })),
+            "{answer:?}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_in_lockstep_still_asks_for_relays() {
+    let of = |need, firms: &[&str]| (1, TrustSet::of_firms(need, firms.iter().copied()));
+    let mut firms = vec![of(3, &["f0", "f1", "f2"]); 4];
+    firms.extend([
+        of(5, &["f0", "f1", "f2", "f3", "f4", "f5", "f6"]),
+        of(3, &["f2", "f4", "f5"]),
+        of(3, &["f0", "f1", "f2"]),
+    ]);
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::new("dependent", firms))
+    };
+    plan.charter.ledger_ms = 200;
+    play(plan, |world| {
+        world.begin(crash([3, 6], Aftermath::Synced));
+        // Those whom it still hears cannot block it, so it cannot tell that it is behind.
+        world.begin(apart(4, [0, 1], false));
+        let mut level_seconds = 0;
+        for _ in 0..120 {
+            world.run_for(1_000)?;
+            level_seconds += u32::from(world.tip_of(4) >= Some(world.height() - 1));
+        }
+        assert!(
+            level_seconds >= 90,
+            "it was level in {level_seconds} seconds of 120"
+        );
+        Ok(())
+    });
+}
+
+/// Firm 0 is its own quorum, with ledgers back to back. The other two need it and each other, and are far apart.
+fn outrun(safety_margin: u32) -> Plan {
+    let (alone, all) = (
+        TrustSet::of_firms(1, ["f0"]),
+        TrustSet::of_firms(3, ["f0", "f1", "f2"]),
+    );
+    let mut plan = Plan::calm(
+        0,
+        Graph::new("dependent", [(1, alone), (1, all.clone()), (1, all)]),
+    );
+    (plan.charter.ledger_ms, plan.charter.safety_margin) = (0, safety_margin);
+    plan.graph.one_way_ms = vec![vec![200; 3]; 3];
+    plan
+}
+
+#[test]
+fn a_quorum_that_is_close_together_does_not_outrun_firms_that_need_each_other() {
+    play(outrun(1), |world| {
+        world.run_for(120_000)?;
+        assert!(
+            world.tip_of(1) >= Some(world.height() - 20),
+            "at {:?} of {}",
+            world.tip_of(1),
+            world.height()
+        );
+        world.demand_progress(nodes(0..3)).map(drop)
+    });
+}
+
+#[test]
+fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
+    play(outrun(2), |world| {
+        world.run_for(10_000)?;
+        assert!(
+            world.height() > 700,
+            "only {} ledgers closed",
+            world.height()
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_keeps_up_through_a_relay_that_needs_it() {
+    let (top, follows) = (
+        TrustSet::of_firms(2, ["f0", "f1"]),
+        TrustSet::of_firms(1, ["f2"]),
+    );
+    let graph = Graph::new(
+        "dependent",
+        [(1, top.clone()), (1, top.clone()), (1, top), (1, follows)],
+    );
+    let mut plan = Plan {
+        work_ms: 0,
+        ..Plan::calm(0, graph)
+    };
+    (
+        plan.charter.ledger_ms,
+        plan.charter.safety_margin,
+        plan.graph.one_way_ms,
+    ) = (0, 1, vec![vec![1; 4]; 4]);
+    play(plan, |world| {
+        // Firm 3 is never ahead of firm 2, so it has no history to give, and those ahead cannot see who holds it up.
+        world.begin(apart(2, [0, 1], false));
+        world.run_for(30_000)?;
+        assert!(
+            world.tip_of(2) >= Some(world.height() - 20),
+            "at {:?} of {}",
+            world.tip_of(2),
+            world.height()
+        );
+        world.demand_progress(nodes(0..4)).map(drop)
+    });
+}
+
+#[test]
+fn a_watcher_makes_do_with_a_validator_that_trails_it_by_a_few_short_ledgers() {
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(2, 3).with_watcher(2))
+    };
+    (plan.charter.ledger_ms, plan.graph.one_way_ms) =
+        (0, vec![vec![5, 5, 60], vec![5, 5, 60], vec![60, 60, 60]]);
+    play(plan, |world| {
+        let (validator, watcher) = (2, 3);
+        world.begin(apart(validator, [1], true));
+        world.run_for(5_000)?;
+        for _ in 0..5 {
+            let payment = world.sound_payment();
+            world.submit(watcher, payment.clone());
+            let answer = |world: &World| {
+                world
+                    .last_answer(watcher, &payment)
+                    .filter(|it| *it != Answer::Pending)
+            };
+            world.wait_for("an answer", |world| answer(world).is_some())?;
+            assert!(
+                matches!(answer(world), Some(Answer::Confirmed { .. })),
+                "{:?}",
+                answer(world)
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_could_send() {
+    let (top, follows) = (
+        TrustSet::of_firms(2, ["f0", "f1"]),
+        TrustSet::of_firms(1, ["f2"]),
+    );
+    let graph = Graph::new(
+        "dependent",
+        [
+            (1, top.clone()),
+            (1, top.clone()),
+            (1, top.clone()),
+            (1, follows),
+            (1, top),
+        ],
+    );
+    play(Plan::calm(0, graph), |world| {
+        let away = world.begin(crash([2], Aftermath::Synced));
+        world.close_ledgers(10)?;
+        world.begin(apart(2, [0, 1], true));
+        world.end(away);
+        world.wait_for("a proof", |world| {
+            world
+                .status(2)
+                .is_some_and(|status| status.catch_up.is_some())
+        })?;
+        // Of its two peers only firm 4 is ahead, and it sends no more history.
+        world.begin(Fault::Deaf {
+            machines: vec![2],
+            to: Topic::History,
+        });
+        world.demand_progress(nodes(0..4)).map(drop)
+    });
+}

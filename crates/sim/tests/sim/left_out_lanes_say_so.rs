@@ -1,0 +1,166 @@
+//! A lane stays out of ledgers for a while after its author is mended. Its clients must not be left waiting meanwhile.
+//!
+//! Each of six firms needs five, so any two block. The first has three validators and a watcher.
+
+use trellis_ledger::trust::TrustSet;
+use trellis_ledger::{Batch, Payment};
+use trellis_replica::{Answer, Message, TryLater};
+use trellis_sim::network::test_key;
+use trellis_sim::{Broken, Graph, Plan, World};
+
+use crate::stage::{Scene, play};
+
+/// The validator that the watcher hands its first payments to.
+const MENDED: usize = 0;
+const WATCHER: usize = 3;
+/// All the validators of the last firm.
+const ONE_FIRM: [usize; 3] = [8, 9, 10];
+const ANOTHER_FIRM: usize = 4;
+const LEFT_OUT: Option<Answer> = Some(Answer::TryLater(TryLater::LeftOut));
+
+fn plan() -> Plan {
+    let trusts = TrustSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
+    let graph = Graph::new(
+        "firms",
+        [3, 1, 1, 1, 1, 3].map(|validators| (validators, trusts.clone())),
+    );
+    Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, graph.with_watcher(0))
+    }
+}
+
+/// Two lies, which keep a lane out for 17 ledgers. From then on its author is as honest as any.
+fn spoil_lane(world: &mut World) -> Result<(), Broken> {
+    send_bad_signature(world, 1);
+    world.close_ledgers(6)?;
+    assert!(!is_passed_over(world));
+    send_bad_signature(world, 2);
+    world.close_ledgers(3)
+}
+
+fn send_bad_signature(world: &mut World, number: u64) {
+    let mut bytes = world.sound_payment().bytes().to_vec();
+    *bytes.iter_mut().nth_back(20).unwrap() ^= 1;
+    let network = world.replica(MENDED).unwrap().state().network();
+    let batch = Batch::sign(&network, &test_key("f0-1"), number, Vec::new(), bytes).unwrap();
+    world.forge(
+        MENDED,
+        &Vec::from_iter(1..world.machine_count()),
+        Message::Batch(batch),
+    );
+}
+
+/// Submits a fresh payment, and gives the node time for one turn and no ledger.
+fn pay(world: &mut World, machine: usize) -> Result<Payment, Broken> {
+    let payment = world.sound_payment();
+    world.submit(machine, payment.clone());
+    world.run_for(10).map(|()| payment)
+}
+
+fn first_answer(world: &mut World, machine: usize) -> Result<Option<Answer>, Broken> {
+    pay(world, machine).map(|payment| world.last_answer(machine, &payment))
+}
+
+#[track_caller]
+fn assert_confirms_promptly(world: &mut World, machine: usize) -> Result<(), Broken> {
+    let (payment, height) = (pay(world, machine)?, world.height());
+    world.wait_for("an answer", |world| {
+        world.last_answer(machine, &payment) != Some(Answer::Pending)
+    })?;
+    let answer = world.last_answer(machine, &payment);
+    assert!(
+        matches!(answer, Some(Answer::Confirmed { ledger, .. }) if ledger <= height + 2),
+        "{answer:?} at {height}"
+    );
+    Ok(())
+}
+
+fn is_passed_over(world: &World) -> bool {
+    let mut all =
+        (0..world.machine_count()).flat_map(|machine| world.status(machine).unwrap().passed_over);
+    all.any(|(name, why)| name == "f0-1" && why.contains("lane"))
+}
+
+#[test]
+fn a_lane_that_is_left_out_turns_clients_away_at_once_until_it_is_taken_back() {
+    play(plan(), |world| {
+        spoil_lane(world)?;
+        let spoiled_at = world.height();
+        while is_passed_over(world) {
+            assert_eq!(first_answer(world, MENDED)?, LEFT_OUT);
+            assert!(
+                world.height() < spoiled_at + 20,
+                "the lane is never taken back"
+            );
+            world.close_ledgers(1)?;
+        }
+        assert!(
+            world.height() > spoiled_at + 12,
+            "the lane was hardly left out"
+        );
+        world.close_ledgers(3)?;
+        assert_confirms_promptly(world, MENDED)
+    });
+}
+
+#[test]
+fn a_watcher_hands_nothing_to_a_lane_that_is_left_out() {
+    play(plan(), |world| {
+        spoil_lane(world)?;
+        (0..5).try_for_each(|_| assert_confirms_promptly(world, WATCHER))?;
+        assert!(is_passed_over(world));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_back() {
+    play(plan(), |world| {
+        spoil_lane(world)?;
+        world.wait_for("the lane's return", |world| !is_passed_over(world))?;
+        assert_eq!(first_answer(world, MENDED)?, LEFT_OUT);
+        assert_confirms_promptly(world, WATCHER)
+    });
+}
+
+#[test]
+fn one_firm_cannot_talk_a_node_into_turning_clients_away_however_often_it_says_so() {
+    play(plan(), |world| {
+        for _ in 0..5 {
+            // A watcher's word counts for nothing, even beside theirs.
+            for liar in ONE_FIRM.into_iter().chain([WATCHER]).cycle().take(12) {
+                world.forge(liar, &[MENDED], Message::LeavingOut);
+            }
+            world.run_for(50)?;
+            assert_confirms_promptly(world, MENDED)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_blocking_sets_word_releases_the_clients_that_wait_and_lapses_unless_it_is_repeated() {
+    play(plan(), |world| {
+        let waiting = pay(world, MENDED)?;
+        assert_eq!(world.last_answer(MENDED, &waiting), Some(Answer::Pending));
+        for peer in ONE_FIRM.into_iter().chain([ANOTHER_FIRM]) {
+            world.forge(peer, &[MENDED], Message::LeavingOut);
+        }
+        world.run_for(50)?;
+        assert_eq!(
+            (
+                world.last_answer(MENDED, &waiting),
+                first_answer(world, MENDED)?
+            ),
+            (LEFT_OUT, LEFT_OUT)
+        );
+        world.close_ledgers(3)?;
+        // What the other firm said before must not add up with this.
+        ONE_FIRM
+            .into_iter()
+            .for_each(|liar| world.forge(liar, &[MENDED], Message::LeavingOut));
+        world.run_for(50)?;
+        assert_confirms_promptly(world, MENDED)
+    });
+}

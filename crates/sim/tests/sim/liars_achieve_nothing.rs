@@ -1,0 +1,160 @@
+use trellis_ledger::Signature;
+use trellis_replica::{Envelope, Message};
+use trellis_scp::{Statement, Value};
+use trellis_sim::liars::Lie;
+use trellis_sim::{Aftermath, Fault, Graph, Plan, Rarity};
+
+use crate::stage::{Scene, TWO_SEEDS, crash, play, with_liars};
+
+#[test]
+fn no_kind_of_liar_stops_ledgers_or_misleads_a_node_that_catches_up() {
+    for (seed, lie) in (0..).zip(Lie::ALL) {
+        play(
+            with_liars(seed, Graph::flat(4, 5).with_watcher(4), &[(1, lie)]),
+            |world| {
+                let away = world.begin(crash([5], Aftermath::Synced));
+                world.close_ledgers(15)?;
+                world.end(away);
+                world.heal()
+            },
+        );
+    }
+}
+
+#[test]
+fn an_equivocating_leader_is_outlived_and_caught() {
+    for seed in TWO_SEEDS {
+        play(
+            with_liars(seed, Graph::flat(3, 4), &[(0, Lie::Equivocate)]),
+            |world| {
+                world.close_ledgers(20)?;
+                // Only a relay brings one node both of its stories.
+                world.begin(Fault::Cut {
+                    pairs: vec![(0, 1), (2, 1)],
+                    noticed: false,
+                });
+                world.run_for(30_000)?;
+                world.heal()?;
+                assert!(world.tally().has_reached(Rarity::EvidenceKept));
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn liars_that_can_block_the_honest_still_cannot_fork_them() {
+    for (seed, lie) in (0..).zip(
+        [
+            Lie::Garble,
+            Lie::Equivocate,
+            Lie::Flatter,
+            Lie::FalseSeal,
+            Lie::ForgeHistory,
+        ]
+        .repeat(2),
+    ) {
+        let mut world =
+            trellis_sim::World::new(with_liars(seed, Graph::flat(4, 5), &[(3, lie), (4, lie)]));
+        world.run_for(10_000).unwrap();
+        world.begin(Fault::Cut {
+            pairs: vec![(0, 1), (1, 0), (0, 2), (2, 0)],
+            noticed: true,
+        });
+        world.run_for(20_000).unwrap();
+        assert!(world.tally().has_reached(Rarity::Befouled));
+    }
+}
+
+#[test]
+fn a_clock_that_is_an_hour_wrong_moves_no_close_time_into_the_future() {
+    for ahead_ms in [-3_600_000, 3_600_000] {
+        play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+            world.begin(Fault::Skew {
+                machine: 0,
+                ahead_ms,
+            });
+            world.close_ledgers(15)?;
+            let founded_ms = world.replica(1).unwrap().genesis().close_time_ms;
+            assert!(
+                world.status(1).unwrap().tip.close_time_ms <= founded_ms + world.now_ms() + 1_000
+            );
+            world.heal()
+        });
+    }
+}
+
+#[test]
+fn a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for() {
+    play(
+        with_liars(0, Graph::flat(5, 7), &[(6, Lie::Withhold)]),
+        |world| {
+            let map = world.replica(0).unwrap().state().roster().map();
+            let (keys, honest): (Vec<_>, _) = (
+                map.firms.iter().map(|firm| firm.nodes[0].key).collect(),
+                [0, 1, 2, 3, 4, 5],
+            );
+            let (sent_before, flood) = (world.tally().messages, 10_000);
+            world.forge(
+                6,
+                &honest,
+                Message::Waiting {
+                    slot: 1,
+                    unheard: keys.clone(),
+                },
+            );
+            for serial in 0..flood {
+                let (statement, signature) =
+                    (Statement::externalized(Value([0; 32])), Signature([0; 64]));
+                let said = Envelope {
+                    node: keys[6],
+                    slot: u64::MAX,
+                    serial,
+                    statement,
+                    signature,
+                };
+                world.forge(6, &honest, Message::Statement(said));
+                world.run_for(1)?;
+            }
+            let by_the_honest = world.tally().messages - sent_before - 6 * u64::from(flood);
+            assert!(
+                by_the_honest < 3 * u64::from(flood),
+                "the honest nodes sent {by_the_honest} messages"
+            );
+            world.heal()
+        },
+    );
+}
+
+#[test]
+fn altered_history_is_refused_and_its_sender_is_named() {
+    play(
+        with_liars(
+            0,
+            Graph::flat(5, 7).with_watcher(6),
+            &[(0, Lie::BadHistory), (1, Lie::BadHistory)],
+        ),
+        |world| {
+            let mut named = std::collections::BTreeSet::new();
+            for _ in 0..12 {
+                world.restart([7], Aftermath::Empty);
+                world.wait_for("its return", |world| {
+                    world.replica(7).is_some_and(|replica| replica.is_serving())
+                })?;
+                named.extend(
+                    world
+                        .status(7)
+                        .unwrap()
+                        .passed_over
+                        .into_iter()
+                        .map(|(name, _)| name),
+                );
+            }
+            assert!(
+                named.contains("f0-1") && named.contains("f1-1"),
+                "{named:?}"
+            );
+            Ok(())
+        },
+    );
+}

@@ -1,0 +1,431 @@
+//! One firm lies by hand, with all three of its validators, to use up the credit, the memory or the good name of the rest.
+
+use trellis_ledger::trust::{Change, Node, Role, TrustSet};
+use trellis_ledger::{
+    Batch, Hash, Output, PaymentBuilder, Proposal, PublicKey, SecretKey, Signature,
+};
+use trellis_replica::{Envelope, Message, Testimony};
+use trellis_scp::{Nomination, Statement, Value};
+use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
+use trellis_sim::{Broken, Graph, Plan, World};
+
+use crate::stage::{Scene, play, with_liars};
+
+const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
+const LIARS: [usize; 3] = [5, 6, 7];
+
+/// The liars' replicas behave, since nobody here asks for history.
+fn plan(ledger_ms: u64) -> Plan {
+    let trusts = TrustSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
+    let graph = Graph::new(
+        "flat",
+        [1, 1, 1, 1, 1, 3].map(|validators| (validators, trusts.clone())),
+    );
+    let mut plan = with_liars(0, graph, &LIARS.map(|liar| (liar as u16, Lie::BadHistory)));
+    (
+        plan.charter.ledger_ms,
+        plan.charter.max_firm_bytes,
+        plan.charter.max_ledger_bytes,
+    ) = (ledger_ms, 1 << 20, 4 << 20);
+    plan
+}
+
+fn name(machine: usize) -> String {
+    if machine < LIARS[0] {
+        format!("f{machine}-1")
+    } else {
+        format!("f5-{}", machine - LIARS[0] + 1)
+    }
+}
+
+fn key(machine: usize) -> SecretKey {
+    test_key(&name(machine))
+}
+
+fn network(world: &World) -> Hash {
+    world.replica(0).unwrap().state().network()
+}
+
+/// A batch of `count` payments of 10 KB that need no signature, and that no ledger will apply.
+fn junk(world: &World, author: usize, number: u64, count: usize) -> Batch {
+    let outputs = vec![
+        Output {
+            owner: PublicKey::default(),
+            asset: 0,
+            amount: 1
+        };
+        255
+    ];
+    let payment = PaymentBuilder {
+        outputs,
+        ..PaymentBuilder::default()
+    }
+    .with_signatures(&[])
+    .unwrap();
+    Batch::sign(
+        &network(world),
+        &key(author),
+        (1 << 60) + number,
+        Vec::new(),
+        payment.bytes().repeat(count),
+    )
+    .unwrap()
+}
+
+/// Runs until the next slot is open everywhere, and gives its leader.
+fn next_leader(world: &mut World) -> Result<usize, Broken> {
+    world.close_ledgers(1)?;
+    world.run_for(100)?;
+    let leader = world.status(0).unwrap().slot.leader;
+    Ok((0..8)
+        .find(|machine| Some(name(*machine)) == leader)
+        .unwrap())
+}
+
+fn until_a_liar_leads(world: &mut World) -> Result<usize, Broken> {
+    let leader = next_leader(world)?;
+    if LIARS.contains(&leader) {
+        Ok(leader)
+    } else {
+        until_a_liar_leads(world)
+    }
+}
+
+fn propose(world: &mut World, leader: usize, batches: &[Batch]) {
+    let tip = world.status(0).unwrap().tip;
+    let manifest = batches.iter().map(Batch::hash).collect();
+    let proposal = Proposal::sign(&key(leader), &tip, tip.close_time_ms + 1, manifest);
+    let nomination = Some(Nomination {
+        voted: vec![Value(proposal.value.hash().0)],
+        accepted: Vec::new(),
+    });
+    let vote = Envelope::sign(
+        &network(world),
+        &key(leader),
+        tip.sequence + 1,
+        0,
+        Statement {
+            nomination,
+            ballot: None,
+        },
+    );
+    world.forge(leader, &HONEST, Message::Proposal(proposal));
+    world.forge(leader, &HONEST, Message::Statement(vote));
+}
+
+fn passes_over(world: &World, machine: usize, other: usize) -> bool {
+    world
+        .status(machine)
+        .unwrap()
+        .passed_over
+        .iter()
+        .any(|(passed_over, _)| *passed_over == name(other))
+}
+
+fn batches_fetched(world: &World, machine: usize) -> u64 {
+    world.status(machine).unwrap().counters.batches_fetched
+}
+
+#[test]
+fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
+    let (victim, nonce) = (key(1).public(), Hash::default());
+    let errands = |witness| {
+        let (height, heard, signature) = (None, None, Signature([0; 64]));
+        let testimony = Testimony {
+            witness,
+            asker: victim,
+            nonce,
+            height,
+            starting: false,
+            heard,
+            signature,
+        };
+        [
+            Message::Testimony(Box::new(testimony)),
+            Message::Ask {
+                asker: witness,
+                nonce,
+                unreached: vec![victim],
+            },
+        ]
+    };
+    let errands = LIARS.map(|liar| errands(key(liar).public()));
+    for (kind, gap_ms) in [5, 7].into_iter().enumerate() {
+        play(
+            Plan {
+                payment_gap_ms: Some(20),
+                ..plan(500)
+            },
+            |world| {
+                let before = batches_fetched(world, 1);
+                for _ in 0..15_000 / gap_ms {
+                    LIARS.iter().zip(&errands).for_each(|(liar, errands)| {
+                        world.forge(*liar, &[0], errands[kind].clone())
+                    });
+                    world.run_for(gap_ms)?;
+                }
+                assert_eq!(
+                    batches_fetched(world, 1),
+                    before,
+                    "after a flood of {:?}",
+                    errands[0][kind]
+                );
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn a_leader_cannot_make_nodes_store_more_than_its_firms_share_by_listing_it() {
+    play(plan(3_000), |world| {
+        let leader = until_a_liar_leads(world)?;
+        let author = LIARS.into_iter().find(|liar| *liar != leader).unwrap();
+        let batches: Vec<Batch> = (0..60)
+            .map(|number| junk(world, author, number, 20))
+            .collect();
+        propose(world, leader, &batches);
+        world.run_for(50)?;
+        let before = batches_fetched(world, 0);
+        for batch in batches {
+            world.forge(leader, &[0], Message::Batch(batch));
+            world.run_for(5)?;
+        }
+        let stored = batches_fetched(world, 0) - before;
+        assert!(
+            (1..=6).contains(&stored),
+            "it took {stored} batches of 214 KB because the manifest listed them"
+        );
+        world.close_ledgers(2)
+    });
+}
+
+#[test]
+fn a_lane_that_is_kept_from_the_leader_alone_does_not_get_that_leader_passed_over() {
+    play(plan(3_000), |world| {
+        for number in 0..8 {
+            let leader = next_leader(world)?;
+            let others: Vec<usize> = HONEST
+                .into_iter()
+                .filter(|machine| *machine != leader)
+                .collect();
+            let liar = LIARS[number % 3];
+            world.forge(
+                liar,
+                &others,
+                Message::Batch(junk(world, liar, number as u64, 2 << (number % 3))),
+            );
+            let framed: Vec<usize> = HONEST
+                .into_iter()
+                .filter(|other| passes_over(world, 0, *other))
+                .collect();
+            assert!(framed.is_empty(), "the honest {framed:?} are passed over");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_leader_that_pads_its_ledger_and_leaves_out_everyone_else_is_passed_over() {
+    play(
+        Plan {
+            payment_gap_ms: Some(50),
+            ..plan(3_000)
+        },
+        |world| {
+            let leader = until_a_liar_leads(world)?;
+            world.run_for(2_400)?;
+            let padding = junk(world, leader, 0, 20);
+            world.forge(leader, &HONEST, Message::Batch(padding.clone()));
+            propose(world, leader, &[padding]);
+            world.close_ledgers(1)?;
+            world.run_for(100)?;
+            assert_eq!(world.status(0).unwrap().tip.confirmed_count, 0);
+            assert!(passes_over(world, 0, leader));
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn empty_batches_cannot_crowd_a_manifest() {
+    play(plan(3_000), |world| {
+        while LIARS.contains(&next_leader(world)?) {}
+        world.overhear();
+        for number in 0..1_000 {
+            world.forge(
+                LIARS[0],
+                &HONEST,
+                Message::Batch(junk(world, LIARS[0], number, 0)),
+            );
+        }
+        world.close_ledgers(1)?;
+        let length = |message| {
+            if let Message::Proposal(it) = message {
+                Some(it.manifest.len())
+            } else {
+                None
+            }
+        };
+        let longest = world
+            .overhear()
+            .into_iter()
+            .filter_map(length)
+            .max()
+            .unwrap();
+        assert!(longest < 300, "a manifest listed {longest} batches");
+        Ok(())
+    });
+}
+
+fn send_bad_signature(world: &mut World, number: u64) {
+    send_bad_signatures(world, number, 1);
+}
+
+fn send_bad_signatures(world: &mut World, number: u64, count: usize) {
+    let unsigned = PaymentBuilder {
+        signers: vec![key(0).public()],
+        ..PaymentBuilder::default()
+    };
+    let forged = unsigned.with_signatures(&[Signature([1; 64])]).unwrap();
+    let batch = Batch::sign(
+        &network(world),
+        &key(LIARS[0]),
+        (1 << 60) + number,
+        Vec::new(),
+        forged.bytes().repeat(count),
+    );
+    world.forge(LIARS[0], &HONEST, Message::Batch(batch.unwrap()));
+}
+
+/// For how many ledgers node 0 leaves the liar's lane out, from when it does.
+fn ledgers_out(world: &mut World) -> Result<u64, Broken> {
+    world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
+    let from = world.tip_of(0).unwrap();
+    world.wait_for("the lane's return", |world| {
+        !passes_over(world, 0, LIARS[0])
+    })?;
+    Ok(world.tip_of(0).unwrap() - from)
+}
+
+#[test]
+fn a_lane_that_lies_by_turns_is_out_for_longer_each_time_but_not_for_good() {
+    play(
+        Plan {
+            payment_gap_ms: None,
+            ..plan(500)
+        },
+        |world| {
+            for (number, ledgers) in (0..).zip([2, 17, 77]) {
+                send_bad_signature(world, number);
+                assert_eq!(ledgers_out(world)?, ledgers);
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_lane_stays_out_while_it_goes_on_lying_and_is_soon_back_once_it_stops() {
+    play(
+        Plan {
+            payment_gap_ms: None,
+            ..plan(500)
+        },
+        |world| {
+            send_bad_signature(world, 0);
+            world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
+            for number in 1..60 {
+                send_bad_signature(world, number);
+                assert!(
+                    !world.run_until(250, |world| !passes_over(world, 0, LIARS[0]))?,
+                    "it was let in"
+                );
+            }
+            assert!(ledgers_out(world)? <= 4);
+            Ok(())
+        },
+    );
+}
+
+/// Such batches are never checked while their lane is out, so to the others it looks mended, and is let back in.
+#[test]
+fn a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_time() {
+    play(
+        Plan {
+            payment_gap_ms: None,
+            ..plan(500)
+        },
+        |world| {
+            let mut left_out = Vec::new();
+            for number in 0..120 {
+                send_bad_signatures(world, number, 65);
+                world.close_ledgers(1)?;
+                world.run_for(100)?;
+                left_out.push(passes_over(world, 0, LIARS[0]));
+            }
+            let spells: Vec<_> = left_out
+                .chunk_by(|a, b| a == b)
+                .map(|spell| (spell[0], spell.len()))
+                .collect();
+            assert_eq!(
+                spells,
+                [
+                    (true, 2),
+                    (false, 1),
+                    (true, 17),
+                    (false, 1),
+                    (true, 77),
+                    (false, 1),
+                    (true, 21)
+                ]
+            );
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn the_statements_of_retired_keys_do_not_pile_up_in_the_vote_journal() {
+    let remembers = |world: &mut World, asker| {
+        world.overhear();
+        world.forge(
+            LIARS[0],
+            &[0],
+            Message::Ask {
+                asker,
+                nonce: Hash::default(),
+                unreached: Vec::new(),
+            },
+        );
+        world.run_for(50).unwrap();
+        world
+            .overhear()
+            .iter()
+            .any(|message| matches!(message, Message::Testimony(it) if it.heard.is_some()))
+    };
+    play(plan(500), |world| {
+        let keys = [0, 1, 2].map(|generation| test_key(&format!("generation {generation}")));
+        for key in &keys {
+            let node = Node::new("f5", "f5-4", Role::Validator, "simulated:1", key);
+            let signed = world.sign_edit(5, Change::PutNode(node), 60_000);
+            assert!(world.submit_edit(0, signed));
+            world.close_ledgers(6)?;
+            let said = Envelope::sign(
+                &network(world),
+                key,
+                1,
+                0,
+                Statement::externalized(Value([0; 32])),
+            );
+            world.forge(LIARS[0], &[0], Message::Statement(said));
+            world.run_for(50)?;
+        }
+        assert_eq!(
+            keys.map(|key| remembers(world, key.public())),
+            [false, true, true]
+        );
+        Ok(())
+    });
+}

@@ -1,0 +1,113 @@
+//! One slow slot in a minute is the p99, so what matters about a lie is the longest that it can make a slot.
+//!
+//! Each of seven firms needs five. Firms are 100 ms apart, so a good slot takes a little over half a second.
+
+use trellis_ledger::Batch;
+use trellis_replica::Message;
+use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
+use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
+
+use crate::stage::{play, with_liars};
+
+const FIRMS: usize = 7;
+
+fn plan(seed: u64, liars: &[(u16, Lie)]) -> Plan {
+    let graph = Graph {
+        one_way_ms: vec![vec![100; FIRMS]; FIRMS],
+        ..Graph::flat(5, FIRMS)
+    };
+    let mut plan = with_liars(seed, graph, liars);
+    // The leaders' schedule is drawn from the genesis, so this gives each seed another.
+    (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (3_000, 150_000 + seed);
+    plan
+}
+
+fn slowest_slot(world: &mut World, slots: usize) -> Result<u64, Broken> {
+    (0..slots).try_fold(0, |slowest, _| Ok(world.time_a_slot()?.max(slowest)))
+}
+
+#[test]
+fn two_lying_leaders_in_a_row_leave_a_slot_within_two_seconds() {
+    for lie in [
+        Lie::Equivocate,
+        Lie::Withhold,
+        Lie::BadProposal,
+        Lie::Straddle,
+    ] {
+        for seed in 0..12 {
+            let mut world = World::new(plan(seed, &[(0, lie), (1, lie)]));
+            world.time_a_slot().unwrap();
+            let slowest_ms = slowest_slot(&mut world, 8).unwrap();
+            assert!(slowest_ms < 2_000, "{lie:?}, seed {seed}: {slowest_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
+    let passes_over_the_liar = |world: &World, machine| {
+        let passed_over = world
+            .status(machine)
+            .map(|status| status.passed_over)
+            .unwrap_or_default();
+        passed_over
+            .iter()
+            .any(|(name, why)| name == "f0-1" && why.contains("two proposals"))
+    };
+    for seed in 0..6 {
+        let mut world = World::new(plan(seed, &[(0, Lie::Equivocate)]));
+        let is_seen =
+            |world: &World| (1..FIRMS).any(|machine| passes_over_the_liar(world, machine));
+        assert!(world.run_until(300_000, is_seen).unwrap());
+        world.run_for(1_000).unwrap();
+        assert!(
+            (1..FIRMS).all(|machine| passes_over_the_liar(&world, machine)),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_batch_for_each_leader_alone_spoils_two_rounds_and_no_more() {
+    for seed in 0..6 {
+        play(plan(seed, &[]), |world| {
+            world.time_a_slot()?;
+            world.begin(Fault::Deaf {
+                machines: (0..FIRMS).collect(),
+                to: Topic::Fetches,
+            });
+            let state = world.replica(1).unwrap().state();
+            let (network, number) = (state.network(), state.tip().close_time_ms + 60_000);
+            for victim in 1..FIRMS {
+                let bytes = world.sound_payment().bytes().to_vec();
+                let batch = Batch::sign(
+                    &network,
+                    &test_key("f0-1"),
+                    number + victim as u64,
+                    Vec::new(),
+                    bytes,
+                );
+                world.forge(0, &[victim], Message::Batch(batch.unwrap()));
+            }
+            let took_ms = world.time_a_slot()?;
+            assert!(took_ms < 1_600, "seed {seed}: {took_ms} ms");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn liars_who_claim_to_hear_nobody_share_one_budget_of_relaying() {
+    let messages = |lies: bool| {
+        let liars = Vec::from_iter((0..9).map(|node| (node, Lie::Flood)).filter(|_| lies));
+        let mut world = World::new(with_liars(0, Graph::flat(27, 40), &liars));
+        world.run_for(2_000).unwrap();
+        let before = world.tally().messages;
+        world.run_for(5_000).unwrap();
+        world.tally().messages - before
+    };
+    let (calm, flooded) = (messages(false), messages(true));
+    // It is 7 times, the flood itself included, and would be 18 times if each liar had all that it asks for.
+    assert!(flooded < 10 * calm, "{flooded} messages against {calm}");
+}

@@ -1,0 +1,143 @@
+//! The oracles hold a node to all that it ever stated and served, on whichever disk.
+
+use trellis_replica::{Message, Stage};
+use trellis_sim::liars::Lie;
+use trellis_sim::{Aftermath, Fault, Graph, Plan, Rarity, Topic, World};
+
+use crate::stage::{Scene, TWO_SEEDS, crash, play, with_liars};
+
+#[test]
+fn a_disk_lost_after_any_statement_of_a_slot_leads_to_no_second_word_in_it() {
+    for (seed, count) in TWO_SEEDS
+        .into_iter()
+        .flat_map(|seed| (1..=5).map(move |count| (seed, count)))
+    {
+        play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+            let target = world.statements_of(0) + count;
+            world.wait_for("the statements", |world| world.statements_of(0) >= target)?;
+            // The slot stays open until the node is back, so that it could speak in it again. If nobody has accepted
+            // a commit by then, the quorum's height is still the slot before.
+            let to = if count < 3 {
+                Topic::CommitVotes
+            } else {
+                Topic::AcceptedCommits
+            };
+            world.begin(Fault::Deaf {
+                machines: (0..4).collect(),
+                to,
+            });
+            world.restart([0], Aftermath::Empty);
+            world.wait_for("amnesia", |world| world.is_at(0, Stage::Amnesia))?;
+            world.run_for(3_000)?;
+            assert_eq!(world.statements_of(0), target);
+            world.heal()
+        });
+    }
+}
+
+#[test]
+fn an_old_disk_is_exposed_by_peers_that_have_themselves_restarted() {
+    play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+        let backup = world.begin(Fault::OldDisk(0));
+        world.close_ledgers(2)?;
+        world.begin(Fault::Deaf {
+            machines: (0..4).collect(),
+            to: Topic::AcceptedCommits,
+        });
+        world.run_for(1_500)?;
+        let said = world.statements_of(0);
+        world.restart(1..4, Aftermath::Synced);
+        world.end(backup);
+        world.wait_for("amnesia", |world| world.is_at(0, Stage::Amnesia))?;
+        world.run_for(3_000)?;
+        assert_eq!(world.statements_of(0), said);
+        assert!(world.tally().has_reached(Rarity::OldDiskExposed));
+        world.heal()
+    });
+}
+
+#[test]
+fn a_liar_in_the_start_up_handshake_neither_lowers_the_fence_nor_mutes_a_node() {
+    for seed in 0..8 {
+        play(
+            with_liars(seed, Graph::flat(5, 7), &[(6, Lie::FalseWitness)]),
+            |world| {
+                let reached = world.tip_of(0).unwrap();
+                world.restart([0], Aftermath::Empty);
+                world.restart([1], Aftermath::Kept);
+                world.wait_for("their votes", |world| {
+                    world.is_at(0, Stage::Voting) && world.is_at(1, Stage::Voting)
+                })?;
+                assert!(world.status(0).unwrap().fence > reached);
+                assert_eq!(world.status(1).unwrap().fence, 0);
+                world.heal()
+            },
+        );
+    }
+}
+
+#[test]
+fn a_network_that_needs_a_node_with_amnesia_waits_until_its_operator_overrides_that() {
+    play(
+        Plan {
+            payment_gap_ms: None,
+            ..Plan::calm(0, Graph::flat(3, 4))
+        },
+        |world| {
+            // Between two slots, so that the node has in fact forgotten nothing that matters.
+            world.wait_for("all to close", |world| {
+                (0..4).all(|machine| world.tip_of(machine) == Some(world.height()))
+            })?;
+            let height = world.height();
+            world.restart([0], Aftermath::Empty);
+            world.begin(crash([3], Aftermath::Kept));
+            world.run_for(60_000)?;
+            assert_eq!(world.height(), height);
+            assert!(!world.replica(0).unwrap().is_serving());
+
+            world.override_amnesia(0, height + 1);
+            world.restart([0], Aftermath::Kept);
+            world.close_ledgers(3)
+        },
+    );
+}
+
+#[test]
+fn every_node_in_turn_loses_its_disk() {
+    play(Plan::calm(0, Graph::flat(3, 4).with_watcher(3)), |world| {
+        for machine in 0..5 {
+            world.restart([machine], Aftermath::Empty);
+            world.wait_for("its return", |world| {
+                world.replica(machine).is_some_and(|it| it.is_serving())
+            })?;
+            world.close_ledgers(5)?;
+        }
+        assert_eq!(world.tally().faults_skipped, 0);
+        world.heal()
+    });
+}
+
+#[test]
+fn true_testimonies_from_an_earlier_start_do_not_count() {
+    let mut world = World::new(with_liars(0, Graph::flat(5, 7), &[(6, Lie::Withhold)]));
+    world.overhear();
+    world.close_ledgers(5).unwrap();
+    let mut old = world.overhear();
+    old.retain(|message| matches!(message, Message::Testimony(_)));
+    // The liar relays nothing but what it has saved up.
+    world.begin(Fault::Cut {
+        pairs: vec![(0, 6)],
+        noticed: false,
+    });
+    world.begin(Fault::Cut {
+        pairs: (1..6).map(|peer| (peer, 0)).collect(),
+        noticed: false,
+    });
+    world.restart([0], Aftermath::Kept);
+    for _ in 0..10 {
+        world.run_for(1_000).unwrap();
+        old.iter()
+            .for_each(|testimony| world.forge(6, &[0], testimony.clone()));
+    }
+    assert!(world.is_at(0, Stage::Starting));
+}

@@ -1,0 +1,86 @@
+//! A node that is behind must get past every old trust map, though some of that map's validators have since become watchers.
+
+use trellis_ledger::trust::{Change, Node, Role, TrustSet};
+use trellis_quorum::NodeId;
+use trellis_sim::{Aftermath, Broken, Graph, Plan, World};
+
+use crate::stage::{Scene, apart, crash, nodes, play};
+
+/// Machines 0 to 3 are firms that need three of themselves. Machines 4 and 5 are a firm that follows them. Those
+/// after them are a firm that needs itself whole, and both of 4 and 5.
+fn plan(seed: u64, last_firm: usize) -> Plan {
+    let top = TrustSet::of_firms(3, ["f0", "f1", "f2", "f3"]);
+    let mut firms = vec![(1, top.clone()); 4];
+    firms.extend([(2, top), (last_firm, TrustSet::of_firms(2, ["f4", "f5"]))]);
+    let mut plan = Plan::calm(seed, Graph::new("dependent", firms));
+    (plan.charter.safety_margin, plan.charter.liveness_margin) = (0, 0);
+    plan
+}
+
+/// Makes a watcher of machine 5 while the last firm is away, and restarts everyone else.
+fn demote_behind_its_back(world: &mut World) -> Result<(), Broken> {
+    let validator = world
+        .replica(0)
+        .unwrap()
+        .state()
+        .roster()
+        .node(NodeId(5))
+        .clone();
+    let demotion = world.sign_edit(
+        4,
+        Change::PutNode(Node {
+            role: Role::Watcher,
+            ..validator
+        }),
+        60_000,
+    );
+    assert!(world.submit_edit(0, demotion));
+    // An edit that strands a firm among those present is refused, so they go only once it is under way.
+    world.close_ledgers(1)?;
+    world.run_for(200)?;
+    let others = world.begin(crash(5..world.machine_count(), Aftermath::Synced));
+    let is_done = |world: &World| {
+        world
+            .replica(0)
+            .unwrap()
+            .state()
+            .roster()
+            .node(NodeId(5))
+            .role
+            == Role::Watcher
+    };
+    world.wait_for("the demotion", is_done)?;
+    world.close_ledgers(8)?;
+    let away = world.begin(crash(6..world.machine_count(), Aftermath::Synced));
+    world.end(others);
+    // It replays those ledgers, so nobody holds its seal on them.
+    world.wait_for("its return", |world| {
+        world.tip_of(5) == Some(world.height())
+    })?;
+    world.close_ledgers(2)?;
+    world.end(away);
+    Ok(())
+}
+
+#[test]
+fn a_validator_that_became_a_watcher_still_testifies_and_seals_for_those_who_needed_it() {
+    for last_firm in [1, 2] {
+        play(plan(0, last_firm), |world| {
+            demote_behind_its_back(world)?;
+            world
+                .demand_progress(nodes(0..6 + last_firm as u16))
+                .map(drop)
+        });
+    }
+}
+
+#[test]
+fn what_such_a_watcher_says_is_relayed() {
+    for (seed, noticed) in [(0, true), (1, false)] {
+        play(plan(seed, 1), |world| {
+            world.begin(apart(6, [5], noticed));
+            demote_behind_its_back(world)?;
+            world.demand_progress(nodes(0..7)).map(drop)
+        });
+    }
+}

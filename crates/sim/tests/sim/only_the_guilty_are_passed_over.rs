@@ -1,0 +1,216 @@
+//! Nodes that pass over different leaders split ballots, and a lane that is passed over turns its clients away. So no
+//! liar may bring either about for an honest node, and no accident may.
+
+use trellis_ledger::{Batch, Header, Proposal};
+use trellis_replica::{Envelope, Message};
+use trellis_scp::{Nomination, Statement, Value};
+use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
+use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
+
+use crate::stage::{Scene, apart, play, with_liars};
+
+const LEDGER_MS: u64 = 3_000;
+
+/// The first firm's lies are forged by hand. Firms are 100 ms apart.
+fn plan(seed: u64, need: usize, firms: usize) -> Plan {
+    let graph = Graph {
+        one_way_ms: vec![vec![100; firms]; firms],
+        ..Graph::flat(need, firms)
+    };
+    let mut plan = with_liars(seed, graph, &[(0, Lie::BadHistory)]);
+    // The leaders' schedule is drawn from the genesis, so this gives each seed another.
+    (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (LEDGER_MS, 150_000 + seed);
+    plan
+}
+
+fn passed_over(world: &World, machine: usize, reason: &str) -> Vec<String> {
+    let all = world.status(machine).unwrap().passed_over;
+    all.into_iter()
+        .filter(|(_, why)| why.contains(reason))
+        .map(|(name, _)| name)
+        .collect()
+}
+
+fn liars_proposal(world: &World, after_ms: u64, batches: &[Batch]) -> Proposal {
+    let tip = world.replica(1).unwrap().state().tip();
+    Proposal::sign(
+        &test_key("f0-1"),
+        tip,
+        tip.close_time_ms + after_ms,
+        batches.iter().map(Batch::hash).collect(),
+    )
+}
+
+#[test]
+fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
+    for seed in 0..6 {
+        play(plan(seed, 5, 7), |world| {
+            world.run_for(500)?;
+            let pair = [1, 2].map(|after_ms| liars_proposal(world, after_ms, &[]).value);
+            world.forge(0, &[1, 2, 3], Message::Equivocated(Box::new(pair)));
+            world.time_a_slot()?;
+            world.run_for(500)?;
+            (1..7).for_each(|at| {
+                assert_eq!(
+                    passed_over(world, at, "two proposals"),
+                    ["f0-1"],
+                    "seed {seed}"
+                )
+            });
+            Ok(())
+        });
+    }
+}
+
+/// An honest key may have signed it on another network, and those who were not shown it would refuse it as proof.
+#[test]
+fn a_proposal_on_another_parent_convicts_nobody() {
+    play(plan(0, 5, 7), |world| {
+        world.run_for(500)?;
+        let tip = world.replica(1).unwrap().state().tip().clone();
+        let elsewhere = Header {
+            close_time_ms: tip.close_time_ms + 1,
+            ..tip
+        };
+        let foreign = Proposal::sign(
+            &test_key("f0-1"),
+            &elsewhere,
+            elsewhere.close_time_ms + 1,
+            Vec::new(),
+        );
+        for proposal in [foreign, liars_proposal(world, LEDGER_MS, &[])] {
+            world.forge(0, &[1, 2, 3], Message::Proposal(proposal));
+        }
+        world.time_a_slot()?;
+        world.run_for(500)?;
+        (1..7).for_each(|at| assert_eq!(passed_over(world, at, "two proposals"), [""; 0]));
+        Ok(())
+    });
+}
+
+#[test]
+fn no_leader_is_blamed_for_a_slot_that_had_no_quorum() {
+    for (seed, noticed) in (0..6).zip([true, false].into_iter().cycle()) {
+        play(
+            Plan {
+                liars: Vec::new(),
+                ..plan(seed, 5, 7)
+            },
+            |world| {
+                world.run_for(500)?;
+                let cuts = [0, 1, 2].map(|machine| world.begin(apart(machine, 3..7, noticed)));
+                world.run_for(12_000)?;
+                cuts.into_iter().for_each(|cut| world.end(cut));
+                let stalled = Some(world.height() + 1);
+                world.wait_for("the slot", |world| {
+                    (0..7).all(|at| world.tip_of(at) >= stalled)
+                })?;
+                (0..7).for_each(|at| {
+                    assert_eq!(
+                        passed_over(world, at, "missed"),
+                        [""; 0],
+                        "seed {seed}, node {at}"
+                    )
+                });
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn a_leader_that_restarts_in_its_slot_makes_no_second_proposal() {
+    for seed in 0..6 {
+        play(
+            Plan {
+                liars: Vec::new(),
+                ..plan(seed, 3, 4)
+            },
+            |world| {
+                world.run_for(500)?;
+                let deafness = world.begin(Fault::Deaf {
+                    machines: (0..4).collect(),
+                    to: Topic::Proposals,
+                });
+                let has_proposed =
+                    |world: &World, at| world.status(at).unwrap().slot.ballot_counter > 0;
+                world.wait_for("a proposal", |world| {
+                    (0..4).any(|at| has_proposed(world, at))
+                })?;
+                let leader = (0..4).find(|at| has_proposed(world, *at)).unwrap();
+                world.run_for(50)?;
+                world.restart([leader], Aftermath::Synced);
+                world.run_for(6_000)?;
+                world.end(deafness);
+                world.close_ledgers(2)?;
+                (0..4).for_each(|at| {
+                    assert_eq!(
+                        passed_over(world, at, "two proposals"),
+                        [""; 0],
+                        "seed {seed}"
+                    )
+                });
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn listing_a_lanes_old_batches_does_not_make_it_a_withholder() {
+    play(plan(0, 3, 4), |world| {
+        let (victim, network) = (
+            test_key("f1-1").public(),
+            world.replica(1).unwrap().state().network(),
+        );
+        world.overhear();
+        world.close_ledgers(3)?;
+        let old = world
+            .overhear()
+            .into_iter()
+            .find_map(|message| match message {
+                Message::Batch(batch) if batch.lane() == victim => Some(batch),
+                _ => None,
+            });
+        let old = old.expect("the lane has cut a batch");
+        for _ in 0..200 {
+            world.close_ledgers(1)?;
+            world.run_for(500)?;
+            // As the first leader it would be found out. The second's body is fetched though its turn never comes.
+            if world
+                .status(2)
+                .unwrap()
+                .slot
+                .leader
+                .is_some_and(|leader| leader == "f0-1")
+            {
+                continue;
+            }
+            let proposal = liars_proposal(world, LEDGER_MS, std::slice::from_ref(&old));
+            let nomination = Nomination {
+                voted: vec![Value(proposal.value.hash().0)],
+                accepted: Vec::new(),
+            };
+            let statement = Statement {
+                nomination: Some(nomination),
+                ballot: None,
+            };
+            let envelope = Envelope::sign(
+                &network,
+                &test_key("f0-1"),
+                proposal.value.sequence,
+                0,
+                statement,
+            );
+            world.forge(0, &[2, 3], Message::Proposal(proposal));
+            world.forge(0, &[2, 3], Message::Statement(envelope));
+            world.wait_for("the slot", |world| {
+                world.status(2).unwrap().slot.open_ms > 0
+            })?;
+            world.forge(0, &[2, 3], Message::Batch(old.clone()));
+            assert_eq!(passed_over(world, 2, "lane"), [""; 0]);
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,135 @@
+//! Found by review. Each test states what should hold, and fails today.
+
+use trellis_client::wallet::Proof;
+use trellis_ledger::trust::{Change, Edit, Firm, MapChange, Node, Role, TrustSet};
+use trellis_ledger::{Domain, Header, Output, PaymentBuilder, Receipt, Seal, State};
+use trellis_sim::network::test_key;
+use trellis_sim::{Graph, Plan, genesis_of};
+
+use crate::stage::{Scene, play};
+
+fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> TrustSet {
+    TrustSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
+}
+
+/// Whatever set `late` has in the true chain, and whoever truly sponsored it, plays no part.
+#[test]
+fn a_forger_cannot_choose_whom_a_later_firm_relies_on() {
+    let mut sets = vec![(1, firms(5, 0..7)); 7];
+    sets.push((1, firms(2, 0..7)));
+    let mut plan = Plan::calm(0, Graph::new("tiers", sets));
+    (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 1);
+    let genesis = genesis_of(&plan).0;
+    genesis
+        .check_with_gate(&|| true)
+        .expect("the gate takes this genesis");
+    let (network, first) = (genesis.hash(), State::at_genesis(&genesis).tip().clone());
+    let sealed = |header: &Header| {
+        ["f5-1", "f6-1"]
+            .map(|name| Seal::sign(&network, &test_key(name), header))
+            .to_vec()
+    };
+
+    // An admission that never was, that no admin signed, and that names the laxest firm as its sponsor.
+    let nodes = vec![Node::new(
+        "late",
+        "late-1",
+        Role::Validator,
+        "x:1",
+        &test_key("made up"),
+    )];
+    let late = Firm {
+        name: "late".into(),
+        admin: test_key("made up too").public(),
+        trusts: firms(1, [5]),
+        nodes,
+    };
+    let edit = Edit {
+        network,
+        firm: "f7".into(),
+        serial: 1,
+        expiry_ms: 0,
+        change: Change::Admit(late),
+    };
+    let header = Header {
+        sequence: 1,
+        trust_map: edit.applied_to(&genesis.map).unwrap().hash(),
+        ..first.clone()
+    };
+    let map_changes = vec![MapChange {
+        seals: sealed(&header),
+        header,
+        edit,
+    }];
+
+    let outputs = vec![Output {
+        owner: test_key("shop").public(),
+        asset: 0,
+        amount: 1_000_000,
+    }];
+    let payment = PaymentBuilder {
+        outputs,
+        ..PaymentBuilder::default()
+    }
+    .with_signatures(&[])
+    .unwrap();
+    let leaf = Domain::new("trellis/merkle-leaf")
+        .hash(&[&payment.view().id(&network).0[..], &[0; 8]].concat());
+    let header = Header {
+        sequence: 1_000_000,
+        confirmed: leaf,
+        confirmed_count: 1,
+        ..first
+    };
+    let receipt = Receipt {
+        payment,
+        first_output: 0,
+        index: 0,
+        path: Vec::new(),
+        seals: sealed(&header),
+        header,
+    };
+    let proof = Proof {
+        receipt,
+        map_changes,
+    };
+
+    assert!(
+        proof.verify(&genesis, "f0").is_err(),
+        "a founder that needs 5 of 7 refuses it"
+    );
+    assert!(
+        proof.verify(&genesis, "late").is_err(),
+        "two firms forged a receipt for a reader that needs 5 of 7"
+    );
+}
+
+/// `wallet/proof.rs` takes 4,096 changes for "several years of daily edits", and every proof carries all of them.
+#[test]
+fn one_firm_cannot_use_up_the_changes_that_a_proof_can_carry_within_a_day() {
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(5, 7))
+    };
+    (
+        plan.charter.ledger_ms,
+        plan.charter.safety_margin,
+        plan.charter.liveness_margin,
+    ) = (3_000, 1, 1);
+    play(plan, |world| {
+        let began_ms = world.now_ms();
+        for count in 1..=40 {
+            let next = test_key(if count % 2 == 1 { "f6 again" } else { "f6" }).public();
+            let edit = world.sign_edit(6, Change::RotateAdmin(next), 600_000);
+            assert!(world.submit_edit(6, edit));
+            world.wait_for("the edit", |world| world.map_changes().len() >= count)?;
+            world.run_for(100)?;
+        }
+        let hours = (world.now_ms() - began_ms) as f64 / 40.0 * 4_096.0 / 3_600_000.0;
+        assert!(
+            hours > 24.0,
+            "one firm makes 4,096 changes in {hours:.1} hours"
+        );
+        Ok(())
+    });
+}

@@ -1,0 +1,81 @@
+//! A liar can have a witness pass on so much that its credit with a starting node is nearly spent. Whatever is left
+//! then, a testimony that counts towards the height must also have been read for the statement that it shows.
+
+use trellis_ledger::Signature;
+use trellis_replica::{Envelope, Message, Testimony};
+use trellis_scp::{Statement, Value};
+use trellis_sim::network::test_key;
+use trellis_sim::{Aftermath, Fault, Graph, Plan};
+
+use crate::stage::{Scene, crash, play};
+
+/// Whether node 0 is free to vote after the one testimony that it lacks, which comes behind `pings` pings.
+fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
+    let mut votes = false;
+    play(
+        Plan {
+            payment_gap_ms: None,
+            ..Plan::calm(0, Graph::flat(3, 4))
+        },
+        |world| {
+            world.begin(crash([3], Aftermath::Kept));
+            world.begin(Fault::Pause(1));
+            world.restart([0], Aftermath::Kept);
+            world.overhear();
+            world.run_for(10_000)?;
+            let nonce = |message| {
+                if let Message::Ask { nonce, .. } = message {
+                    Some(nonce)
+                } else {
+                    None
+                }
+            };
+            let nonce = world.overhear().into_iter().rev().find_map(nonce).unwrap();
+            let (network, height) = (world.replica(0).unwrap().state().network(), world.height());
+            let [asker, witness] = ["f0-1", "f1-1"].map(test_key);
+            let forgotten = Envelope::sign(
+                &network,
+                &asker,
+                height + 2,
+                0,
+                Statement::externalized(Value([0; 32])),
+            );
+            let testimony = Testimony {
+                witness: witness.public(),
+                asker: asker.public(),
+                nonce,
+                height: Some(height),
+                starting: false,
+                heard: shows_a_forgotten_statement.then_some(forgotten),
+                signature: Signature([0; 64]),
+            };
+            // All of it is taken in at one instant, so that no credit is earned in between.
+            let pause = world.begin(Fault::Pause(0));
+            (0..pings).for_each(|_| world.forge(1, &[0], Message::Ping(0)));
+            world.run_for(50)?;
+            world.forge(
+                1,
+                &[0],
+                Message::Testimony(Box::new(testimony.signed(&network, &witness))),
+            );
+            world.run_for(50)?;
+            world.end(pause);
+            world.run_for(500)?;
+            votes = world.replica(0).unwrap().may_vote();
+            Ok(())
+        },
+    );
+    votes
+}
+
+#[test]
+fn no_testimony_counts_while_the_statement_that_it_shows_goes_unread() {
+    let pings = 1_995..=2_001;
+    assert!(
+        votes_after(*pings.start(), false) && !votes_after(*pings.end(), false),
+        "the credit ends elsewhere"
+    );
+    for pings in pings {
+        assert!(!votes_after(pings, true), "after {pings} pings");
+    }
+}
