@@ -11,7 +11,7 @@ use serde::Deserialize;
 use trellis_ledger::trust::Roster;
 use trellis_sim::liars::Lie;
 use trellis_sim::network::Network;
-use trellis_sim::{Conduct, Dice, Graph, Plan, World};
+use trellis_sim::{Conduct, Graph, Plan, SeededRng, World};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,7 +42,7 @@ fn plan(args: &Args, network: &Network, lies: &[Lie], seed: u64) -> anyhow::Resu
     let mut plan = Plan::calm(seed, Graph::of_network(network)?);
     (plan.charter.ledger_ms, plan.payment_gap_ms) = (3_000, Some(60));
     let roster = Roster::new(plan.graph.map.clone());
-    for (firm, lie) in Dice::new(seed)
+    for (firm, lie) in SeededRng::new(seed)
         .some_of(0..args.among, args.firms)
         .into_iter()
         .zip(lies.iter().cycle())

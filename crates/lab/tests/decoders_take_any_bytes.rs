@@ -154,8 +154,8 @@ proptest! {
 
     #[test]
     fn no_mutant_of_a_real_encoding_panics(sample: Index, seed: u64, changes in 1..4) {
-        let ((decoder, mut bytes), mut dice) = (sample.get(&SAMPLES).clone(), ChaCha8Rng::seed_from_u64(seed));
-        (0..changes).for_each(|_| mutate(&mut dice, &mut bytes));
+        let ((decoder, mut bytes), mut rng) = (sample.get(&SAMPLES).clone(), ChaCha8Rng::seed_from_u64(seed));
+        (0..changes).for_each(|_| mutate(&mut rng, &mut bytes));
         decoder.feed(&bytes);
     }
 

@@ -7,12 +7,10 @@ use trellis_ledger::{
 };
 use trellis_replica::{Answer, Try};
 
-use super::dice::Dice;
-use super::event::Event;
 use super::machine::EPOCH_MS;
-use super::oracle::Books;
+use super::oracle::ChainModel;
 use super::plan::Plan;
-use super::world::World;
+use super::rng::SeededRng;
 use crate::network::test_key;
 
 const WALLETS: usize = 4;
@@ -81,27 +79,27 @@ impl Clients {
     }
 
     /// Recent ones are likelier.
-    pub fn any_sent(&self, dice: &mut Dice) -> Option<&Payment> {
+    pub fn any_sent(&self, rng: &mut SeededRng) -> Option<&Payment> {
         self.sent
             .iter()
             .rev()
-            .nth(dice.spread(1..=self.sent.len().max(1) as u64) as usize - 1)
+            .nth(rng.spread(1..=self.sent.len().max(1) as u64) as usize - 1)
     }
 
     /// Spends one to three outputs that are unspent on the chain. Payments under way may want the same ones.
-    fn draft(&self, dice: &mut Dice, books: &Books, expiry_ms: u64) -> PaymentBuilder {
+    fn draft(&self, rng: &mut SeededRng, chain: &ChainModel, expiry_ms: u64) -> PaymentBuilder {
         let unspent = (0..)
-            .zip(&books.outputs)
+            .zip(&chain.outputs)
             .filter(|(_, (_, spent))| spent.is_none());
-        let count = dice.one_of([1, 1, 2, 3]);
+        let count = rng.one_of([1, 1, 2, 3]);
         let mut draft = PaymentBuilder {
             expiry_ms,
-            reference: dice.bytes()[..4].into(),
+            reference: rng.bytes()[..4].into(),
             ..Default::default()
         };
-        for (number, (input, _)) in dice.some_of(unspent, count) {
-            let paid = input.amount / dice.within(1..=3);
-            let payee = self.wallets[dice.count(0..=WALLETS - 1)].public();
+        for (number, (input, _)) in rng.some_of(unspent, count) {
+            let paid = input.amount / rng.within(1..=3);
+            let payee = self.wallets[rng.count(0..=WALLETS - 1)].public();
             let outputs = [
                 Output {
                     owner: payee,
@@ -122,41 +120,41 @@ impl Clients {
         draft
     }
 
-    fn sign(&mut self, books: &Books, draft: PaymentBuilder) -> Payment {
+    fn sign(&mut self, chain: &ChainModel, draft: PaymentBuilder) -> Payment {
         let keys: Vec<&SecretKey> = self
             .wallets
             .iter()
             .filter(|key| draft.signers.contains(&key.public()))
             .collect();
         let payment = draft
-            .sign(&books.network, &keys)
+            .sign(&chain.network, &keys)
             .expect("a few inputs and outputs fit");
         self.sent.push(payment.clone());
         payment
     }
 
     /// One payment, or two that cannot both be taken.
-    fn draw(
+    pub fn draw(
         &mut self,
-        dice: &mut Dice,
-        books: &Books,
+        rng: &mut SeededRng,
+        chain: &ChainModel,
         wall_ms: u64,
         lifetime_ms: u64,
     ) -> Vec<Payment> {
-        let mut draft = self.draft(dice, books, wall_ms + lifetime_ms / 2);
+        let mut draft = self.draft(rng, chain, wall_ms + lifetime_ms / 2);
         let mut payments = Vec::new();
-        match dice.within(0..=19) {
-            0..=3 => return self.any_sent(dice).cloned().into_iter().collect(),
+        match rng.within(0..=19) {
+            0..=3 => return self.any_sent(rng).cloned().into_iter().collect(),
             4..=6 => payments.push(self.sign(
-                books,
+                chain,
                 PaymentBuilder {
                     reference: Vec::new(),
                     ..draft.clone()
                 },
             )),
-            7 | 8 => draft.expiry_ms = wall_ms + dice.spread(1..=3_000),
-            9 => draft.expiry_ms = wall_ms + lifetime_ms + dice.spread(1..=3_000) - 1_000,
-            10 => draft.inputs[0] = dice.within(0..=books.outputs.len() as u64 + 3),
+            7 | 8 => draft.expiry_ms = wall_ms + rng.spread(1..=3_000),
+            9 => draft.expiry_ms = wall_ms + lifetime_ms + rng.spread(1..=3_000) - 1_000,
+            10 => draft.inputs[0] = rng.within(0..=chain.outputs.len() as u64 + 3),
             11 => draft.outputs[0].amount += 1,
             12 => {
                 draft.outputs[0].amount += 7;
@@ -167,11 +165,11 @@ impl Clients {
                 });
                 draft
                     .signers
-                    .extend(dice.percent(70).then(|| self.wallets[0].public()));
+                    .extend(rng.percent(70).then(|| self.wallets[0].public()));
             }
             _ => {}
         }
-        payments.push(self.sign(books, draft));
+        payments.push(self.sign(chain, draft));
         payments
     }
 
@@ -211,72 +209,45 @@ impl Clients {
             }
         }
     }
-}
 
-impl World {
-    pub(super) fn next_payment(&mut self) {
-        let Some(gap_ms) = self.plan.payment_gap_ms.filter(|_| !self.healing) else {
-            return;
-        };
-        let (wall_ms, lifetime_ms) = (EPOCH_MS + self.now_ms, self.plan.charter.max_lifetime_ms);
-        for payment in self
-            .clients
-            .draw(&mut self.dice, &self.books, wall_ms, lifetime_ms)
-        {
-            let machine = self.dice.count(0..=self.machines.len() - 1);
-            self.agenda.add(
-                self.now_ms + self.dice.within(0..=20),
-                Event::Submit(machine, payment),
-            );
-        }
-        // While ledgers stand still, more payments would add cost and nothing else.
-        let stalled_ms =
-            wall_ms.saturating_sub(self.books.tip().close_time_ms + 2 * self.plan.pace_ms());
-        let gap_ms = self.dice.within(0..=2 * gap_ms + stalled_ms / 4);
-        self.agenda.add(self.now_ms + gap_ms, Event::NextPayment);
+    /// A payment that any ledger can take until `expiry_ms`, unless a rival comes first.
+    pub fn sound_payment(
+        &mut self,
+        rng: &mut SeededRng,
+        chain: &ChainModel,
+        expiry_ms: u64,
+    ) -> Payment {
+        let draft = self.draft(rng, chain, expiry_ms);
+        self.sign(chain, draft)
     }
 
-    /// One that a ledger can take from now on, for as long as the charter allows, unless a rival comes first.
-    pub fn sound_payment(&mut self) -> Payment {
-        let wall_ms = self.books.tip().close_time_ms.max(EPOCH_MS + self.now_ms);
-        let draft = self.clients.draft(
-            &mut self.dice,
-            &self.books,
-            wall_ms + self.plan.charter.max_lifetime_ms,
-        );
-        self.clients.sign(&self.books, draft)
+    pub fn last_answer(&self, machine: usize, id: Hash) -> Option<Answer> {
+        self.told.get(&(machine, id)).copied()
     }
 
-    /// What the machine last told whoever submitted the payment, if it is held to the promises.
-    pub fn last_answer(&self, machine: usize, payment: &Payment) -> Option<Answer> {
-        self.clients
-            .told
-            .get(&(machine, payment.view().id(&self.books.network)))
-            .copied()
-    }
-
-    /// Each probe is sent again and again, and replaced once its node has said anything but "pending".
-    pub(super) fn send_probes(&mut self) {
+    /// The machines whose probes are due, each with the payment that it has answered with "pending", if any.
+    pub fn due_probes(&self, now_ms: u64) -> Vec<(usize, Option<Payment>)> {
         let due = self
-            .clients
             .probes
             .iter()
-            .filter(|(_, probe)| probe.due_ms <= self.now_ms);
-        for (machine, payment) in due
-            .map(|(machine, probe)| (*machine, probe.payment.clone()))
-            .collect::<Vec<_>>()
-        {
-            let (id, payment) = payment.unwrap_or_else(|| {
-                let payment = self.sound_payment();
-                (payment.view().id(&self.books.network), payment)
-            });
-            let due_ms = self.now_ms + self.dice.spread(PROBE_RETRY_MS);
-            let probe = Probe {
-                payment: Some((id, payment.clone())),
-                due_ms,
-            };
-            self.clients.probes.insert(machine, probe);
-            self.submit(machine, payment);
-        }
+            .filter(|(_, probe)| probe.due_ms <= now_ms);
+        due.map(|(machine, probe)| (*machine, probe.payment.clone().map(|(_, payment)| payment)))
+            .collect()
+    }
+
+    /// Notes that `payment` is being sent as the machine's probe, and draws when to send it again.
+    pub fn probe_sent(
+        &mut self,
+        rng: &mut SeededRng,
+        now_ms: u64,
+        machine: usize,
+        id: Hash,
+        payment: Payment,
+    ) {
+        let probe = Probe {
+            payment: Some((id, payment)),
+            due_ms: now_ms + rng.spread(PROBE_RETRY_MS),
+        };
+        self.probes.insert(machine, probe);
     }
 }

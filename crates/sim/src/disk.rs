@@ -7,8 +7,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use trellis_store::{Disk, File};
 
-use super::dice::Dice;
 use super::fault::Damage;
+use super::rng::SeededRng;
 
 #[derive(Clone, Default)]
 pub struct SimDisk(Arc<Mutex<Platter>>);
@@ -69,23 +69,21 @@ impl NameChange {
 
 impl Content {
     /// Each unsynced write lands whole, in part or not at all, and may leave the file longer either way.
-    fn tear(&mut self, dice: &mut Dice) {
+    fn tear(&mut self, rng: &mut SeededRng) {
         for (offset, bytes) in std::mem::take(&mut self.unsynced) {
-            match dice.within(0..=4) {
+            match rng.within(0..=4) {
                 0 => {}
                 1 => overwrite(&mut self.durable, offset, &bytes),
                 2 => overwrite(
                     &mut self.durable,
                     offset,
-                    &bytes[..dice.count(0..=bytes.len())],
+                    &bytes[..rng.count(0..=bytes.len())],
                 ),
                 3 => overwrite(&mut self.durable, offset + bytes.len(), &[]),
                 _ => {
-                    let sector = dice.one_of([16, 512]);
-                    for (index, piece) in bytes
-                        .chunks(sector)
-                        .enumerate()
-                        .filter(|_| dice.percent(70))
+                    let sector = rng.one_of([16, 512]);
+                    for (index, piece) in
+                        bytes.chunks(sector).enumerate().filter(|_| rng.percent(70))
                     {
                         overwrite(&mut self.durable, offset + index * sector, piece);
                     }
@@ -158,11 +156,11 @@ impl SimDisk {
     }
 
     /// Loses all that was not synced or, if `torn`, any part of it.
-    pub fn cut_power(&self, dice: &mut Dice, torn: bool) {
+    pub fn cut_power(&self, rng: &mut SeededRng, torn: bool) {
         let platter = &mut *self.0.lock();
         for change in std::mem::take(&mut platter.unsynced_names)
             .iter()
-            .filter(|_| torn && dice.percent(50))
+            .filter(|_| torn && rng.percent(50))
         {
             change.apply(&mut platter.durable_names);
         }
@@ -173,7 +171,7 @@ impl SimDisk {
             .filter(|content| !content.unsynced.is_empty())
         {
             if torn {
-                content.tear(dice);
+                content.tear(rng);
             }
             content.unsynced.clear();
             content.current = content.durable.clone();
@@ -181,22 +179,22 @@ impl SimDisk {
     }
 
     /// Strikes the used part of some file, as often as not near its end, and tells where.
-    pub fn damage(&self, dice: &mut Dice, damage: Damage) -> Option<(String, usize)> {
+    pub fn damage(&self, rng: &mut SeededRng, damage: Damage) -> Option<(String, usize)> {
         let platter = &mut *self.0.lock();
-        let (name, file) = dice.some_of(platter.names.clone(), 1).pop()?;
+        let (name, file) = rng.some_of(platter.names.clone(), 1).pop()?;
         let Content {
             durable, current, ..
         } = &mut platter.files[file];
         let last = durable.iter().rposition(|byte| *byte != 0)?;
-        let first = if dice.percent(50) {
+        let first = if rng.percent(50) {
             0
         } else {
             last.saturating_sub(400)
         };
         let (at, bit, length) = (
-            dice.count(first..=last),
-            1 << dice.within(0..=7),
-            dice.spread(2..=20_000) as usize,
+            rng.count(first..=last),
+            1 << rng.within(0..=7),
+            rng.spread(2..=20_000) as usize,
         );
         for bytes in [durable, current] {
             match damage {

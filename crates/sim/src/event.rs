@@ -1,4 +1,4 @@
-//! What is yet to happen, in order of time and then of scheduling.
+//! The event queue: ordered by time, and then by the order of scheduling.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -6,38 +6,38 @@ use std::rc::Rc;
 use trellis_ledger::{Payment, PublicKey};
 use trellis_replica::{HistoryRequest, Input, Message};
 
-use super::inflict::FaultId;
+use super::fault::FaultId;
 
 /// One run of a machine's process. What was meant for an earlier one is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Life {
+pub struct Incarnation {
     pub machine: usize,
     pub number: u64,
 }
 
 pub enum Event {
     Start(usize),
-    Join(Life),
-    Turn(Life),
+    Join(Incarnation),
+    Turn(Incarnation),
     Deliver {
-        from: Life,
-        to: Life,
+        from: Incarnation,
+        to: Incarnation,
         message: Rc<Message>,
     },
     /// The process learns whether its link to this peer is up.
     NoticeLink {
-        life: Life,
+        incarnation: Incarnation,
         peer: usize,
     },
-    Check(Life),
+    Check(Incarnation),
     Serve {
-        life: Life,
+        incarnation: Incarnation,
         to: PublicKey,
         request: HistoryRequest,
     },
     /// The outcome of a trust edit's check.
-    Found(Life, Box<Input>),
-    Chore(Life),
+    Found(Incarnation, Box<Input>),
+    Chore(Incarnation),
     Submit(usize, Payment),
     NextPayment,
     NextEdit,
@@ -47,9 +47,9 @@ pub enum Event {
 
 /// A queue for each millisecond, since in a large network thousands of events share one.
 #[derive(Default)]
-pub struct Agenda(BTreeMap<u64, VecDeque<Event>>);
+pub struct EventQueue(BTreeMap<u64, VecDeque<Event>>);
 
-impl Agenda {
+impl EventQueue {
     pub fn add(&mut self, at_ms: u64, event: Event) {
         self.0.entry(at_ms).or_default().push_back(event);
     }

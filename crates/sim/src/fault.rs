@@ -3,7 +3,7 @@
 use trellis_replica::Message;
 use trellis_scp::BallotStatement;
 
-use super::dice::Dice;
+use super::rng::SeededRng;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -43,6 +43,10 @@ pub enum Fault {
         to: Topic,
     },
 }
+
+/// Names a fault that has begun, so that it can be ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FaultId(pub(crate) u64);
 
 /// What befalls one file that was safely on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,13 +153,13 @@ impl FaultKind {
         ]
     };
 
-    pub fn draw(self, dice: &mut Dice, machine_count: usize) -> Fault {
-        let (all, machine) = (0..machine_count, dice.count(0..=machine_count - 1));
-        let size = dice.spread(1..=machine_count.max(2) as u64 - 1) as usize;
-        let some = dice.some_of(all.clone(), size);
+    pub fn draw(self, rng: &mut SeededRng, machine_count: usize) -> Fault {
+        let (all, machine) = (0..machine_count, rng.count(0..=machine_count - 1));
+        let size = rng.spread(1..=machine_count.max(2) as u64 - 1) as usize;
+        let some = rng.some_of(all.clone(), size);
         let (powerless, noticed) = (
-            dice.one_of([Aftermath::Synced, Aftermath::Torn]),
-            dice.percent(50),
+            rng.one_of([Aftermath::Synced, Aftermath::Torn]),
+            rng.percent(50),
         );
         match self {
             FaultKind::Kill => Fault::Crash {
@@ -164,14 +168,14 @@ impl FaultKind {
                 disk: Aftermath::Kept,
             },
             FaultKind::CrashInWrite => {
-                let disk = if dice.percent(30) {
+                let disk = if rng.percent(30) {
                     Aftermath::Kept
                 } else {
                     powerless
                 };
                 Fault::Crash {
                     machines: some,
-                    fuse: Some(dice.spread(1..=40) - 1),
+                    fuse: Some(rng.spread(1..=40) - 1),
                     disk,
                 }
             }
@@ -193,21 +197,21 @@ impl FaultKind {
             FaultKind::OldDisk => Fault::OldDisk(machine),
             FaultKind::FullDisk => Fault::FullDisk {
                 machine,
-                room: dice.spread(1..=4_000) - 1,
+                room: rng.spread(1..=4_000) - 1,
             },
             FaultKind::FlippedBit => Fault::Damage(machine, Damage::FlippedBit),
             FaultKind::Rot => Fault::Damage(
                 machine,
-                dice.one_of([Damage::BlankStretch, Damage::LostFile]),
+                rng.one_of([Damage::BlankStretch, Damage::LostFile]),
             ),
             FaultKind::Pause => Fault::Pause(machine),
             FaultKind::Skew => Fault::Skew {
                 machine,
-                ahead_ms: dice.spread(50..=20_000) as i64 * dice.one_of([-1, 1]),
+                ahead_ms: rng.spread(50..=20_000) as i64 * rng.one_of([-1, 1]),
             },
             FaultKind::Partition => Fault::partition(&some, machine_count, noticed),
             FaultKind::OneWayPartition => {
-                let inward = dice.percent(50);
+                let inward = rng.percent(50);
                 let pairs = crossing(&some, machine_count)
                     .map(|(a, b)| if inward { (b, a) } else { (a, b) });
                 Fault::Cut {
@@ -216,7 +220,7 @@ impl FaultKind {
                 }
             }
             FaultKind::PartialPartition => {
-                let pairs = crossing(&some, machine_count).filter(|_| dice.percent(60));
+                let pairs = crossing(&some, machine_count).filter(|_| rng.percent(60));
                 Fault::Cut {
                     pairs: pairs.flat_map(|(a, b)| [(a, b), (b, a)]).collect(),
                     noticed,
@@ -228,9 +232,9 @@ impl FaultKind {
                 } else {
                     all.collect()
                 },
-                most_delay_ms: dice.spread(10..=3_000),
-                loss_percent: dice.one_of([0, 5, 30, 60]),
-                repeat_percent: dice.one_of([0, 10]),
+                most_delay_ms: rng.spread(10..=3_000),
+                loss_percent: rng.one_of([0, 5, 30, 60]),
+                repeat_percent: rng.one_of([0, 10]),
             },
             FaultKind::Deaf => {
                 use Topic::*;
@@ -244,14 +248,14 @@ impl FaultKind {
                     Testimonies,
                     History,
                 ];
-                let machines = if dice.percent(50) {
+                let machines = if rng.percent(50) {
                     some
                 } else {
                     all.filter(|other| *other != machine).collect()
                 };
                 Fault::Deaf {
                     machines,
-                    to: dice.one_of(topics),
+                    to: rng.one_of(topics),
                 }
             }
         }

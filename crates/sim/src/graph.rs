@@ -2,7 +2,7 @@
 
 use trellis_ledger::trust::{Firm, Member, Node, Role, TrustMap, TrustSet};
 
-use super::dice::Dice;
+use super::rng::SeededRng;
 use crate::network::{Network, test_key};
 
 #[derive(Clone, Debug)]
@@ -74,22 +74,22 @@ impl Graph {
     }
 
     /// It need not have quorum intersection.
-    pub fn draw(dice: &mut Dice) -> Graph {
+    pub fn draw(rng: &mut SeededRng) -> Graph {
         let shapes = [
             flat, flat, tiers, tiers, mesh, ring, nested, lopsided, crowded,
         ];
-        dice.one_of(shapes)(dice).scattered(dice)
+        rng.one_of(shapes)(rng).scattered(rng)
     }
 
     /// With drawn distances, and perhaps a watcher.
-    pub(super) fn scattered(mut self, dice: &mut Dice) -> Graph {
+    pub(super) fn scattered(mut self, rng: &mut SeededRng) -> Graph {
         let firms = self.map.firms.len();
-        let farthest = dice.one_of([2, 30, 80, 160, 160, 400]);
+        let farthest = rng.one_of([2, 30, 80, 160, 160, 400]);
         self.one_way_ms = (0..firms)
-            .map(|_| (0..firms).map(|_| dice.within(1..=farthest)).collect())
+            .map(|_| (0..firms).map(|_| rng.within(1..=farthest)).collect())
             .collect();
-        if dice.percent(40) {
-            self.with_watcher(dice.count(0..=firms - 1))
+        if rng.percent(40) {
+            self.with_watcher(rng.count(0..=firms - 1))
         } else {
             self
         }
@@ -107,8 +107,8 @@ fn add_node(firm: &mut Firm, suffix: &str, role: Role) {
     ));
 }
 
-fn flat(dice: &mut Dice) -> Graph {
-    let (need, count) = dice.one_of([
+fn flat(rng: &mut SeededRng) -> Graph {
+    let (need, count) = rng.one_of([
         (1, 1),
         (2, 2),
         (2, 3),
@@ -124,43 +124,43 @@ fn flat(dice: &mut Dice) -> Graph {
 }
 
 /// Enough firms of several validators that some are neither a batch's author nor about to lead, and so have go-betweens.
-fn crowded(dice: &mut Dice) -> Graph {
+fn crowded(rng: &mut SeededRng) -> Graph {
     Graph::new(
         "crowded",
-        (0..6).map(|_| (dice.one_of([1, 2, 3, 3]), of_firms(5, 0..6))),
+        (0..6).map(|_| (rng.one_of([1, 2, 3, 3]), of_firms(5, 0..6))),
     )
 }
 
 /// A top tier that trusts itself, in which a firm may run three validators, and outer firms that trust part of it.
-fn tiers(dice: &mut Dice) -> Graph {
-    let top = dice.count(4..=5);
+fn tiers(rng: &mut SeededRng) -> Graph {
+    let top = rng.count(4..=5);
     let mut firms: Vec<_> = (0..top)
         .map(|_| (1, of_firms(two_thirds(top), 0..top)))
         .collect();
-    firms[0].0 = dice.one_of([1, 2, 3, 3]);
-    for outer in top..top + dice.count(1..=2) {
-        let mut trusted = dice.some_of(0..outer, 4);
-        trusted.extend(dice.percent(50).then_some(outer));
+    firms[0].0 = rng.one_of([1, 2, 3, 3]);
+    for outer in top..top + rng.count(1..=2) {
+        let mut trusted = rng.some_of(0..outer, 4);
+        trusted.extend(rng.percent(50).then_some(outer));
         firms.push((1, of_firms(two_thirds(trusted.len()), trusted)));
     }
     Graph::new("tiers", firms)
 }
 
 /// Each firm trusts a different majority, with or without itself.
-fn mesh(dice: &mut Dice) -> Graph {
-    let count = dice.count(5..=8);
+fn mesh(rng: &mut SeededRng) -> Graph {
+    let count = rng.count(5..=8);
     let trusts = |_| {
-        let size = dice.count(count - 2..=count);
-        (1, of_firms(two_thirds(size), dice.some_of(0..count, size)))
+        let size = rng.count(count - 2..=count);
+        (1, of_firms(two_thirds(size), rng.some_of(0..count, size)))
     };
     Graph::new("mesh", (0..count).map(trusts))
 }
 
 /// Each firm trusts the next few, so that most of its quorum is nodes that it does not name.
-fn ring(dice: &mut Dice) -> Graph {
-    let count = dice.count(4..=7);
-    let (first, span) = (dice.count(0..=1), dice.count(2..=count - 1));
-    let need = if span > 2 && dice.percent(80) {
+fn ring(rng: &mut SeededRng) -> Graph {
+    let count = rng.count(4..=7);
+    let (first, span) = (rng.count(0..=1), rng.count(2..=count - 1));
+    let need = if span > 2 && rng.percent(80) {
         span - 1
     } else {
         span
@@ -176,7 +176,7 @@ fn ring(dice: &mut Dice) -> Graph {
     )
 }
 
-fn nested(dice: &mut Dice) -> Graph {
+fn nested(rng: &mut SeededRng) -> Graph {
     let group = |need, firms: std::ops::Range<usize>| Member::Group(of_firms(need, firms));
     let inner = TrustSet {
         need: 2,
@@ -192,16 +192,16 @@ fn nested(dice: &mut Dice) -> Graph {
     let trusts = [TrustSet { need: 3, members }, of_firms(6, 0..8)];
     Graph::new(
         "nested",
-        (0..8).map(|_| (1, trusts[usize::from(dice.percent(20))].clone())),
+        (0..8).map(|_| (1, trusts[usize::from(rng.percent(20))].clone())),
     )
 }
 
 /// One firm that everybody needs, one that needs everybody, and one that believes a single other.
-pub(super) fn lopsided(dice: &mut Dice) -> Graph {
+pub(super) fn lopsided(rng: &mut SeededRng) -> Graph {
     let members = vec![Member::Firm(firm_name(0)), Member::Group(of_firms(2, 1..4))];
     let mut firms = vec![(1, TrustSet { need: 2, members }); 4];
-    firms[0].0 = dice.one_of([1, 3]);
+    firms[0].0 = rng.one_of([1, 3]);
     firms.push((1, of_firms(5, 0..5)));
-    firms.push((1, of_firms(1, [dice.count(0..=4)])));
+    firms.push((1, of_firms(1, [rng.count(0..=4)])));
     Graph::new("lopsided", firms)
 }

@@ -2,8 +2,8 @@
 
 use trellis_replica::Message;
 
-use super::dice::Dice;
 use super::fault::Fault;
+use super::rng::SeededRng;
 
 pub struct Links {
     machine_count: usize,
@@ -60,7 +60,7 @@ impl Links {
     /// After how long each copy of a message arrives. There are none, one or two.
     pub fn delays<'a>(
         &mut self,
-        dice: &mut Dice,
+        rng: &mut SeededRng,
         faults: impl Iterator<Item = &'a Fault>,
         (from, to): (usize, usize),
         message: &Message,
@@ -70,7 +70,7 @@ impl Links {
             return [None; 2];
         }
         let mut delays = [
-            Some(link.one_way_ms + dice.within(0..=link.one_way_ms / 8 + 1)),
+            Some(link.one_way_ms + rng.within(0..=link.one_way_ms / 8 + 1)),
             None,
         ];
         for fault in faults {
@@ -87,16 +87,16 @@ impl Links {
                     loss_percent,
                     repeat_percent,
                 } if machines.contains(&from) => {
-                    if dice.percent(*loss_percent) {
+                    if rng.percent(*loss_percent) {
                         return [None; 2];
                     }
-                    if dice.percent(*repeat_percent) {
+                    if rng.percent(*repeat_percent) {
                         delays[1] = delays[0];
                     }
                     delays
                         .iter_mut()
                         .flatten()
-                        .for_each(|delay| *delay += dice.spread(1..=*most_delay_ms));
+                        .for_each(|delay| *delay += rng.spread(1..=*most_delay_ms));
                 }
                 _ => {}
             }

@@ -26,9 +26,9 @@ pub struct Machine {
     pub process: Option<Process>,
     /// In place of a process, while it has no genesis.
     pub joining: Option<Joining>,
-    pub lives: u64,
+    pub incarnations: u64,
     pub override_amnesia_from: Option<u64>,
-    pub trouble: Trouble,
+    pub fault_state: FaultState,
     pub record: Record,
 }
 
@@ -56,7 +56,7 @@ pub enum Arrival {
 
 /// What the faults are doing to it.
 #[derive(Default)]
-pub struct Trouble {
+pub struct FaultState {
     pub held_down: u32,
     pub paused: u32,
     pub ahead_ms: i64,
@@ -90,7 +90,7 @@ impl Machine {
     }
 
     pub fn clock(&self, now_ms: u64, steady_offset_ms: u64) -> Now {
-        let wall_ms = (EPOCH_MS + now_ms).saturating_add_signed(self.trouble.ahead_ms);
+        let wall_ms = (EPOCH_MS + now_ms).saturating_add_signed(self.fault_state.ahead_ms);
         Now {
             steady_ms: now_ms + steady_offset_ms,
             wall_ms,

@@ -8,14 +8,15 @@ use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Tuning;
 use trellis_scp::Timing;
 
-use super::dice::Dice;
-use super::edits::MOST_UNRUN;
 use super::fault::FaultKind;
 use super::graph::{Graph, lopsided};
 use super::oracle::MOST_EDITED_NODES;
+use super::rng::SeededRng;
 use super::tolerance::{intact, intertwined};
 use crate::liars::Lie;
 
+/// Only this many firms, the first ones, add a watcher that no machine runs.
+pub const MOST_UNRUN: usize = 3;
 const RECANTING_PERCENT: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,26 +74,26 @@ impl Plan {
     }
 
     pub fn draw(seed: u64, graph: Option<&Graph>) -> Plan {
-        // The run throws other dice than these.
-        let dice = &mut Dice::new(!seed);
+        // The run itself draws from another stream than this.
+        let rng = &mut SeededRng::new(!seed);
         // Honest nodes make one withdraw a commit vote in one run of a hundred. So some runs have a liar for that, in a
         // firm that can block the one that needs everybody, and no other.
-        let recants = graph.is_none() && dice.percent(RECANTING_PERCENT);
-        let draw = |dice: &mut Dice| {
+        let recants = graph.is_none() && rng.percent(RECANTING_PERCENT);
+        let draw = |rng: &mut SeededRng| {
             if recants {
-                lopsided(dice).scattered(dice)
+                lopsided(rng).scattered(rng)
             } else {
-                draw_graph(dice)
+                draw_graph(rng)
             }
         };
-        let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw(dice)));
-        plan.charter.ledger_ms = dice.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
+        let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw(rng)));
+        plan.charter.ledger_ms = rng.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
         // Short ones make nodes forget ids, but a payment must outlive a slow slot or none could be confirmed.
         let slow_slot_ms = 2 * plan.charter.ledger_ms + 25 * plan.farthest_ms();
-        plan.charter.max_lifetime_ms = dice.one_of([5_000, 15_000, 150_000]) + slow_slot_ms;
+        plan.charter.max_lifetime_ms = rng.one_of([5_000, 15_000, 150_000]) + slow_slot_ms;
         (plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) =
-            (1 << 20, dice.one_of([1, 2, 32]) << 20);
-        plan.tuning = draw_tuning(dice);
+            (1 << 20, rng.one_of([1, 2, 32]) << 20);
+        plan.tuning = draw_tuning(rng);
         let roster = Roster::new(plan.graph.map.clone());
         plan.liars = match recants {
             true => roster
@@ -101,32 +102,32 @@ impl Plan {
                 .take(1)
                 .map(|node| (node, Conduct::Lies(Lie::Recant)))
                 .collect(),
-            false => draw_liars(dice, &roster),
+            false => draw_liars(rng, &roster),
         };
-        let share = dice.one_of([15, 30, 60, 100]);
+        let share = rng.one_of([15, 30, 60, 100]);
         plan.faults = FaultKind::ALL
             .into_iter()
-            .filter(|_| dice.percent(share))
+            .filter(|_| rng.percent(share))
             .collect();
-        plan.fault_gap_ms = plan.pace_ms() * dice.spread(3..=30) / 10;
-        plan.payment_gap_ms = Some(plan.pace_ms() / dice.within(1..=5));
-        plan.work_ms = dice.one_of([0, 2, 10, 40]);
-        plan.ledgers = if graph.is_none() && dice.percent(3) {
+        plan.fault_gap_ms = plan.pace_ms() * rng.spread(3..=30) / 10;
+        plan.payment_gap_ms = Some(plan.pace_ms() / rng.within(1..=5));
+        plan.work_ms = rng.one_of([0, 2, 10, 40]);
+        plan.ledgers = if graph.is_none() && rng.percent(3) {
             60
         } else {
-            dice.within(7..=14)
+            rng.within(7..=14)
         };
-        if dice.percent(25) && roster.node_count() + MOST_UNRUN <= MOST_EDITED_NODES {
-            plan.draw_edits(dice);
+        if rng.percent(25) && roster.node_count() + MOST_UNRUN <= MOST_EDITED_NODES {
+            plan.draw_edits(rng);
         }
         plan
     }
 
-    fn draw_edits(&mut self, dice: &mut Dice) {
-        self.edit_gap_ms = Some(self.pace_ms() * dice.spread(3..=30) / 10);
+    fn draw_edits(&mut self, rng: &mut SeededRng) {
+        self.edit_gap_ms = Some(self.pace_ms() * rng.spread(3..=30) / 10);
         (self.charter.safety_margin, self.charter.liveness_margin) =
-            (dice.one_of([0, 1, 1]), dice.one_of([0, 0, 1]));
-        if let Some((_, conduct)) = self.liars.first_mut().filter(|_| dice.percent(50)) {
+            (rng.one_of([0, 1, 1]), rng.one_of([0, 0, 1]));
+        if let Some((_, conduct)) = self.liars.first_mut().filter(|_| rng.percent(50)) {
             *conduct = Conduct::Lies(Lie::Meddle);
         }
     }
@@ -152,29 +153,29 @@ impl Plan {
 }
 
 /// Nearly always one with quorum intersection, as a run on any other has little to check.
-fn draw_graph(dice: &mut Dice) -> Graph {
+fn draw_graph(rng: &mut SeededRng) -> Graph {
     loop {
-        let graph = Graph::draw(dice);
+        let graph = Graph::draw(rng);
         let fbas = Roster::new(graph.map.clone()).fbas().clone();
-        if dice.percent(3) || intertwined(&fbas, NodeSet::EMPTY) == fbas.nodes() {
+        if rng.percent(3) || intertwined(&fbas, NodeSet::EMPTY) == fbas.nodes() {
             return graph;
         }
     }
 }
 
-fn draw_tuning(dice: &mut Dice) -> Tuning {
+fn draw_tuning(rng: &mut SeededRng) -> Tuning {
     let mut tuning = Tuning {
-        cut_bytes: dice.one_of([1, 600, 64 << 10]),
-        cut_age_ms: dice.one_of([20, 250, 1_000]),
-        cut_margin_ms: dice.one_of([0, 30, 30, 300]),
-        spread_from_bytes_per_s: dice.one_of([u64::MAX, 0, 0, 100]),
+        cut_bytes: rng.one_of([1, 600, 64 << 10]),
+        cut_age_ms: rng.one_of([20, 250, 1_000]),
+        cut_margin_ms: rng.one_of([0, 30, 30, 300]),
+        spread_from_bytes_per_s: rng.one_of([u64::MAX, 0, 0, 100]),
         ..Tuning::default()
     };
-    if dice.percent(50) {
+    if rng.percent(50) {
         // Timeouts that are too short for the network make leaders and ballots compete.
-        let (first_round_ms, first_ballot_ms) = (dice.spread(20..=700), dice.spread(20..=1_000));
+        let (first_round_ms, first_ballot_ms) = (rng.spread(20..=700), rng.spread(20..=1_000));
         let (round_increment_ms, ballot_increment_ms) =
-            (dice.spread(50..=300), dice.spread(100..=500));
+            (rng.spread(50..=300), rng.spread(100..=500));
         tuning.timing = Timing {
             first_round_ms,
             first_ballot_ms,
@@ -184,28 +185,28 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         };
         // With fewer led rounds, more slots fall back on nomination and the timers.
         tuning.timing.led_rounds =
-            dice.one_of([1, 2, tuning.timing.led_rounds, tuning.timing.led_rounds]);
+            rng.one_of([1, 2, tuning.timing.led_rounds, tuning.timing.led_rounds]);
     }
     tuning
 }
 
 /// Mostly as many as leave a quorum intact. Now and then they may block it, or cut some nodes loose.
-fn draw_liars(dice: &mut Dice, roster: &Roster) -> Vec<(NodeId, Conduct)> {
+fn draw_liars(rng: &mut SeededRng, roster: &Roster) -> Vec<(NodeId, Conduct)> {
     let (fbas, wanted, may_block) = (
         roster.fbas(),
-        dice.one_of([0, 0, 1, 1, 2, 4]),
-        dice.percent(12),
+        rng.one_of([0, 0, 1, 1, 2, 4]),
+        rng.percent(12),
     );
     let (mut liars, mut set) = (Vec::new(), NodeSet::EMPTY);
     // Liars of one kind work together, as flatterers must to fork anything.
-    let (any, kinds) = (dice.one_of(Lie::ALL), Lie::ALL.to_vec());
-    let kinds = dice.one_of([
+    let (any, kinds) = (rng.one_of(Lie::ALL), Lie::ALL.to_vec());
+    let kinds = rng.one_of([
         kinds.clone(),
         kinds,
         vec![any],
         vec![any, Lie::Flatter, Lie::Garble],
     ]);
-    for node in dice.some_of(roster.validators().iter(), 2 * wanted) {
+    for node in rng.some_of(roster.validators().iter(), 2 * wanted) {
         let left = if may_block {
             intertwined(fbas, set.with(node))
         } else {
@@ -213,10 +214,10 @@ fn draw_liars(dice: &mut Dice, roster: &Roster) -> Vec<(NodeId, Conduct)> {
         };
         if liars.len() < wanted && left.len() >= 2 {
             set.insert(node);
-            let lie = kinds[dice.count(0..=kinds.len() - 1)];
+            let lie = kinds[rng.count(0..=kinds.len() - 1)];
             liars.push((
                 node,
-                if dice.percent(12) {
+                if rng.percent(12) {
                     Conduct::Twins
                 } else {
                     Conduct::Lies(lie)

@@ -26,7 +26,7 @@ pub struct Tally {
 
 /// Rare paths outside SCP, which counts its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rarity {
+pub enum RarePath {
     CrashInTurn,
     CrashInRecovery,
     CrashInChore,
@@ -43,57 +43,63 @@ pub enum Rarity {
     CopyConfirmed,
     Rejected,
     Expired,
-    Befouled,
+    BlockableByLiars,
     EditRefused,
     MapChanged,
     MapChangedInFault,
 }
 
-impl Rarity {
-    const NAMES: [(Rarity, &'static str); 20] = [
-        (Rarity::CrashInTurn, "crash in the middle of a turn"),
+impl RarePath {
+    const NAMES: [(RarePath, &'static str); 20] = [
+        (RarePath::CrashInTurn, "crash in the middle of a turn"),
         (
-            Rarity::CrashInRecovery,
+            RarePath::CrashInRecovery,
             "crash while recovering from a crash",
         ),
-        (Rarity::CrashInChore, "crash in the middle of a chore"),
-        (Rarity::StoppedByFullDisk, "stopped by a full disk"),
-        (Rarity::GenesisFetched, "genesis fetched by an empty node"),
-        (Rarity::JournalLost, "vote journal lost"),
-        (Rarity::VotedAfterAmnesia, "voted again after amnesia"),
-        (Rarity::OldDiskExposed, "old disk exposed by a peer"),
-        (Rarity::LedgerFetched, "ledger fetched as history"),
-        (Rarity::BatchFetched, "batch fetched"),
-        (Rarity::StatementRelayed, "statement relayed"),
-        (Rarity::EvidenceKept, "evidence kept against a liar"),
-        (Rarity::PaymentPassedOver, "payment passed over by a ledger"),
-        (Rarity::CopyConfirmed, "copy answered as confirmed"),
-        (Rarity::Rejected, "payment answered as rejected"),
-        (Rarity::Expired, "payment answered as expired"),
-        (Rarity::Befouled, "intertwined nodes that liars can block"),
-        (Rarity::EditRefused, "trust edit refused"),
-        (Rarity::MapChanged, "trust map changed"),
+        (RarePath::CrashInChore, "crash in the middle of a chore"),
+        (RarePath::StoppedByFullDisk, "stopped by a full disk"),
+        (RarePath::GenesisFetched, "genesis fetched by an empty node"),
+        (RarePath::JournalLost, "vote journal lost"),
+        (RarePath::VotedAfterAmnesia, "voted again after amnesia"),
+        (RarePath::OldDiskExposed, "old disk exposed by a peer"),
+        (RarePath::LedgerFetched, "ledger fetched as history"),
+        (RarePath::BatchFetched, "batch fetched"),
+        (RarePath::StatementRelayed, "statement relayed"),
+        (RarePath::EvidenceKept, "evidence kept against a liar"),
         (
-            Rarity::MapChangedInFault,
+            RarePath::PaymentPassedOver,
+            "payment passed over by a ledger",
+        ),
+        (RarePath::CopyConfirmed, "copy answered as confirmed"),
+        (RarePath::Rejected, "payment answered as rejected"),
+        (RarePath::Expired, "payment answered as expired"),
+        (
+            RarePath::BlockableByLiars,
+            "intertwined nodes that liars can block",
+        ),
+        (RarePath::EditRefused, "trust edit refused"),
+        (RarePath::MapChanged, "trust map changed"),
+        (
+            RarePath::MapChangedInFault,
             "trust map changed during a fault",
         ),
     ];
 }
 
 impl Tally {
-    pub fn reach(&mut self, rarity: Rarity) {
-        self.paths.insert(Rarity::NAMES[rarity as usize].1, 1);
+    pub fn reach(&mut self, path: RarePath) {
+        self.paths.insert(RarePath::NAMES[path as usize].1, 1);
     }
 
-    pub fn has_reached(&self, rarity: Rarity) -> bool {
-        self.paths.contains_key(Rarity::NAMES[rarity as usize].1)
+    pub fn has_reached(&self, path: RarePath) -> bool {
+        self.paths.contains_key(RarePath::NAMES[path as usize].1)
     }
 
     pub fn never_reached(&self) -> Vec<&'static str> {
         let all = Path::ALL
             .map(Path::name)
             .into_iter()
-            .chain(Rarity::NAMES.map(|(_, name)| name));
+            .chain(RarePath::NAMES.map(|(_, name)| name));
         all.filter(|name| !self.paths.contains_key(name)).collect()
     }
 

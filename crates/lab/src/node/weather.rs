@@ -29,7 +29,7 @@ pub(super) struct Weather {
 
 struct Current {
     conditions: Conditions,
-    dice: Mutex<ChaCha8Rng>,
+    rng: Mutex<ChaCha8Rng>,
     liar: Option<Mutex<Lying>>,
 }
 
@@ -62,7 +62,7 @@ impl Weather {
             .collect();
         let calm = Current {
             conditions: Conditions::default(),
-            dice: ChaCha8Rng::seed_from_u64(0).into(),
+            rng: ChaCha8Rng::seed_from_u64(0).into(),
             liar: None,
         };
         Ok(Weather {
@@ -82,7 +82,7 @@ impl Weather {
                 |mode| Lying::new(lie(mode), self.network, self.key.clone(), conditions.seed);
             now.liar = conditions.lie.map(lying).map(Mutex::new);
         }
-        now.dice = ChaCha8Rng::seed_from_u64(conditions.seed).into();
+        now.rng = ChaCha8Rng::seed_from_u64(conditions.seed).into();
         self.lag_ms.store(conditions.lag_ms, Ordering::Relaxed);
         now.conditions = conditions;
     }
@@ -97,8 +97,8 @@ impl Weather {
         let Conditions { cuts, loss, .. } = &now.conditions;
         to.retain(|peer| !cuts.iter().any(|cut| self.is_across(cut, peer)));
         if *loss > 0.0 {
-            let mut dice = now.dice.lock();
-            to.retain(|_| dice.random::<f64>() >= *loss);
+            let mut rng = now.rng.lock();
+            to.retain(|_| rng.random::<f64>() >= *loss);
         }
         send(to, message);
     }

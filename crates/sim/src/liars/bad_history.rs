@@ -27,11 +27,11 @@ impl Liar for BadHistory {
 }
 
 fn alter_headers(voice: &mut Voice, headers: &mut Vec<Header>, seals: &mut Vec<Seal>) {
-    let at = voice.dice.random_range(0..headers.len().max(1));
+    let at = voice.rng.random_range(0..headers.len().max(1));
     let Some(header) = headers.get_mut(at) else {
         return;
     };
-    match voice.dice.random_range(0..4) {
+    match voice.rng.random_range(0..4) {
         0 => header.state = voice.made_up_hash(),
         1 => header.sequence = u64::MAX,
         2 => headers.clear(),
@@ -52,10 +52,10 @@ fn alter_headers(voice: &mut Voice, headers: &mut Vec<Header>, seals: &mut Vec<S
 }
 
 fn alter_ledgers(voice: &mut Voice, ledgers: &mut Vec<Ledger>) {
-    let Some(ledger) = ledgers.choose_mut(&mut voice.dice) else {
+    let Some(ledger) = ledgers.choose_mut(&mut voice.rng) else {
         return;
     };
-    match voice.dice.random_range(0..6) {
+    match voice.rng.random_range(0..6) {
         0 => ledger.results.0.push(1),
         1 => {
             ledger.results.0.iter_mut().for_each(|bits| *bits ^= 1);

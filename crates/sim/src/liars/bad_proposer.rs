@@ -13,10 +13,10 @@ pub(super) struct BadProposer(Substitute);
 fn forge(voice: &mut Voice, to: &[PublicKey], own: &Proposal) -> Option<Proposal> {
     let mut parent = voice.parent_of(own.value.sequence)?.clone();
     let (mut close_time_ms, mut manifest) = (own.value.close_time_ms, own.manifest.clone());
-    match voice.dice.random_range(0..8) {
+    match voice.rng.random_range(0..8) {
         0 => close_time_ms = parent.close_time_ms,
         1 => close_time_ms = parent.close_time_ms + 1,
-        2 => close_time_ms = close_time_ms.saturating_add(voice.dice.random_range(500..3_000)),
+        2 => close_time_ms = close_time_ms.saturating_add(voice.rng.random_range(500..3_000)),
         3 => close_time_ms = u64::MAX,
         4 => parent.state = voice.made_up_hash(),
         5 => manifest.extend(own.manifest.first()),

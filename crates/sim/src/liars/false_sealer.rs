@@ -14,7 +14,7 @@ impl Liar for FalseSealer {
             return voice.send(to, message);
         };
         let made_up = voice.made_up_hash();
-        let false_header = match voice.dice.random_range(0..5) {
+        let false_header = match voice.rng.random_range(0..5) {
             0 => Header {
                 state: made_up,
                 ..header.clone()

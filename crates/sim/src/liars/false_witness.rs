@@ -37,7 +37,7 @@ impl Liar for FalseWitness {
             node: truth.asker,
             ..Envelope::sign(&voice.network, &voice.key, slot, 9, made_up)
         };
-        let (height, heard) = match voice.dice.random_range(0..5) {
+        let (height, heard) = match voice.rng.random_range(0..5) {
             0 | 1 => (Some(0), None),
             2 => (Some(slot.saturating_add(1_000)), None),
             3 => (Some(u64::MAX), None),

@@ -25,7 +25,7 @@ impl Liar for Flooder {
             && said.position() > self.flooded
         {
             self.flooded = said.position();
-            let (peers, far) = (voice.peers(), voice.dice.random_range(2..1_000_000));
+            let (peers, far) = (voice.peers(), voice.rng.random_range(2..1_000_000));
             let made_up = voice.made_up_hash();
             let first = said
                 .statement

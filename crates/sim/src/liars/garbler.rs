@@ -24,17 +24,16 @@ impl Garbler {
             .values
             .iter()
             .rev()
-            .nth(voice.dice.random_range(0..3))
+            .nth(voice.rng.random_range(0..3))
             .copied()
             .unwrap_or(own);
-        let counter =
-            [1, 1, 2, 2, 3, 5, 900, INFINITY - 1, INFINITY][voice.dice.random_range(0..9)];
+        let counter = [1, 1, 2, 2, 3, 5, 900, INFINITY - 1, INFINITY][voice.rng.random_range(0..9)];
         let (ballot, low) = (
             Ballot { counter, value },
-            voice.dice.random_range(1..=counter.min(3)),
+            voice.rng.random_range(1..=counter.min(3)),
         );
         let mut garbled = statement.clone();
-        match voice.dice.random_range(0..7) {
+        match voice.rng.random_range(0..7) {
             0 => garbled = exchanged(statement, own, value),
             1 => garbled = exchanged(statement, own, Value(voice.made_up_hash().0)),
             2 => garbled
@@ -52,7 +51,7 @@ impl Garbler {
                         value: own,
                     })
                     .filter(|prime| *prime < ballot),
-                    commit_counter: low * voice.dice.random_range(0..2),
+                    commit_counter: low * voice.rng.random_range(0..2),
                     high_counter: counter,
                 });
             }
@@ -77,7 +76,7 @@ impl Liar for Garbler {
         let Message::Statement(said) = &message else {
             return voice.send(to, message);
         };
-        let occasion = voice.dice.random();
+        let occasion = voice.rng.random();
         let (some, others) = voice.halves(to, occasion);
         for peers in [some, others] {
             let garbled = self.garble(voice, &said.statement);

@@ -33,7 +33,7 @@ impl Liar for LaneForker {
             }
             voice.publish(&others, Message::Batch(twin));
         }
-        if voice.dice.random_bool(0.3) {
+        if voice.rng.random_bool(0.3) {
             let mut bytes = message.encode();
             bytes
                 .iter_mut()

@@ -37,7 +37,7 @@ impl Liar for Meddler {
         self.overhear(&message);
         if let Message::Closed { header, .. } = &message
             && std::mem::replace(&mut self.meddled_after, header.sequence) < header.sequence
-            && let Some(old) = self.overheard.iter().choose(&mut voice.dice)
+            && let Some(old) = self.overheard.iter().choose(&mut voice.rng)
         {
             let change = Change::Trust(TrustSet::of_firms(1, [&old.edit.firm]));
             let forged = SignedEdit {

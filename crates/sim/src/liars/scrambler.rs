@@ -64,7 +64,7 @@ impl Liar for Scrambler {
         }
         for _ in 0..TRIES.min(self.allowance as usize) {
             let mut bytes = message.encode();
-            mutate(&mut voice.dice, &mut bytes);
+            mutate(&mut voice.rng, &mut bytes);
             self.allowance -= 1;
             if let Some(mutant) = Message::decode(&bytes)
                 .ok()

@@ -1,4 +1,4 @@
-//! What every liar has at hand: its key, dice, a short memory, and a way to speak.
+//! What every liar has at hand: its key, a seeded RNG, a short memory, and a way to speak.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -22,7 +22,7 @@ pub struct Outgoing {
 pub struct Voice {
     pub network: Hash,
     pub key: SecretKey,
-    pub dice: ChaCha8Rng,
+    pub rng: ChaCha8Rng,
     peers: BTreeSet<PublicKey>,
     headers: VecDeque<Header>,
     /// The highest batch number seen in any lane. Numbers follow the clock, so one above it is fresh.
@@ -37,7 +37,7 @@ impl Voice {
         Voice {
             network,
             key,
-            dice: ChaCha8Rng::seed_from_u64(seed),
+            rng: ChaCha8Rng::seed_from_u64(seed),
             peers: BTreeSet::new(),
             headers: VecDeque::new(),
             batch_number: 0,
@@ -122,7 +122,7 @@ impl Voice {
     }
 
     pub fn made_up_hash(&mut self) -> Hash {
-        Hash(self.dice.random())
+        Hash(self.rng.random())
     }
 
     pub(super) fn notice_said(&mut self, to: &[PublicKey], message: &Message) {

@@ -21,7 +21,7 @@ impl Liar for Withholder {
             let mut manifest = own.manifest.clone();
             manifest.push(voice.made_up_hash());
             let forgery = voice.proposal(own.value.sequence, own.value.close_time_ms, manifest)?;
-            if voice.dice.random_bool(0.5) {
+            if voice.rng.random_bool(0.5) {
                 voice.publish(to, Message::Proposal(forgery.clone()));
             }
             Some(forgery)

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Hash, Payment};
 use trellis_replica::{Answer, OutputState};
 
-use super::books::Bar;
-use super::{Books, Verdict, ensure};
+use super::chain::Obstacle;
+use super::{ChainModel, Verdict, ensure};
 
 /// A refusal is checked to be beyond the reach of every later ledger, so it needs no watching afterwards.
 #[derive(Default)]
@@ -20,8 +20,8 @@ impl Answers {
     }
 
     /// `tip` is that of the node that answered.
-    pub fn check(&self, books: &Books, tip: u64, id: &Hash, answer: Answer) -> Verdict {
-        let confirmed = books.confirmed.get(id).copied();
+    pub fn check(&self, chain: &ChainModel, tip: u64, id: &Hash, answer: Answer) -> Verdict {
+        let confirmed = chain.confirmed.get(id).copied();
         let true_answer = match answer {
             Answer::Confirmed {
                 ledger,
@@ -29,12 +29,12 @@ impl Answers {
             } => confirmed == Some((ledger, first_output)) && ledger <= tip,
             Answer::Rejected(_) | Answer::Expired => {
                 // The next close time is at least a millisecond on.
-                let next_ms = books.tip().close_time_ms + 1;
+                let next_ms = chain.tip().close_time_ms + 1;
                 let barred = self.payments.get(id).is_some_and(|payment| match answer {
                     Answer::Expired => payment.view().expiry_ms() < next_ms,
-                    _ => books
-                        .bar(payment.view(), next_ms, books.outputs.len())
-                        .is_some_and(|bar| bar != Bar::ForNow),
+                    _ => chain
+                        .bar(payment.view(), next_ms, chain.outputs.len())
+                        .is_some_and(|bar| bar != Obstacle::ForNow),
                 });
                 confirmed.is_none() && barred
             }
@@ -48,9 +48,9 @@ impl Answers {
         Ok(())
     }
 
-    pub fn check_output(books: &Books, tip: u64, number: u64, read: OutputState) -> Verdict {
-        let exists = number < books.headers[tip as usize].output_count;
-        let expected = match books.outputs.get(number as usize).filter(|_| exists) {
+    pub fn check_output(chain: &ChainModel, tip: u64, number: u64, read: OutputState) -> Verdict {
+        let exists = number < chain.headers[tip as usize].output_count;
+        let expected = match chain.outputs.get(number as usize).filter(|_| exists) {
             None => OutputState::NotYet,
             Some((_, Some(spent_in))) if *spent_in <= tip => OutputState::Spent,
             Some((output, _)) => OutputState::Unspent(*output),

@@ -1,14 +1,14 @@
 //! The promises, checked against everything that a node does. Only intertwined nodes are held to them.
 
 mod answers;
-mod books;
+mod chain;
 mod maps;
 mod votes;
 
 use std::fmt;
 
 pub use answers::Answers;
-pub use books::Books;
+pub use chain::ChainModel;
 pub use maps::{MOST_EDITED_NODES, Maps};
 pub use votes::Votes;
 

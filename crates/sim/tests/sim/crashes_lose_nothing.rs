@@ -1,4 +1,4 @@
-use trellis_sim::{Aftermath, Damage, Fault, Graph, Plan, Rarity, Topic, World};
+use trellis_sim::{Aftermath, Damage, Fault, Graph, Plan, RarePath, Topic, World};
 
 use crate::stage::{Scene, TWO_SEEDS, crash, play};
 
@@ -71,7 +71,7 @@ fn a_full_disk_stops_a_node_and_with_room_it_goes_on() {
             room: 100,
         });
         world.close_ledgers(6)?;
-        assert!(world.tally().has_reached(Rarity::StoppedByFullDisk));
+        assert!(world.tally().has_reached(RarePath::StoppedByFullDisk));
         world.heal()
     });
 }

@@ -10,7 +10,7 @@ fn starts_with_a_quorum_intact(plan: &Plan) -> bool {
 }
 
 /// A run can lose its intact quorum on the way only to a trust edit, or to a node's loss of memory. Rates are held only
-/// to floors far from them: any change to the protocol throws all the dice anew.
+/// to floors far from them: any change to the protocol changes every later draw.
 fn assert_progress_is_demanded(plans: &[Plan], campaign: &Campaign) {
     use FaultKind::{EmptyDisk, FlippedBit, OldDisk, Rot};
     let owed: Vec<&Plan> = plans

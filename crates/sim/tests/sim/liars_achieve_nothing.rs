@@ -2,7 +2,7 @@ use trellis_ledger::Signature;
 use trellis_replica::{Envelope, Message};
 use trellis_scp::{Statement, Value};
 use trellis_sim::liars::Lie;
-use trellis_sim::{Aftermath, Fault, Graph, Plan, Rarity};
+use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath};
 
 use crate::stage::{Scene, TWO_SEEDS, crash, play, with_liars};
 
@@ -35,7 +35,7 @@ fn an_equivocating_leader_is_outlived_and_caught() {
                 });
                 world.run_for(30_000)?;
                 world.heal()?;
-                assert!(world.tally().has_reached(Rarity::EvidenceKept));
+                assert!(world.tally().has_reached(RarePath::EvidenceKept));
                 Ok(())
             },
         );
@@ -62,7 +62,7 @@ fn liars_that_can_block_the_honest_still_cannot_fork_them() {
             noticed: true,
         });
         world.run_for(20_000).unwrap();
-        assert!(world.tally().has_reached(Rarity::Befouled));
+        assert!(world.tally().has_reached(RarePath::BlockableByLiars));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use trellis_replica::{Message, Stage};
 use trellis_sim::liars::Lie;
-use trellis_sim::{Aftermath, Fault, Graph, Plan, Rarity, Topic, World};
+use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath, Topic, World};
 
 use crate::stage::{Scene, TWO_SEEDS, crash, play, with_liars};
 
@@ -51,7 +51,7 @@ fn an_old_disk_is_exposed_by_peers_that_have_themselves_restarted() {
         world.wait_for("amnesia", |world| world.is_at(0, Stage::Amnesia))?;
         world.run_for(3_000)?;
         assert_eq!(world.statements_of(0), said);
-        assert!(world.tally().has_reached(Rarity::OldDiskExposed));
+        assert!(world.tally().has_reached(RarePath::OldDiskExposed));
         world.heal()
     });
 }

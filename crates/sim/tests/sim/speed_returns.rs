@@ -3,7 +3,7 @@
 use trellis_ledger::trust::TrustSet;
 use trellis_replica::Message;
 use trellis_sim::network::Network;
-use trellis_sim::{Dice, Fault, FaultKind, Graph, Plan, Topic, World};
+use trellis_sim::{Fault, FaultKind, Graph, Plan, SeededRng, Topic, World};
 
 use crate::stage::{Scene, play};
 
@@ -15,12 +15,12 @@ fn once_the_faults_are_over_ledgers_come_on_time_again() {
         plan.charter.ledger_ms = 1_000;
         let mut world = World::new(plan);
         world.close_ledgers(3).unwrap();
-        let mut dice = Dice::new(seed);
+        let mut rng = SeededRng::new(seed);
         let mut kinds = Vec::new();
         for _ in 0..3 {
-            let kind = dice.one_of(FaultKind::ALL);
+            let kind = rng.one_of(FaultKind::ALL);
             kinds.push(kind);
-            let fault = world.begin(kind.draw(&mut dice, world.machine_count()));
+            let fault = world.begin(kind.draw(&mut rng, world.machine_count()));
             world.run_for(8_000).unwrap();
             world.end(fault);
             world.run_for(2_000).unwrap();

@@ -2,21 +2,18 @@
 
 use trellis_quorum::NodeSet;
 
-use super::event::Event;
-use super::fault::{Aftermath, Damage, Fault};
-use super::world::World;
+use super::World;
+use crate::event::Event;
+use crate::fault::{Aftermath, Damage, Fault, FaultId};
 
 /// With more at once, a run would only ever stand still.
 const MOST_FAULTS: usize = 3;
 /// After this many without a ledger, faults come only every few seconds.
 const FAULTS_A_STANDSTILL: u64 = 5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FaultId(u64);
-
 impl World {
     pub(super) fn next_fault(&mut self) {
-        let Some(kind) = self.dice.pick(&self.plan.faults).filter(|_| !self.healing) else {
+        let Some(kind) = self.rng.pick(&self.plan.faults).filter(|_| !self.healing) else {
             return;
         };
         let (since_ms, drawn) = self.standstill;
@@ -24,14 +21,14 @@ impl World {
             && u64::from(drawn) < FAULTS_A_STANDSTILL + (self.now_ms - since_ms) / 5_000
         {
             self.standstill.1 += 1;
-            let fault = kind.draw(&mut self.dice, self.machines.len());
+            let fault = kind.draw(&mut self.rng, self.machines.len());
             let longest_ms =
-                self.plan.pace_ms() * self.dice.one_of([2, 8, self.plan.ledgers]) + 2_000;
-            let (id, lasts_ms) = (self.begin(fault), self.dice.spread(50..=longest_ms));
-            self.agenda.add(self.now_ms + lasts_ms, Event::EndFault(id));
+                self.plan.pace_ms() * self.rng.one_of([2, 8, self.plan.ledgers]) + 2_000;
+            let (id, lasts_ms) = (self.begin(fault), self.rng.spread(50..=longest_ms));
+            self.events.add(self.now_ms + lasts_ms, Event::EndFault(id));
         }
-        self.agenda.add(
-            self.now_ms + self.dice.within(0..=2 * self.plan.fault_gap_ms),
+        self.events.add(
+            self.now_ms + self.rng.within(0..=2 * self.plan.fault_gap_ms),
             Event::NextFault,
         );
     }
@@ -40,7 +37,7 @@ impl World {
     pub fn begin(&mut self, fault: Fault) -> FaultId {
         self.tally.faults_done += 1;
         let id = FaultId(self.tally.faults_done);
-        self.story.tell(
+        self.log.record(
             self.now_ms,
             format_args!("fault {} begins: {fault:?}", id.0),
         );
@@ -50,7 +47,7 @@ impl World {
                 fuse: Some(writes),
                 disk,
             } => machines.iter().for_each(|at| {
-                self.machines[*at].trouble.fused = Some(*disk);
+                self.machines[*at].fault_state.fused = Some(*disk);
                 self.machines[*at].disk.set_fuse(Some(*writes));
             }),
             Fault::Crash {
@@ -59,18 +56,19 @@ impl World {
                 disk,
             } => machines.iter().for_each(|at| {
                 let spared = *disk == Aftermath::Empty && !self.may_forget(*at);
-                self.machines[*at].trouble.held_down += 1;
+                self.machines[*at].fault_state.held_down += 1;
                 self.crash(*at, if spared { Aftermath::Kept } else { *disk });
             }),
             Fault::OldDisk(at) => {
                 let machine = &mut self.machines[*at];
-                machine.trouble.backup = Some((machine.disk.copy(), machine.record.votes.count()));
+                machine.fault_state.backup =
+                    Some((machine.disk.copy(), machine.record.votes.count()));
             }
             Fault::FullDisk { machine, room } => self.machines[*machine].disk.set_room(Some(*room)),
             Fault::Damage(at, damage) => self.damage(*at, *damage),
-            Fault::Pause(at) => self.machines[*at].trouble.paused += 1,
+            Fault::Pause(at) => self.machines[*at].fault_state.paused += 1,
             Fault::Skew { machine, ahead_ms } => {
-                self.machines[*machine].trouble.ahead_ms += ahead_ms
+                self.machines[*machine].fault_state.ahead_ms += ahead_ms
             }
             Fault::Cut { pairs, noticed } => pairs.iter().for_each(|(from, to)| {
                 self.links.cut(*from, *to, *noticed);
@@ -88,8 +86,8 @@ impl World {
         let Some(fault) = self.faults.remove(&id) else {
             return;
         };
-        self.story
-            .tell(self.now_ms, format_args!("fault {} ends", id.0));
+        self.log
+            .record(self.now_ms, format_args!("fault {} ends", id.0));
         match fault {
             Fault::Crash {
                 machines,
@@ -105,22 +103,22 @@ impl World {
                 fuse: None,
                 ..
             } => machines.into_iter().for_each(|at| {
-                self.machines[at].trouble.held_down -= 1;
+                self.machines[at].fault_state.held_down -= 1;
                 self.start_soon(at, 1_000);
             }),
             Fault::OldDisk(at) => self.restore_backup(at),
             Fault::FullDisk { machine, .. } => self.machines[machine].disk.set_room(None),
             // The damage is more likely to be found by a start than by a read.
-            Fault::Damage(at, _) if self.dice.percent(70) => {
+            Fault::Damage(at, _) if self.rng.percent(70) => {
                 self.crash(at, Aftermath::Kept);
                 self.start_soon(at, 100);
             }
             Fault::Pause(at) => {
-                self.machines[at].trouble.paused -= 1;
-                self.wake(self.life(at), self.now_ms);
+                self.machines[at].fault_state.paused -= 1;
+                self.wake(self.incarnation(at), self.now_ms);
             }
             Fault::Skew { machine, ahead_ms } => {
-                self.machines[machine].trouble.ahead_ms -= ahead_ms
+                self.machines[machine].fault_state.ahead_ms -= ahead_ms
             }
             Fault::Cut { pairs, noticed } => pairs.into_iter().for_each(|(from, to)| {
                 self.links.mend(from, to, noticed);
@@ -133,12 +131,12 @@ impl World {
     }
 
     fn restore_backup(&mut self, at: usize) {
-        let Some((disk, statements)) = self.machines[at].trouble.backup.take() else {
+        let Some((disk, statements)) = self.machines[at].fault_state.backup.take() else {
             return;
         };
         if self.may_forget(at) {
-            self.story
-                .tell(self.now_ms, format_args!("node {at} gets an old disk"));
+            self.log
+                .record(self.now_ms, format_args!("node {at} gets an old disk"));
             self.crash(at, Aftermath::Kept);
             let machine = &mut self.machines[at];
             (machine.disk, machine.record.closed) = (disk, 0);
@@ -150,15 +148,15 @@ impl World {
     fn damage(&mut self, at: usize, damage: Damage) {
         if self.may_forget(at) {
             let machine = &mut self.machines[at];
-            machine.trouble.damaged = true;
-            let Some((file, byte)) = machine.disk.damage(&mut self.dice, damage) else {
+            machine.fault_state.damaged = true;
+            let Some((file, byte)) = machine.disk.damage(&mut self.rng, damage) else {
                 return;
             };
             if damage == Damage::BlankStretch && file.starts_with("votes") {
                 // With both copies of its last writes gone, nothing tells the journal from an old one.
                 machine.record.votes.roll_back(0);
             }
-            self.story.tell(
+            self.log.record(
                 self.now_ms,
                 format_args!("node {at} has {file} damaged at byte {byte}"),
             );
@@ -185,7 +183,7 @@ impl World {
                 .votes
                 .last_slot()
                 .max(self.height() + 1);
-            self.machines[at].trouble.forgot_through = Some(slot);
+            self.machines[at].fault_state.forgot_through = Some(slot);
         } else {
             self.tally.faults_skipped += 1;
         }
@@ -207,9 +205,9 @@ impl World {
                 self.roster.validators().contains(machine.node)
                     && machine.record.votes.last_slot() <= slot
             };
-            machine.trouble.damaged
+            machine.fault_state.damaged
                 || machine
-                    .trouble
+                    .fault_state
                     .forgot_through
                     .is_some_and(|slot| slowest < slot || mute(slot))
         });

@@ -4,35 +4,41 @@ use std::sync::Arc;
 
 use trellis_replica::{Effect, Input, Joining};
 
-use super::event::{Event, Life};
-use super::fault::Aftermath;
-use super::world::World;
+use super::World;
+use crate::event::{Event, Incarnation};
+use crate::fault::Aftermath;
 
 const ASK_GAP_MS: u64 = 250;
 
 impl World {
     pub(super) fn begin_joining(&mut self, at: usize) {
-        self.story.tell(
+        self.log.record(
             self.now_ms,
             format_args!("node {at} starts without a genesis"),
         );
         let machine = &mut self.machines[at];
-        (machine.lives, machine.joining) =
-            (machine.lives + 1, Some(Joining::new(self.books.network)));
+        (machine.incarnations, machine.joining) = (
+            machine.incarnations + 1,
+            Some(Joining::new(self.chain.network)),
+        );
         self.reset_links(at);
-        self.ask_for_genesis(self.life(at));
+        self.ask_for_genesis(self.incarnation(at));
     }
 
-    pub(super) fn ask_for_genesis(&mut self, life: Life) {
-        let machine = &mut self.machines[life.machine];
-        let (now, is_alive) = (machine.clock(self.now_ms, 0), machine.lives == life.number);
+    pub(super) fn ask_for_genesis(&mut self, incarnation: Incarnation) {
+        let machine = &mut self.machines[incarnation.machine];
+        let (now, is_alive) = (
+            machine.clock(self.now_ms, 0),
+            machine.incarnations == incarnation.number,
+        );
         let Some(joining) = machine.joining.as_mut().filter(|_| is_alive) else {
             return;
         };
         if let Some(Effect::Send { to, message }) = joining.advance(now) {
-            self.send(life, to, message);
+            self.send(incarnation, to, message);
         }
-        self.agenda.add(self.now_ms + ASK_GAP_MS, Event::Join(life));
+        self.events
+            .add(self.now_ms + ASK_GAP_MS, Event::Join(incarnation));
     }
 
     pub(super) fn input_while_joining(&mut self, at: usize, input: Input) {
@@ -47,11 +53,11 @@ impl World {
         // If the disk is full or the machine crashes, the next start finds no genesis and asks again.
         let written = trellis_store::write_genesis(Arc::new(machine.disk.clone()), &genesis, &[]);
         let aftermath = machine
-            .trouble
+            .fault_state
             .fused
             .filter(|_| written.is_err())
             .unwrap_or(Aftermath::Kept);
-        self.tally.reach(super::Rarity::GenesisFetched);
+        self.tally.reach(crate::RarePath::GenesisFetched);
         self.crash(at, aftermath);
         self.start_soon(at, 20);
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use trellis_ledger::trust::{Firm, Role, Roster, TrustMap};
 use trellis_replica::MapHistory;
 
-use super::world::World;
+use super::World;
 
 impl World {
     /// The trust map that the chain's last ledger left.
@@ -44,7 +44,7 @@ impl World {
     /// The ledgers that changed the map.
     pub fn map_changes(&self) -> Vec<u64> {
         let changes = self
-            .books
+            .chain
             .headers
             .windows(2)
             .filter(|pair| pair[0].trust_map != pair[1].trust_map);
@@ -57,8 +57,8 @@ impl World {
             self.roster_before(at, sequence),
             self.running(at).replica.seals(sequence),
         );
-        let header = &self.books.headers[sequence as usize];
-        let sealers = roster.sealers(&self.books.network, header, &seals.unwrap_or_default());
+        let header = &self.chain.headers[sequence as usize];
+        let sealers = roster.sealers(&self.chain.network, header, &seals.unwrap_or_default());
         roster
             .fbas()
             .nodes()
@@ -77,7 +77,7 @@ impl World {
             .replica
             .want_seals(now, sequence, roster)
             .expect("asking reads no disk");
-        self.wake(self.life(at), self.now_ms);
+        self.wake(self.incarnation(at), self.now_ms);
     }
 
     fn roster_before(&mut self, at: usize, sequence: u64) -> Arc<Roster> {

@@ -1,5 +1,17 @@
 //! A whole network in one thread, moved on one event at a time.
 
+mod checks;
+mod edits;
+mod faults;
+mod healing;
+mod inspect;
+mod join;
+mod lifecycle;
+mod membership;
+mod payments;
+mod timing;
+mod turn;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,72 +20,71 @@ use trellis_ledger::{Checked, Hash, PublicKey};
 use trellis_quorum::{Fbas, NodeId, NodeSet};
 use trellis_replica::Message;
 
-use super::clients::{Clients, genesis_of};
-use super::dice::Dice;
-use super::disk::SimDisk;
-use super::event::{Agenda, Event, Life};
-use super::fault::Fault;
-use super::inflict::FaultId;
-use super::links::Links;
-use super::machine::{Machine, Process};
-use super::oracle::{Answers, Books, Maps, Verdict, ensure};
-use super::plan::{Conduct, Plan};
-use super::story::Story;
-use super::tally::{Rarity, Tally};
-use super::tolerance::{intact, intertwined};
+use crate::clients::{Clients, genesis_of};
+use crate::disk::SimDisk;
+use crate::event::{Event, EventQueue, Incarnation};
+use crate::fault::{Fault, FaultId};
 use crate::liars::Lying;
+use crate::links::Links;
+use crate::log::EventLog;
+use crate::machine::{Machine, Process};
 use crate::network::test_key;
+use crate::oracle::{Answers, ChainModel, Maps, Verdict, ensure};
+use crate::plan::{Conduct, Plan};
+use crate::rng::SeededRng;
+use crate::tally::{RarePath, Tally};
+use crate::tolerance::{intact, intertwined};
 
 /// A run that sends more than this over the average link is feeding on itself.
 const MOST_MESSAGES_PER_LINK: u64 = 20_000;
 
 pub struct World {
-    pub(super) plan: Plan,
-    pub(super) dice: Dice,
-    pub(super) now_ms: u64,
-    pub(super) agenda: Agenda,
+    plan: Plan,
+    rng: SeededRng,
+    now_ms: u64,
+    events: EventQueue,
     /// The chain's latest map, with only the nodes that have a machine.
-    pub(super) roster: Arc<Roster>,
+    roster: Arc<Roster>,
     /// The quorum sets of that map, and of all before it.
-    pub(super) past_maps: Vec<Arc<Fbas>>,
-    pub(super) machines: Vec<Machine>,
-    pub(super) machines_of: BTreeMap<PublicKey, Vec<usize>>,
-    pub(super) links: Links,
-    pub(super) faults: BTreeMap<FaultId, Fault>,
+    past_maps: Vec<Arc<Fbas>>,
+    machines: Vec<Machine>,
+    machines_of: BTreeMap<PublicKey, Vec<usize>>,
+    links: Links,
+    faults: BTreeMap<FaultId, Fault>,
     /// Faults and payments are drawn until the healing begins.
-    pub(super) healing: bool,
+    healing: bool,
     /// When the chain last grew, and how many faults were drawn since.
-    pub(super) standstill: (u64, u32),
+    standstill: (u64, u32),
     /// By sequence, when each ledger was first closed. Close times would do only if all clocks were true.
-    pub(super) closed_ms: Vec<u64>,
-    pub(super) clients: Clients,
+    closed_ms: Vec<u64>,
+    clients: Clients,
     /// The outcome of checking a batch is the same on every machine, so it is worked out once.
-    pub(super) checked: BTreeMap<Hash, Vec<Checked>>,
+    checked: BTreeMap<Hash, Vec<Checked>>,
     /// The nodes that are held to the promises.
-    pub(super) intertwined: NodeSet,
-    pub(super) books: Books,
-    pub(super) maps: Maps,
-    pub(super) answers: Answers,
-    pub(super) story: Story,
-    pub(super) tally: Tally,
+    intertwined: NodeSet,
+    chain: ChainModel,
+    maps: Maps,
+    answers: Answers,
+    log: EventLog,
+    tally: Tally,
     /// Every message that was sent, if someone wants them.
-    pub(super) overheard: Option<Vec<Message>>,
+    overheard: Option<Vec<Message>>,
     /// Folds in the time, place and outcome of every turn.
-    pub(super) fingerprint: u64,
+    fingerprint: u64,
 }
 
 impl World {
     pub fn new(plan: Plan) -> World {
         trellis_ed25519::remember_claims();
-        let mut dice = Dice::new(plan.seed);
+        let mut rng = SeededRng::new(plan.seed);
         let roster = Arc::new(Roster::new(plan.graph.map.clone()));
         let ((genesis, outputs, bytes), blank_disk) = (genesis_of(&plan), SimDisk::default());
         trellis_store::write_genesis(Arc::new(blank_disk.clone()), &genesis, &bytes)
             .expect("a sound disk takes a genesis");
         let genesis = Arc::new(genesis);
         let maps = Maps::new(&genesis);
-        let books = Books::new(genesis, &outputs);
-        let machines = machines(&plan, &roster, books.network, &blank_disk, &mut dice);
+        let chain = ChainModel::new(genesis, &outputs);
+        let machines = machines(&plan, &roster, chain.network, &blank_disk, &mut rng);
         let mut machines_of: BTreeMap<_, Vec<usize>> = BTreeMap::new();
         machines
             .iter()
@@ -92,28 +103,28 @@ impl World {
             },
             past_maps: vec![fbas.clone()],
             now_ms: 0,
-            agenda: Agenda::default(),
+            events: EventQueue::default(),
             faults: BTreeMap::new(),
             healing: false,
             standstill: (0, 0),
             closed_ms: vec![0],
             checked: BTreeMap::new(),
             answers: Answers::default(),
-            story: Story::default(),
+            log: EventLog::default(),
             tally: Tally {
                 runs: 1,
                 ..Tally::default()
             },
             fingerprint: 0,
             plan,
-            dice,
+            rng,
             roster,
             machines,
             machines_of,
             links,
             clients: Clients::new(),
             overheard: None,
-            books,
+            chain,
             maps,
         };
         world.open();
@@ -125,26 +136,26 @@ impl World {
             .intertwined
             .is_subset(&intact(self.roster.fbas(), self.plan.liar_set()))
         {
-            self.tally.reach(Rarity::Befouled);
+            self.tally.reach(RarePath::BlockableByLiars);
         }
-        self.part_twins();
+        self.partition_twins();
         for machine in 0..self.machines.len() {
             self.start_soon(machine, 50);
         }
-        self.agenda.add(self.plan.pace_ms(), Event::NextPayment);
-        self.agenda.add(self.plan.pace_ms(), Event::NextEdit);
+        self.events.add(self.plan.pace_ms(), Event::NextPayment);
+        self.events.add(self.plan.pace_ms(), Event::NextEdit);
         let first_fault_ms =
-            self.dice.one_of([0, 2_000, 2_000]) + self.dice.within(0..=2 * self.plan.pace_ms());
-        self.agenda.add(first_fault_ms, Event::NextFault);
+            self.rng.one_of([0, 2_000, 2_000]) + self.rng.within(0..=2 * self.plan.pace_ms());
+        self.events.add(first_fault_ms, Event::NextFault);
     }
 
     /// Each peer reaches one twin, or now and then both.
-    fn part_twins(&mut self) {
+    fn partition_twins(&mut self) {
         for second in self.roster.node_count()..self.machines.len() {
             let first = self.machines[second].node.index();
             for peer in 0..self.machines.len() {
                 if let Some(twin) =
-                    self.dice
+                    self.rng
                         .one_of([Some(first), Some(first), Some(second), Some(second), None])
                 {
                     self.links.cut(twin, peer, true);
@@ -156,7 +167,7 @@ impl World {
 
     /// Prints every event from now on.
     pub fn trace(&mut self) {
-        self.story.trace = true;
+        self.log.trace = true;
     }
 
     /// The messages that were sent since the last call. Before the first, none are kept.
@@ -175,7 +186,7 @@ impl World {
             self.plan.ledgers,
             30_000 + 2 * self.plan.ledgers * self.plan.pace_ms(),
         );
-        // Once an edit has left nobody intertwined, the books stand still, however many ledgers the nodes close.
+        // Once an edit has left nobody intertwined, the model of the chain stands still, however many ledgers the nodes close.
         let has_come = |world: &World, at| {
             world
                 .replica(at)
@@ -200,11 +211,11 @@ impl World {
         &mut self,
         most_ms: u64,
         mut done: impl FnMut(&World) -> bool,
-    ) -> Result<bool, super::Broken> {
+    ) -> Result<bool, crate::Broken> {
         let limit_ms = self.now_ms + most_ms;
         let most_messages = MOST_MESSAGES_PER_LINK * (self.machines.len() as u64).pow(2);
         while !done(self) {
-            let Some((at_ms, event)) = self.agenda.next_by(limit_ms) else {
+            let Some((at_ms, event)) = self.events.next_by(limit_ms) else {
                 self.now_ms = limit_ms;
                 return Ok(false);
             };
@@ -221,19 +232,30 @@ impl World {
 
     fn carry_out(&mut self, event: Event) -> Verdict {
         match event {
-            Event::Start(machine) => return self.blaming(machine, |world| world.start(machine)),
-            Event::Turn(life) => return self.blaming(life.machine, |world| world.turn(life)),
-            Event::Chore(life) => return self.blaming(life.machine, |world| world.chore(life)),
-            Event::Serve { life, to, request } => {
-                return self.blaming(life.machine, |it| it.serve(life, to, request));
+            Event::Start(machine) => {
+                return self.attributed_to(machine, |world| world.start(machine));
             }
-            Event::Join(life) => self.ask_for_genesis(life),
+            Event::Turn(incarnation) => {
+                return self.attributed_to(incarnation.machine, |world| world.turn(incarnation));
+            }
+            Event::Chore(incarnation) => {
+                return self.attributed_to(incarnation.machine, |world| world.chore(incarnation));
+            }
+            Event::Serve {
+                incarnation,
+                to,
+                request,
+            } => {
+                return self
+                    .attributed_to(incarnation.machine, |it| it.serve(incarnation, to, request));
+            }
+            Event::Join(incarnation) => self.ask_for_genesis(incarnation),
             Event::Deliver { from, to, message } => self.deliver(from, to, message),
-            Event::NoticeLink { life, peer } => self.notice_link(life, peer),
-            Event::Check(life) => self.check_batches(life),
+            Event::NoticeLink { incarnation, peer } => self.notice_link(incarnation, peer),
+            Event::Check(incarnation) => self.check_batches(incarnation),
             Event::Submit(machine, payment) => self.submit(machine, payment),
             Event::NextPayment => self.next_payment(),
-            Event::Found(life, finding) => self.input(life, *finding),
+            Event::Found(incarnation, finding) => self.input(incarnation, *finding),
             Event::NextEdit => self.next_edit(),
             Event::NextFault => self.next_fault(),
             Event::EndFault(fault) => self.end(fault),
@@ -241,37 +263,38 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn blaming(
+    fn attributed_to(
         &mut self,
         machine: usize,
         act: impl FnOnce(&mut World) -> Verdict,
     ) -> Verdict {
-        act(self).map_err(|broken| super::Broken {
+        act(self).map_err(|broken| crate::Broken {
             what: format!("node {machine}: {}", broken.what),
             ..broken
         })
     }
 
-    pub(super) fn life(&self, machine: usize) -> Life {
-        Life {
+    fn incarnation(&self, machine: usize) -> Incarnation {
+        Incarnation {
             machine,
-            number: self.machines[machine].lives,
+            number: self.machines[machine].incarnations,
         }
     }
 
-    pub(super) fn is_alive(&self, life: Life) -> bool {
-        self.life(life.machine) == life && self.machines[life.machine].is_up()
+    fn is_alive(&self, incarnation: Incarnation) -> bool {
+        self.incarnation(incarnation.machine) == incarnation
+            && self.machines[incarnation.machine].is_up()
     }
 
-    pub(super) fn process(&mut self, life: Life) -> Option<&mut Process> {
-        let machine = &mut self.machines[life.machine];
+    fn process(&mut self, incarnation: Incarnation) -> Option<&mut Process> {
+        let machine = &mut self.machines[incarnation.machine];
         machine
             .process
             .as_mut()
-            .filter(|_| machine.lives == life.number)
+            .filter(|_| machine.incarnations == incarnation.number)
     }
 
-    pub(super) fn is_held_to_promises(&self, machine: usize) -> bool {
+    fn is_held_to_promises(&self, machine: usize) -> bool {
         self.intertwined.contains(self.machines[machine].node)
     }
 }
@@ -281,7 +304,7 @@ fn machines(
     roster: &Roster,
     network: Hash,
     blank_disk: &SimDisk,
-    dice: &mut Dice,
+    rng: &mut SeededRng,
 ) -> Vec<Machine> {
     let twins = plan
         .liars
@@ -295,11 +318,11 @@ fn machines(
             .expect("a sound disk takes a first journal");
         let lying = plan.liars.iter().find_map(|(liar, conduct)| match conduct {
             Conduct::Lies(lie) if *liar == node => {
-                Some(Lying::new(*lie, network, key.clone(), dice.seed()))
+                Some(Lying::new(*lie, network, key.clone(), rng.seed()))
             }
             _ => None,
         });
-        let (public, trouble, record) = (key.public(), Default::default(), Default::default());
+        let (public, fault_state, record) = (key.public(), Default::default(), Default::default());
         Machine {
             node,
             name,
@@ -309,9 +332,9 @@ fn machines(
             lying,
             process: None,
             joining: None,
-            lives: 0,
+            incarnations: 0,
             override_amnesia_from: None,
-            trouble,
+            fault_state,
             record,
         }
     };

@@ -7,7 +7,7 @@ use trellis_ledger::{Genesis, Hash, Header, Ledger, Output, PaymentView, State};
 
 use super::{Broken, Verdict, ensure};
 
-pub struct Books {
+pub struct ChainModel {
     genesis: Arc<Genesis>,
     pub network: Hash,
     /// By sequence.
@@ -20,15 +20,15 @@ pub struct Books {
 
 /// Why a ledger cannot take a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Bar {
+pub enum Obstacle {
     ForNow,
     Expired,
     ForGood,
 }
 
-impl Books {
-    pub fn new(genesis: Arc<Genesis>, outputs: &[Output]) -> Books {
-        Books {
+impl ChainModel {
+    pub fn new(genesis: Arc<Genesis>, outputs: &[Output]) -> ChainModel {
+        ChainModel {
             network: genesis.hash(),
             headers: vec![State::at_genesis(&genesis).tip().clone()],
             outputs: outputs.iter().map(|output| (*output, None)).collect(),
@@ -95,7 +95,12 @@ impl Books {
     }
 
     /// What keeps `payment`, signatures apart, out of a ledger that can spend the first `existing` outputs.
-    pub fn bar(&self, payment: PaymentView, close_time_ms: u64, existing: usize) -> Option<Bar> {
+    pub fn bar(
+        &self,
+        payment: PaymentView,
+        close_time_ms: u64,
+        existing: usize,
+    ) -> Option<Obstacle> {
         let inputs: BTreeSet<u64> = payment.inputs().collect();
         let known: Vec<_> = inputs
             .iter()
@@ -135,11 +140,11 @@ impl Books {
         let early = payment.expiry_ms()
             > close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
         if flawed {
-            Some(Bar::ForGood)
+            Some(Obstacle::ForGood)
         } else if payment.expiry_ms() < close_time_ms {
-            Some(Bar::Expired)
+            Some(Obstacle::Expired)
         } else {
-            (early || known.len() < inputs.len()).then_some(Bar::ForNow)
+            (early || known.len() < inputs.len()).then_some(Obstacle::ForNow)
         }
     }
 

@@ -1,4 +1,4 @@
-//! A run told for people: the faults, starts and ledgers of its last stretch, or on request every message.
+//! The log of a run: the faults, starts and ledgers of its last stretch, or on request every message.
 
 use std::collections::VecDeque;
 use std::fmt::{self, Arguments};
@@ -9,14 +9,14 @@ use trellis_scp::{Ballot, BallotStatement, Statement};
 const REMEMBERED_LINES: usize = 60;
 
 #[derive(Default)]
-pub struct Story {
+pub struct EventLog {
     /// Print every line as it happens, details included.
     pub trace: bool,
     lines: VecDeque<String>,
 }
 
-impl Story {
-    pub fn tell(&mut self, now_ms: u64, what: Arguments) {
+impl EventLog {
+    pub fn record(&mut self, now_ms: u64, what: Arguments) {
         self.detail(now_ms, what);
         if self.lines.len() == REMEMBERED_LINES {
             self.lines.pop_front();
@@ -32,16 +32,16 @@ impl Story {
     }
 }
 
-impl fmt::Display for Story {
+impl fmt::Display for EventLog {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.lines.iter().try_for_each(|line| writeln!(f, "{line}"))
     }
 }
 
 /// A message in one short line.
-pub struct Brief<'a>(pub &'a Message);
+pub struct Summary<'a>(pub &'a Message);
 
-impl fmt::Display for Brief<'_> {
+impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
             Message::Statement(said) => {

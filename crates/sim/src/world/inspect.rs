@@ -5,8 +5,8 @@ use std::fmt::Write;
 use trellis_ledger::Hash;
 use trellis_replica::{Replica, Status};
 
-use super::tally::Tally;
-use super::world::World;
+use super::World;
+use crate::tally::Tally;
 
 impl World {
     pub fn now_ms(&self) -> u64 {
@@ -15,7 +15,7 @@ impl World {
 
     /// The last ledger that any intertwined node has closed.
     pub fn height(&self) -> u64 {
-        self.books.tip().sequence
+        self.chain.tip().sequence
     }
 
     pub fn machine_count(&self) -> usize {
@@ -50,20 +50,20 @@ impl World {
     pub fn tally(&mut self) -> &Tally {
         (0..self.machines.len()).for_each(|machine| self.count_paths(machine));
         (self.tally.ledgers, self.tally.payments_confirmed) =
-            (self.height(), self.books.confirmed.len() as u64);
+            (self.height(), self.chain.confirmed.len() as u64);
         &self.tally
     }
 
     pub fn digest(&self) -> Hash {
         trellis_ledger::Domain::new("trellis-lab/run")
-            .hash_of(&(self.fingerprint, self.books.tip()))
+            .hash_of(&(self.fingerprint, self.chain.tip()))
     }
 
     /// The plan, the last events and where each node stands.
     pub fn account(&self) -> String {
         let mut text = format!(
             "{}\nintertwined: {:?}\n{}",
-            self.plan, self.intertwined, self.story
+            self.plan, self.intertwined, self.log
         );
         for (at, machine) in self.machines.iter().enumerate().take(20) {
             let standing = self.status(at).map_or(

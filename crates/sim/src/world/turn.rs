@@ -8,13 +8,13 @@ use trellis_replica::{
     mark_funded, serve,
 };
 
-use super::event::{Event, Life};
-use super::machine::{Arrival, Process};
-use super::oracle::{Verdict, ensure};
-use super::story::Brief;
-use super::tally::Rarity;
-use super::world::World;
+use super::World;
+use crate::event::{Event, Incarnation};
 use crate::liars::Outgoing;
+use crate::log::Summary;
+use crate::machine::{Arrival, Process};
+use crate::oracle::{Verdict, ensure};
+use crate::tally::RarePath;
 
 /// A replica that asks for this many turns in a row, each at once and for nothing, is spinning.
 const MOST_IDLE_TURNS: u32 = 100;
@@ -22,45 +22,45 @@ const MOST_IDLE_TURNS: u32 = 100;
 const ENCODED_ONE_IN: u64 = 16;
 
 impl World {
-    pub(super) fn wake(&mut self, life: Life, at_ms: u64) {
-        let Some(process) = self.process(life) else {
+    pub(super) fn wake(&mut self, incarnation: Incarnation, at_ms: u64) {
+        let Some(process) = self.process(incarnation) else {
             return;
         };
         let at_ms = at_ms.max(process.busy_until_ms);
         if process.next_turn_ms.is_none_or(|next_ms| at_ms < next_ms) {
             process.next_turn_ms = Some(at_ms);
-            self.agenda.add(at_ms, Event::Turn(life));
+            self.events.add(at_ms, Event::Turn(incarnation));
         }
     }
 
-    fn arrive(&mut self, life: Life, arrival: Arrival) {
-        if let Some(process) = self.process(life) {
+    fn arrive(&mut self, incarnation: Incarnation, arrival: Arrival) {
+        if let Some(process) = self.process(incarnation) {
             process.inbox.push(arrival);
-            self.wake(life, self.now_ms);
+            self.wake(incarnation, self.now_ms);
         }
     }
 
-    pub(super) fn input(&mut self, life: Life, input: Input) {
-        if self.is_alive(life) && self.machines[life.machine].joining.is_some() {
-            return self.input_while_joining(life.machine, input);
+    pub(super) fn input(&mut self, incarnation: Incarnation, input: Input) {
+        if self.is_alive(incarnation) && self.machines[incarnation.machine].joining.is_some() {
+            return self.input_while_joining(incarnation.machine, input);
         }
-        self.arrive(life, Arrival::Input(Box::new(input)));
+        self.arrive(incarnation, Arrival::Input(Box::new(input)));
     }
 
     pub fn submit(&mut self, machine: usize, payment: Payment) {
         self.answers
-            .sent(payment.view().id(&self.books.network), &payment);
-        self.arrive(self.life(machine), Arrival::Payment(payment));
+            .sent(payment.view().id(&self.chain.network), &payment);
+        self.arrive(self.incarnation(machine), Arrival::Payment(payment));
     }
 
-    pub(super) fn deliver(&mut self, from: Life, to: Life, message: Rc<Message>) {
+    pub(super) fn deliver(&mut self, from: Incarnation, to: Incarnation, message: Rc<Message>) {
         // What a dead process sent may or may not have left its machine.
-        if !self.is_alive(to) || (!self.is_alive(from) && self.dice.percent(50)) {
+        if !self.is_alive(to) || (!self.is_alive(from) && self.rng.percent(50)) {
             return;
         }
-        self.story.detail(
+        self.log.detail(
             self.now_ms,
-            format_args!("{} <- {} {}", to.machine, from.machine, Brief(&message)),
+            format_args!("{} <- {} {}", to.machine, from.machine, Summary(&message)),
         );
         let from = self.machines[from.machine].public;
         if let Some(lies) = self.machines[to.machine]
@@ -85,14 +85,14 @@ impl World {
         }
     }
 
-    pub(super) fn turn(&mut self, life: Life) -> Verdict {
+    pub(super) fn turn(&mut self, incarnation: Incarnation) -> Verdict {
         let (at, now_ms, paused) = (
-            life.machine,
+            incarnation.machine,
             self.now_ms,
-            self.machines[life.machine].trouble.paused > 0,
+            self.machines[incarnation.machine].fault_state.paused > 0,
         );
         let Some(process) = self
-            .process(life)
+            .process(incarnation)
             .filter(|process| process.next_turn_ms == Some(now_ms))
         else {
             return Ok(());
@@ -111,31 +111,31 @@ impl World {
         let before = (replica.may_vote(), replica.counters());
         for arrival in arrivals {
             if let Err(halt) = self.take_in(at, now, arrival)? {
-                return self.halted(at, halt, Rarity::CrashInTurn);
+                return self.halted(at, halt, RarePath::CrashInTurn);
             }
         }
         let effects = match self.running(at).replica.advance(now) {
             Ok(effects) => effects,
-            Err(halt) => return self.halted(at, halt, Rarity::CrashInTurn),
+            Err(halt) => return self.halted(at, halt, RarePath::CrashInTurn),
         };
         let (syncs, work_ms) = (
             self.machines[at].disk.take_syncs(),
-            self.dice.within(0..=self.plan.work_ms),
+            self.rng.within(0..=self.plan.work_ms),
         );
         self.fingerprint =
             (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.watch_effects(at, &effects)?;
-        self.watch_acceptance(at, before)?;
-        if let Err(halt) = self.watch_reads(at)? {
-            return self.halted(at, halt, Rarity::CrashInTurn);
+        self.check_effects(at, &effects)?;
+        self.check_acceptance(at, before)?;
+        if let Err(halt) = self.check_reads(at)? {
+            return self.halted(at, halt, RarePath::CrashInTurn);
         }
         self.running(at).busy_until_ms = now_ms + syncs * work_ms;
         effects
             .into_iter()
-            .for_each(|effect| self.effect(life, effect));
+            .for_each(|effect| self.effect(incarnation, effect));
         if syncs > 0 {
-            self.chore_soon(life);
+            self.chore_soon(incarnation);
         }
         let process = self.running(at);
         let deadline_ms = process.replica.deadline().saturating_sub(offset_ms);
@@ -149,7 +149,7 @@ impl World {
             Survival,
             "its deadline stays in the past, so it spins"
         );
-        self.wake(life, deadline_ms.max(now_ms + 1));
+        self.wake(incarnation, deadline_ms.max(now_ms + 1));
         Ok(())
     }
 
@@ -165,14 +165,14 @@ impl World {
         at: usize,
         now: Now,
         arrival: Arrival,
-    ) -> Result<Result<(), Halt>, super::Broken> {
+    ) -> Result<Result<(), Halt>, crate::Broken> {
         match arrival {
             Arrival::Input(input) => {
-                self.watch_input(at, &input);
+                self.check_input(at, &input);
                 Ok(self.running(at).replica.handle(now, *input))
             }
             Arrival::Payment(payment) => {
-                let id = payment.view().id(&self.books.network);
+                let id = payment.view().id(&self.chain.network);
                 let which = self.clients.which_try(&id, self.machines.len());
                 let answer = match self.running(at).replica.submit(now, payment, id, which) {
                     Ok(answer) => answer,
@@ -181,40 +181,47 @@ impl World {
                 if answer == Answer::Pending {
                     self.running(at).owed.insert(id);
                 }
-                self.watch_submission(at, id, answer).map(Ok)
+                self.check_submission(at, id, answer).map(Ok)
             }
         }
     }
 
-    fn effect(&mut self, life: Life, effect: Effect) {
-        let (at, work_ms) = (life.machine, self.plan.work_ms);
-        let done_ms = self.running(at).busy_until_ms + self.dice.within(0..=work_ms);
+    fn effect(&mut self, incarnation: Incarnation, effect: Effect) {
+        let (at, work_ms) = (incarnation.machine, self.plan.work_ms);
+        let done_ms = self.running(at).busy_until_ms + self.rng.within(0..=work_ms);
         match effect {
-            Effect::Send { to, message } => self.send(life, to, message),
+            Effect::Send { to, message } => self.send(incarnation, to, message),
             Effect::Check(batch) => {
                 self.running(at).unchecked.push(batch);
                 // A node waits for more to check together, unless it is hurried.
-                self.agenda
-                    .add(done_ms + self.dice.one_of([0, 50, 400]), Event::Check(life));
+                self.events.add(
+                    done_ms + self.rng.one_of([0, 50, 400]),
+                    Event::Check(incarnation),
+                );
             }
             // Ledgers that arrive just in time are never offered, so both ways are taken.
             Effect::Prepare(fetched) => fetched
                 .upgrade()
                 .iter()
-                .for_each(|it| it.prepare(&self.books.network)),
-            Effect::HurryChecks => self.agenda.add(done_ms, Event::Check(life)),
-            Effect::Serve { to, request } => {
-                self.agenda.add(done_ms, Event::Serve { life, to, request })
-            }
+                .for_each(|it| it.prepare(&self.chain.network)),
+            Effect::HurryChecks => self.events.add(done_ms, Event::Check(incarnation)),
+            Effect::Serve { to, request } => self.events.add(
+                done_ms,
+                Event::Serve {
+                    incarnation,
+                    to,
+                    request,
+                },
+            ),
             Effect::Answers(answers) => answers
                 .iter()
                 .for_each(|(id, _)| _ = self.running(at).owed.remove(id)),
-            Effect::Inquire(inquiry) => self.inquire(life, &inquiry),
+            Effect::Inquire(inquiry) => self.inquire(incarnation, &inquiry),
             Effect::Closed(_) | Effect::Roster(_) => {}
         }
     }
 
-    pub(super) fn send(&mut self, from: Life, to: Vec<PublicKey>, message: Message) {
+    pub(super) fn send(&mut self, from: Incarnation, to: Vec<PublicKey>, message: Message) {
         match self.machines[from.machine].lying.as_mut() {
             Some(lying) => lying
                 .outgoing(&to, message)
@@ -230,16 +237,16 @@ impl World {
             .iter()
             .map(|machine| self.machines[*machine].public)
             .collect();
-        self.transmit(self.life(from), Outgoing { to, message });
+        self.transmit(self.incarnation(from), Outgoing { to, message });
     }
 
-    fn transmit(&mut self, from: Life, Outgoing { to, mut message }: Outgoing) {
+    fn transmit(&mut self, from: Incarnation, Outgoing { to, mut message }: Outgoing) {
         if self.tally.messages.is_multiple_of(ENCODED_ONE_IN) {
             let bytes = message.encode();
             assert!(
                 bytes.len() <= message.channel().max_message_bytes(),
                 "too long: {}",
-                Brief(&message)
+                Summary(&message)
             );
             let decoded = Message::decode(&bytes).expect("what was encoded decodes");
             assert_eq!(std::mem::replace(&mut message, decoded), message);
@@ -258,17 +265,17 @@ impl World {
         {
             self.tally.messages += 1;
             let delays = self.links.delays(
-                &mut self.dice,
+                &mut self.rng,
                 self.faults.values(),
                 (from.machine, machine),
                 &message,
             );
             for delay_ms in delays.into_iter().flatten() {
-                let to = Life {
+                let to = Incarnation {
                     machine,
-                    number: self.machines[machine].lives,
+                    number: self.machines[machine].incarnations,
                 };
-                self.agenda.add(
+                self.events.add(
                     leaves_ms + delay_ms,
                     Event::Deliver {
                         from,
@@ -280,22 +287,22 @@ impl World {
         }
     }
 
-    pub(super) fn check_batches(&mut self, life: Life) {
+    pub(super) fn check_batches(&mut self, incarnation: Incarnation) {
         let batches = self
-            .process(life)
+            .process(incarnation)
             .map(|process| std::mem::take(&mut process.unchecked));
         for batch in batches.unwrap_or_default() {
-            let (hash, network) = (batch.hash(), &self.books.network);
+            let (hash, network) = (batch.hash(), &self.chain.network);
             let mut checked = self
                 .checked
                 .entry(hash)
                 .or_insert_with(|| check_batches(network, std::slice::from_ref(&batch)).remove(0))
                 .clone();
-            if let Some(process) = self.process(life) {
+            if let Some(process) = self.process(incarnation) {
                 mark_funded(&*process.history, &batch, &mut checked);
             }
             self.input(
-                life,
+                incarnation,
                 Input::Checked {
                     batch: hash,
                     checked,
@@ -304,20 +311,25 @@ impl World {
         }
     }
 
-    pub(super) fn serve(&mut self, life: Life, to: PublicKey, request: HistoryRequest) -> Verdict {
-        let paused = self.machines[life.machine].trouble.paused > 0;
-        let Some(process) = self.process(life).filter(|_| !paused) else {
+    pub(super) fn serve(
+        &mut self,
+        incarnation: Incarnation,
+        to: PublicKey,
+        request: HistoryRequest,
+    ) -> Verdict {
+        let paused = self.machines[incarnation.machine].fault_state.paused > 0;
+        let Some(process) = self.process(incarnation).filter(|_| !paused) else {
             return Ok(());
         };
         let reply = serve(&*process.history, request);
-        let trouble = &self.machines[life.machine].trouble;
+        let fault_state = &self.machines[incarnation.machine].fault_state;
         ensure!(
-            reply.is_ok() || trouble.damaged,
+            reply.is_ok() || fault_state.damaged,
             Survival,
             "with a sound disk, it cannot serve {request:?}: {reply:?}"
         );
         self.send(
-            life,
+            incarnation,
             vec![to],
             Message::HistoryReply(Box::new(
                 reply.unwrap_or(HistoryReply::Unavailable(request)),
@@ -326,26 +338,26 @@ impl World {
         Ok(())
     }
 
-    fn chore_soon(&mut self, life: Life) {
-        if !std::mem::replace(&mut self.running(life.machine).chore_scheduled, true) {
-            self.agenda.add(
-                self.now_ms + self.dice.spread(1..=1_000),
-                Event::Chore(life),
+    fn chore_soon(&mut self, incarnation: Incarnation) {
+        if !std::mem::replace(&mut self.running(incarnation.machine).chore_scheduled, true) {
+            self.events.add(
+                self.now_ms + self.rng.spread(1..=1_000),
+                Event::Chore(incarnation),
             );
         }
     }
 
-    pub(super) fn chore(&mut self, life: Life) -> Verdict {
-        let Some(process) = self.process(life) else {
+    pub(super) fn chore(&mut self, incarnation: Incarnation) -> Verdict {
+        let Some(process) = self.process(incarnation) else {
             return Ok(());
         };
         process.chore_scheduled = false;
         if process.chores.run_one() {
-            self.chore_soon(life);
+            self.chore_soon(incarnation);
         }
-        if self.machines[life.machine].disk.has_blown() {
+        if self.machines[incarnation.machine].disk.has_blown() {
             let crash = StorageError::Failed("the machine crashed in a chore".into());
-            return self.halted(life.machine, crash.into(), Rarity::CrashInChore);
+            return self.halted(incarnation.machine, crash.into(), RarePath::CrashInChore);
         }
         Ok(())
     }

@@ -1,7 +1,8 @@
 //! Timing slots, as a client would feel them.
 
-use super::machine::EPOCH_MS;
-use super::{Broken, World};
+use super::World;
+use crate::machine::EPOCH_MS;
+use crate::oracle::Broken;
 
 /// Far longer than any slot that ends at all.
 const LONGEST_SLOT_MS: u64 = 60_000;
@@ -10,7 +11,7 @@ const OLDEST_MS: u64 = 1_500;
 impl World {
     /// Runs until half of the machines have closed the next ledger, and returns how long after it was due that is.
     pub fn time_a_slot(&mut self) -> Result<u64, Broken> {
-        let tip = self.books.tip();
+        let tip = self.chain.tip();
         let (sequence, ledger_ms) = (tip.sequence + 1, self.plan.charter.ledger_ms);
         // A liar's close time can be any age, and nodes do not go by one that is too old.
         let due_ms = (tip.close_time_ms - EPOCH_MS + ledger_ms)

@@ -5,9 +5,9 @@
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::{History, Stage};
 
-use super::fault::{Aftermath, Fault};
-use super::oracle::{Verdict, ensure};
-use super::world::World;
+use super::World;
+use crate::fault::{Aftermath, Fault};
+use crate::oracle::{Verdict, ensure};
 
 /// How long the intact nodes have. It is room for a dozen timeouts of the longest kind.
 const RECOVERY_BOUND_MS: u64 = 120_000;
@@ -32,7 +32,7 @@ impl World {
             .iter()
             .for_each(|machine| machine.disk.set_fuse(None));
         let due = self.leave_a_quorum();
-        self.story.tell(
+        self.log.record(
             self.now_ms,
             format_args!("healed; progress is due from {due:?}"),
         );
@@ -44,14 +44,14 @@ impl World {
             return self.heal();
         }
         due.iter().try_for_each(|node| {
-            self.blaming(node.index(), |world| world.check_history(node.index()))
+            self.attributed_to(node.index(), |world| world.check_history(node.index()))
         })?;
-        let reader = self.dice.some_of(due.iter().map(NodeId::index), 1)[0];
-        self.blaming(reader, |world| world.check_seals(reader))
+        let reader = self.rng.some_of(due.iter().map(NodeId::index), 1)[0];
+        self.attributed_to(reader, |world| world.check_seals(reader))
     }
 
     /// Under whatever faults there are. It gives up, and returns false, if the trust map changes.
-    pub fn demand_progress(&mut self, due: NodeSet) -> Result<bool, super::Broken> {
+    pub fn demand_progress(&mut self, due: NodeSet) -> Result<bool, crate::Broken> {
         self.healing = true;
         let (healed_ms, target, maps) = (
             self.now_ms,
@@ -71,12 +71,12 @@ impl World {
             PROBES
         };
         let probed = self
-            .dice
+            .rng
             .some_of(due.iter().filter(has_lane).map(NodeId::index), count);
         self.clients.probe(probed);
         while let Some((at, lack)) = due
             .iter()
-            .find_map(|node| Some((node.0, self.lack(node, target)?)))
+            .find_map(|node| Some((node.0, self.unmet_demand(node, target)?)))
         {
             ensure!(
                 self.now_ms < healed_ms + RECOVERY_BOUND_MS,
@@ -98,17 +98,17 @@ impl World {
     fn leave_a_quorum(&mut self) -> NodeSet {
         let (fbas, drawn) = (self.roster.fbas().clone(), !self.plan.faults.is_empty());
         let (mut gone, forgetful) = (fbas.nodes() - self.intertwined, self.forgetful());
-        let mut down = if drawn && self.dice.percent(50) {
+        let mut down = if drawn && self.rng.percent(50) {
             self.plan.liar_set()
         } else {
             NodeSet::EMPTY
         };
         let most_down = if drawn {
-            self.dice.one_of([0, 0, 1, 3])
+            self.rng.one_of([0, 0, 1, 3])
         } else {
             0
         };
-        for node in self.dice.some_of(fbas.nodes().iter(), most_down) {
+        for node in self.rng.some_of(fbas.nodes().iter(), most_down) {
             if !self
                 .intact_under_every_map(gone.with(node) | forgetful)
                 .is_empty()
@@ -128,7 +128,7 @@ impl World {
         }
         // Those who lost their memory can come back only on the word of a quorum that has its own.
         let core = self.intact_under_every_map(gone | forgetful);
-        if drawn && self.dice.percent(25) {
+        if drawn && self.rng.percent(25) {
             self.leave_links_cut(core & self.roster.validators());
         }
         core | (forgetful - gone)
@@ -143,22 +143,21 @@ impl World {
 
     /// One validator loses its links to some others, but keeps that to one which can relay.
     fn leave_links_cut(&mut self, validators: NodeSet) {
-        let size = self.dice.count(3..=5);
-        if let [apart, _relay, others @ ..] = &self
-            .dice
-            .some_of(validators.iter().map(NodeId::index), size)[..]
+        let size = self.rng.count(3..=5);
+        if let [apart, _relay, others @ ..] =
+            &self.rng.some_of(validators.iter().map(NodeId::index), size)[..]
         {
             let pairs = others
                 .iter()
                 .flat_map(|other| [(*apart, *other), (*other, *apart)])
                 .collect();
-            let noticed = self.dice.percent(70);
+            let noticed = self.rng.percent(70);
             self.begin(Fault::Cut { pairs, noticed });
         }
     }
 
     /// What the node has yet to do.
-    fn lack(&self, node: NodeId, target: u64) -> Option<String> {
+    fn unmet_demand(&self, node: NodeId, target: u64) -> Option<String> {
         let at = node.index();
         let Some(process) = &self.machines[at].process else {
             return Some("is down".into());
@@ -203,19 +202,25 @@ impl World {
             .any(|fault| matches!(fault, Fault::Cut { .. }));
         if is_cut
             || self.past_maps.len() > 1
-            || self.machines.iter().any(|machine| machine.trouble.damaged)
+            || self
+                .machines
+                .iter()
+                .any(|machine| machine.fault_state.damaged)
         {
             return Ok(());
         }
-        let sequence = self.dice.within(1..=self.machines[at].record.closed);
+        let sequence = self.rng.within(1..=self.machines[at].record.closed);
         let (header, roster, node) = (
-            self.books.headers[sequence as usize].clone(),
+            self.chain.headers[sequence as usize].clone(),
             self.roster.clone(),
             self.machines[at].node,
         );
         for _ in 0..SEAL_REQUESTS {
-            let (life, network) = (self.life(at), self.books.network);
-            let Some(offset_ms) = self.process(life).map(|process| process.steady_offset_ms) else {
+            let (incarnation, network) = (self.incarnation(at), self.chain.network);
+            let Some(offset_ms) = self
+                .process(incarnation)
+                .map(|process| process.steady_offset_ms)
+            else {
                 break;
             };
             let now = self.machines[at].clock(self.now_ms, offset_ms);
@@ -232,7 +237,7 @@ impl World {
             }) {
                 return Ok(());
             }
-            self.wake(life, self.now_ms);
+            self.wake(incarnation, self.now_ms);
             self.run_for(2 * self.plan.farthest_ms() + 200)?;
         }
         ensure!(
@@ -247,7 +252,7 @@ impl World {
     fn check_history(&mut self, at: usize) -> Verdict {
         let (closed, damaged) = (
             self.machines[at].record.closed,
-            self.machines[at].trouble.damaged,
+            self.machines[at].fault_state.damaged,
         );
         let history: &dyn History = &*self.running(at).history.clone();
         for sequence in 1..=closed {
@@ -258,7 +263,7 @@ impl World {
                         Durability,
                         "its ledger {sequence} has another's body"
                     );
-                    self.books.check_header(&ledger.header)?;
+                    self.chain.check_header(&ledger.header)?;
                 }
                 other => ensure!(
                     damaged,

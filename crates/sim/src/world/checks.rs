@@ -5,12 +5,12 @@ use trellis_quorum::NodeSet;
 use trellis_replica::{Answer, Counters, Effect, Halt, History, Input, Message, Recovered, Stage};
 use trellis_scp::Value;
 
-use super::oracle::{Answers, Broken, Verdict, ensure};
-use super::tally::Rarity;
-use super::world::World;
+use super::World;
+use crate::oracle::{Answers, Broken, Verdict, ensure};
+use crate::tally::RarePath;
 
 impl World {
-    pub(super) fn watch_recovery(
+    pub(super) fn check_recovery(
         &mut self,
         at: usize,
         recovered: &Recovered,
@@ -19,7 +19,7 @@ impl World {
         let tip = recovered.state.tip();
         if self.is_held_to_promises(at) {
             let machine = &mut self.machines[at];
-            let (closed, damaged) = (machine.record.closed, machine.trouble.damaged);
+            let (closed, damaged) = (machine.record.closed, machine.fault_state.damaged);
             ensure!(
                 damaged || tip.sequence >= closed,
                 Durability,
@@ -32,7 +32,7 @@ impl World {
             // It may have died between making a ledger durable and saying so.
             for sequence in self.height() + 1..=tip.sequence {
                 match history.ledger(sequence) {
-                    Ok(Some(ledger)) => self.watch_ledger(at, &ledger)?,
+                    Ok(Some(ledger)) => self.check_ledger(at, &ledger)?,
                     other => ensure!(
                         false,
                         Durability,
@@ -40,9 +40,9 @@ impl World {
                     ),
                 }
             }
-            self.books.check_header(tip)?;
+            self.chain.check_header(tip)?;
             if recovered.journal.is_none() {
-                self.tally.reach(Rarity::JournalLost);
+                self.tally.reach(RarePath::JournalLost);
             }
         }
         let record = &mut self.machines[at].record;
@@ -50,7 +50,7 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn watch_input(&mut self, at: usize, input: &Input) {
+    pub(super) fn check_input(&mut self, at: usize, input: &Input) {
         let Input::Message { from, message } = input else {
             return;
         };
@@ -71,20 +71,20 @@ impl World {
                 }
             }
             Message::Statement(said) if said.node != *from && self.plan.liars.is_empty() => {
-                self.tally.reach(Rarity::StatementRelayed);
+                self.tally.reach(RarePath::StatementRelayed);
             }
             _ => {}
         }
     }
 
-    pub(super) fn watch_effects(&mut self, at: usize, effects: &[Effect]) -> Verdict {
+    pub(super) fn check_effects(&mut self, at: usize, effects: &[Effect]) -> Verdict {
         let (checked, me) = (self.is_held_to_promises(at), self.machines[at].public);
         for effect in effects {
             if let Effect::Closed(ledger) = effect {
                 let (sequence, record) = (ledger.header.sequence, &mut self.machines[at].record);
                 let last = std::mem::replace(&mut record.closed, sequence);
                 record.ever_closed = record.ever_closed.max(sequence);
-                self.story
+                self.log
                     .detail(self.now_ms, format_args!("{at} closes {sequence}"));
                 if checked {
                     ensure!(
@@ -92,7 +92,7 @@ impl World {
                         Order,
                         "it closed ledger {sequence} right after {last}"
                     );
-                    self.watch_ledger(at, ledger)?;
+                    self.check_ledger(at, ledger)?;
                 }
             }
         }
@@ -104,7 +104,7 @@ impl World {
                 } if said.node == me => {
                     let machine = &mut self.machines[at];
                     if machine.record.votes.record(said)? {
-                        self.story.tell(
+                        self.log.record(
                             self.now_ms,
                             format_args!("node {at}, with an old disk, contradicts itself"),
                         );
@@ -122,7 +122,7 @@ impl World {
                         "at {closed}, it sealed {}",
                         header.sequence
                     );
-                    self.books.check_header(header)?;
+                    self.chain.check_header(header)?;
                 }
                 Effect::Send {
                     message: Message::Ask { asker, nonce, .. },
@@ -133,7 +133,7 @@ impl World {
                 Effect::Answers(answers) => {
                     answers
                         .iter()
-                        .try_for_each(|(id, answer)| self.watch_answer(at, id, *answer))?;
+                        .try_for_each(|(id, answer)| self.check_answer(at, id, *answer))?;
                 }
                 _ => {}
             }
@@ -143,7 +143,7 @@ impl World {
 
     /// Peers take a voter's seal for its acceptance of the commit. Should its log lose that ledger, only its journal
     /// keeps it from accepting another. `before` tells whether it could vote when the turn began, and what it had done.
-    pub(super) fn watch_acceptance(&mut self, at: usize, before: (bool, Counters)) -> Verdict {
+    pub(super) fn check_acceptance(&mut self, at: usize, before: (bool, Counters)) -> Verdict {
         let checked = self.is_held_to_promises(at);
         let replica = &self.running(at).replica;
         if !(checked && before.0 && replica.may_vote()) {
@@ -167,10 +167,10 @@ impl World {
         Ok(())
     }
 
-    fn watch_ledger(&mut self, at: usize, ledger: &Ledger) -> Verdict {
+    fn check_ledger(&mut self, at: usize, ledger: &Ledger) -> Verdict {
         let (sequence, value) = (ledger.header.sequence, Value(ledger.header.value.0));
         if sequence <= self.height() {
-            return self.books.check_header(&ledger.header);
+            return self.chain.check_header(&ledger.header);
         }
         // This node is the first, so no intertwined node has sealed the ledger: it takes their word in the slot.
         let (fbas, node) = (self.roster.fbas(), self.machines[at].node);
@@ -190,27 +190,27 @@ impl World {
             Quorum,
             "it closed ledger {sequence}, though at most {behind_it:?} had accepted it"
         );
-        self.books.extend(ledger)?;
-        self.watch_map(at, ledger)?;
+        self.chain.extend(ledger)?;
+        self.check_map(at, ledger)?;
         self.standstill = (self.now_ms, 0);
         self.closed_ms.push(self.now_ms);
         if ledger.payments().any(|(_, applied)| !applied) {
-            self.tally.reach(Rarity::PaymentPassedOver);
+            self.tally.reach(RarePath::PaymentPassedOver);
         }
         let (hash, payments) = (ledger.header.hash(), ledger.header.confirmed_count);
         let what = format_args!(
             "node {at} is first to close {sequence}: {hash:?}, value {value:?}, {payments} payments"
         );
-        self.story.tell(self.now_ms, what);
+        self.log.record(self.now_ms, what);
         Ok(())
     }
 
-    pub(super) fn watch_submission(&mut self, at: usize, id: Hash, answer: Answer) -> Verdict {
+    pub(super) fn check_submission(&mut self, at: usize, id: Hash, answer: Answer) -> Verdict {
         if !self.is_held_to_promises(at) {
             return Ok(());
         }
         if matches!(answer, Answer::Confirmed { .. }) {
-            self.tally.reach(Rarity::CopyConfirmed);
+            self.tally.reach(RarePath::CopyConfirmed);
         }
         let serving = self.running(at).replica.is_serving();
         ensure!(
@@ -218,25 +218,25 @@ impl World {
             Order,
             "it answered {answer:?} before it had caught up"
         );
-        self.watch_answer(at, &id, answer)
+        self.check_answer(at, &id, answer)
     }
 
-    fn watch_answer(&mut self, at: usize, id: &Hash, answer: Answer) -> Verdict {
-        self.story
+    fn check_answer(&mut self, at: usize, id: &Hash, answer: Answer) -> Verdict {
+        self.log
             .detail(self.now_ms, format_args!("{at} answers {id:?}: {answer:?}"));
         self.tally.final_answers += u64::from(answer.is_final());
         match answer {
-            Answer::Rejected(_) => self.tally.reach(Rarity::Rejected),
-            Answer::Expired => self.tally.reach(Rarity::Expired),
+            Answer::Rejected(_) => self.tally.reach(RarePath::Rejected),
+            Answer::Expired => self.tally.reach(RarePath::Expired),
             _ => {}
         }
         self.clients.hear(at, id, answer);
         self.answers
-            .check(&self.books, self.machines[at].record.closed, id, answer)
+            .check(&self.chain, self.machines[at].record.closed, id, answer)
     }
 
     /// What a client would see if it looked now. The inner error is the node's own disk failing it.
-    pub(super) fn watch_reads(&mut self, at: usize) -> Result<Result<(), Halt>, Broken> {
+    pub(super) fn check_reads(&mut self, at: usize) -> Result<Result<(), Halt>, Broken> {
         if !self.is_held_to_promises(at) || !self.running(at).replica.is_serving() {
             return Ok(Ok(()));
         }
@@ -254,26 +254,26 @@ impl World {
             "it serves ledger {tip}, having closed {}",
             record.closed
         );
-        if tip == served && !self.dice.percent(3) {
+        if tip == served && !self.rng.percent(3) {
             return Ok(Ok(()));
         }
         if let Some(id) = self
             .clients
-            .any_sent(&mut self.dice)
-            .map(|payment| payment.view().id(&self.books.network))
+            .any_sent(&mut self.rng)
+            .map(|payment| payment.view().id(&self.chain.network))
         {
             let answer = self.running(at).replica.payment(&id);
-            self.answers.check(&self.books, tip, &id, answer)?;
+            self.answers.check(&self.chain, tip, &id, answer)?;
         }
-        self.watch_evidence(at)?;
-        let number = self.dice.within(0..=self.books.outputs.len() as u64);
+        self.check_evidence(at)?;
+        let number = self.rng.within(0..=self.chain.outputs.len() as u64);
         match self.running(at).replica.output(number) {
-            Ok(read) => Answers::check_output(&self.books, tip, number, read).map(Ok),
+            Ok(read) => Answers::check_output(&self.chain, tip, number, read).map(Ok),
             Err(halt) => Ok(Err(halt)),
         }
     }
 
-    fn watch_evidence(&mut self, at: usize) -> Verdict {
+    fn check_evidence(&mut self, at: usize) -> Verdict {
         let Some(process) = &self.machines[at].process else {
             return Ok(());
         };
@@ -281,13 +281,13 @@ impl World {
             let accused = self.roster.id(&evidence.liar()).map(|node| node.index());
             let blameless =
                 |at: usize| self.is_held_to_promises(at) && !self.machines[at].record.has_lied;
-            let just = !accused.is_some_and(blameless) && evidence.holds(&self.books.network);
+            let just = !accused.is_some_and(blameless) && evidence.holds(&self.chain.network);
             ensure!(
                 just,
                 Consistency,
                 "it wrongly accuses node {accused:?}: {evidence:?}"
             );
-            self.tally.reach(Rarity::EvidenceKept);
+            self.tally.reach(RarePath::EvidenceKept);
         }
         Ok(())
     }
@@ -304,17 +304,17 @@ impl World {
         self.tally
             .paths
             .extend(paths.iter().map(|path| (path.name(), 1)));
-        for (reached, rarity) in [
-            (status.counters.ledgers_fetched > 0, Rarity::LedgerFetched),
-            (status.counters.batches_fetched > 0, Rarity::BatchFetched),
+        for (reached, path) in [
+            (status.counters.ledgers_fetched > 0, RarePath::LedgerFetched),
+            (status.counters.batches_fetched > 0, RarePath::BatchFetched),
             (
                 status.fence > 0 && status.stage == Stage::Voting,
-                Rarity::VotedAfterAmnesia,
+                RarePath::VotedAfterAmnesia,
             ),
-            (was_exposed, Rarity::OldDiskExposed),
+            (was_exposed, RarePath::OldDiskExposed),
         ] {
             if reached {
-                self.tally.reach(rarity);
+                self.tally.reach(path);
             }
         }
     }

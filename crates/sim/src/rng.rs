@@ -1,4 +1,4 @@
-//! The one source of chance in a run.
+//! The seeded random number generator, which is the only source of randomness in a run.
 
 use std::ops::RangeInclusive;
 
@@ -6,11 +6,11 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub struct Dice(ChaCha8Rng);
+pub struct SeededRng(ChaCha8Rng);
 
-impl Dice {
-    pub fn new(seed: u64) -> Dice {
-        Dice(ChaCha8Rng::seed_from_u64(seed))
+impl SeededRng {
+    pub fn new(seed: u64) -> SeededRng {
+        SeededRng(ChaCha8Rng::seed_from_u64(seed))
     }
 
     pub fn seed(&mut self) -> u64 {

@@ -13,16 +13,14 @@ use trellis_ledger::{Charter, Ledger, SecretKey};
 use trellis_quorum::{Fbas, NodeSet};
 use trellis_replica::{Desk, Input, Inquiry};
 
-use super::event::{Event, Life};
-use super::machine::EPOCH_MS;
-use super::oracle::Verdict;
-use super::tally::Rarity;
-use super::tolerance::{intact, intertwined};
-use super::world::World;
+use super::World;
+use crate::event::{Event, Incarnation};
+use crate::machine::EPOCH_MS;
 use crate::network::test_key;
-
-/// Only this many firms, the first ones, add a watcher that no machine runs.
-pub const MOST_UNRUN: usize = 3;
+use crate::oracle::Verdict;
+use crate::plan::MOST_UNRUN;
+use crate::tally::RarePath;
+use crate::tolerance::{intact, intertwined};
 
 /// Each firm takes turns between two admin keys.
 fn admin_keys(firm: &Firm) -> (SecretKey, SecretKey) {
@@ -47,7 +45,7 @@ impl World {
             EPOCH_MS + self.now_ms + lifetime_ms,
         );
         let edit = Edit {
-            network: self.books.network,
+            network: self.chain.network,
             firm: firm.name.clone(),
             serial,
             expiry_ms,
@@ -65,22 +63,22 @@ impl World {
     /// Whether the machine took it on.
     pub fn submit_edit(&mut self, machine: usize, signed: SignedEdit) -> bool {
         let (
-            life,
+            incarnation,
             Edit {
                 firm,
                 serial,
                 change,
                 ..
             },
-        ) = (self.life(machine), signed.edit.clone());
+        ) = (self.incarnation(machine), signed.edit.clone());
         let taken = self
-            .process(life)
+            .process(incarnation)
             .is_some_and(|process| process.replica.submit_edit(signed).is_ok());
-        self.story.tell(
+        self.log.record(
             self.now_ms,
             format_args!("node {machine} takes edit {serial} of {firm}, to {change}: {taken}"),
         );
-        self.wake(life, self.now_ms);
+        self.wake(incarnation, self.now_ms);
         taken
     }
 
@@ -93,29 +91,29 @@ impl World {
         let Some(gap_ms) = self.plan.edit_gap_ms.filter(|_| !self.healing) else {
             return;
         };
-        let firm = self.dice.count(0..=self.roster.map().firms.len() - 1);
+        let firm = self.rng.count(0..=self.roster.map().firms.len() - 1);
         let (change, lifetime_ms) = (
             self.draw_change(firm),
-            self.plan.pace_ms() * self.dice.one_of([3, 10, 1_000]),
+            self.plan.pace_ms() * self.rng.one_of([3, 10, 1_000]),
         );
         let signed = self.sign_edit(firm, change, lifetime_ms);
-        for machine in self.dice.some_of(0..self.machines.len(), 2) {
+        for machine in self.rng.some_of(0..self.machines.len(), 2) {
             self.submit_edit(machine, signed.clone());
         }
-        self.agenda.add(
-            self.now_ms + self.dice.within(0..=2 * gap_ms),
+        self.events.add(
+            self.now_ms + self.rng.within(0..=2 * gap_ms),
             Event::NextEdit,
         );
     }
 
     fn draw_change(&mut self, index: usize) -> Change {
         let firms = &self.maps.state.roster().map().firms;
-        let (firm, dice) = (&firms[index], &mut self.dice);
+        let (firm, rng) = (&firms[index], &mut self.rng);
         let (node, unrun) = (
-            &firm.nodes[dice.count(0..=firm.nodes.len() - 1)],
+            &firm.nodes[rng.count(0..=firm.nodes.len() - 1)],
             format!("{}-unrun", firm.name),
         );
-        match dice.within(0..=9) {
+        match rng.within(0..=9) {
             0 => Change::RotateAdmin(admin_keys(firm).1.public()),
             1..=3 if firm.nodes.iter().any(|node| node.name == unrun) => Change::RetireNode(unrun),
             1..=3 if index < MOST_UNRUN => Change::PutNode(Node::new(
@@ -137,40 +135,43 @@ impl World {
                 })
             }
             _ => {
-                let size = dice.count(firms.len().div_ceil(2)..=firms.len());
-                let (anything, two_thirds) = (dice.count(1..=size), 2 * size / 3 + 1);
-                let need = dice.one_of([anything, two_thirds]) as u32;
+                let size = rng.count(firms.len().div_ceil(2)..=firms.len());
+                let (anything, two_thirds) = (rng.count(1..=size), 2 * size / 3 + 1);
+                let need = rng.one_of([anything, two_thirds]) as u32;
                 Change::Trust(TrustSet::of_firms(
                     need,
-                    dice.some_of(firms.iter().map(|firm| &firm.name), size),
+                    rng.some_of(firms.iter().map(|firm| &firm.name), size),
                 ))
             }
         }
     }
 
     /// Now and then a check runs out of time.
-    pub(super) fn inquire(&mut self, life: Life, inquiry: &Inquiry) {
+    pub(super) fn inquire(&mut self, incarnation: Incarnation, inquiry: &Inquiry) {
         let in_time = !self.plan.hard_edits.contains(&inquiry.edit().firm)
-            && (inquiry.desk == Desk::Thorough || !self.dice.percent(10));
+            && (inquiry.desk == Desk::Thorough || !self.rng.percent(10));
         let takes_ms = if in_time {
-            self.dice.within(0..=self.plan.work_ms)
+            self.rng.within(0..=self.plan.work_ms)
         } else {
             inquiry.allowance_ms
         };
-        self.agenda.add(
+        self.events.add(
             self.now_ms + takes_ms,
-            Event::Found(life, Box::new(Input::Found(inquiry.run(&|| in_time)))),
+            Event::Found(
+                incarnation,
+                Box::new(Input::Found(inquiry.run(&|| in_time))),
+            ),
         );
     }
 
     /// Takes in the chain's next ledger. Whoever a new map lets the faulty mislead is from then on owed nothing.
-    pub(super) fn watch_map(&mut self, at: usize, ledger: &Ledger) -> Verdict {
+    pub(super) fn check_map(&mut self, at: usize, ledger: &Ledger) -> Verdict {
         let is_refused = |(_, verdict): &(_, _)| matches!(verdict, Some(GateVerdict::Refuse(_)));
         if self
             .replica(at)
             .is_some_and(|replica| replica.edits().iter().any(is_refused))
         {
-            self.tally.reach(Rarity::EditRefused);
+            self.tally.reach(RarePath::EditRefused);
         }
         let liars: BTreeSet<_> = self
             .plan
@@ -182,9 +183,9 @@ impl World {
             return Ok(());
         }
         self.tally.reach(if self.faults.is_empty() {
-            Rarity::MapChanged
+            RarePath::MapChanged
         } else {
-            Rarity::MapChangedInFault
+            RarePath::MapChangedInFault
         });
         let forgetful = self.forgetful();
         self.roster = Arc::new(Roster::new(self.map_of_machines()));
@@ -200,7 +201,7 @@ impl World {
                 };
         }
         let (sequence, owed) = (ledger.header.sequence, self.intertwined);
-        self.story.tell(
+        self.log.record(
             self.now_ms,
             format_args!("ledger {sequence} changes the map; intertwined: {owed:?}"),
         );

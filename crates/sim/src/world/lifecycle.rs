@@ -5,40 +5,40 @@ use std::sync::Arc;
 use trellis_replica::{Config, Halt, Input, Replica, Storage, StorageError};
 use trellis_store::{OpenError, Opened, Options, Store};
 
-use super::disk::SimDisk;
-use super::event::{Event, Life};
-use super::fault::{Aftermath, FaultKind};
-use super::machine::Process;
-use super::oracle::{Broken, Promise, Verdict, ensure};
-use super::tally::Rarity;
-use super::world::World;
+use super::World;
+use crate::disk::SimDisk;
+use crate::event::{Event, Incarnation};
+use crate::fault::{Aftermath, FaultKind};
+use crate::machine::Process;
+use crate::oracle::{Broken, Promise, Verdict, ensure};
+use crate::tally::RarePath;
 
 /// A process that stopped by itself is started again within this time.
 const RESTART_MS: u64 = 1_500;
 
 impl World {
     pub(super) fn start_soon(&mut self, machine: usize, within_ms: u64) {
-        self.agenda.add(
-            self.now_ms + self.dice.spread(1..=within_ms),
+        self.events.add(
+            self.now_ms + self.rng.spread(1..=within_ms),
             Event::Start(machine),
         );
     }
 
     pub(super) fn start(&mut self, at: usize) -> Verdict {
         let machine = &mut self.machines[at];
-        if machine.is_up() || machine.trouble.held_down > 0 {
+        if machine.is_up() || machine.fault_state.held_down > 0 {
             return Ok(());
         }
         if !self.healing
             && self.plan.faults.contains(&FaultKind::CrashInWrite)
-            && self.dice.percent(10)
+            && self.rng.percent(10)
         {
-            machine.trouble.fused =
+            machine.fault_state.fused =
                 Some(
-                    self.dice
+                    self.rng
                         .one_of([Aftermath::Kept, Aftermath::Synced, Aftermath::Torn]),
                 );
-            machine.disk.set_fuse(Some(self.dice.spread(1..=20) - 1));
+            machine.disk.set_fuse(Some(self.rng.spread(1..=20) - 1));
         }
         let Opened {
             store,
@@ -46,12 +46,12 @@ impl World {
             chores,
         } = match Store::open(Arc::new(machine.disk.clone()), Options::tiny(&machine.key)) {
             Ok(opened) => opened,
-            Err(OpenError::NoGenesis) if machine.trouble.forgot_through.is_some() => {
+            Err(OpenError::NoGenesis) if machine.fault_state.forgot_through.is_some() => {
                 self.begin_joining(at);
                 return Ok(());
             }
             Err(OpenError::Storage(error)) => {
-                return self.halted(at, error.into(), Rarity::CrashInRecovery);
+                return self.halted(at, error.into(), RarePath::CrashInRecovery);
             }
             Err(error) => {
                 return Err(Broken {
@@ -61,27 +61,27 @@ impl World {
             }
         };
         let (tip, journal) = (recovered.state.tip().sequence, recovered.journal.is_some());
-        self.story.tell(
+        self.log.record(
             self.now_ms,
             format_args!("node {at} starts at ledger {tip}, with a journal: {journal}"),
         );
         let history = store.history();
-        self.watch_recovery(at, &recovered, &*history)?;
+        self.check_recovery(at, &recovered, &*history)?;
         let machine = &mut self.machines[at];
         let (key, override_amnesia_from) = (machine.key.clone(), machine.override_amnesia_from);
         let config = Config {
             key,
-            seed: self.dice.bytes(),
+            seed: self.rng.bytes(),
             override_amnesia_from,
             tuning: self.plan.tuning,
         };
-        let steady_offset_ms = self.dice.one_of([0, 1_000_000_000]);
+        let steady_offset_ms = self.rng.one_of([0, 1_000_000_000]);
         let now = machine.clock(self.now_ms, steady_offset_ms);
         let replica = match Replica::start(config, Box::new(store), recovered, now) {
             Ok(replica) => replica,
-            Err(halt) => return self.halted(at, halt, Rarity::CrashInRecovery),
+            Err(halt) => return self.halted(at, halt, RarePath::CrashInRecovery),
         };
-        machine.lives += 1;
+        machine.incarnations += 1;
         machine.process = Some(Process {
             replica,
             history,
@@ -95,26 +95,26 @@ impl World {
             chore_scheduled: false,
             idle_turns: 0,
         });
-        self.wake(self.life(at), self.now_ms);
+        self.wake(self.incarnation(at), self.now_ms);
         self.reset_links(at);
         Ok(())
     }
 
     /// The process has stopped by itself, which only its own disk can excuse.
-    pub(super) fn halted(&mut self, at: usize, halt: Halt, if_crashed: Rarity) -> Verdict {
-        self.story
-            .tell(self.now_ms, format_args!("node {at} stops: {halt}"));
+    pub(super) fn halted(&mut self, at: usize, halt: Halt, if_crashed: RarePath) -> Verdict {
+        self.log
+            .record(self.now_ms, format_args!("node {at} stops: {halt}"));
         let (machine, misled) = (&self.machines[at], !self.is_held_to_promises(at));
         let (crashed, mut aftermath) = (machine.disk.has_blown(), Aftermath::Kept);
         match halt {
             Halt::Storage(_) if crashed => {
-                aftermath = machine.trouble.fused.unwrap_or(aftermath);
+                aftermath = machine.fault_state.fused.unwrap_or(aftermath);
                 self.tally.reach(if_crashed);
             }
             Halt::Storage(StorageError::Full(_)) if machine.disk.was_full() => {
-                self.tally.reach(Rarity::StoppedByFullDisk);
+                self.tally.reach(RarePath::StoppedByFullDisk);
             }
-            Halt::Storage(StorageError::Damaged(_)) if machine.trouble.damaged => {}
+            Halt::Storage(StorageError::Damaged(_)) if machine.fault_state.damaged => {}
             Halt::Storage(_) => ensure!(false, Survival, "with a sound disk, it stopped: {halt}"),
             _ => ensure!(misled, Agreement, "it stopped: {halt}"),
         }
@@ -133,12 +133,12 @@ impl World {
         machine.disk.reattach();
         // The next process does not wait for this one's syncs.
         machine.disk.take_syncs();
-        (machine.trouble.fused, machine.record.nonce) = (None, None);
+        (machine.fault_state.fused, machine.record.nonce) = (None, None);
         match aftermath {
             Aftermath::Kept => {}
             Aftermath::Synced | Aftermath::Torn => machine
                 .disk
-                .cut_power(&mut self.dice, aftermath == Aftermath::Torn),
+                .cut_power(&mut self.rng, aftermath == Aftermath::Torn),
             Aftermath::Empty => {
                 (machine.disk, machine.record.closed) = (SimDisk::default(), 0);
                 machine.record.votes.lose();
@@ -164,38 +164,38 @@ impl World {
         self.links.reset(a, b);
         for (machine, peer) in [(a, b), (b, a)] {
             let dial_ms =
-                3 * self.links.link(machine, peer).one_way_ms() + self.dice.spread(1..=200);
-            self.agenda.add(
+                3 * self.links.link(machine, peer).one_way_ms() + self.rng.spread(1..=200);
+            self.events.add(
                 self.now_ms + dial_ms,
                 Event::NoticeLink {
-                    life: self.life(machine),
+                    incarnation: self.incarnation(machine),
                     peer,
                 },
             );
         }
     }
 
-    pub(super) fn notice_link(&mut self, life: Life, peer: usize) {
-        if !self.is_alive(life) {
+    pub(super) fn notice_link(&mut self, incarnation: Incarnation, peer: usize) {
+        if !self.is_alive(incarnation) {
             return;
         }
         let (key, link) = (
             self.machines[peer].public,
-            self.links.link(life.machine, peer),
+            self.links.link(incarnation.machine, peer),
         );
         let connection = link.connection().filter(|_| self.machines[peer].is_up());
         let known = std::mem::replace(&mut link.known, connection);
         if known != connection {
-            self.story.detail(
+            self.log.detail(
                 self.now_ms,
-                format_args!("{} has link {connection:?} to {peer}", life.machine),
+                format_args!("{} has link {connection:?} to {peer}", incarnation.machine),
             );
             for input in known
                 .map(|_| Input::LinkDown(key))
                 .into_iter()
                 .chain(connection.map(|_| Input::LinkUp(key)))
             {
-                self.input(life, input);
+                self.input(incarnation, input);
             }
         }
     }

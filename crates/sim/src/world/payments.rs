@@ -1,0 +1,57 @@
+//! Handing the clients' payments to the machines.
+
+use trellis_ledger::Payment;
+use trellis_replica::Answer;
+
+use super::World;
+use crate::event::Event;
+use crate::machine::EPOCH_MS;
+
+impl World {
+    pub(super) fn next_payment(&mut self) {
+        let Some(gap_ms) = self.plan.payment_gap_ms.filter(|_| !self.healing) else {
+            return;
+        };
+        let (wall_ms, lifetime_ms) = (EPOCH_MS + self.now_ms, self.plan.charter.max_lifetime_ms);
+        for payment in self
+            .clients
+            .draw(&mut self.rng, &self.chain, wall_ms, lifetime_ms)
+        {
+            let machine = self.rng.count(0..=self.machines.len() - 1);
+            self.events.add(
+                self.now_ms + self.rng.within(0..=20),
+                Event::Submit(machine, payment),
+            );
+        }
+        // While ledgers stand still, more payments would add cost and nothing else.
+        let stalled_ms =
+            wall_ms.saturating_sub(self.chain.tip().close_time_ms + 2 * self.plan.pace_ms());
+        let gap_ms = self.rng.within(0..=2 * gap_ms + stalled_ms / 4);
+        self.events.add(self.now_ms + gap_ms, Event::NextPayment);
+    }
+
+    /// One that a ledger can take from now on, for as long as the charter allows, unless a rival comes first.
+    pub fn sound_payment(&mut self) -> Payment {
+        let wall_ms = self.chain.tip().close_time_ms.max(EPOCH_MS + self.now_ms);
+        let expiry_ms = wall_ms + self.plan.charter.max_lifetime_ms;
+        self.clients
+            .sound_payment(&mut self.rng, &self.chain, expiry_ms)
+    }
+
+    /// What the machine last told whoever submitted the payment, if it is held to the promises.
+    pub fn last_answer(&self, machine: usize, payment: &Payment) -> Option<Answer> {
+        self.clients
+            .last_answer(machine, payment.view().id(&self.chain.network))
+    }
+
+    /// Each probe is sent again and again, and replaced once its node has said anything but "pending".
+    pub(super) fn send_probes(&mut self) {
+        for (machine, pending) in self.clients.due_probes(self.now_ms) {
+            let payment = pending.unwrap_or_else(|| self.sound_payment());
+            let id = payment.view().id(&self.chain.network);
+            self.clients
+                .probe_sent(&mut self.rng, self.now_ms, machine, id, payment.clone());
+            self.submit(machine, payment);
+        }
+    }
+}
