@@ -178,6 +178,21 @@ impl SimDisk {
         }
     }
 
+    /// Flips a bit in every copy of `bytes` on the disk, and tells how many there were.
+    pub fn damage_copies_of(&self, bytes: &[u8]) -> usize {
+        let mut copies = 0;
+        for file in &mut self.0.lock().files {
+            let windows = file.durable.windows(bytes.len()).enumerate();
+            let starts = windows.filter(|(_, window)| *window == bytes);
+            for start in Vec::from_iter(starts.map(|(start, _)| start)) {
+                file.durable[start] ^= 1;
+                file.current[start] ^= 1;
+                copies += 1;
+            }
+        }
+        copies
+    }
+
     /// Strikes the used part of some file, as often as not near its end, and tells where.
     pub fn damage(&self, rng: &mut SeededRng, damage: Damage) -> Option<(String, usize)> {
         let platter = &mut *self.0.lock();

@@ -205,8 +205,8 @@ impl Replica {
         };
         Ok(Some(match rejection {
             // A copy of a confirmed payment fails in just these ways.
-            Rejection::SpentInput { .. } | Rejection::Expired => match self.recent.confirmed(id) {
-                Some(confirmed) => confirmed,
+            Rejection::SpentInput { .. } | Rejection::Expired => match self.recent.look_up(id) {
+                Some(answer) => answer,
                 None if !self.recent.covers(expiry_ms, charter) => Answer::Unknown,
                 None if rejection == Rejection::Expired => Answer::Expired,
                 None => Answer::Rejected(rejection),
@@ -214,7 +214,7 @@ impl Replica {
             _ if rejection.is_for_good() => Answer::Rejected(rejection),
             _ => self
                 .recent
-                .confirmed(id)
+                .look_up(id)
                 .unwrap_or(Answer::TryLater(TryLater::NotYet(rejection))),
         }))
     }
@@ -226,7 +226,7 @@ impl Replica {
         }
         self.pending
             .answer(id)
-            .or_else(|| self.recent.confirmed(id))
+            .or_else(|| self.recent.look_up(id))
             .unwrap_or(Answer::Unknown)
     }
 

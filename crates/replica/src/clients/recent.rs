@@ -9,7 +9,7 @@ use hashbrown::HashTable;
 use trellis_ledger::{Charter, Confirmation, Hash, Header, State};
 
 use crate::dice::first_word;
-use crate::{Answer, History, StorageError};
+use crate::{Answer, History, StorageError, TryLater};
 
 /// How long after a payment's expiry its fate is still known: this long, and then this many ledgers. The ledgers are for
 /// the clients of a stalled network, whose next close time leaps ahead.
@@ -18,9 +18,24 @@ const GRACE_LEDGERS: usize = 8;
 
 struct Page {
     sequence: u64,
+    /// An upper bound, if the ledger's header is damaged too.
     close_time_ms: u64,
+    /// The ledger could not be read, so the page is empty until the ledger has been repaired.
+    is_damaged: bool,
     confirmations: Vec<Confirmation>,
     positions: HashTable<u32>,
+}
+
+impl Page {
+    fn damaged(sequence: u64, close_time_ms: u64) -> Page {
+        Page {
+            sequence,
+            close_time_ms,
+            is_damaged: true,
+            confirmations: Vec::new(),
+            positions: HashTable::new(),
+        }
+    }
 }
 
 pub(crate) struct Recent {
@@ -41,27 +56,46 @@ impl Recent {
             complete_after_ms: None,
             salt: salt | 1,
         };
+        let mut latest_ms = state.tip().close_time_ms;
         for sequence in (1..=state.tip().sequence).rev() {
-            let ledger = history.ledger(sequence)?;
-            match ledger.filter(|ledger| !recent.is_stale(ledger.header.close_time_ms, charter)) {
-                Some(ledger) => recent
-                    .pages
-                    .push_back(recent.page(&ledger.header, ledger.confirmations(&state.network()))),
-                None => {
-                    let known_ms = recent
-                        .pages
-                        .back()
-                        .map_or(state.tip().close_time_ms, |page| page.close_time_ms - 1);
-                    recent.complete_after_ms = Some(
-                        history
-                            .header(sequence)?
-                            .map_or(known_ms, |it| it.close_time_ms),
-                    );
-                    break;
-                }
+            let header = history.header(sequence)?;
+            let close_time_ms = header.map_or(latest_ms, |header| header.close_time_ms);
+            if recent.is_stale(close_time_ms, charter) {
+                recent.complete_after_ms = Some(close_time_ms);
+                break;
             }
+            let page = recent.read_page(history, state, sequence)?;
+            let page = page.unwrap_or_else(|| Page::damaged(sequence, close_time_ms));
+            recent.pages.push_back(page);
+            latest_ms = close_time_ms.saturating_sub(1);
         }
         Ok(recent)
+    }
+
+    /// Reads again the ledgers that were damaged at the start, in case they have been repaired since.
+    pub fn reread_damaged(
+        &mut self,
+        history: &dyn History,
+        state: &State,
+    ) -> Result<(), StorageError> {
+        for index in 0..self.pages.len() {
+            if self.pages[index].is_damaged
+                && let Some(page) = self.read_page(history, state, self.pages[index].sequence)?
+            {
+                self.pages[index] = page;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_page(
+        &self,
+        history: &dyn History,
+        state: &State,
+        sequence: u64,
+    ) -> Result<Option<Page>, StorageError> {
+        let ledger = history.ledger(sequence)?;
+        Ok(ledger.map(|ledger| self.page(&ledger.header, ledger.confirmations(&state.network()))))
     }
 
     pub fn push(&mut self, header: &Header, confirmations: Vec<Confirmation>, charter: &Charter) {
@@ -83,8 +117,13 @@ impl Recent {
             .is_none_or(|after_ms| expiry_ms.saturating_sub(charter.max_lifetime_ms) > after_ms)
     }
 
-    pub fn confirmed(&self, id: &Hash) -> Option<Answer> {
-        self.pages.iter().find_map(|page| self.find(page, id))
+    /// `Confirmed`; or "try later" while a damaged ledger may hold the payment; or `None` if no recent ledger does.
+    pub fn look_up(&self, id: &Hash) -> Option<Answer> {
+        let confirmed = self.pages.iter().find_map(|page| self.find(page, id));
+        confirmed.or_else(|| {
+            let is_damaged = self.pages.iter().any(|page| page.is_damaged);
+            is_damaged.then_some(Answer::TryLater(TryLater::NotInSync))
+        })
     }
 
     pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
@@ -109,6 +148,7 @@ impl Recent {
         Page {
             sequence: header.sequence,
             close_time_ms: header.close_time_ms,
+            is_damaged: false,
             confirmations,
             positions,
         }

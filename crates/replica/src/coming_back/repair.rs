@@ -112,6 +112,7 @@ impl Replica {
             *next_look_ms = now.steady_ms + LOOK_GAP_MS;
             *wanted = self.storage.missing(MOST_WANTED)?.into();
             wanted.retain(|piece| !asked.contains_key(piece));
+            self.recent.reread_damaged(&*self.history, &self.state)?;
         }
         while let Some(piece) = self
             .repair

@@ -145,6 +145,12 @@ impl World {
         }
     }
 
+    /// Damages each record on the machine's disk that holds `bytes`, and tells how many there were.
+    pub fn damage_copies_of(&mut self, at: usize, bytes: &[u8]) -> usize {
+        self.machines[at].trouble.damaged = true;
+        self.machines[at].disk.damage_copies_of(bytes)
+    }
+
     fn damage(&mut self, at: usize, damage: Damage) {
         if self.may_forget(at) {
             let machine = &mut self.machines[at];

@@ -62,3 +62,32 @@ fn a_node_that_is_cut_off_never_calls_a_payment_expired_that_the_others_confirme
         })
     });
 }
+
+/// The oracle fails the run if the node says `unknown` in the meantime.
+#[test]
+fn a_payment_stays_confirmed_until_it_expires_on_a_node_that_restarts_with_its_ledger_damaged() {
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(3, 4))
+    };
+    (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (1_000, 60_000);
+    play(plan, |world| {
+        let payment = world.sound_payment();
+        let is_confirmed = |world: &World| {
+            let answer = world.last_answer(3, &payment);
+            matches!(answer, Some(Answer::Confirmed { .. }))
+        };
+        world.submit(3, payment.clone());
+        world.wait_for("confirmation", is_confirmed)?;
+        // Past a checkpoint, so that the start does not replay that ledger and find the damage that way.
+        world.close_ledgers(20)?;
+        assert!(world.damage_copies_of(3, payment.bytes()) > 0);
+        world.restart([3], Aftermath::Synced);
+        for _ in 0..1_000 {
+            world.submit(3, payment.clone());
+            world.run_for(10)?;
+        }
+        assert!(is_confirmed(world), "the repair should bring the id back");
+        Ok(())
+    });
+}
