@@ -14,11 +14,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
-use trellis_ledger::{GenesisError, Hash};
+use trellis_ledger::{GenesisError, Hash, PublicKey};
 use trellis_store::{Disk, Folder, OpenError, Store, link_genesis, read_genesis};
 
 /// Changes whenever the layout of the folder or of any file in it does.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const LABEL: &str = "label";
 const GENESIS_GATE_LIMIT: Duration = Duration::from_secs(60);
 
@@ -83,7 +83,12 @@ impl DataFolder {
     /// Founds a node, once: it takes the genesis that was written to the folder `genesis`, and a first vote journal.
     ///
     /// That journal says that the node's key has never voted, so this must never be used to replace a lost disk.
-    pub fn init(path: &Path, network: Hash, genesis: &Path) -> Result<(), FolderError> {
+    pub fn init(
+        path: &Path,
+        network: Hash,
+        owner: PublicKey,
+        genesis: &Path,
+    ) -> Result<(), FolderError> {
         let found = |folder: DataFolder| {
             if path.join(LABEL).exists() {
                 return Err(FolderProblem::Used);
@@ -98,7 +103,7 @@ impl DataFolder {
             let began = Instant::now();
             written.check_with_gate(&|| began.elapsed() < GENESIS_GATE_LIMIT)?;
             link_genesis(genesis, &DataFolder::store_in(path))?;
-            Store::init(folder.disk()?)?;
+            Store::init(folder.disk()?, owner)?;
             folder.check_label(network)
         };
         DataFolder::lock(path)

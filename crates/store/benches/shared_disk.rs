@@ -157,7 +157,7 @@ fn live(mut store: Store, state: &State, ledgers: &[Ledger], start: Instant) -> 
 fn open(folder: &Path, number: usize) -> Opened {
     let disk = Arc::new(Folder::new(folder.join(number.to_string())).unwrap());
     write_genesis(disk.clone(), &genesis(), &[]).unwrap();
-    Store::init(disk.clone()).unwrap();
+    Store::init(disk.clone(), key(number).public()).unwrap();
     Store::open(disk, Options::new(&key(number))).unwrap()
 }
 

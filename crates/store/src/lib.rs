@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! write_genesis(disk, &genesis, &outputs)?;   // or GenesisWriter, or link_genesis(from, to)
-//! Store::init(disk)?;                         // once, when the network is founded: the first vote journal
+//! Store::init(disk, owner)?;                  // once, when the network is founded: the first vote journal
 //! let Opened { store, recovered, chores } = Store::open(disk, Options::new(&key))?;
 //! Replica::start(config, Box::new(store), recovered, now)
 //! ```

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trellis_ledger::{Batch, Diverged, Genesis, Hash, Proposal, State};
+use trellis_ledger::{Batch, Diverged, Genesis, Hash, Proposal, PublicKey, State};
 use trellis_replica::{History, Journal, LOOSE_BATCH_LEDGERS, Recovered, StorageError};
 
 use crate::checkpoint::{Checkpoint, Due};
@@ -34,6 +34,11 @@ pub enum OpenError {
         "the data folder has been used before, so it cannot be given a first vote journal; just start the node"
     )]
     AlreadyUsed,
+    #[error(
+        "the data folder belongs to the node with the key {found}, and this node's key is {wanted}; \
+         correct `data` or `key_file` in the configuration, or start from an empty folder"
+    )]
+    OtherNode { found: PublicKey, wanted: PublicKey },
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(
@@ -44,18 +49,20 @@ pub enum OpenError {
 
 impl Store {
     /// Writes the first, empty vote journal: the word that this key has never voted. Only founding may say that.
-    pub fn init(disk: Arc<dyn Disk>) -> Result<(), OpenError> {
+    pub fn init(disk: Arc<dyn Disk>, owner: PublicKey) -> Result<(), OpenError> {
         let files = Files(disk);
         if VoteJournal::exists(&files)? {
             return Err(OpenError::AlreadyUsed);
         }
-        VoteJournal::create(&files, FIRST_JOURNAL_BYTES, Journal::default())?;
+        VoteJournal::create(&files, FIRST_JOURNAL_BYTES, owner, Journal::default())?;
         Ok(())
     }
 
     /// Everything that it returns is durable, even if the last run ended before it could sync.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Opened, OpenError> {
         let files = Files(disk);
+        // First, so that nothing is changed in a folder that turns out to be another node's.
+        let journal = VoteJournal::open(&files, options.journal_bytes, options.owner)?;
         files.remove_drafts()?;
         let library = Arc::new(open_library(files.clone(), options)?);
         let Checkpoint {
@@ -83,7 +90,6 @@ impl Store {
         let (loose, batches) = tail.loose_batches(&library, state.tip().sequence)?;
         let first = First::open(&files, &library.genesis)?;
         library.damage.lock().chunks.extend(first.absent_chunks());
-        let journal = VoteJournal::open(&files, library.options.journal_bytes)?;
         let log = Writer::new(files, &library.options, next_segment);
         library.queue.note_synced(log.end())?;
         let mut checkpoint_due = Due::after(&library.options, checkpointed, 0);

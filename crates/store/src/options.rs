@@ -1,6 +1,6 @@
 //! What differs from one store to the next.
 
-use trellis_ledger::{Domain, Hash, SecretKey};
+use trellis_ledger::{Domain, Hash, PublicKey, SecretKey};
 
 use crate::Archiving;
 
@@ -8,6 +8,8 @@ const SALT: Domain = Domain::new("trellis/store-salt");
 
 #[derive(Clone)]
 pub struct Options {
+    /// The node whose votes the journal holds.
+    pub owner: PublicKey,
     /// Known to this node alone. It spreads the checkpoints of nodes that share a disk, and marks the log's records,
     /// so that a search for the next record after a damaged one cannot be fooled by a payment that looks like one.
     pub salt: Hash,
@@ -27,6 +29,7 @@ pub struct Options {
 impl Options {
     pub fn new(key: &SecretKey) -> Options {
         Options {
+            owner: key.public(),
             salt: SALT.hash_of(&key.sign(&SALT.hash(&[]))),
             log_segment_bytes: 128 << 20,
             checkpoint_bytes: 128 << 20,

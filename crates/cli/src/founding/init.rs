@@ -102,7 +102,13 @@ pub fn found(dir: &Path, config: &NodeConfig, file: &GenesisFile) -> Result<()> 
         &file.genesis,
         &file.output_bytes()?,
     )?;
-    DataFolder::init(&dir.join(&config.data), config.network, staged.path())?;
+    let owner = key_file::read(&dir.join(&config.key_file))?.public();
+    DataFolder::init(
+        &dir.join(&config.data),
+        config.network,
+        owner,
+        staged.path(),
+    )?;
     // A node that loses its data loses the trust map with it, and must still know whom to ask.
     let mut config = config.clone();
     let firsts = file

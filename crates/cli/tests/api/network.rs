@@ -129,7 +129,7 @@ impl Network {
             let [key_file, data] =
                 ["key", "data"].map(|name| folder.path().join(format!("{name}{number}")));
             key_file::write(&key_file, &keys[number]).unwrap();
-            DataFolder::init(&data, id, &founding).unwrap();
+            DataFolder::init(&data, id, keys[number].public(), &founding).unwrap();
             let api = ApiConfig {
                 listen: ports[3 + number],
                 ..ApiConfig::default()

@@ -168,6 +168,7 @@ impl Site {
         DataFolder::init(
             &home.join(&config.data),
             config.network,
+            test_key(name).public(),
             &self.folder.join("genesis"),
         )?;
         if setting.plan.behind.is_some() && !setting.schedule.is_latecomer(node) {

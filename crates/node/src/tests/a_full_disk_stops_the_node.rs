@@ -78,7 +78,13 @@ fn with_a_clear_message_and_with_room_again_it_goes_on_from_the_same_ledgers() {
     config.api.listen = "127.0.0.1:0".parse().unwrap();
     config.links.listen = Some(config.api.listen);
     key_file::write(&config.key_file, &key("solo-1")).unwrap();
-    DataFolder::init(&config.data, config.network, &genesis).unwrap();
+    DataFolder::init(
+        &config.data,
+        config.network,
+        key("solo-1").public(),
+        &genesis,
+    )
+    .unwrap();
 
     let folder = || Folder::new(DataFolder::store_in(&config.data)).unwrap();
     let headers_once_full = || -> Vec<Header> {

@@ -3,10 +3,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use trellis_ledger::Hash;
+use trellis_store::OpenError;
 
-use super::found_network;
+use super::{found_network, key};
 use crate::key_file::{self, KeyFileError};
-use crate::{ConfigError, DataFolder, FolderProblem, NodeConfig};
+use crate::{ConfigError, DataFolder, FolderProblem, Hooks, NodeConfig, NodeError, run};
 
 const OURS: Hash = Hash([1; 32]);
 
@@ -46,8 +47,10 @@ fn a_node_is_founded_once_and_only_from_its_own_genesis() {
     let [genesis, founded, joined] =
         ["genesis", "founded", "joined"].map(|name| root.path().join(name));
     let network = found_network(&genesis, include_str!("../../../../networks/small.toml"));
-    let init =
-        |data, network| DataFolder::init(data, network, &genesis).map_err(|error| error.problem);
+    let init = |data, network| {
+        DataFolder::init(data, network, key("m01-1").public(), &genesis)
+            .map_err(|error| error.problem)
+    };
 
     assert!(matches!(
         init(&founded, OURS),
@@ -57,6 +60,24 @@ fn a_node_is_founded_once_and_only_from_its_own_genesis() {
     assert!(matches!(init(&founded, network), Err(FolderProblem::Used)));
     drop(DataFolder::open(&joined, network).unwrap());
     assert!(matches!(init(&joined, network), Err(FolderProblem::Used)));
+}
+
+#[test]
+fn a_node_refuses_a_siblings_data_folder_even_without_its_label() {
+    let root = tempfile::tempdir().unwrap();
+    let genesis = root.path().join("genesis");
+    let network = found_network(&genesis, include_str!("../../../../networks/small.toml"));
+    let mut config = NodeConfig::new(network);
+    (config.key_file, config.data) = (root.path().join("node.key"), root.path().join("data"));
+    key_file::write(&config.key_file, &key("m01-1")).unwrap();
+    DataFolder::init(&config.data, network, key("m01-2").public(), &genesis).unwrap();
+    for _ in ["with its label", "without"] {
+        assert!(matches!(
+            run(config.clone(), Hooks::default()),
+            Err(NodeError::Open(OpenError::OtherNode { .. }))
+        ));
+        fs::remove_file(config.data.join("label")).unwrap();
+    }
 }
 
 #[test]

@@ -314,7 +314,7 @@ fn machines(
     let machine = |node: NodeId| {
         let name = roster.node(node).name.clone();
         let (key, disk) = (test_key(&name), blank_disk.copy());
-        trellis_store::Store::init(Arc::new(disk.clone()))
+        trellis_store::Store::init(Arc::new(disk.clone()), key.public())
             .expect("a sound disk takes a first journal");
         let lying = plan.liars.iter().find_map(|(liar, conduct)| match conduct {
             Conduct::Lies(lie) if *liar == node => {

@@ -6,19 +6,24 @@
 //! A torn write must be dropped, since nothing that depends on it left the node. A damaged one must not be, and on
 //! the disk the two look alike. So every write is made twice, under one sync: whatever was synced outlives any one
 //! bad page. Worse damage gives amnesia if a later write shows it, and otherwise makes this an old disk.
+//!
+//! Each generation names the node's key. Another node's journal would let this one contradict its own votes, so it is
+//! refused.
 
 mod sector;
 
+use trellis_ledger::PublicKey;
 use trellis_replica::{Journal, JournalEntry, StorageError};
 
-use crate::Name;
 use crate::disk::{Files, Handle};
+use crate::{Name, OpenError};
 
 const NAMES: [Name; 2] = [Name::Votes(0), Name::Votes(1)];
 
 pub(crate) struct VoteJournal {
     files: [Handle; 2],
     file_bytes: u64,
+    owner: PublicKey,
     journal: Journal,
     generation: u64,
     /// Which of the files holds the generation.
@@ -28,7 +33,10 @@ pub(crate) struct VoteJournal {
 }
 
 enum Reading {
-    Whole(Box<Journal>),
+    Whole {
+        owner: PublicKey,
+        journal: Box<Journal>,
+    },
     /// The generation's first write was never finished, so the one before still stands.
     Unborn,
     Damaged,
@@ -44,6 +52,7 @@ impl VoteJournal {
     pub fn create(
         files: &Files,
         file_bytes: u64,
+        owner: PublicKey,
         journal: Journal,
     ) -> Result<VoteJournal, StorageError> {
         NAMES.into_iter().try_for_each(|name| files.remove(name))?;
@@ -52,6 +61,7 @@ impl VoteJournal {
         let mut created = VoteJournal {
             files: pair,
             file_bytes,
+            owner,
             journal,
             generation: 0,
             current: 1,
@@ -65,7 +75,11 @@ impl VoteJournal {
     }
 
     /// `None` if it is missing or damaged.
-    pub fn open(files: &Files, file_bytes: u64) -> Result<Option<VoteJournal>, StorageError> {
+    pub fn open(
+        files: &Files,
+        file_bytes: u64,
+        owner: PublicKey,
+    ) -> Result<Option<VoteJournal>, OpenError> {
         let (Some(first), Some(second)) = (files.open(NAMES[0])?, files.open(NAMES[1])?) else {
             return Ok(None);
         };
@@ -86,13 +100,20 @@ impl VoteJournal {
         let generation = generations.last().map_or(0, |(generation, ..)| *generation);
         for (_, current, writes) in generations.into_iter().rev() {
             let journal = match read(&writes) {
-                Reading::Whole(journal) => *journal,
+                Reading::Whole { owner: found, .. } if found != owner => {
+                    return Err(OpenError::OtherNode {
+                        found,
+                        wanted: owner,
+                    });
+                }
+                Reading::Whole { journal, .. } => *journal,
                 Reading::Unborn => continue,
                 Reading::Damaged => break,
             };
             let mut opened = VoteJournal {
                 files: [first, second],
                 file_bytes,
+                owner,
                 journal,
                 generation,
                 current,
@@ -148,7 +169,7 @@ impl VoteJournal {
         self.append(&sector::encode(
             self.generation,
             0,
-            &trellis_ledger::encode(&self.journal),
+            &trellis_ledger::encode(&(self.owner, &self.journal)),
         ))
     }
 
@@ -166,8 +187,8 @@ impl VoteJournal {
 fn read(writes: &sector::Writes) -> Reading {
     let last = writes.keys().next_back().copied().unwrap_or(0);
     let bytes = |write| writes.get(&write).and_then(sector::Parts::join);
-    let Some(mut journal) =
-        bytes(0).and_then(|bytes| borsh::from_slice::<Box<Journal>>(&bytes).ok())
+    let Some((owner, mut journal)) =
+        bytes(0).and_then(|bytes| borsh::from_slice::<(PublicKey, Box<Journal>)>(&bytes).ok())
     else {
         return if last == 0 {
             Reading::Unborn
@@ -182,5 +203,5 @@ fn read(writes: &sector::Writes) -> Reading {
             _ => return Reading::Damaged,
         }
     }
-    Reading::Whole(journal)
+    Reading::Whole { owner, journal }
 }

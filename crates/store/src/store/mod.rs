@@ -240,6 +240,7 @@ impl Storage for Store {
         self.journal = Some(VoteJournal::create(
             &self.library.files,
             self.library.options.journal_bytes,
+            self.library.options.owner,
             journal,
         )?);
         Ok(())

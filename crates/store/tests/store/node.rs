@@ -9,7 +9,7 @@ use crate::tape::Tape;
 pub fn founded(chain: &Chain) -> Tape {
     let tape = Tape::default();
     write_genesis(tape.disk(), &chain.genesis, &chain.first_outputs).unwrap();
-    Store::init(tape.disk()).unwrap();
+    Store::init(tape.disk(), key().public()).unwrap();
     tape
 }
 

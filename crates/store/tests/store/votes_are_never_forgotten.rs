@@ -1,8 +1,8 @@
-use trellis_ledger::PublicKey;
+use trellis_ledger::{PublicKey, SecretKey};
 use trellis_replica::{Evidence, Journal, JournalEntry, Storage};
-use trellis_store::{OpenError, Store};
+use trellis_store::{OpenError, Options, Store};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, key};
 use crate::node::{Node, founded};
 use crate::tape::{Crash, Tape};
 
@@ -127,5 +127,26 @@ fn a_used_folder_is_refused_a_first_journal() {
     let chain = Chain::new(3);
     let tape = founded(&chain);
     Node::open(&chain, &tape).run_to(3).unwrap();
-    assert_eq!(Store::init(tape.disk()), Err(OpenError::AlreadyUsed));
+    assert_eq!(
+        Store::init(tape.disk(), key().public()),
+        Err(OpenError::AlreadyUsed)
+    );
+}
+
+/// A sibling's journal says nothing of how this key has voted, even if it is a founder's first and empty one.
+#[test]
+fn the_folder_of_another_key_is_refused_and_left_as_it_was() {
+    let chain = Chain::new(3);
+    let sibling = SecretKey::from_seed([77; 32]);
+    for ledgers in [0, 3] {
+        let tape = founded(&chain);
+        if ledgers > 0 {
+            Node::open(&chain, &tape).run_to(ledgers).unwrap();
+        }
+        let before = tape.image();
+        let refusal = Store::open(tape.disk(), Options::tiny(&sibling)).err();
+        let refusal = refusal.expect("it should be refused").to_string();
+        assert!(refusal.contains(&key().public().to_string()), "{refusal}");
+        assert!(tape.image() == before);
+    }
 }
