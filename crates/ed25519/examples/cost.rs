@@ -21,7 +21,7 @@ fn main() {
     println!("µs a signature, best of 20, in groups of {sizes:?}");
     for method in Method::FASTEST_FIRST
         .into_iter()
-        .filter(|method| method.all_hold(&[]).is_some())
+        .filter(|method| method.all_hold(&claims[..0]).is_some())
     {
         println!(
             "{method:?}: {:.1?}",

@@ -31,10 +31,13 @@ const LARGEST_GROUP: usize = 3_072;
 const PARTS: usize = 16;
 
 /// That `key` signed the 32 bytes of `digest`.
+///
+/// Trellis signs nothing else. [`Method::all_hold`] also takes messages of other lengths, since most published test
+/// vectors have those.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Claim {
+pub struct Claim<Message = [u8; 32]> {
     pub key: [u8; 32],
-    pub digest: [u8; 32],
+    pub digest: Message,
     pub signature: [u8; 64],
 }
 
@@ -92,7 +95,7 @@ impl Method {
 
     /// The combined check alone, or `None` if this processor lacks the instructions. A false claim gets through it
     /// with a chance of 2^-128.
-    pub fn all_hold(self, claims: &[Claim]) -> Option<bool> {
+    pub fn all_hold(self, claims: &[Claim<impl AsRef<[u8]>>]) -> Option<bool> {
         self.weigh(claims, &mut weights(claims))
     }
 
@@ -105,7 +108,7 @@ impl Method {
         }
     }
 
-    fn weigh(self, claims: &[Claim], weights: &mut ChaCha8Rng) -> Option<bool> {
+    fn weigh(self, claims: &[Claim<impl AsRef<[u8]>>], weights: &mut ChaCha8Rng) -> Option<bool> {
         if self != Method::Library {
             #[cfg(target_arch = "x86_64")]
             return wide::all_hold(self, claims, weights);
@@ -130,11 +133,13 @@ fn all_hold(claims: &[Claim]) -> bool {
 
 /// Each claim gets a weight that whoever chose the signatures must not know beforehand. Drawing the weights from a hash
 /// of all the claims achieves that without a source of randomness.
-fn weights(claims: &[Claim]) -> ChaCha8Rng {
-    let mut transcript = Vec::with_capacity(size_of_val(claims));
+fn weights(claims: &[Claim<impl AsRef<[u8]>>]) -> ChaCha8Rng {
+    let mut transcript = Vec::with_capacity(size_of_val(claims) + 4 * claims.len());
     for claim in claims {
         transcript.extend_from_slice(&claim.key);
-        transcript.extend_from_slice(&claim.digest);
+        let message = claim.digest.as_ref();
+        transcript.extend_from_slice(&(message.len() as u32).to_le_bytes());
+        transcript.extend_from_slice(message);
         transcript.extend_from_slice(&claim.signature);
     }
     ChaCha8Rng::from_seed(blake3::hash(&transcript).into())

@@ -11,7 +11,7 @@ use crate::{Claim, Method, weights};
 /// By one key, because the library hands out weights key by key, in no set order.
 fn good_claims(count: u8) -> Vec<Claim> {
     let key = SigningKey::from([7; 32]);
-    let claim = |digest| Claim {
+    let claim = |digest: [u8; 32]| Claim {
         key: key.verification_key().into(),
         digest,
         signature: key.sign(&digest).to_bytes(),
@@ -50,7 +50,7 @@ fn errors_made_to_cancel_under_known_weights_change_those_weights() {
     let claims = good_claims(30);
     for method in Method::FASTEST_FIRST
         .into_iter()
-        .filter(|method| method.all_hold(&[]).is_some())
+        .filter(|method| method.all_hold(&claims[..0]).is_some())
     {
         let bias = Scalar::from(if method == Method::Library {
             0

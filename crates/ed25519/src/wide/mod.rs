@@ -31,7 +31,11 @@ use term::{BIASES, Term};
 
 /// `None` if this processor cannot do it by that method.
 #[allow(unsafe_code)]
-pub(crate) fn all_hold(method: Method, claims: &[Claim], weights: &mut ChaCha8Rng) -> Option<bool> {
+pub(crate) fn all_hold(
+    method: Method,
+    claims: &[Claim<impl AsRef<[u8]>>],
+    weights: &mut ChaCha8Rng,
+) -> Option<bool> {
     let has_small_order: unsafe fn(&[Term]) -> bool = match method {
         Method::Avx512 if avx512::is_available() => avx512::has_small_order,
         Method::Avx2 if avx2::is_available() => avx2::has_small_order,
@@ -42,7 +46,7 @@ pub(crate) fn all_hold(method: Method, claims: &[Claim], weights: &mut ChaCha8Rn
 }
 
 /// The terms of the equation, with those that have long multipliers first. `None` if some `s` is too large.
-fn terms(claims: &[Claim], weights: &mut ChaCha8Rng) -> Option<Vec<Term>> {
+fn terms(claims: &[Claim<impl AsRef<[u8]>>], weights: &mut ChaCha8Rng) -> Option<Vec<Term>> {
     let (mut keys, mut nonces) = (
         Vec::with_capacity(2 * claims.len() + 2),
         Vec::with_capacity(claims.len()),
