@@ -41,7 +41,7 @@ impl Answers {
             // A node may forget a confirmed payment, but only once that payment has expired.
             Answer::Unknown => {
                 let is_applied = confirmed.is_some_and(|(ledger, _)| ledger <= tip);
-                let close_time_ms = books.headers[tip as usize].close_time_ms;
+                let close_time_ms = chain.headers[tip as usize].close_time_ms;
                 let is_unexpired = |payment: &Payment| payment.view().expiry_ms() > close_time_ms;
                 !(is_applied && self.payments.get(id).is_some_and(is_unexpired))
             }

@@ -147,7 +147,7 @@ impl World {
 
     /// Damages each record on the machine's disk that holds `bytes`, and tells how many there were.
     pub fn damage_copies_of(&mut self, at: usize, bytes: &[u8]) -> usize {
-        self.machines[at].trouble.damaged = true;
+        self.machines[at].fault_state.damaged = true;
         self.machines[at].disk.damage_copies_of(bytes)
     }
 
