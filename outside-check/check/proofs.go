@@ -17,7 +17,7 @@ func (j *judge) proofs() {
 		}](j, h)
 		if header := body.Receipt.Header; j.isTrue(h, header) {
 			before := j.chain.Maps[max(header.Sequence, 1)-1]
-			id, err := body.Receipt.Verify(j.chain.Network, before, before.Firm(h.query.Get("firm")).Trusts)
+			id, err := body.Receipt.Verify(j.chain.Network, before, h.query.Get("firm"))
 			j.require(Receipts, err == nil && id == h.id && body.TrustMap == before.Hash(), "%v, or it is of another payment or map: %v", err, h)
 			proved[header.Sequence] = true
 		}
@@ -73,7 +73,7 @@ func (j *judge) edits() {
 			if sequence := change.Header.Sequence; j.isTrue(h, change.Header) && sequence > 0 {
 				before := j.chain.Maps[sequence-1]
 				own := slices.IndexFunc(before.Nodes(), func(n protocol.Placed) bool { return n.Name == h.Node })
-				j.require(TrustEdits, own >= 0 && before.Proves(j.chain.Network, change.Header, change.Seals, before.Nodes()[own].Firm.Trusts),
+				j.require(TrustEdits, own >= 0 && before.Proves(j.chain.Network, change.Header, change.Seals, before.Nodes()[own].Firm.Name),
 					"the seals do not prove the change to the node's own firm: %v", h)
 				next := before.Changed(change.Edit)
 				j.require(TrustEdits, next != nil && next.Hash() == change.Header.TrustMap, "the edit does not lead to the map of ledger %d: %v", sequence, h)

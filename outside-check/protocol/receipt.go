@@ -1,6 +1,9 @@
 package protocol
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 type Receipt struct {
 	Payment     []byte
@@ -28,8 +31,8 @@ func merkleRoot(level []Hash) Hash {
 	return level[0]
 }
 
-// Proves says whether the seals prove a header to a reader who relies on `trusts`, under the map before it.
-func (m *TrustMap) Proves(network Hash, header Header, seals []Signed, trusts TrustSet) bool {
+// Proves says whether the seals prove a header to a reader who relies on `firm`, which need not be in the map.
+func (m *TrustMap) Proves(network Hash, header Header, seals []Signed, firm string) bool {
 	message, seen, signers := H("seal", network, header.Sequence, header.Hash()), Keys{}, Keys{}
 	for _, seal := range seals {
 		if !seen[seal.Signer] && Verify(seal.Signer, message, seal.Signature) {
@@ -37,11 +40,12 @@ func (m *TrustMap) Proves(network Hash, header Header, seals []Signed, trusts Tr
 		}
 		seen[seal.Signer] = true
 	}
-	return m.Satisfies(signers, trusts)
+	quorum, own := m.LargestQuorum(signers), m.Firm(firm)
+	return len(quorum) > 0 && (own == nil || m.Satisfies(quorum, own.Trusts))
 }
 
 // Verify takes the steps of section 7, and gives the id of the payment that the receipt proves.
-func (r *Receipt) Verify(network Hash, before *TrustMap, trusts TrustSet) (Hash, error) {
+func (r *Receipt) Verify(network Hash, m *TrustMap, firm string) (Hash, error) {
 	payment, err := ParsePayment(r.Payment)
 	if err != nil {
 		return Hash{}, err
@@ -65,8 +69,36 @@ func (r *Receipt) Verify(network Hash, before *TrustMap, trusts TrustSet) (Hash,
 	if len(path) > 0 || hash != r.Header.Confirmed {
 		return id, errors.New("its path does not lead to the header")
 	}
-	if !before.Proves(network, r.Header, r.Seals, trusts) {
-		return id, errors.New("its seals do not satisfy the reader's trust set")
+	if m.Firm(firm) == nil || !m.Proves(network, r.Header, r.Seals, firm) {
+		return id, errors.New("its seals are no quorum for the reader's firm")
 	}
 	return id, nil
+}
+
+type SealedMap struct {
+	Header Header
+	Seals  []Signed
+	Map    TrustMap
+}
+
+// Proof is a receipt file.
+type Proof struct {
+	Receipt
+	Maps []SealedMap
+}
+
+// Verify checks the file for a reader whose newest map is `m`, which ledger `since` left.
+func (p *Proof) Verify(network Hash, m *TrustMap, since uint64, firm string) (Hash, error) {
+	last := since
+	for _, next := range p.Maps {
+		if next.Header.Sequence <= since {
+			continue
+		}
+		if next.Header.Sequence <= last || !m.Proves(network, next.Header, next.Seals, firm) ||
+			next.Map.Hash() != next.Header.TrustMap || !next.Map.wellFormed() {
+			return Hash{}, fmt.Errorf("the map of ledger %d is not proved", next.Header.Sequence)
+		}
+		m, last = &next.Map, next.Header.Sequence
+	}
+	return p.Receipt.Verify(network, m, firm)
 }

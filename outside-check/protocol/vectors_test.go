@@ -27,6 +27,12 @@ type vectors struct {
 		Receipt    Receipt
 		Valid      bool
 	}
+	Proofs []struct {
+		What, Firm string
+		Known      []SealedMap
+		Proof      Proof
+		Valid      bool
+	}
 	Edits []struct {
 		Edit    Edit
 		ID, Map Hash
@@ -44,7 +50,7 @@ func TestTheVectorsAgreeWithTheText(t *testing.T) {
 	if bytes, _ := hex.DecodeString(v.Genesis.Bytes); err != nil || Decode(bytes, &genesis) != nil {
 		t.Fatal("cannot read the vectors or their genesis: ", err)
 	}
-	if min(len(v.Keys), len(v.Signatures), len(v.Receipts), len(v.Edits)) == 0 {
+	if min(len(v.Keys), len(v.Signatures), len(v.Receipts), len(v.Proofs), len(v.Edits)) == 0 {
 		t.Fatal("some kind of vector is missing")
 	}
 	for _, k := range v.Keys {
@@ -58,12 +64,17 @@ func TestTheVectorsAgreeWithTheText(t *testing.T) {
 		}
 	}
 	for _, r := range v.Receipts {
-		trusts := TrustSet{Need: 1} // which nobody satisfies, for a reader who is no member
-		if firm := genesis.Map.Firm(r.Firm); firm != nil {
-			trusts = firm.Trusts
-		}
-		if _, err := r.Receipt.Verify(v.Genesis.Hash, &genesis.Map, trusts); (err == nil) != r.Valid {
+		if _, err := r.Receipt.Verify(v.Genesis.Hash, &genesis.Map, r.Firm); (err == nil) != r.Valid {
 			t.Errorf("receipt: %s: %v", r.What, err)
+		}
+	}
+	for _, p := range v.Proofs {
+		newest := SealedMap{Map: genesis.Map}
+		if len(p.Known) > 0 {
+			newest = p.Known[len(p.Known)-1]
+		}
+		if _, err := p.Proof.Verify(v.Genesis.Hash, &newest.Map, newest.Header.Sequence, p.Firm); (err == nil) != p.Valid {
+			t.Errorf("proof: %s: %v", p.What, err)
 		}
 	}
 	m := &genesis.Map

@@ -1,9 +1,10 @@
 // A journal for Node: one line of JSON for each change, with all the records also held in memory.
 
-import { type FileHandle, open, readFile, rm, writeFile } from "node:fs/promises";
+import { type FileHandle, open, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { TrellisError, check } from "./error.js";
 import type { Journal, PaymentRecord } from "./journal.js";
+import type { MapStore, SealedMap } from "./receipt.js";
 
 export class FileJournal implements Journal {
   /** Lines that arrive during one sync share the next. */
@@ -68,6 +69,28 @@ export class FileJournal implements Journal {
   async close(): Promise<void> {
     await this.#last.finally(() => this.file.close());
     await rm(`${this.path}.lock`);
+  }
+}
+
+/** Keeps a connection's trust maps in one JSON file. Only one connection may use it at a time. */
+export class FileMapStore implements MapStore {
+  constructor(private readonly path: string) {}
+
+  load(): Promise<SealedMap[]> {
+    return readFile(this.path, "utf8").then(JSON.parse, (error) =>
+      error.code === "ENOENT" ? [] : Promise.reject(error),
+    );
+  }
+
+  async save(maps: SealedMap[]): Promise<void> {
+    const draft = await open(`${this.path}.new`, "w");
+    await draft
+      .writeFile(JSON.stringify(maps))
+      .then(() => draft.sync())
+      .finally(() => draft.close());
+    await rename(`${this.path}.new`, this.path);
+    const folder = await open(dirname(this.path));
+    await folder.sync().finally(() => folder.close());
   }
 }
 

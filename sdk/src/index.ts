@@ -7,6 +7,6 @@ export { Key, addressOf, keyOf } from "./keys.js";
 export { Network, type NetworkOptions } from "./network.js";
 export type { Order } from "./order.js";
 export { decodePayment, encodePayment, paymentId, signPayment, type Output, type Payment } from "./payment.js";
-export { verifyReceipt, type Receipt } from "./receipt.js";
+export { Verifier, verifyReceipt, type MapStore, type Proved, type Receipt, type SealedMap } from "./receipt.js";
 export { decodeGenesis, networkOf, type Genesis } from "./genesis.js";
 export { Wallet, type Paid } from "./wallet.js";

@@ -6,13 +6,9 @@ import { Courier } from "./courier.js";
 import { check } from "./error.js";
 import { type Genesis, decodeGenesis } from "./genesis.js";
 import { type Node, Nodes, sleep } from "./nodes.js";
-import type { Payment } from "./payment.js";
-import { type MapChange, type Receipt, verifyReceipt } from "./receipt.js";
-import { mapHash } from "./trust.js";
+import { type MapChange, type MapStore, type Proved, type Receipt, Verifier } from "./receipt.js";
 
 const POLL_MS = 250;
-/** Several years of daily edits. */
-const MAX_MAP_CHANGES = 4_096;
 
 export interface NetworkOptions {
   /** The hash of the genesis, from someone you trust. */
@@ -22,6 +18,8 @@ export interface NetworkOptions {
   /** Receipts must satisfy this firm's quorum set. */
   firm: string;
   token?: string;
+  /** Keeps the newest verified trust map. Without it, each connection follows the map from the genesis again. */
+  mapStore?: MapStore;
 }
 
 export class Network {
@@ -29,24 +27,27 @@ export class Network {
   #expiry = { ms: 0, goodUntil: 0 };
   /** How far this machine's clock was found to be ahead of the close times. */
   #leadMs = 0;
+  #saved = { sequence: 0, done: Promise.resolve() };
 
   private constructor(
     readonly id: Hex,
     readonly genesis: Genesis,
     readonly firm: string,
     readonly nodes: Nodes,
+    private readonly verifier: Verifier,
+    private readonly mapStore?: MapStore,
   ) {
     this.courier = new Courier(nodes);
   }
 
-  static async connect({ network, nodes: urls, firm, token }: NetworkOptions): Promise<Network> {
+  static async connect({ network, nodes: urls, firm, token, mapStore }: NetworkOptions): Promise<Network> {
     const nodes = new Nodes(urls, token);
     const genesis = await nodes.ask(async (node) => {
       const bytes = new Uint8Array(await node.request("/v1/genesis", (reply) => reply.arrayBuffer()));
       check(hash("genesis", bytes) === network, "unproved", "it belongs to another network");
       return decodeGenesis(bytes);
     });
-    return new Network(network, genesis, firm, nodes);
+    return new Network(network, genesis, firm, nodes, new Verifier(genesis, firm, await mapStore?.load()), mapStore);
   }
 
   /** Ends every request. Payments that were on their way stay in their journals, for the next wallet to send. */
@@ -96,17 +97,47 @@ export class Network {
   }
 
   /** A receipt that holds for this connection's firm, with the payment that it proves. */
-  receipt(id: Hex): Promise<{ receipt: Receipt; ledger: number; payment: Payment }> {
-    return this.nodes.ask(async (node) => {
-      const { receipt, trust_map } = await node.get<{ receipt: Receipt; trust_map: Hex }>(
-        `/v1/payments/${id}/receipt?firm=${this.firm}`,
+  async receipt(id: Hex): Promise<Proved & { receipt: Receipt }> {
+    const ask = async (node: Node) => {
+      await this.#updateMap(node);
+      const { receipt } = await node.get<{ receipt: Receipt }>(
+        `/v1/payments/${id}/receipt?firm=${this.firm}&map_after=${this.verifier.sequence}`,
       );
-      if (trust_map !== mapHash(this.genesis.map))
-        receipt.map_changes = await mapChanges(node, receipt.header.sequence);
-      const proved = verifyReceipt(receipt, this.genesis, this.firm);
+      const proved = this.verifier.verify(receipt);
       check(proved.id === id, "unproved", "its receipt is for another payment");
-      return { receipt, ledger: proved.ledger, payment: proved.payment };
-    });
+      return { ...proved, receipt: this.verifier.withMaps(receipt) };
+    };
+    return this.nodes.ask(ask).finally(() => this.#saveMap());
+  }
+
+  /** Checks a receipt that someone else supplied, under today's trust map. Throws if it proves nothing. */
+  async verify(receipt: Receipt): Promise<Proved> {
+    try {
+      await this.nodes.ask((node) => this.#updateMap(node));
+      return this.verifier.verify(receipt);
+    } finally {
+      await this.#saveMap();
+    }
+  }
+
+  async #updateMap(node: Node): Promise<void> {
+    for (;;) {
+      const after = this.verifier.sequence;
+      const { changes } = await node.get<{ changes: MapChange[] }>(`/v1/trust/changes?after=${after}`);
+      // Another call may have gone ahead meanwhile.
+      for (const change of changes) if (change.header.sequence > this.verifier.sequence) this.verifier.follow(change);
+      if (this.verifier.sequence === after) return;
+    }
+  }
+
+  /** One save at a time, so that an older map never overwrites a newer. */
+  #saveMap(): Promise<void> {
+    const save = async () => {
+      const { sequence, maps } = this.verifier;
+      if (sequence > this.#saved.sequence) await this.mapStore?.save(maps);
+      this.#saved.sequence = sequence;
+    };
+    return (this.#saved.done = this.#saved.done.then(save, save));
   }
 
   /** An expiry for a new payment: half a lifetime past the last close time. */
@@ -151,17 +182,4 @@ export class Network {
       }
     }
   }
-}
-
-async function mapChanges(node: Node, before: number): Promise<MapChange[]> {
-  const changes: MapChange[] = [];
-  while (changes.length < MAX_MAP_CHANGES) {
-    const page = await node.get<{ changes: MapChange[] }>(
-      `/v1/trust/changes?after=${changes.at(-1)?.header.sequence ?? 0}`,
-    );
-    const earlier = page.changes.filter((change) => change.header.sequence < before);
-    if (earlier.length === 0) break;
-    changes.push(...earlier);
-  }
-  return changes;
 }

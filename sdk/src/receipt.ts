@@ -1,12 +1,12 @@
 // Headers, seals and receipts: docs/protocol.md, sections 6 and 7. Nothing here talks to a node.
 
 import { base64, hex } from "@scure/base";
-import { type Hex, type Value, encode, hash, hex32, struct, u32, u64 } from "./codec.js";
+import { type Hex, type Value, decode, encode, hash, hex32, struct, u32, u64 } from "./codec.js";
 import { check } from "./error.js";
 import { type Genesis, networkOf } from "./genesis.js";
 import { verifies } from "./keys.js";
 import { type Payment, decodePayment, paymentId } from "./payment.js";
-import { type Edit, type TrustMap, edited, mapHash, satisfies, validatorsOf } from "./trust.js";
+import { type Edit, type TrustMap, convinces, edited, mapHash, trustMap, validatorsOf } from "./trust.js";
 
 const header = struct({
   sequence: u64,
@@ -35,14 +35,19 @@ export interface MapChange extends Sealed {
   edit: Edit;
 }
 
+/** A whole map, with a sealed header that names it. */
+export interface SealedMap extends Sealed {
+  map: TrustMap;
+}
+
 export interface Receipt extends Sealed {
   /** In base64. */
   payment: string;
   first_output: number;
   index: number;
   path: Hex[];
-  /** The changes of the trust map between the genesis and this ledger. */
-  map_changes?: MapChange[];
+  /** A chain of maps from the genesis to one under which the seals count. */
+  maps?: SealedMap[];
 }
 
 export function headerHash(fields: Header): Hex {
@@ -66,49 +71,107 @@ export function followPath(start: Hex, index: number, count: number, path: Hex[]
   return used === path.length ? current : undefined;
 }
 
-/** The payment that `receipt` proves to a reader who trusts what `firm` trusts. Throws if it proves nothing. */
-export function verifyReceipt(
-  receipt: Receipt,
-  genesis: Genesis,
-  firm: string,
-): { id: Hex; ledger: number; payment: Payment } {
-  const network = networkOf(genesis);
-  const payment = decodePayment(base64.decode(receipt.payment));
-  const id = paymentId(network, payment);
-  const start = hash("merkle-leaf", encode(leaf, { id, firstOutput: receipt.first_output }));
-  const root = followPath(start, receipt.index, receipt.header.confirmed_count, receipt.path);
-  check(root === receipt.header.confirmed, "unproved", "the payment is not in this ledger; the receipt was altered");
+export interface Proved {
+  id: Hex;
+  ledger: number;
+  payment: Payment;
+}
 
-  const changes = (receipt.map_changes ?? []).filter((change) => change.header.sequence < receipt.header.sequence);
-  let [map, since] = [genesis.map, 0];
-  for (const change of changes) {
-    checkSeals(network, map, standIn(firm, map, changes), change);
-    map = edited(map, change.edit);
-    const follows = change.header.sequence > since && mapHash(map) === change.header.trust_map;
-    check(follows, "unproved", `the edit given for ledger ${change.header.sequence} does not lead to its map`);
-    since = change.header.sequence;
+/**
+ * The payment that `receipt` proves to a reader who relies on `firm` and holds only the genesis. Throws if it proves
+ * nothing. Such a reader cannot know which keys have been retired; one who keeps a `Verifier` does.
+ */
+export function verifyReceipt(receipt: Receipt, genesis: Genesis, firm: string): Proved {
+  return new Verifier(genesis, firm).verify(receipt);
+}
+
+/** Checks receipts against the newest trust map that it has verified, so that keys retired before it never count. */
+export class Verifier {
+  readonly #network: Hex;
+  #maps: SealedMap[];
+
+  /** `maps` are what this reader saved from an earlier verifier. They are not checked again. */
+  constructor(
+    private readonly genesis: Genesis,
+    private readonly firm: string,
+    maps: SealedMap[] = [],
+  ) {
+    this.#network = networkOf(genesis);
+    this.#maps = maps;
   }
-  checkSeals(network, map, firm, receipt);
-  return { id, ledger: receipt.header.sequence, payment };
+
+  /** What to save: a short chain from the genesis to the newest map. */
+  get maps(): SealedMap[] {
+    return this.#maps;
+  }
+
+  /** The ledger that left the newest map. */
+  get sequence(): number {
+    return this.#maps.at(-1)?.header.sequence ?? 0;
+  }
+
+  /** Takes in the next change of the map, as a node lists it. */
+  follow({ header, seals, edit }: MapChange): void {
+    this.#skipTo({ header, seals, map: edited(this.#mapAfter(this.#maps.length), edit) });
+  }
+
+  /** Moves on through those of the receipt's maps that are newer, and checks it under the newest. Throws if it fails. */
+  verify(receipt: Receipt): Proved {
+    const payment = decodePayment(base64.decode(receipt.payment));
+    const id = paymentId(this.#network, payment);
+    const start = hash("merkle-leaf", encode(leaf, { id, firstOutput: receipt.first_output }));
+    const root = followPath(start, receipt.index, receipt.header.confirmed_count, receipt.path);
+    check(root === receipt.header.confirmed, "unproved", "the payment is not in this ledger; the receipt was altered");
+
+    const newer = (receipt.maps ?? []).filter(({ header }) => header.sequence > this.sequence);
+    for (const sealed of newer) this.#skipTo(sealed);
+    check(
+      this.#provesReceipt(this.#maps.length, receipt),
+      "unproved",
+      `its seals are not a quorum for ${this.firm} under the trust map in hand; if keys have changed, fetch it again`,
+    );
+    return { id, ledger: receipt.header.sequence, payment };
+  }
+
+  /** A verified receipt, with the fewest maps by which a reader who holds only the genesis can check it. */
+  withMaps(receipt: Receipt): Receipt {
+    const needed = this.#maps.findIndex((_, count) => this.#provesReceipt(count, receipt));
+    return { ...receipt, maps: this.#maps.slice(0, needed < 0 ? undefined : needed) };
+  }
+
+  #skipTo(given: SealedMap): void {
+    // Only what was hashed is kept. Read as given, a member with two kinds could be hashed as one and counted as the other.
+    const sealed = { ...given, map: decode(trustMap, encode(trustMap, given.map)) };
+    const [{ sequence, trust_map }, count] = [sealed.header, this.#maps.length];
+    const follows = sequence > this.sequence && mapHash(sealed.map) === trust_map && this.#isSealed(count, sealed);
+    check(follows, "unproved", `the trust map given for ledger ${sequence} does not follow from the one in hand`);
+    // The last map goes if the chain holds without it, so the chain does not grow with the number of edits.
+    const kept = count > 0 && this.#isSealed(count - 1, sealed) ? count - 1 : count;
+    this.#maps = [...this.#maps.slice(0, kept), sealed];
+  }
+
+  /** The map after the first `count` of the chain. */
+  #mapAfter(count: number): TrustMap {
+    return this.#maps[count - 1]?.map ?? this.genesis.map;
+  }
+
+  #provesReceipt(count: number, receipt: Receipt): boolean {
+    return this.#mapAfter(count).firms.some(({ name }) => name === this.firm) && this.#isSealed(count, receipt);
+  }
+
+  #isSealed(count: number, { header, seals }: Sealed): boolean {
+    const [map, digest] = [this.#mapAfter(count), sealDigest(this.#network, header)];
+    const sealers = validatorsOf(map.firms).filter(({ key }) => {
+      const seal = seals.find(({ signer }) => signer === key);
+      return seal && verifies(key, digest, seal.signature);
+    });
+    return convinces(map, new Set(sealers.map((node) => node.name)), this.firm);
+  }
 }
 
-/** A firm had no quorum set before it was admitted, so for that time it relies on its sponsor's. */
-function standIn(firm: string, map: TrustMap, changes: MapChange[]): string {
-  const isMember = (name: string) => map.firms.some((member) => member.name === name);
-  return changes.reduceRight(
-    (name, { edit }) => (edit.change.admit?.name === name && !isMember(name) ? edit.firm : name),
-    firm,
-  );
-}
-
-function checkSeals(network: Hex, map: TrustMap, firm: string, { header, seals }: Sealed): void {
-  const trusts = map.firms.find((member) => member.name === firm)?.trusts;
-  check(trusts, "unproved", `the trust map has no firm called ${firm}; name the firm that you rely on`);
-  const digest = sealDigest(network, header);
-  const sealers = validatorsOf(map.firms).filter(({ key }) => {
-    const seal = seals.find(({ signer }) => signer === key);
-    return seal && verifies(key, digest, seal.signature);
-  });
-  const isEnough = satisfies(map, new Set(sealers.map((node) => node.name)), trusts);
-  check(isEnough, "unproved", `the seals on ledger ${header.sequence} do not satisfy the quorum set of ${firm}`);
+/** Where a connection keeps its `Verifier`'s maps between runs. Use one for each network. */
+export interface MapStore {
+  /** Empty at first. */
+  load(): Promise<SealedMap[]>;
+  save(maps: SealedMap[]): Promise<void>;
 }

@@ -80,6 +80,21 @@ export function satisfies(map: TrustMap, names: Set<string>, set: TrustSet): boo
   return satisfied.length >= set.need;
 }
 
+/**
+ * Whether seals by the validators in `names` prove a ledger to a reader who relies on `firm`: they must contain a quorum
+ * that satisfies its quorum set. If the firm is not in the map, any quorum will do.
+ */
+export function convinces(map: TrustMap, names: Set<string>, firm: string): boolean {
+  let quorum = names;
+  for (let size = -1; size !== quorum.size;) {
+    size = quorum.size;
+    const satisfied = validatorsOf(map.firms.filter(({ trusts }) => satisfies(map, quorum, trusts)));
+    quorum = new Set(satisfied.map((node) => node.name).filter((name) => quorum.has(name)));
+  }
+  const own = map.firms.find((member) => member.name === firm);
+  return quorum.size > 0 && (!own || satisfies(map, quorum, own.trusts));
+}
+
 /** Checks nothing: the caller compares the result's hash with the one in a sealed header. */
 export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap {
   const expelled = map.firms.find((firm) => firm.name === change.expel);

@@ -90,6 +90,26 @@ test("good receipts hold, and no other does", () => {
   }
 });
 
+test("only the keys of the reader's newest map count", () => {
+  for (const { what, firm, known, proof, valid } of vectors.proofs) {
+    const verifier = new sdk.Verifier(genesis, firm, known);
+    if (!valid) assert.throws(() => verifier.verify(proof), { kind: "unproved" }, what);
+    else {
+      const { id } = verifier.verify(proof);
+      assert.equal(sdk.verifyReceipt(verifier.withMaps(proof), genesis, firm).id, id, what);
+    }
+  }
+});
+
+test("a map keeps nothing that its hash leaves out", () => {
+  const { firm, proof } = vectors.proofs[0];
+  const smuggled = structuredClone(proof);
+  smuggled.maps[0].map.firms[0].trusts.members[0].validator = "north-1";
+  const verifier = new sdk.Verifier(genesis, firm);
+  verifier.verify(smuggled);
+  assert.deepEqual(verifier.maps, proof.maps);
+});
+
 test("amounts are never rounded", () => {
   assert.deepEqual(
     ["12", "12.5", "12.500"].map((text) => sdk.parseAmount(text, 2)),

@@ -27,6 +27,7 @@ mod signatures;
 mod spent;
 mod state;
 pub mod trust;
+mod verifier;
 
 pub use address::AddressError;
 pub use apply::{Applied, Confirmation};
@@ -50,6 +51,7 @@ pub use rules::Rejection;
 pub use signatures::{Checked, check_authors, check_batches, check_payments};
 pub use spent::SpentBits;
 pub use state::State;
+pub use verifier::{Proof, ProofError, Verifier};
 
 /// The canonical bytes of anything that is hashed, signed, sent or stored.
 pub fn encode<T: borsh::BorshSerialize + ?Sized>(item: &T) -> Vec<u8> {

@@ -24,7 +24,7 @@ pub enum ReceiptError {
     #[error("the trust map has no firm called {0:?}; name the firm whose quorum set you rely on")]
     UnknownFirm(String),
     #[error(
-        "the valid seals do not satisfy the quorum set of {0}; ask for the receipt again, or ask another node"
+        "its seals are not a quorum for {0} under the trust map in hand; if keys have changed since it was made, fetch it again"
     )]
     TooFewSeals(String),
 }
@@ -52,8 +52,8 @@ impl Receipt {
         })
     }
 
-    /// Checks the receipt for a reader who trusts what `firm` trusts. `roster` is the one under which the ledger was
-    /// agreed, which is the one that the ledger before it left.
+    /// Checks the receipt for a reader who relies on `firm`. `roster` should be the newest map that the reader has
+    /// verified; see [`crate::Verifier`].
     pub fn verify(&self, network: &Hash, roster: &Roster, firm: &str) -> Result<(), ReceiptError> {
         let leaf = Confirmation {
             id: self.payment.view().id(network),
@@ -69,10 +69,10 @@ impl Receipt {
         if root != Some(self.header.confirmed) {
             return Err(ReceiptError::NotInLedger);
         }
-        let quorum_set = roster
-            .quorum_set_of(firm)
-            .ok_or_else(|| ReceiptError::UnknownFirm(firm.into()))?;
-        if !quorum_set.is_satisfied_by(&roster.sealers(network, &self.header, &self.seals)) {
+        if roster.map().firm(firm).is_none() {
+            return Err(ReceiptError::UnknownFirm(firm.into()));
+        }
+        if !roster.convinces(firm, &roster.sealers(network, &self.header, &self.seals)) {
             return Err(ReceiptError::TooFewSeals(firm.into()));
         }
         Ok(())

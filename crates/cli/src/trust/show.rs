@@ -80,6 +80,10 @@ async fn verify(
     until: u64,
     shown: &Roster,
 ) -> Result<()> {
+    ensure!(
+        shown.map().firm(firm).is_some(),
+        "that trust map has no firm called {firm:?}; rely on a firm that is in it"
+    );
     let mut follower = Follower::from_genesis(&GenesisFile::read(genesis)?.genesis, firm);
     node.follow_trust_map(&mut follower, until).await?;
     ensure!(

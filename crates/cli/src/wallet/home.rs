@@ -3,6 +3,7 @@
 //! ```text
 //! wallet.toml                  the network, the nodes, and the firm to rely on
 //! genesis.json                 checked against the network's hash whenever it is read
+//! NETWORK.maps.json            the newest trust map that it has verified, and a chain to it from the genesis
 //! keys/NAME.json
 //! payments/NETWORK/ADDRESS/    every payment signed, by its idempotency key
 //! ```
@@ -11,7 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use trellis_client::wallet::{Nodes, Wallet, format_amount, parse_amount};
+use trellis_client::wallet::{MapFile, Nodes, Verifier, Wallet, format_amount, parse_amount};
 use trellis_ledger::{Asset, AssetId, Genesis, Hash};
 
 use super::Keyring;
@@ -40,6 +41,7 @@ pub struct Connection {
     pub genesis: Genesis,
     pub firm: String,
     pub nodes: Nodes,
+    maps: MapFile,
 }
 
 impl Home {
@@ -51,7 +53,7 @@ impl Home {
         Keyring::new(self.path.join("keys"))
     }
 
-    /// Fetches the genesis, keeps it with the settings, and returns the network's name.
+    /// Fetches the genesis and the trust map, keeps them with the settings, and returns the network's name.
     pub async fn connect_anew(&self, settings: &Settings) -> Result<String> {
         let genesis = self
             .nodes(settings)?
@@ -63,6 +65,7 @@ impl Home {
             "the node belongs to network {found}; check the hash and the URLs"
         );
         self.save(settings, &genesis)?;
+        self.connection()?.update_map().await?;
         Ok(genesis.name)
     }
 
@@ -90,6 +93,7 @@ impl Home {
         );
         Ok(Connection {
             nodes: self.nodes(&settings)?,
+            maps: MapFile(self.path.join(format!("{}.maps.json", settings.network))),
             firm: settings.firm,
             genesis,
         })
@@ -117,6 +121,27 @@ impl Home {
 }
 
 impl Connection {
+    /// A reader who relies on `firm`, at the newest trust map that this wallet has verified.
+    pub fn verifier(&self, firm: &str) -> Result<Verifier> {
+        let loaded = self.maps.load(&self.genesis, firm);
+        loaded.with_context(|| format!("cannot read {}", self.maps.0.display()))
+    }
+
+    /// Keeps `verifier`'s newest map, if it was verified for the wallet's own firm.
+    pub fn keep_map(&self, verifier: &Verifier) -> Result<()> {
+        if verifier.newest().firm != self.firm {
+            return Ok(());
+        }
+        let saved = self.maps.save(verifier);
+        saved.with_context(|| format!("cannot write {}", self.maps.0.display()))
+    }
+
+    pub async fn update_map(&self) -> Result<()> {
+        let mut verifier = self.verifier(&self.firm)?;
+        self.nodes.update(&mut verifier).await?;
+        self.keep_map(&verifier)
+    }
+
     pub fn parse_money(&self, amount: &str, code: &str) -> Result<(AssetId, u64)> {
         let codes = || {
             self.genesis

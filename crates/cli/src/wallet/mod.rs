@@ -154,6 +154,6 @@ async fn answer(home: &Home, command: Command) -> Result<Reply> {
         Command::Issue(args) => issue(home, &args).await,
         Command::Redeem(args) => pay::redeem(home, &args).await,
         Command::Receipt(args) => receipt::fetch(home, &args).await,
-        Command::Verify(args) => receipt::verify(home, &args),
+        Command::Verify(args) => receipt::verify(home, &args).await,
     }
 }

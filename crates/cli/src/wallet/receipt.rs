@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
-use trellis_client::wallet::Proof;
+use trellis_client::wallet::{Proof, Verifier};
 use trellis_ledger::{Genesis, Hash};
 
 use super::home::Money;
@@ -26,44 +26,55 @@ pub struct ReceiptArgs {
 #[derive(clap::Args)]
 pub struct VerifyArgs {
     receipt: PathBuf,
-    /// Check it against this genesis, with no wallet set up
+    /// Check it against this genesis, with no wallet set up. Keys that have been retired since may then count
     #[arg(long, value_name = "FILE", requires = "firm")]
     genesis: Option<PathBuf>,
     /// Its seals must satisfy this firm's quorum set [default: the wallet's firm]
     #[arg(long)]
     firm: Option<String>,
+    /// First ask the wallet's nodes for changes of the trust map, so that keys retired lately do not count
+    #[arg(long, conflicts_with = "genesis")]
+    update: bool,
 }
 
 pub async fn fetch(home: &Home, args: &ReceiptArgs) -> Result<Reply> {
     let connection = home.connection()?;
+    connection.update_map().await?;
     let firm = args.firm.as_ref().unwrap_or(&connection.firm);
-    let proof = connection
-        .nodes
-        .prove(&connection.genesis, firm, &args.id, None)
-        .await?;
+    // The wallet's own chain of maps skips as far as its own firm allows, which may be too far for another.
+    let mut prover = if *firm == connection.firm {
+        connection.verifier(firm)?
+    } else {
+        Verifier::new(&connection.genesis, firm)
+    };
+    let proof = connection.nodes.prove(&mut prover, &args.id, None).await?;
+    connection.keep_map(&prover)?;
     files::write_json(&args.out, &proof)?;
-    let reply = judge(&proof, &connection.genesis, firm)?;
+    let reply = judge(&proof, &connection.genesis, &mut connection.verifier(firm)?)?;
     Ok(Reply {
         text: format!("{}\nWrote {}", reply.text, args.out.display()),
         ..reply
     })
 }
 
-pub fn verify(home: &Home, args: &VerifyArgs) -> Result<Reply> {
+pub async fn verify(home: &Home, args: &VerifyArgs) -> Result<Reply> {
     let proof = files::read_json(&args.receipt, "a receipt")?;
     if let (Some(path), Some(firm)) = (&args.genesis, &args.firm) {
-        return judge(&proof, &GenesisFile::read(path)?.genesis, firm);
+        let genesis = GenesisFile::read(path)?.genesis;
+        return judge(&proof, &genesis, &mut Verifier::new(&genesis, firm));
     }
     let connection = home.connection()?;
-    judge(
-        &proof,
-        &connection.genesis,
-        args.firm.as_ref().unwrap_or(&connection.firm),
-    )
+    if args.update {
+        connection.update_map().await?;
+    }
+    let mut verifier = connection.verifier(args.firm.as_ref().unwrap_or(&connection.firm))?;
+    let reply = judge(&proof, &connection.genesis, &mut verifier)?;
+    connection.keep_map(&verifier)?;
+    Ok(reply)
 }
 
-fn judge(proof: &Proof, genesis: &Genesis, firm: &str) -> Result<Reply> {
-    if let Err(error) = proof.verify(genesis, firm) {
+fn judge(proof: &Proof, genesis: &Genesis, verifier: &mut Verifier) -> Result<Reply> {
+    if let Err(error) = verifier.verify(proof) {
         let json = json!({ "valid": false, "reason": error.to_string() });
         return Ok(Reply {
             text: format!("NOT valid: {error}"),
@@ -71,13 +82,15 @@ fn judge(proof: &Proof, genesis: &Genesis, firm: &str) -> Result<Reply> {
             holds: false,
         });
     }
+    let (firm, map_after) = (&verifier.newest().firm, verifier.newest().sequence);
     let (payment, ledger) = (proof.receipt.payment.view(), proof.receipt.header.sequence);
     let (id, reference) = (
         payment.id(&genesis.hash()),
         String::from_utf8_lossy(payment.reference()),
     );
-    let mut text =
-        format!("valid: payment {id} is in ledger {ledger}, sealed by those whom {firm} relies on");
+    let mut text = format!(
+        "valid: payment {id} is in ledger {ledger}, sealed by those whom {firm} relies on in the trust map of ledger {map_after}"
+    );
     let mut outputs = Vec::new();
     for output in payment.outputs() {
         let (owner, money) = (
@@ -92,6 +105,6 @@ fn judge(proof: &Proof, genesis: &Genesis, firm: &str) -> Result<Reply> {
     }
     Reply::new(
         text,
-        json!({ "valid": true, "id": id, "ledger": ledger, "firm": firm, "outputs": outputs, "reference": reference }),
+        json!({ "valid": true, "id": id, "ledger": ledger, "firm": firm, "map_after": map_after, "outputs": outputs, "reference": reference }),
     )
 }

@@ -242,11 +242,16 @@ async fn what_a_validator_has_forgotten_is_unknown_there_and_settled_by_a_watche
         ledger
     );
     assert_eq!(
-        validator.receipt(&id, None, None).await.unwrap_err().code(),
+        validator
+            .receipt(&id, None, None, None)
+            .await
+            .unwrap_err()
+            .code(),
         Some(ErrorCode::NoIndex)
     );
     for (client, hint) in [(&watcher, None), (&validator, Some(ledger))] {
-        let reply = eventually(async || client.receipt(&id, hint, Some("b")).await.ok()).await;
+        let reply =
+            eventually(async || client.receipt(&id, hint, Some("b"), None).await.ok()).await;
         reply
             .receipt
             .verify(&network.id, &Roster::new(network.genesis.map.clone()), "b")

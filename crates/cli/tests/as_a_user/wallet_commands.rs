@@ -80,13 +80,14 @@ fn a_receipt_holds_across_changes_of_the_map_only_with_their_proofs() {
     user.run("wallet verify receipt.json --firm inland")
         .says(0, "valid");
     let mut receipt: serde_json::Value = serde_json::from_str(&user.read("receipt.json")).unwrap();
-    receipt["map_changes"][0]["seals"]
+    receipt["maps"][0]["seals"]
         .as_array_mut()
         .unwrap()
         .truncate(2);
     user.write("receipt.json", &receipt.to_string());
-    user.run("wallet verify receipt.json --firm inland")
-        .says(1, "lacks the seals");
+    // The wallet has verified the admission for itself by now, so only a reader without one needs that proof.
+    user.run("wallet verify receipt.json --genesis devnet/genesis.json --firm inland")
+        .says(1, "not sealed by a quorum");
 }
 
 #[test]

@@ -124,12 +124,44 @@ fn a_receipt_from_between_two_changes_of_the_map_is_checked_against_the_genesis_
     assert_eq!(verify().0, 0);
     let mut receipt: serde_json::Value =
         serde_json::from_slice(&std::fs::read(it.path("receipt.json")).unwrap()).unwrap();
-    assert_eq!(receipt["map_changes"].as_array().unwrap().len(), 1);
-    receipt["map_changes"][0]["seals"]
+    assert_eq!(receipt["maps"].as_array().unwrap().len(), 1);
+    receipt["maps"][0]["seals"]
         .as_array_mut()
         .unwrap()
         .truncate(2);
     std::fs::write(it.path("receipt.json"), receipt.to_string()).unwrap();
     let (code, said) = verify();
     assert!(code == 1 && said.contains("NOT valid"), "{said}");
+}
+
+#[test]
+fn a_wallet_that_has_seen_keys_retired_takes_no_receipt_on_their_word() {
+    let mut it = Consortium::found();
+    let id = pay(&it);
+    it.start(WATCHER);
+    it.until_in_step(WATCHER);
+    let connect = format!(
+        "connect {} --network {} --firm d",
+        it.api(WATCHER),
+        it.network
+    );
+    it.ok(&format!("wallet --home wallet {connect}"));
+    it.ok(&format!("wallet --home wallet receipt {id} --out old.json"));
+    ["a", "b"]
+        .into_iter()
+        .for_each(|firm| rotate(&mut it, firm, STAYER, 3));
+    it.until_in_step(WATCHER);
+
+    // Whoever has the retired keys could have made that file. Once it knows, the wallet remembers.
+    it.ok("wallet --home wallet verify old.json");
+    for verify in ["verify old.json --update", "verify old.json"] {
+        let (code, said) = it.run(&format!("wallet --home wallet {verify}"));
+        assert!(code == 1 && said.contains("fetch it again"), "{said}");
+    }
+    it.ok(&format!("wallet --home another {connect}"));
+    assert_eq!(it.run("wallet --home another verify old.json").0, 1);
+
+    it.ok(&format!("wallet --home wallet receipt {id} --out new.json"));
+    it.ok("wallet --home another verify new.json");
+    it.ok("wallet --home nowhere verify new.json --genesis genesis.json --firm d");
 }

@@ -92,6 +92,6 @@ pub struct PaymentReply {
 pub struct ReceiptReply {
     pub as_of: u64,
     pub receipt: Receipt,
-    /// The hash of the trust map under which the ledger was agreed, and so under which its seals count.
+    /// The hash of the trust map under which its seals count.
     pub trust_map: Hash,
 }

@@ -86,18 +86,20 @@ impl Client {
         self.get(&format!("/v1/payments/{id}/details")).await
     }
 
-    /// A receipt whose seals satisfy the quorum set of `firm`, by default the node's own. Given the payment's
-    /// `ledger`, a node needs no index to make it.
+    /// A receipt whose seals are a quorum for `firm`, by default the node's own, under the trust map that ledger
+    /// `map_after` left, by default the ledger before the payment's. Given the payment's `ledger`, a node needs no index.
     pub async fn receipt(
         &self,
         id: &Hash,
         ledger: Option<u64>,
         firm: Option<&str>,
+        map_after: Option<u64>,
     ) -> Reply<ReceiptReply> {
         self.get(&format!(
-            "/v1/payments/{id}/receipt?{}{}",
+            "/v1/payments/{id}/receipt?{}{}{}",
             pair("ledger", ledger),
-            pair("firm", firm)
+            pair("firm", firm),
+            pair("map_after", map_after)
         ))
         .await
     }

@@ -52,8 +52,8 @@ impl ClientError {
         match self {
             ClientError::Api(error) => error.retry,
             ClientError::Settings(_) => false,
-            ClientError::MapChange(error) => !matches!(error, FollowError::UnknownFirm(_)),
-            ClientError::Unreachable { .. }
+            ClientError::MapChange(_)
+            | ClientError::Unreachable { .. }
             | ClientError::Silent { .. }
             | ClientError::Garbled { .. } => true,
         }

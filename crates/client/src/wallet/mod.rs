@@ -37,4 +37,5 @@ pub use incoming::Incoming;
 pub use nodes::Nodes;
 pub use order::{Order, Outcome, Paid, Source};
 pub use paying::{MAX_KEY_BYTES, Wallet};
-pub use proof::{Proof, ProofError};
+pub use proof::MapFile;
+pub use trellis_ledger::{Proof, ProofError, Verifier};

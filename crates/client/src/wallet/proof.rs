@@ -1,113 +1,102 @@
-//! A receipt, with all that it takes to check it offline against nothing but the genesis.
+//! Getting receipts, and keeping the newest trust map against which they are checked.
 
-use serde::{Deserialize, Serialize};
-use trellis_ledger::trust::{Change, FollowError, Follower, MapChange, TrustMap};
-use trellis_ledger::{Genesis, Hash, Receipt, ReceiptError};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use trellis_ledger::trust::SealedMap;
+use trellis_ledger::{Genesis, Hash, Proof, Verifier};
 
 use super::Nodes;
 use crate::{Client, ClientError};
 
-/// Several years of daily edits.
-const MAX_MAP_CHANGES: usize = 4_096;
-
-/// In JSON it is a receipt, with one more field if the trust map has changed since the genesis.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proof {
-    #[serde(flatten)]
-    pub receipt: Receipt,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub map_changes: Vec<MapChange>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ProofError {
-    #[error(transparent)]
-    Receipt(#[from] ReceiptError),
-    #[error(transparent)]
-    MapChange(#[from] FollowError),
-}
-
-impl Proof {
-    /// Checks it for a reader who trusts what `firm` trusts. `genesis` must have passed [`Genesis::check`].
-    pub fn verify(&self, genesis: &Genesis, firm: &str) -> Result<(), ProofError> {
-        let mut follower = Follower::from_genesis(genesis, firm);
-        for change in self
-            .map_changes
-            .iter()
-            .filter(|change| change.header.sequence < self.receipt.header.sequence)
-        {
-            follower.firm = self.standing_in_for(firm, follower.roster.map()).into();
-            follower.follow(change)?;
-        }
-        Ok(self
-            .receipt
-            .verify(&follower.network, &follower.roster, firm)?)
-    }
-
-    /// A firm had no quorum set before it was admitted, so for that time it relies on its sponsor's.
-    fn standing_in_for<'a>(&'a self, firm: &'a str, map: &TrustMap) -> &'a str {
-        self.map_changes
-            .iter()
-            .rev()
-            .fold(firm, |firm, change| match &change.edit.change {
-                Change::Admit(admitted) if admitted.name == firm && map.firm(firm).is_none() => {
-                    &change.edit.firm
-                }
-                _ => firm,
-            })
-    }
-}
-
 impl Nodes {
-    /// A proof of payment `id` that holds for `firm`. A node whose proof does not is passed over. Given the payment's
-    /// `ledger`, nodes need no index to make it.
+    /// Takes `verifier` through every change of the trust map that a node has and it has not.
+    pub async fn update(&self, verifier: &mut Verifier) -> Result<(), ClientError> {
+        let known = &*verifier;
+        *verifier = self
+            .ask(|node| async move { updated(&node, known).await })
+            .await?;
+        Ok(())
+    }
+
+    /// Updates `verifier`, and gets a proof of payment `id` that holds for it. A node whose proof does not is passed
+    /// over. Given the payment's `ledger`, nodes need no index to make it.
     pub async fn prove(
         &self,
-        genesis: &Genesis,
-        firm: &str,
+        verifier: &mut Verifier,
         id: &Hash,
         ledger: Option<u64>,
     ) -> Result<Proof, ClientError> {
-        self.ask(|node| async move {
-            let reply = node.receipt(id, ledger, Some(firm)).await?;
-            let is_first_map = reply.trust_map == genesis.map.hash();
-            let map_changes = if is_first_map {
-                Vec::new()
-            } else {
-                map_changes(&node, reply.receipt.header.sequence).await?
-            };
-            let proof = Proof {
-                receipt: reply.receipt,
-                map_changes,
-            };
-            if proof.receipt.payment.view().id(&genesis.hash()) != *id {
+        let known = &*verifier;
+        let ask = |node: Client| async move {
+            let verifier = updated(&node, known).await?;
+            let newest = verifier.newest();
+            let reply = node
+                .receipt(id, ledger, Some(&newest.firm), Some(newest.sequence))
+                .await?;
+            if reply.receipt.payment.view().id(&newest.network) != *id {
                 return Err(node.garbled("its receipt is for another payment"));
             }
-            proof
-                .verify(genesis, firm)
+            let proof = verifier
+                .prove(reply.receipt)
                 .map_err(|error| node.garbled(error))?;
-            Ok(proof)
-        })
-        .await
+            Ok((verifier, proof))
+        };
+        let proof;
+        (*verifier, proof) = self.ask(ask).await?;
+        Ok(proof)
     }
 }
 
-/// The changes of the trust map in the ledgers before `sequence`.
-async fn map_changes(node: &Client, sequence: u64) -> Result<Vec<MapChange>, ClientError> {
-    let mut changes: Vec<MapChange> = Vec::new();
-    while changes.len() < MAX_MAP_CHANGES {
-        let (known, after) = (
-            changes.len(),
-            changes.last().map_or(0, |change| change.header.sequence),
-        );
-        let page = node.map_changes(after).await?.changes;
-        changes.extend(
-            page.into_iter()
-                .filter(|change| change.header.sequence < sequence),
-        );
-        if changes.len() == known {
-            break;
+async fn updated(node: &Client, known: &Verifier) -> Result<Verifier, ClientError> {
+    let mut verifier = known.clone();
+    loop {
+        let changes = node.map_changes(verifier.newest().sequence).await?.changes;
+        if changes.is_empty() {
+            return Ok(verifier);
+        }
+        changes
+            .iter()
+            .try_for_each(|change| verifier.follow(change))?;
+    }
+}
+
+/// The file in which a wallet keeps its [`Verifier`]'s maps between runs. Use one for each network.
+pub struct MapFile(pub PathBuf);
+
+impl MapFile {
+    /// With no file yet, the verifier starts from `genesis`. A damaged file is an error, since starting over would
+    /// make retired keys count again.
+    pub fn load(&self, genesis: &Genesis, firm: &str) -> io::Result<Verifier> {
+        Verifier::resume(genesis, firm, self.read()?).map_err(io::Error::other)
+    }
+
+    /// Saves `verifier`'s maps, unless the file has one as new. Several processes may share the file.
+    pub fn save(&self, verifier: &Verifier) -> io::Result<()> {
+        let lock = File::create(self.0.with_extension("lock"))?;
+        lock.lock()?;
+        let saved = self
+            .read()?
+            .last()
+            .map_or(0, |sealed| sealed.header.sequence);
+        if verifier.newest().sequence <= saved {
+            return Ok(());
+        }
+        let draft = self.0.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec(verifier.maps())?)?;
+        file.sync_all()?;
+        fs::rename(draft, &self.0)?;
+        let path = std::path::absolute(&self.0)?;
+        path.parent()
+            .map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    }
+
+    fn read(&self) -> io::Result<Vec<SealedMap>> {
+        match fs::read(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            bytes => Ok(serde_json::from_slice(&bytes?)?),
         }
     }
-    Ok(changes)
 }

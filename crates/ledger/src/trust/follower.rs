@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Edit, Roster, TrustMap};
-use crate::{Genesis, Hash, Header, Seal};
+use crate::{Genesis, Hash, Header, Receipt, ReceiptError, Seal};
 
 /// The header of a ledger that changed the trust map, the edit that did it, and seals under the map before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,6 +18,14 @@ pub struct MapChange {
     pub header: Header,
     pub edit: Edit,
     pub seals: Vec<Seal>,
+}
+
+/// A whole map, a header that names it, and seals on that header. It lets a reader skip the changes in between.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedMap {
+    pub header: Header,
+    pub seals: Vec<Seal>,
+    pub map: TrustMap,
 }
 
 #[derive(Clone, Debug)]
@@ -34,16 +42,16 @@ pub struct Follower {
 pub enum FollowError {
     #[error("the map change in ledger {0} is not newer than the map in hand")]
     Stale(u64),
-    #[error("firm {0} is not in the trust map at this point; rely on a firm that is")]
-    UnknownFirm(String),
     #[error(
-        "the map change in ledger {0} lacks the seals that the reader's quorum set needs; ask another node"
+        "the map change in ledger {0} is not sealed by a quorum of the map in hand; ask another node, or update the map"
     )]
     TooFewSeals(u64),
     #[error(
         "the edit given for ledger {0} does not lead to the map in its header; ask another node"
     )]
     WrongEdit(u64),
+    #[error("the map given for ledger {0} is not the one in its header")]
+    WrongMap(u64),
 }
 
 impl Follower {
@@ -58,29 +66,48 @@ impl Follower {
     }
 
     /// Moves on to the next map, or stays where it is.
-    pub fn follow(
-        &mut self,
-        MapChange {
+    pub fn follow(&mut self, change: &MapChange) -> Result<(), FollowError> {
+        let MapChange {
             header,
             edit,
             seals,
-        }: &MapChange,
-    ) -> Result<(), FollowError> {
-        if header.sequence <= self.sequence {
-            return Err(FollowError::Stale(header.sequence));
-        }
-        let relied_on = self
-            .roster
-            .quorum_set_of(&self.firm)
-            .ok_or_else(|| FollowError::UnknownFirm(self.firm.clone()))?;
-        if !relied_on.is_satisfied_by(&self.roster.sealers(&self.network, header, seals)) {
-            return Err(FollowError::TooFewSeals(header.sequence));
-        }
+        } = change;
+        self.check_newer_and_sealed(header, seals)?;
         let map = edit
             .leading_to(self.roster.map(), header)
             .ok_or(FollowError::WrongEdit(header.sequence))?;
         (self.sequence, self.roster) = (header.sequence, Roster::new(map).into());
         Ok(())
+    }
+
+    /// Moves on to any later map for which the validators of the map in hand vouch, or stays where it is.
+    pub fn skip_to(&mut self, sealed: &SealedMap) -> Result<(), FollowError> {
+        let SealedMap { header, seals, map } = sealed;
+        self.check_newer_and_sealed(header, seals)?;
+        if map.hash() != header.trust_map || map.check().is_err() {
+            return Err(FollowError::WrongMap(header.sequence));
+        }
+        (self.sequence, self.roster) = (header.sequence, Roster::new(map.clone()).into());
+        Ok(())
+    }
+
+    pub fn check_receipt(&self, receipt: &Receipt) -> Result<(), ReceiptError> {
+        receipt.verify(&self.network, &self.roster, &self.firm)
+    }
+
+    pub fn is_convinced_by(&self, header: &Header, seals: &[Seal]) -> bool {
+        let sealers = self.roster.sealers(&self.network, header, seals);
+        self.roster.convinces(&self.firm, &sealers)
+    }
+
+    fn check_newer_and_sealed(&self, header: &Header, seals: &[Seal]) -> Result<(), FollowError> {
+        if header.sequence <= self.sequence {
+            Err(FollowError::Stale(header.sequence))
+        } else if !self.is_convinced_by(header, seals) {
+            Err(FollowError::TooFewSeals(header.sequence))
+        } else {
+            Ok(())
+        }
     }
 }
 

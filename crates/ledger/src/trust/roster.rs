@@ -147,6 +147,19 @@ impl Roster {
             .is_empty()
     }
 
+    /// Whether seals by `sealers` prove a ledger to a reader who relies on `firm`: they must contain a quorum, and it
+    /// must satisfy that firm's quorum set. The set alone would not do, since a safe map can have one that a single
+    /// liar satisfies. If `firm` is not in this map, any quorum will do: none fits within the safety margin.
+    pub fn convinces(&self, firm: &str, sealers: &NodeSet) -> bool {
+        let quorum = self
+            .fbas
+            .greatest_quorum(&(*sealers & self.validators), &NodeSet::EMPTY);
+        !quorum.is_empty()
+            && self
+                .quorum_set_of(firm)
+                .is_none_or(|set| set.is_satisfied_by(&quorum))
+    }
+
     /// The validators that have a valid seal on `header` among `seals`. Only a signer's first seal is looked at.
     pub fn sealers(&self, network: &Hash, header: &Header, seals: &[Seal]) -> NodeSet {
         let digest = header.seal_digest(network);

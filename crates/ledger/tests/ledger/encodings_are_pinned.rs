@@ -9,7 +9,7 @@ use trellis_ledger::*;
 use crate::batch_checks_agree_with_single::edge_cases;
 use crate::merkle_paths_prove_one_leaf::leaves;
 use crate::world::*;
-use crate::{receipts_cannot_be_forged, rules_name_each_rejection};
+use crate::{receipts_cannot_be_forged, retired_keys_prove_nothing, rules_name_each_rejection};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
 
@@ -195,6 +195,14 @@ fn receipts() -> Vec<Value> {
         .collect()
 }
 
+fn proofs() -> Vec<Value> {
+    let entry = |case: retired_keys_prove_nothing::Case| json!({ "what": case.what, "firm": case.firm, "known": case.known, "proof": case.proof, "valid": case.valid });
+    retired_keys_prove_nothing::cases()
+        .into_iter()
+        .map(entry)
+        .collect()
+}
+
 fn vectors() -> Value {
     let world = World::new();
     json!({
@@ -212,7 +220,8 @@ fn vectors() -> Value {
         "trees": trees(),
         "ledgers": ledgers(),
         "receipts": receipts(),
-    "edits": edits(),
+        "proofs": proofs(),
+        "edits": edits(),
     })
 }
 

@@ -8,6 +8,7 @@ mod encodings_are_pinned;
 mod ledgers_spend_once;
 mod merkle_paths_prove_one_leaf;
 mod receipts_cannot_be_forged;
+mod retired_keys_prove_nothing;
 mod rules_name_each_rejection;
 mod state_is_kept_faithfully;
 mod world;

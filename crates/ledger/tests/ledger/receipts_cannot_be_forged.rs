@@ -35,21 +35,27 @@ pub fn cases() -> Vec<(
         ),
         (
             "three firms are enough for east",
-            sealed_by(&["east-1", "south-1", "west-1"]),
+            sealed_by(&["north-2", "north-3", "east-1", "south-1"]),
             "east",
             Ok(()),
         ),
         (
             "but west also needs north-1",
-            sealed_by(&["east-1", "south-1", "west-1"]),
+            sealed_by(&["north-2", "north-3", "east-1", "south-1"]),
             "west",
             few("west"),
         ),
         (
             "west has what it needs",
-            sealed_by(&["north-1", "south-1", "west-1"]),
+            sealed_by(&["north-1", "north-2", "east-1", "south-1"]),
             "west",
             Ok(()),
+        ),
+        (
+            "west's own set is satisfied, but south's is not, so they are no quorum",
+            sealed_by(&["north-1", "south-1", "west-1"]),
+            "west",
+            few("west"),
         ),
         (
             "one of three validators is not a firm",

@@ -9,7 +9,6 @@ use tokio::time::{Instant, sleep};
 use trellis_client::api::ErrorCode;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Header, Seal};
-use trellis_quorum::QuorumSet;
 
 use super::context::Api;
 use super::failure::Failure;
@@ -43,25 +42,19 @@ impl VerifiedSeals {
     }
 }
 
-/// Our firm's quorum set under `roster`. A firm that joined later has none of that time, so then any will do.
-pub(super) fn own_quorum_set<'a>(
-    api: &Api,
-    current: &Roster,
-    roster: &'a Roster,
-) -> Option<&'a QuorumSet> {
-    let firms = &roster.map().firms;
-    let own = current.id(&api.key).map(|own| current.firm(own));
-    own.into_iter()
-        .chain(firms)
-        .find_map(|firm| roster.quorum_set_of(&firm.name))
+/// The name of this node's firm. A node that is not in the map has none, and is convinced by any quorum.
+pub(super) fn own_firm(api: &Api, current: &Roster) -> String {
+    let own = current.id(&api.key);
+    own.map(|own| current.firm(own).name.clone())
+        .unwrap_or_default()
 }
 
-/// The valid seals on `header`, once they satisfy `quorum_set`.
+/// The valid seals on `header` by validators of `roster`, once they convince a reader who relies on `firm`.
 pub(super) async fn enough_seals(
     api: &Arc<Api>,
     header: &Header,
     roster: &Arc<Roster>,
-    quorum_set: &QuorumSet,
+    firm: &str,
 ) -> Result<(u64, Vec<Seal>), Failure> {
     let (sequence, deadline) = (header.sequence, Instant::now() + SEALS_WAIT);
     let mut valid = api.verified_seals.on(sequence);
@@ -81,12 +74,11 @@ pub(super) async fn enough_seals(
         };
         valid.extend(api.work(check).await?);
         api.verified_seals.keep(sequence, valid.clone());
-        if quorum_set.is_satisfied_by(
-            &valid
-                .iter()
-                .filter_map(|seal| roster.validator(&seal.signer))
-                .collect(),
-        ) {
+        let sealers = valid
+            .iter()
+            .filter_map(|seal| roster.validator(&seal.signer));
+        if roster.convinces(firm, &sealers.collect()) {
+            valid.retain(|seal| roster.validator(&seal.signer).is_some());
             return Ok((as_of, valid));
         }
         if Instant::now() >= deadline {

@@ -1,8 +1,9 @@
-//! Found by review. Each test states what should hold, and fails today.
+//! A receipt cannot be forged by fewer firms than a quorum, and one firm cannot make receipts grow.
 
-use trellis_client::wallet::Proof;
-use trellis_ledger::trust::{Change, Edit, Firm, MapChange, Node, Role, TrustSet};
-use trellis_ledger::{Domain, Header, Output, PaymentBuilder, Receipt, Seal, State};
+use trellis_ledger::trust::{Change, Edit, Firm, Node, Role, SealedMap, TrustSet};
+use trellis_ledger::{
+    Domain, Genesis, Header, Output, PaymentBuilder, Proof, Receipt, Seal, State,
+};
 use trellis_sim::network::test_key;
 use trellis_sim::{Graph, Plan, genesis_of};
 
@@ -10,6 +11,64 @@ use crate::stage::{Scene, play};
 
 fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> TrustSet {
     TrustSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
+}
+
+/// A receipt for a payment that no ledger took, sealed with the keys of these names.
+fn forged_receipt(genesis: &Genesis, sealers: &[&str]) -> Receipt {
+    let (network, first) = (genesis.hash(), State::at_genesis(genesis).tip().clone());
+    let outputs = vec![Output {
+        owner: test_key("shop").public(),
+        asset: 0,
+        amount: 1_000_000,
+    }];
+    let payment = PaymentBuilder {
+        outputs,
+        ..PaymentBuilder::default()
+    }
+    .with_signatures(&[])
+    .unwrap();
+    let leaf = Domain::new("trellis/merkle-leaf")
+        .hash(&[&payment.view().id(&network).0[..], &[0; 8]].concat());
+    let header = Header {
+        sequence: 1_000_000,
+        confirmed: leaf,
+        confirmed_count: 1,
+        ..first
+    };
+    Receipt {
+        payment,
+        first_output: 0,
+        index: 0,
+        path: Vec::new(),
+        seals: sealers
+            .iter()
+            .map(|name| Seal::sign(&network, &test_key(name), &header))
+            .collect(),
+        header,
+    }
+}
+
+/// Every quorum needs `f4`, so the map cannot be split although `f4` needs nobody but `f0`.
+#[test]
+fn one_liar_cannot_forge_a_receipt_for_a_firm_whose_quorum_set_it_satisfies() {
+    let mut sets = vec![(1, firms(5, 0..5)); 4];
+    sets.push((1, firms(1, [0])));
+    let mut plan = Plan::calm(0, Graph::new("one lax firm", sets));
+    (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 0);
+    let genesis = genesis_of(&plan).0;
+    genesis
+        .check_with_gate(&|| true)
+        .expect("the map is safe against one liar");
+    let proof = |sealers| Proof {
+        receipt: forged_receipt(&genesis, sealers),
+        maps: Vec::new(),
+    };
+    assert!(proof(&["f0-1"]).verify(&genesis, "f4").is_err());
+    assert!(
+        proof(&["f0-1", "f1-1", "f2-1", "f3-1", "f4-1"])
+            .verify(&genesis, "f4")
+            .is_ok()
+    );
 }
 
 /// Whatever set `late` has in the true chain, and whoever truly sponsored it, plays no part.
@@ -56,43 +115,14 @@ fn a_forger_cannot_choose_whom_a_later_firm_relies_on() {
         trust_map: edit.applied_to(&genesis.map).unwrap().hash(),
         ..first.clone()
     };
-    let map_changes = vec![MapChange {
+    let maps = vec![SealedMap {
         seals: sealed(&header),
         header,
-        edit,
+        map: edit.applied_to(&genesis.map).unwrap(),
     }];
 
-    let outputs = vec![Output {
-        owner: test_key("shop").public(),
-        asset: 0,
-        amount: 1_000_000,
-    }];
-    let payment = PaymentBuilder {
-        outputs,
-        ..PaymentBuilder::default()
-    }
-    .with_signatures(&[])
-    .unwrap();
-    let leaf = Domain::new("trellis/merkle-leaf")
-        .hash(&[&payment.view().id(&network).0[..], &[0; 8]].concat());
-    let header = Header {
-        sequence: 1_000_000,
-        confirmed: leaf,
-        confirmed_count: 1,
-        ..first
-    };
-    let receipt = Receipt {
-        payment,
-        first_output: 0,
-        index: 0,
-        path: Vec::new(),
-        seals: sealed(&header),
-        header,
-    };
-    let proof = Proof {
-        receipt,
-        map_changes,
-    };
+    let receipt = forged_receipt(&genesis, &["f5-1", "f6-1"]);
+    let proof = Proof { receipt, maps };
 
     assert!(
         proof.verify(&genesis, "f0").is_err(),
@@ -104,7 +134,7 @@ fn a_forger_cannot_choose_whom_a_later_firm_relies_on() {
     );
 }
 
-/// `wallet/proof.rs` takes 4,096 changes for "several years of daily edits", and every proof carries all of them.
+/// A new wallet, and a new node, must go through every change of the map that there has ever been.
 #[test]
 fn one_firm_cannot_use_up_the_changes_that_a_proof_can_carry_within_a_day() {
     let mut plan = Plan {

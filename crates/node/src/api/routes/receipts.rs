@@ -13,7 +13,7 @@ use super::Shared;
 use crate::api::context::Api;
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::payments::Inquiry;
-use crate::api::seals::{enough_seals, own_quorum_set};
+use crate::api::seals::{enough_seals, own_firm};
 
 /// A confirmed payment, decoded
 #[utoipa::path(get, path = "/v1/payments/{id}/details", tag = "payments", params(("id" = Hash, Path)),
@@ -51,12 +51,15 @@ pub(super) struct ReceiptQuery {
     ledger: Option<u64>,
     /// The firm whose quorum set the seals must satisfy. By default the node's own.
     firm: Option<String>,
+    /// The seals are to count under the trust map that this ledger left: name the newest that you have verified. By
+    /// default the ledger before the payment's.
+    map_after: Option<u64>,
 }
 
 /// A receipt
 ///
-/// Proof, checkable offline, that a ledger took the payment. Its seals are valid, and satisfy the firm's quorum set
-/// under the trust map of that ledger's time.
+/// Proof, checkable offline, that a ledger took the payment. Its seals are valid, and contain a quorum that satisfies
+/// the firm's quorum set.
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt", tag = "payments", params(("id" = Hash, Path), ReceiptQuery),
     responses((status = 200, description = "The receipt", body = ReceiptReply)))]
 pub(super) async fn receipt(
@@ -70,33 +73,26 @@ pub(super) async fn receipt(
         ledger_of(&api, id).await?
     };
     let view = api.served().await?;
-    let current = view.roster.clone();
+    let own_firm = own_firm(&api, &view.roster);
     let unsealed = api.work(move |api| {
         let receipt = Receipt::make(&api.network, &api.ledger(&view, sequence)?, &id, Vec::new());
         Ok((
             receipt.ok_or_else(|| not_in(sequence))?,
-            api.roster_after(&view, sequence - 1)?,
+            api.roster_after(&view, query.map_after.unwrap_or(sequence - 1))?,
         ))
     });
     let (mut receipt, roster) = unsealed.await?;
-    let quorum_set = match query.firm {
-        Some(firm) => roster.quorum_set_of(&firm),
-        None => own_quorum_set(&api, &current, &roster),
-    };
-    let no_firm = || {
-        Failure::new(
-            ErrorCode::NotFound,
-            format!("that firm was no member at ledger {sequence}"),
-        )
-    };
+    if let Some(firm) = query
+        .firm
+        .as_ref()
+        .filter(|firm| roster.map().firm(firm).is_none())
+    {
+        let message = format!("{firm:?} is not a firm of that trust map");
+        return Err(Failure::new(ErrorCode::NotFound, message));
+    }
+    let firm = query.firm.unwrap_or(own_firm);
     let as_of;
-    (as_of, receipt.seals) = enough_seals(
-        &api,
-        &receipt.header,
-        &roster,
-        quorum_set.ok_or_else(no_firm)?,
-    )
-    .await?;
+    (as_of, receipt.seals) = enough_seals(&api, &receipt.header, &roster, &firm).await?;
     Ok(Json(ReceiptReply {
         as_of,
         receipt,

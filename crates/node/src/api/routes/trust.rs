@@ -13,7 +13,7 @@ use utoipa::IntoParams;
 use super::Shared;
 use crate::api::body::Upload;
 use crate::api::failure::{Failure, InQuery};
-use crate::api::seals::{enough_seals, own_quorum_set};
+use crate::api::seals::{enough_seals, own_firm};
 
 /// Each comes with a seal of every validator.
 const CHANGES_IN_A_PAGE: usize = 32;
@@ -66,11 +66,8 @@ pub(super) async fn map_changes(
         let roster = api
             .work(move |api| api.roster_after(&served, before))
             .await?;
-        if let Some(quorum_set) = own_quorum_set(&api, &view.roster, &roster) {
-            change.seals = enough_seals(&api, &change.header, &roster, quorum_set)
-                .await?
-                .1;
-        }
+        let firm = own_firm(&api, &view.roster);
+        (_, change.seals) = enough_seals(&api, &change.header, &roster, &firm).await?;
     }
     api.download_json(as_of, &MapChangePage { as_of, changes })
 }

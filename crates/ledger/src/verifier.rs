@@ -1,0 +1,143 @@
+//! Checking receipts against the newest trust map that the reader has verified.
+//!
+//! A seal counts only if its key is a validator's in that map, however old the receipt's ledger claims to be. That is
+//! what makes rotating a key revoke it: a thief of retired keys can put any sequence number in a header. An honest old
+//! receipt whose keys have been retired can be fetched again, since validators seal any past ledger on request.
+
+use serde::{Deserialize, Serialize};
+
+use crate::trust::{FollowError, Follower, MapChange, MapError, Roster, SealedMap};
+use crate::{Genesis, Receipt, ReceiptError};
+
+/// A receipt, with all that it takes to check it offline against the genesis. In JSON it is a receipt with one more field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    #[serde(flatten)]
+    pub receipt: Receipt,
+    /// A chain of maps from the genesis to one under which the receipt's seals count. It is empty for as long as
+    /// enough of the genesis' keys are in use.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub maps: Vec<SealedMap>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error(transparent)]
+    Receipt(#[from] ReceiptError),
+    #[error(transparent)]
+    Map(#[from] FollowError),
+}
+
+impl Proof {
+    /// Checks it for a reader who relies on `firm` and holds only `genesis`, which must have passed
+    /// [`Genesis::check`]. Such a reader cannot know which keys have been retired; one who keeps a [`Verifier`] does.
+    pub fn verify(&self, genesis: &Genesis, firm: &str) -> Result<(), ProofError> {
+        Verifier::new(genesis, firm).verify(self)
+    }
+}
+
+/// A reader's newest verified trust map, with a short chain of maps that leads to it from the genesis.
+#[derive(Clone, Debug)]
+pub struct Verifier {
+    at_genesis: Follower,
+    newest: Follower,
+    /// Each is sealed under the one before, and the first under the genesis' map. The last is `newest`'s.
+    maps: Vec<SealedMap>,
+}
+
+impl Verifier {
+    /// `genesis` must have passed [`Genesis::check`].
+    pub fn new(genesis: &Genesis, firm: &str) -> Verifier {
+        let at_genesis = Follower::from_genesis(genesis, firm);
+        Verifier {
+            newest: at_genesis.clone(),
+            at_genesis,
+            maps: Vec::new(),
+        }
+    }
+
+    /// Goes on from the [`Verifier::maps`] that this reader saved. Their seals are not checked again, so they must not
+    /// come from anyone else.
+    pub fn resume(
+        genesis: &Genesis,
+        firm: &str,
+        maps: Vec<SealedMap>,
+    ) -> Result<Verifier, MapError> {
+        maps.iter().try_for_each(|sealed| sealed.map.check())?;
+        let mut verifier = Verifier {
+            maps,
+            ..Verifier::new(genesis, firm)
+        };
+        verifier.newest = verifier.after(verifier.maps.len());
+        Ok(verifier)
+    }
+
+    /// What to save.
+    pub fn maps(&self) -> &[SealedMap] {
+        &self.maps
+    }
+
+    pub fn newest(&self) -> &Follower {
+        &self.newest
+    }
+
+    /// Takes in the next change of the map, as a node lists it.
+    pub fn follow(&mut self, change: &MapChange) -> Result<(), FollowError> {
+        self.newest.follow(change)?;
+        self.keep(SealedMap {
+            header: change.header.clone(),
+            seals: change.seals.clone(),
+            map: self.newest.roster.map().clone(),
+        });
+        Ok(())
+    }
+
+    /// Moves on through those of the proof's maps that are newer than ours, and checks the receipt under the newest.
+    pub fn verify(&mut self, proof: &Proof) -> Result<(), ProofError> {
+        let known = self.newest.sequence;
+        for sealed in proof
+            .maps
+            .iter()
+            .filter(|sealed| sealed.header.sequence > known)
+        {
+            self.newest.skip_to(sealed)?;
+            self.keep(sealed.clone());
+        }
+        Ok(self.newest.check_receipt(&proof.receipt)?)
+    }
+
+    /// Checks `receipt`, and adds the fewest of our maps with which a reader who holds only the genesis can check it.
+    pub fn prove(&self, receipt: Receipt) -> Result<Proof, ReceiptError> {
+        self.newest.check_receipt(&receipt)?;
+        let needed = (0..self.maps.len())
+            .find(|count| self.after(*count).check_receipt(&receipt).is_ok())
+            .unwrap_or(self.maps.len());
+        Ok(Proof {
+            receipt,
+            maps: self.maps[..needed].to_vec(),
+        })
+    }
+
+    /// Appends a verified map, in place of the last one if the chain holds without that. So the chain grows only when
+    /// too few of a map's keys are left to vouch for the next, and not with the number of edits.
+    fn keep(&mut self, sealed: SealedMap) {
+        if let Some(all_but_last) = self.maps.len().checked_sub(1)
+            && self
+                .after(all_but_last)
+                .is_convinced_by(&sealed.header, &sealed.seals)
+        {
+            self.maps.pop();
+        }
+        self.maps.push(sealed);
+    }
+
+    /// This reader as it is after the first `count` maps of the chain.
+    fn after(&self, count: usize) -> Follower {
+        let mut follower = self.at_genesis.clone();
+        if let Some(sealed) = self.maps[..count].last() {
+            follower.sequence = sealed.header.sequence;
+            follower.roster = Roster::new(sealed.map.clone()).into();
+        }
+        follower
+    }
+}
