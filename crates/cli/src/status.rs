@@ -124,6 +124,12 @@ impl Report {
         if !self.healthy && !slot.waiting_for.is_empty() {
             lines.push(("waiting for", slot.waiting_for.join(", ")));
         }
+        if let Some(slot) = slot.override_amnesia_from {
+            let advice = format!(
+                "it lost its votes; if no other validator can return, set override_amnesia_from = {slot}"
+            );
+            lines.push(("last resort", advice));
+        }
         lines.extend([
             ("linked to", counted(&self.status.linked)),
             ("hears", counted(&self.status.present)),

@@ -3,7 +3,7 @@
 use trellis_ledger::{Proposal, PublicKey};
 
 use crate::peers::{Cost, Peers};
-use crate::{Effect, Halt, Input, Message, Now, Replica};
+use crate::{Effect, Halt, HistoryRequest, Input, Message, Now, Replica};
 
 impl Replica {
     pub fn handle(&mut self, now: Now, input: Input) -> Result<(), Halt> {
@@ -46,6 +46,7 @@ impl Replica {
             } => {
                 self.peers.closed(&from, &header, can_lead);
                 self.open.reconsider_leaders();
+                self.compare_tips(now, from, &header)?;
                 self.on_seals(now, &from, &header, seal.as_slice())?;
             }
             Message::Seals { header, seals } => self.on_seals(now, &from, &header, &seals)?,
@@ -76,8 +77,12 @@ impl Replica {
             Message::Handoff(payments) => self.on_handoff(now, &from, payments)?,
             Message::Edit(signed) => self.on_edit(&from, *signed),
             Message::HistoryRequest(request) => {
+                if let HistoryRequest::Headers { from: next } = request {
+                    self.send_newer_set(now, from, next);
+                }
                 self.effects.push(Effect::Serve { to: from, request })
             }
+            Message::NewerSet(signed) => self.on_newer_set(&from, *signed),
             Message::HistoryReply(reply) => self.on_history(now, from, *reply)?,
         }
         Ok(())

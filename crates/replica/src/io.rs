@@ -74,10 +74,11 @@ pub enum Halt {
     )]
     Diverged(#[from] Diverged),
     #[error(
-        "this node closed ledger {sequence} as {ours}, but its quorum sealed {theirs}; \
-         audit the data folder, and start again from an empty one"
+        "the ledger has forked: this node closed ledger {sequence} as {ours}, but validators that satisfy its quorum set \
+         sealed {theirs}. It will not run on this data folder again. Keep the folder, audit it, and tell the other firms; \
+         once they agree on a chain, start from an empty folder"
     )]
-    Outsealed {
+    Forked {
         sequence: u64,
         ours: Hash,
         theirs: Hash,

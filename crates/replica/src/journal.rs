@@ -3,16 +3,40 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use trellis_ledger::PublicKey;
+use trellis_ledger::{Header, PublicKey, Seal};
 use trellis_scp::Saved;
 
-use crate::{Envelope, Evidence};
+use crate::{Envelope, Evidence, Halt};
 
 /// The newest statement that this node signed, and what SCP needs to go on from it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     pub envelope: Envelope,
     pub saved: Saved,
+}
+
+/// Proof that the ledger has forked: seals that convince this node, on a header of another chain than its own.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fork {
+    pub ours: Header,
+    /// It has the sequence of `ours`, or the next one and another parent.
+    pub theirs: Header,
+    pub seals: Vec<Seal>,
+}
+
+impl Fork {
+    pub(crate) fn halt(&self) -> Halt {
+        let Fork { ours, theirs, .. } = self;
+        Halt::Forked {
+            sequence: ours.sequence,
+            ours: ours.hash(),
+            theirs: if theirs.sequence == ours.sequence {
+                theirs.hash()
+            } else {
+                theirs.parent
+            },
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +53,10 @@ pub enum JournalEntry {
     Retired(PublicKey),
     /// The statement held under this key was for a slot that no ledger is near.
     Forged(PublicKey),
+    /// The node's tip when it first voted in a slot. Should its log be damaged, this proves the way back to that vote.
+    Closed(Box<Header>),
+    /// The node must never run on this folder again.
+    Fork(Box<Fork>),
 }
 
 /// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
@@ -40,6 +68,8 @@ pub struct Journal {
     pub fence: u64,
     /// One piece against a node is enough.
     pub evidence: BTreeMap<PublicKey, Evidence>,
+    pub closed: Option<Header>,
+    pub fork: Option<Fork>,
 }
 
 impl Journal {
@@ -56,6 +86,8 @@ impl Journal {
                 drop((self.heard.remove(&key), self.evidence.remove(&key)))
             }
             JournalEntry::Forged(key) => drop(self.heard.remove(&key)),
+            JournalEntry::Closed(header) => self.closed = Some(*header),
+            JournalEntry::Fork(fork) => self.fork = Some(*fork),
         }
     }
 }

@@ -48,7 +48,7 @@ pub use evidence::Evidence;
 pub use history::{HistoryReply, HistoryRequest, serve};
 pub use io::{Effect, Halt, Input, Now};
 pub use joining::Joining;
-pub use journal::{Journal, JournalEntry, Vote};
+pub use journal::{Fork, Journal, JournalEntry, Vote};
 pub use lanes::mark_funded;
 pub use message::{Alarm, Channel, Message, Undecodable, WIRE_VERSION};
 pub use replica::Replica;

@@ -10,7 +10,7 @@ use crate::lanes::ShortHash;
 use crate::{Envelope, HistoryReply, HistoryRequest, Testimony};
 
 /// Changes whenever the encoding or the meaning of a message does.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 
 /// Messages of one channel never wait behind those of a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -92,6 +92,8 @@ pub enum Message {
     /// Two proposals of one leader for one slot.
     Equivocated(Box<[Value; 2]>),
     Rationing(Alarm),
+    /// For a node that asks for headers: the edit by which its own firm has since chosen another quorum set.
+    NewerSet(Box<SignedEdit>),
 }
 
 /// The sender has just found a rush, or is refusing more than it takes on.

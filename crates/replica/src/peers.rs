@@ -41,7 +41,7 @@ impl Cost {
             | Message::WantDirect { .. }
             | Message::LeavingOut
             | Message::Rationing(_) => 1,
-            Message::Edit(signed) => 1 + signed.approvals.len() as u64,
+            Message::Edit(signed) | Message::NewerSet(signed) => 1 + signed.approvals.len() as u64,
             Message::Proposal(_)
             | Message::Testimony(_)
             | Message::Ask { .. }

@@ -90,6 +90,9 @@ impl Replica {
             proposals,
             journal,
         } = recovered;
+        if let Some(fork) = journal.as_ref().and_then(|journal| journal.fork.as_ref()) {
+            return Err(fork.halt());
+        }
         let (key, history) = (config.key.public(), storage.history());
         let genesis = history.genesis();
         let seat = Seat::new(state.roster().clone(), &key);

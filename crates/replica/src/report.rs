@@ -62,6 +62,7 @@ impl Replica {
                 .map(|leader| roster.node(*leader).name.clone()),
             open_ms: now.steady_ms.saturating_sub(open.due_ms),
             waiting_for: roster.names(&waiting_for),
+            override_amnesia_from: self.slot_to_override(now),
         }
     }
 

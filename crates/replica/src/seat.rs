@@ -74,12 +74,12 @@ impl Seat {
             .is_some_and(|me| self.roster.fbas().blocks(me, nodes))
     }
 
-    /// Whether seals by `sealers` prove a ledger to us. Under a map that we are not in we have no quorum set, and any
-    /// quorum will do: the map's safety was checked before it came into force.
-    pub fn is_convinced_by(&self, sealers: &NodeSet) -> bool {
+    /// `others` together with `own` nodes of our firm. If those satisfy our quorum set by themselves, they are left out,
+    /// since the word of just any others would then do.
+    pub fn joined_by(&self, others: &NodeSet, own: NodeSet) -> NodeSet {
         match self.me {
-            Some(me) => self.roster.fbas().satisfies(me, sealers),
-            None => self.roster.holds_a_quorum(sealers),
+            Some(me) if !self.roster.fbas().satisfies(me, &own) => *others | own,
+            _ => *others,
         }
     }
 }

@@ -56,6 +56,9 @@ pub struct SlotStatus {
     pub open_ms: u64,
     /// Whose word it lacks for its next step; while starting, whose testimony.
     pub waiting_for: Vec<String>,
+    /// Set while the slot is stuck and the node is silent in it because it lost its vote journal. If no other validator
+    /// can be brought back, this is the value to give the setting of the same name.
+    pub override_amnesia_from: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

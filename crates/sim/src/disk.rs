@@ -226,6 +226,24 @@ impl SimDisk {
         Some((name, at))
     }
 
+    /// Flips one bit in one of the files whose names begin with `prefix`.
+    pub fn flip_a_bit_in(&self, rng: &mut SeededRng, prefix: &str) -> Option<()> {
+        let platter = &mut *self.0.lock();
+        let named = platter
+            .names
+            .iter()
+            .filter(|(name, _)| name.starts_with(prefix));
+        let file = *rng.pick(&named.map(|(_, file)| *file).collect::<Vec<_>>())?;
+        let Content {
+            durable, current, ..
+        } = &mut platter.files[file];
+        let last = durable.iter().rposition(|byte| *byte != 0)?;
+        let (at, bit) = (rng.count(0..=last), 1 << rng.within(0..=7));
+        durable[at] ^= bit;
+        current[at] ^= bit;
+        Some(())
+    }
+
     fn handle(&self, file: usize) -> Arc<dyn File> {
         Arc::new(SimFile {
             disk: self.clone(),

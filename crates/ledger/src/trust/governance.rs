@@ -11,7 +11,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::{Edit, EditError, Roster, SignedEdit, TrustMap};
+use super::{Approval, Change, Edit, EditError, Roster, SignedEdit, TrustMap};
 use crate::{Batch, Domain, Hash, PublicKey};
 
 /// An edit that is not endorsed in this time lapses, however far off its expiry. Signatures may take days to gather,
@@ -71,11 +71,21 @@ impl Motion {
     }
 }
 
+/// The last edit by which a firm chose its quorum set. A node of that firm that is behind can check it against an older map.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChosenSet {
+    pub enacted_in: u64,
+    pub edit: Arc<SignedEdit>,
+}
+
 #[derive(Clone)]
 pub struct Governance {
     roster: Arc<Roster>,
     /// Each firm's latest edit. That of an expelled firm stays, so its serials are still used up if it returns.
     motions: BTreeMap<String, Motion>,
+    /// The signatures on each firm's latest edit. These and `chosen_sets` decide nothing here, so no header commits to them.
+    approvals: BTreeMap<String, Vec<Approval>>,
+    chosen_sets: BTreeMap<String, ChosenSet>,
 }
 
 impl Governance {
@@ -83,6 +93,8 @@ impl Governance {
         Governance {
             roster: Arc::new(Roster::new(map)),
             motions: BTreeMap::new(),
+            approvals: BTreeMap::new(),
+            chosen_sets: BTreeMap::new(),
         }
     }
 
@@ -93,6 +105,10 @@ impl Governance {
     /// Each firm's latest edit, by the firm's name.
     pub fn motions(&self) -> &BTreeMap<String, Motion> {
         &self.motions
+    }
+
+    pub fn chosen_set(&self, firm: &str) -> Option<&ChosenSet> {
+        self.chosen_sets.get(firm)
     }
 
     /// The pending edits, oldest first.
@@ -195,6 +211,8 @@ impl Governance {
                 endorsers: BTreeSet::new(),
             };
             self.motions.insert(signed.edit.firm.clone(), motion);
+            self.approvals
+                .insert(signed.edit.firm.clone(), signed.approvals.clone());
         }
     }
 
@@ -230,6 +248,21 @@ impl Governance {
             return motion.end(Stage::Lapsed);
         };
         motion.end(Stage::Enacted { ledger: sequence });
+        if let Change::Trust(_) = motion.edit.change {
+            let edit = Edit::clone(&motion.edit);
+            let (firm, approvals) = (
+                edit.firm.clone(),
+                self.approvals.remove(&edit.firm).unwrap_or_default(),
+            );
+            let edit = Arc::new(SignedEdit { edit, approvals });
+            self.chosen_sets.insert(
+                firm,
+                ChosenSet {
+                    enacted_in: sequence,
+                    edit,
+                },
+            );
+        }
         if map == *self.roster.map() {
             return;
         }
@@ -260,16 +293,25 @@ fn notices(batches: &[Batch]) -> impl Iterator<Item = (PublicKey, &Notice)> {
 
 impl BorshSerialize for Governance {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.roster.map(), &self.motions).serialize(writer)
+        (
+            self.roster.map(),
+            &self.motions,
+            &self.approvals,
+            &self.chosen_sets,
+        )
+            .serialize(writer)
     }
 }
 
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Governance> {
-        let (map, motions) = <(TrustMap, _)>::deserialize_reader(reader)?;
+        let (map, motions, approvals, chosen_sets) =
+            <(TrustMap, _, _, _)>::deserialize_reader(reader)?;
         map.check().map_err(io::Error::other)?;
         Ok(Governance {
             motions,
+            approvals,
+            chosen_sets,
             ..Governance::new(map)
         })
     }

@@ -19,7 +19,9 @@ pub use change::Change;
 pub use edit::{Approval, Edit, EditError, MAX_EDIT_BYTES, SignedEdit};
 pub use follower::{FollowError, Follower, MapChange, SealedMap};
 pub use gate::{Gate, Verdict};
-pub use governance::{Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Notice, Stage};
+pub use governance::{
+    ChosenSet, Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Notice, Stage,
+};
 pub use map::{Firm, MAX_FIRM_NODES, MapError, Member, Node, Role, TrustMap, TrustSet};
 pub use network_file::{FirmEntry, NetworkFile, NetworkFileError, NodeEntry};
 pub use refusal::Refusal;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::{Applied, Batch, Checked, Hash, Ledger, Proposal, PublicKey};
+use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey};
 
 use super::OpenSlot;
 use crate::seat::Seat;
@@ -30,7 +30,7 @@ impl Replica {
         let body = self
             .open
             .bodies
-            .get(&Hash(self.open.scp.externalized()?.0))
+            .get(&self.decided_value()?)
             .filter(|body| body.is_valid())?;
         let Some(checked) = self.pool.checks(&body.proposal.manifest) else {
             if !std::mem::replace(&mut self.open.hurried, true) {
@@ -50,10 +50,8 @@ impl Replica {
     /// Whether the open slot needs nothing more from the network.
     pub(crate) fn holds_decided_body(&self) -> bool {
         let body = self
-            .open
-            .scp
-            .externalized()
-            .and_then(|value| self.open.bodies.get(&Hash(value.0)));
+            .decided_value()
+            .and_then(|value| self.open.bodies.get(&value));
         body.is_some_and(|body| body.is_valid())
     }
 

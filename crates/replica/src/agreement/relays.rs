@@ -141,7 +141,9 @@ impl Replica {
         if slot != self.tip() {
             self.send(from, self.closed_message(self.state.tip().clone()));
         }
-        if slot == self.open.sequence {
+        if let Some(seal) = self.seal_from_journal(slot) {
+            self.send(from, seal);
+        } else if slot == self.open.sequence {
             self.repeat_ourselves(from);
         } else if let Some(header) = self.header(slot)?.filter(|_| slot <= self.tip()) {
             self.send(from, self.sealed_message(header));

@@ -29,8 +29,8 @@ pub(crate) struct SealBook {
     pages: BTreeMap<u64, Page>,
     /// With the map that the ledger was agreed under, where that is known.
     wanted: VecDeque<(u64, Option<Arc<Roster>>)>,
-    /// The ledger that catching up waits for. It is kept apart, since peers and clients can push others out of `wanted`.
-    pub proving: Option<u64>,
+    /// The ledgers that catching up waits for. They are kept apart, since peers and clients can push others out of `wanted`.
+    pub proving: Vec<u64>,
     pub(super) saved_ms: u64,
     pub(super) next_asking_ms: u64,
 }
@@ -54,9 +54,9 @@ impl SealBook {
             .as_ref()
     }
 
-    pub(super) fn takes(&self, tip: u64, sequence: u64) -> bool {
+    pub fn takes(&self, tip: u64, sequence: u64) -> bool {
         sequence.abs_diff(tip) <= WINDOW
-            || self.proving == Some(sequence)
+            || self.proving.contains(&sequence)
             || self.wanted.iter().any(|(wanted, _)| *wanted == sequence)
     }
 
@@ -81,7 +81,7 @@ impl SealBook {
     }
 
     /// Every seal on any header of this sequence.
-    pub(super) fn on(&self, sequence: u64) -> impl Iterator<Item = (&Header, Seal)> {
+    pub fn on(&self, sequence: u64) -> impl Iterator<Item = (&Header, Seal)> {
         let page = self.pages.get(&sequence).into_iter();
         page.flat_map(|page| {
             page.entries
@@ -99,8 +99,17 @@ impl SealBook {
             .collect()
     }
 
+    pub fn sealers_of_value(&self, sequence: u64, value: Hash, roster: &Roster) -> NodeSet {
+        let agreeing = self
+            .on(sequence)
+            .filter(|(sealed, _)| sealed.value == value);
+        agreeing
+            .filter_map(|(_, seal)| roster.validator(&seal.signer))
+            .collect()
+    }
+
     /// The headers of this sequence that someone sealed.
-    pub(super) fn headers(&self, sequence: u64) -> impl Iterator<Item = &Header> {
+    pub fn headers(&self, sequence: u64) -> impl Iterator<Item = &Header> {
         self.pages
             .get(&sequence)
             .into_iter()

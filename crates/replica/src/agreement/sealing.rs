@@ -80,7 +80,7 @@ impl Replica {
                 });
             }
         }
-        self.check_tip_against_seals()
+        self.check_for_fork(header.sequence)
     }
 
     /// A ledger that changes the map is sealed by the validators of the old one, and an old ledger by keys that may
@@ -90,29 +90,6 @@ impl Replica {
             .into_iter()
             .chain(self.seals.roster_of(sequence));
         rosters.any(|roster| roster.validator(key).is_some())
-    }
-
-    fn check_tip_against_seals(&self) -> Result<(), Halt> {
-        let (tip, roster) = (self.state.tip(), &self.tip_roster);
-        let Some(me) = roster.id(&self.key) else {
-            return Ok(());
-        };
-        let mut rivals = self
-            .seals
-            .headers(tip.sequence)
-            .filter(|header| *header != tip);
-        match rivals.find(|rival| {
-            roster
-                .fbas()
-                .satisfies(me, &self.seals.sealers(rival, roster))
-        }) {
-            Some(rival) => Err(Halt::Outsealed {
-                sequence: tip.sequence,
-                ours: tip.hash(),
-                theirs: rival.hash(),
-            }),
-            None => Ok(()),
-        }
     }
 
     /// Our word that we have applied `header`'s ledger.
@@ -132,6 +109,17 @@ impl Replica {
             header,
             can_lead: self.can_lead,
         }
+    }
+
+    /// Our seal on the ledger of `slot`, if our log has lost that ledger but our journal has its header. Peers that are still
+    /// in that slot may be unable to close it without us, and we cannot fetch the ledger until they have.
+    pub(super) fn seal_from_journal(&self, slot: u64) -> Option<Message> {
+        let header = self.memory.journal().closed.clone();
+        let header = header.filter(|header| header.sequence == slot && slot > self.tip())?;
+        Some(Message::Seals {
+            seals: vec![self.seal(&header)],
+            header,
+        })
     }
 
     fn own_seal(&self, header: &Header) -> Option<Seal> {

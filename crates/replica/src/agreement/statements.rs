@@ -114,6 +114,10 @@ impl Replica {
             self.seat.audience
         };
         self.send_to(to, Message::Statement(envelope.clone()));
+        if serial == 0 {
+            self.memory
+                .record(JournalEntry::Closed(Box::new(self.state.tip().clone())));
+        }
         self.memory
             .record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));
         self.counters.statements_signed += 1;

@@ -101,7 +101,7 @@ impl Replica {
     }
 
     pub(crate) fn step_handshake(&mut self, now: Now) -> Result<(), Halt> {
-        self.override_amnesia();
+        self.override_amnesia(now);
         if !self.is_asking() || self.seat.me.is_none() {
             return Ok(());
         }
@@ -176,13 +176,36 @@ impl Replica {
             .filter(|_| patient);
         let mut heights: Vec<_> = words.chain(own).collect();
         heights.sort_unstable();
+        // Our slices may need ourselves, or colleagues that lost their disks with us. Any quorum of the others still meets
+        // the one behind our last ledger, since the gate saw to that.
+        let excused = if patient && own.is_none() {
+            self.seat.colleagues
+        } else {
+            NodeSet::EMPTY
+        };
         let mut witnesses = NodeSet::EMPTY;
         let height = heights.into_iter().find_map(|(height, witness)| {
             witnesses.insert(witness);
-            self.seat.is_quorum(&witnesses).then_some(height)
+            let is_enough = self.seat.roster.holds_a_quorum(&witnesses)
+                && self
+                    .seat
+                    .is_quorum(&self.seat.joined_by(&witnesses, excused));
+            is_enough.then_some(height)
         });
         self.handshake.height = Some((height, map, patient));
         height
+    }
+
+    /// The validators that have testified to accepting a commit in `slot`, or later.
+    pub(super) fn witnesses_at(&self, slot: u64) -> NodeSet {
+        let words = self
+            .handshake
+            .words
+            .iter()
+            .filter(|(_, word)| word.height >= Some(slot));
+        words
+            .filter_map(|(key, _)| self.seat.roster.validator(key))
+            .collect()
     }
 
     /// The other validators that have not testified.

@@ -9,7 +9,8 @@
 
 use std::collections::BTreeSet;
 
-use trellis_quorum::NodeId;
+use trellis_ledger::Hash;
+use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::{Statement, Value};
 
 use super::downloads::Downloads;
@@ -86,10 +87,9 @@ impl Replica {
         };
         let begins = !self.is_in_lockstep() && self.can_follow_slots() && {
             let sealers = self.seals.sealers(last, &self.seat.roster);
-            let able =
-                sealers | self.peers.at_least(last.sequence) | self.seat.me.into_iter().collect();
+            let able = sealers | self.peers.at_least(last.sequence) & self.seat.roster.validators();
             (self.seat.is_blocking(&sealers) || self.seat.roster.holds_a_quorum(&sealers))
-                && !self.seat.is_convinced_by(&able)
+                && !self.is_convinced_by(&able)
         };
         let Some(source) = &mut self.catch_up.source else {
             return;
@@ -118,23 +118,31 @@ impl Replica {
         }
     }
 
-    /// Tells the open slot what the run's sealers decided in it.
-    pub(crate) fn count_later_seals(&mut self) {
-        let Some(source) = self
+    /// The open slot's value in the run that we follow, and those who have sealed the run.
+    fn later_seals(&self) -> Option<(Hash, NodeSet)> {
+        let source = self
             .catch_up
             .source
             .as_ref()
-            .filter(|source| source.lockstep.is_some())
-        else {
+            .filter(|source| source.lockstep.is_some())?;
+        let sealers = self
+            .seals
+            .sealers(source.headers.back()?, &self.seat.roster);
+        Some((source.headers.front()?.value, sealers))
+    }
+
+    pub(super) fn later_sealers_of(&self, value: Hash) -> NodeSet {
+        self.later_seals()
+            .filter(|(sealed, _)| *sealed == value)
+            .map_or(NodeSet::EMPTY, |(_, sealers)| sealers)
+    }
+
+    /// Tells the open slot what the run's sealers decided in it.
+    pub(crate) fn count_later_seals(&mut self) {
+        let Some((value, sealers)) = self.later_seals() else {
             return;
         };
-        let (Some(next), Some(last)) = (source.headers.front(), source.headers.back()) else {
-            return;
-        };
-        let (sealers, decided) = (
-            self.seals.sealers(last, &self.seat.roster),
-            Statement::externalized(Value(next.value.0)),
-        );
+        let decided = Statement::externalized(Value(value.0));
         for sealer in sealers.iter() {
             self.open.scp.receive(sealer, &decided).ok();
         }

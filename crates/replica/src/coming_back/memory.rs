@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use trellis_ledger::PublicKey;
+use trellis_ledger::{Hash, PublicKey};
 use trellis_scp::Value;
 
 use crate::{Envelope, Journal, JournalEntry, Now, Replica, Storage, StorageError, Vote};
 
 /// Evidence is worth keeping after its liar has changed keys, but not without a bound.
 const MOST_RETIRED_LIARS: usize = 4;
+/// An override spends a liar of the margin, so catching up gets time to succeed before we suggest one.
+const REMINDERS_BEFORE_ADVICE: u64 = 5;
 
 pub(crate) struct Memory {
     journal: Journal,
@@ -16,6 +18,8 @@ pub(crate) struct Memory {
     unwritten: Vec<JournalEntry>,
     /// Peers whose newest statement is not on disk. Those ride along with our own, and cost no sync of theirs.
     heard_anew: BTreeSet<PublicKey>,
+    /// What [`Replica::slot_to_override`] gave when the operator was last told.
+    advice_logged: Option<Option<u64>>,
 }
 
 impl Memory {
@@ -25,6 +29,7 @@ impl Memory {
             journal: journal.unwrap_or_default(),
             unwritten: Vec::new(),
             heard_anew: BTreeSet::new(),
+            advice_logged: None,
         };
         if lost {
             tracing::warn!(
@@ -109,6 +114,18 @@ impl Memory {
         self.vote_in(slot)?.envelope.statement.accepted_commit()
     }
 
+    /// Whether we have accepted or closed another value in `slot`.
+    pub(super) fn contradicts(&self, slot: u64, value: Hash) -> bool {
+        let closed = self
+            .journal
+            .closed
+            .as_ref()
+            .filter(|header| header.sequence == slot);
+        self.accepted_commit(slot)
+            .is_some_and(|ours| ours.0 != value.0)
+            || closed.is_some_and(|ours| ours.value != value)
+    }
+
     fn last_slot(&self) -> u64 {
         self.journal
             .vote
@@ -132,12 +149,16 @@ impl Memory {
 impl Replica {
     /// Whether we can be sure of not contradicting ourselves in the open slot.
     pub fn may_vote(&self) -> bool {
-        let (journal, slot) = (self.memory.journal(), self.open.sequence);
-        let remembers = !journal.amnesia && slot > journal.fence && slot >= self.memory.last_slot();
         self.seat.validator().is_some()
             && self.handshake.heard_quorum
-            && remembers
+            && self.remembers_open_slot()
             && self.can_follow_slots()
+    }
+
+    /// Whether our journal holds whatever we have said in the open slot.
+    pub(super) fn remembers_open_slot(&self) -> bool {
+        let (journal, slot) = (self.memory.journal(), self.open.sequence);
+        !journal.amnesia && slot > journal.fence && slot >= self.memory.last_slot()
     }
 
     /// The newest statement in our journal.
@@ -189,15 +210,61 @@ impl Replica {
         }
     }
 
-    /// Carries out the operator's override, in the one slot that it names.
-    pub(super) fn override_amnesia(&mut self) {
-        let (journal, slot) = (self.memory.journal(), self.open.sequence);
-        if self.config.override_amnesia_from == Some(slot)
-            && (journal.amnesia || journal.fence >= slot)
-        {
+    /// Whether amnesia keeps us silent in the open slot, and we have no ledgers left to replay.
+    fn is_silenced(&self) -> bool {
+        let journal = self.memory.journal();
+        (journal.amnesia || journal.fence >= self.open.sequence) && !self.catch_up.is_replaying()
+    }
+
+    /// Whether the open slot is stuck, and our vote could complete a quorum.
+    fn is_waited_for(&self, now: Now) -> bool {
+        let completes_a_quorum = |me| self.seat.is_quorum(&self.peers.linked().with(me));
+        self.is_silenced()
+            && self.can_follow_slots()
+            && self.is_overdue(now, REMINDERS_BEFORE_ADVICE)
+            && self.seat.validator().is_some_and(completes_a_quorum)
+    }
+
+    /// The slot to give `override_amnesia_from`. There is none if a peer has closed that slot, and too few nodes remember
+    /// its value to keep us from deciding another.
+    pub(crate) fn slot_to_override(&self, now: Now) -> Option<u64> {
+        let slot = Some(self.open.sequence).filter(|_| self.is_waited_for(now))?;
+        let closed = self.peers.at_least(slot);
+        (closed.is_empty() || self.seat.is_blocking(&(closed | self.witnesses_at(slot))))
+            .then_some(slot)
+    }
+
+    /// Carries out the operator's override, in the one slot that it names. Without one, says which slot that would be.
+    pub(super) fn override_amnesia(&mut self, now: Now) {
+        let slot = self.open.sequence;
+        if self.config.override_amnesia_from == Some(slot) && self.is_silenced() {
             tracing::warn!(slot, "voting despite amnesia, by the operator's override");
             self.memory.record(JournalEntry::Fence(slot - 1));
             self.handshake.reconsider();
+        } else if self.is_waited_for(now) {
+            self.advise_operator(now);
+        }
+    }
+
+    fn advise_operator(&mut self, now: Now) {
+        let (slot, advice) = (self.open.sequence, self.slot_to_override(now));
+        if self.memory.advice_logged.replace(advice) == Some(advice) {
+            return;
+        }
+        if advice.is_some() {
+            tracing::warn!(
+                "this node lost its vote journal, and cannot get further without voting. Bring back any absent validators; \
+                 as a last resort, set override_amnesia_from = {slot} in node.toml and restart it"
+            );
+        } else {
+            tracing::error!(
+                "this node lost its vote journal, and cannot prove ledger {slot}, which {} closed. Bring back any absent \
+                 validators. Overriding amnesia in that slot could replace the ledger, and undo its payments",
+                self.seat
+                    .roster
+                    .names(&self.peers.at_least(slot))
+                    .join(", ")
+            );
         }
     }
 }

@@ -4,9 +4,11 @@
 mod catch_up;
 mod downloads;
 mod fetched;
+mod forks;
 mod handshake;
 mod lockstep;
 mod memory;
+mod proof;
 mod repair;
 mod sources;
 

@@ -180,6 +180,20 @@ impl World {
         self.machines[machine].override_amnesia_from = Some(from_slot);
     }
 
+    /// From now on no node is held to the promises, so that a scenario can go on past a fault beyond the margin.
+    pub fn waive_promises(&mut self) {
+        self.intertwined = NodeSet::EMPTY;
+    }
+
+    /// Flips `bits` bits of the machine's log, and leaves its other files alone.
+    pub fn rot_log(&mut self, machine: usize, bits: usize) {
+        let machine = &mut self.machines[machine];
+        machine.fault_state.damaged = true;
+        for _ in 0..bits {
+            machine.disk.flip_a_bit_in(&mut self.rng, "log-");
+        }
+    }
+
     /// The whole plan: faults, healing, progress.
     pub fn run(&mut self) -> Verdict {
         let (ledgers, overdue_ms) = (

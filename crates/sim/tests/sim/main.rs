@@ -1,6 +1,8 @@
 //! Named scenarios in the simulator. Every promise is checked throughout each, whatever else it asserts.
 
+mod a_slice_alone_proves_nothing;
 mod answers_stay_true;
+mod blackouts_end;
 mod consortium;
 mod controls_must_fork;
 mod crashes_lose_nothing;
@@ -8,6 +10,7 @@ mod cut_off_nodes_send_clients_away;
 mod drawn_runs_hold;
 mod far_statements_are_judged;
 mod go_betweens_fail_only_their_firm;
+mod known_forks_stop_a_node;
 mod laggards_come_back;
 mod left_out_lanes_say_so;
 mod liars_achieve_nothing;

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use trellis_ledger::{Header, PublicKey, Seal};
-use trellis_quorum::NodeSet;
 
 use super::{FAR, Source};
 use crate::coming_back::lockstep::Lockstep;
@@ -49,6 +48,9 @@ impl Replica {
                 "it sent no headers that seals would prove",
             ),
         }
+        if self.catch_up.source.is_none() {
+            self.catch_up.step_back = (2 * self.catch_up.step_back).clamp(1, MAX_HEADERS);
+        }
         Ok(self.catch_up.source.is_some())
     }
 
@@ -73,6 +75,7 @@ impl Replica {
             .pick(&self.sources.candidates(now, &self.peers, next))
         {
             let until_ms = now.steady_ms + HEADERS_TIMEOUT_MS;
+            self.catch_up.newer_set = None;
             self.catch_up.source = Some(Source {
                 peer,
                 until_ms,
@@ -114,6 +117,10 @@ impl Replica {
                     && header.parent == parent.hash()
                     && parent.trust_map == tip.trust_map
             });
+        if headers[0].parent != tip.hash() {
+            // One of us may be on a fork, which the seals on its version of our tip would prove.
+            self.send(from, Message::WantSeals(self.tip()));
+        }
         if !linked || headers.len() > MAX_HEADERS {
             self.sources
                 .pass_over(now, from, "its headers do not follow from ours");
@@ -126,64 +133,76 @@ impl Replica {
             headers,
             lockstep: None,
         });
-        self.seals.proving = Some(last.sequence);
+        self.seals.proving = vec![last.sequence];
         self.on_seals(now, &from, &last, seals)?;
         self.prove_headers(now);
         if !self.catch_up.is_replaying() {
-            self.ask_for_seals(now, last.sequence)?;
+            self.seek_seals(now, last.sequence)?;
         }
         Ok(())
     }
 
+    /// Seals reach the disk after their ledger, so after a blackout the newest ledgers may never get enough. With each
+    /// source that fails, we therefore also try a header twice as far before the run's last, and then begin again.
+    fn seek_seals(&mut self, now: Now, last: u64) -> Result<(), Halt> {
+        if self.catch_up.step_back as u64 >= last.saturating_sub(self.tip()) {
+            self.catch_up.step_back = 0;
+        }
+        if self.catch_up.step_back > 0 {
+            let earlier = last - self.catch_up.step_back as u64;
+            self.seals.proving.push(earlier);
+            self.ask_for_seals(now, earlier)?;
+        }
+        self.ask_for_seals(now, last)
+    }
+
+    /// Begins to replay as much of the source's run as is proved.
     pub(super) fn prove_headers(&mut self, now: Now) {
-        let Some(Source {
-            headers,
-            lockstep:
-                None
-                | Some(Lockstep {
-                    is_fallback: false, ..
-                }),
-            ..
-        }) = &self.catch_up.source
+        let is_fallback =
+            |source: &&Source| source.lockstep.as_ref().is_some_and(|it| it.is_fallback);
+        let Some(Source { headers, .. }) = self
+            .catch_up
+            .source
+            .as_ref()
+            .filter(|source| !is_fallback(source))
         else {
             return;
         };
-        let (Some(first), Some(last)) = (headers.front(), headers.back()) else {
+        let remembered = self
+            .memory
+            .journal()
+            .closed
+            .as_ref()
+            .map(|header| &header.sequence);
+        let ends = self.seals.proving.iter().chain(remembered);
+        let counts = ends.map(|end| end.saturating_sub(self.tip()) as usize);
+        let proved = counts
+            .filter(|count| (1..=headers.len()).contains(count) && self.is_proved(headers, *count));
+        let Some(count) = proved.max() else {
             return;
         };
-        let mut sealers = self.seals.sealers(last, &self.seat.roster);
-        // Our slices may need ourselves. Counting ourselves is accepting these commits, so it takes what a vote takes.
-        let free = self
-            .memory
-            .accepted_commit(first.sequence)
-            .is_none_or(|value| value.0 == first.value.0);
-        // And we will not check the results, so the others must be a quorum without us: the rest of a slice may all lie.
-        if let Some(me) = self.seat.validator().filter(|_| self.may_vote() && free)
-            && !self.seat.is_convinced_by(&NodeSet::EMPTY.with(me))
-            && self.seat.roster.holds_a_quorum(&sealers)
-        {
-            sealers.insert(me);
-        }
-        if self.seat.is_convinced_by(&sealers) {
-            tracing::info!(
-                from = first.sequence,
-                to = last.sequence,
-                "fetching ledgers that we missed"
-            );
-            self.catch_up
-                .began
-                .get_or_insert((self.state.tip().sequence, now.steady_ms));
-            let Some(Source {
-                headers, lockstep, ..
-            }) = self.catch_up.source.take()
-            else {
-                return;
-            };
-            self.catch_up.proved = headers;
-            self.catch_up.downloads = lockstep
-                .map(|lockstep| lockstep.downloads)
-                .unwrap_or_default();
-            self.can_lead = false;
-        }
+        let Some(Source {
+            mut headers,
+            lockstep,
+            ..
+        }) = self.catch_up.source.take()
+        else {
+            return;
+        };
+        let (tip, is_whole) = (self.tip(), count == headers.len());
+        tracing::info!(
+            from = tip + 1,
+            to = tip + count as u64,
+            "fetching ledgers that we missed"
+        );
+        self.catch_up.began.get_or_insert((tip, now.steady_ms));
+        headers.truncate(count);
+        self.catch_up.proved = headers;
+        // What was fetched ahead for a longer run must not be replayed with this one.
+        self.catch_up.downloads = lockstep
+            .filter(|_| is_whole)
+            .map(|lockstep| lockstep.downloads)
+            .unwrap_or_default();
+        self.can_lead = false;
     }
 }

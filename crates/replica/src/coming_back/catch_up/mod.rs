@@ -4,10 +4,12 @@
 //! that was away walks forward to the current map.
 
 mod headers;
+mod newer_set;
 mod replay;
 
 use std::collections::VecDeque;
 
+use trellis_ledger::trust::TrustSet;
 use trellis_ledger::{Header, PublicKey};
 
 use super::downloads::Downloads;
@@ -31,6 +33,10 @@ pub(crate) struct CatchUp {
     /// Since when some peer has claimed to be past our tip.
     behind_since_ms: Option<u64>,
     pub(super) source: Option<Source>,
+    /// The quorum set that our firm has chosen since our tip, by a signed edit that the source has shown us.
+    newer_set: Option<TrustSet>,
+    /// How far before its last header a run is also tried. See [`Replica::seek_seals`].
+    step_back: usize,
     /// The headers after our tip that seals have proved.
     proved: VecDeque<Header>,
     downloads: Downloads,
@@ -47,6 +53,7 @@ impl CatchUp {
 
     pub fn tip_moved(&mut self, tip: &Header) {
         (self.behind_since_ms, self.replaying_since_ms) = (None, None);
+        self.step_back = 0;
         self.proved.pop_front_if(|header| header == tip);
         self.downloads.pass(tip.sequence);
         if self.proved.is_empty() {

@@ -1,0 +1,159 @@
+//! After a blackout, the nodes that a quorum needs catch up from intact peers, whatever became of their own disks.
+
+use trellis_ledger::trust::TrustSet;
+use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
+
+use crate::stage::{Scene, crash, play};
+
+const SEEDS: std::ops::Range<u64> = 0..6;
+
+/// Five firms that each need four, with this many validators each.
+fn five_firms(seed: u64, validators: [usize; 5]) -> Plan {
+    let set = TrustSet::of_firms(4, (0..5).map(|firm| format!("f{firm}")));
+    let graph = Graph::new("flat", validators.map(|count| (count, set.clone())));
+    let mut plan = Plan::calm(seed, graph);
+    (plan.charter.ledger_ms, plan.charter.safety_margin) = (100, 1);
+    // The simulator would otherwise decline to take disks that the quorum needs.
+    plan.expect_too_much = true;
+    plan
+}
+
+/// Stops every node at a moment that the seed picks, and starts them again once `meanwhile` is done.
+fn blackout(
+    world: &mut World,
+    seed: u64,
+    meanwhile: impl FnOnce(&mut World),
+) -> Result<(), Broken> {
+    world.close_ledgers(30)?;
+    world.run_for(17 * seed)?;
+    let outage = world.begin(crash(0..world.machine_count(), Aftermath::Synced));
+    meanwhile(world);
+    world.end(outage);
+    Ok(())
+}
+
+fn advice(world: &World, machine: usize) -> Option<u64> {
+    world.status(machine)?.slot.override_amnesia_from
+}
+
+/// Does what the operators of `wiped` are told to do: gives each node the slot that it names, and restarts it.
+fn override_as_advised(world: &mut World, wiped: std::ops::Range<usize>) -> Result<(), Broken> {
+    world.wait_for("the advice", |world| {
+        wiped
+            .clone()
+            .all(|machine| advice(world, machine).is_some())
+    })?;
+    for machine in wiped.clone() {
+        world.override_amnesia(machine, advice(world, machine).unwrap());
+    }
+    world.restart(wiped, Aftermath::Kept);
+    Ok(())
+}
+
+#[test]
+fn needed_nodes_with_rotten_logs_catch_up_while_a_firm_stays_down() {
+    for (seed, rotten) in SEEDS.flat_map(|seed| [(seed, 0..1), (seed, 0..2)]) {
+        play(five_firms(seed, [1; 5]), |world| {
+            world.begin(crash([4], Aftermath::Synced));
+            blackout(world, seed, |world| {
+                rotten.for_each(|machine| world.rot_log(machine, 20))
+            })?;
+            world.close_ledgers(5)
+        });
+    }
+}
+
+/// The others accepted the commit, but never heard that the node with the rotten log had. It has voted in the next slot since.
+#[test]
+fn a_node_that_lost_the_newest_ledger_still_helps_its_peers_to_close_it() {
+    play(five_firms(0, [1; 5]), |world| {
+        world.begin(crash([4], Aftermath::Synced));
+        world.close_ledgers(5)?;
+        let deafness = [Topic::AcceptedCommits, Topic::Seals].map(|to| {
+            world.begin(Fault::Deaf {
+                machines: vec![1, 2, 3],
+                to,
+            })
+        });
+        world.wait_for("its vote in a later slot", |world| {
+            let slot = world.replica(0).unwrap().last_vote().unwrap().slot;
+            slot > world.tip_of(1).unwrap() + 1
+        })?;
+        let outage = world.begin(crash(0..4, Aftermath::Synced));
+        world.rot_log(0, 2_000);
+        deafness.into_iter().for_each(|fault| world.end(fault));
+        world.end(outage);
+        world.close_ledgers(5)
+    });
+}
+
+#[test]
+fn wiped_firms_name_the_slot_to_override_and_the_network_goes_on_with_it() {
+    let cases = [([1; 5], 0..2), ([3, 2, 1, 1, 1], 0..5)];
+    for (seed, (validators, wiped)) in SEEDS.flat_map(|seed| cases.clone().map(|case| (seed, case)))
+    {
+        play(five_firms(seed, validators), |world| {
+            blackout(world, seed, |world| {
+                world.restart(wiped.clone(), Aftermath::Empty)
+            })?;
+            // A node that votes despite amnesia may contradict itself.
+            world.waive_promises();
+            let height = world.height();
+            override_as_advised(world, wiped)?;
+            all_serve_beyond(world, height + 5)
+        });
+    }
+}
+
+#[test]
+fn the_slot_after_the_intact_nodes_last_ledger_is_a_good_override_too() {
+    for seed in SEEDS {
+        play(five_firms(seed, [3, 2, 1, 1, 1]), |world| {
+            blackout(world, seed, |world| world.restart(0..5, Aftermath::Empty))?;
+            world.waive_promises();
+            world.run_for(5_000)?;
+            let height = (5..8)
+                .filter_map(|machine| world.tip_of(machine))
+                .min()
+                .unwrap();
+            (0..5).for_each(|machine| world.override_amnesia(machine, height + 1));
+            world.restart(0..5, Aftermath::Empty);
+            all_serve_beyond(world, height + 5)
+        });
+    }
+}
+
+/// A whole quorum has lost its disks, so it could decide the newest ledger anew without the one node that still has it.
+#[test]
+fn no_override_is_advised_that_could_replace_a_confirmed_ledger() {
+    for seed in SEEDS {
+        play(five_firms(seed, [1; 5]), |world| {
+            blackout(world, seed, |world| world.restart(0..4, Aftermath::Empty))?;
+            world.run_for(30_000)?;
+            let kept = world.tip_of(4).unwrap();
+            for machine in 0..4 {
+                assert!(world.tip_of(machine).unwrap() + 1 >= kept);
+                assert!(advice(world, machine).is_none_or(|slot| slot > kept));
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn no_override_is_advised_to_a_node_that_the_network_can_do_without() {
+    play(five_firms(0, [1; 5]), |world| {
+        world.restart([0], Aftermath::Empty);
+        assert!(!world.run_until(30_000, |world| advice(world, 0).is_some())?);
+        Ok(())
+    });
+}
+
+fn all_serve_beyond(world: &mut World, sequence: u64) -> Result<(), Broken> {
+    world.wait_for("every node to serve new ledgers", |world| {
+        (0..world.machine_count()).all(|machine| {
+            let status = world.status(machine);
+            status.is_some_and(|status| status.serving && status.tip.sequence > sequence)
+        })
+    })
+}

@@ -1,0 +1,35 @@
+//! A fork takes more faults than the margin allows. A node that comes to hold proof of one must still serve no more.
+
+use trellis_sim::{Aftermath, Fault, Graph, Plan};
+
+use crate::stage::{Scene, play};
+
+/// Four nodes of five are restored from a backup while the fifth is frozen, so their new chain forks from its own.
+#[test]
+fn a_node_that_meets_a_quorum_on_another_chain_stops_and_stays_stopped() {
+    // The frozen node is 20 ledgers past the backup. It wakes far ahead of the new chain, near it, or far behind it.
+    for new_ledgers in [2, 18, 20, 21, 60] {
+        play(Plan::calm(0, Graph::flat(4, 5)), |world| {
+            world.waive_promises();
+            let backed_up = world.tip_of(0).unwrap();
+            let backups = [0, 1, 2, 3].map(|machine| world.begin(Fault::OldDisk(machine)));
+            world.wait_for("the old chain", |world| {
+                world.tip_of(4) >= Some(backed_up + 20)
+            })?;
+            let frozen = world.begin(Fault::Pause(4));
+            backups.into_iter().for_each(|backup| world.end(backup));
+            world.wait_for("the new chain", |world| {
+                (0..4).all(|machine| world.tip_of(machine) >= Some(backed_up + new_ledgers))
+            })?;
+
+            world.end(frozen);
+            let stopped = world.run_until(5_000, |world| world.replica(4).is_none())?;
+            assert!(stopped, "it goes on, {new_ledgers} ledgers after the fork");
+            world.restart([4], Aftermath::Synced);
+            assert!(!world.run_until(10_000, |world| world.replica(4).is_some())?);
+            assert!(world.account().contains("the ledger has forked"));
+            assert!((0..4).all(|machine| world.replica(machine).is_some()));
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,40 @@
+# What proves history to a node that is behind
+
+**The problem.** The rule was "seals that satisfy the node's own quorum set". A review and black-box runs showed it to be both too weak
+and too strict.
+
+- Too weak: the gate accepts a map in which one firm relies on a single other, provided that everyone needs the first. That one liar
+  could then feed it a forged history, against a commit that it had accepted. Writing tests for this found two more ways in: a node that
+  has just restarted follows its slot without its own vote, and closed on the liar's seal; and one false seal stopped the node.
+- Too strict: after a blackout the newest ledger's seals are often not on any disk, and the nodes that could seal it again are the ones
+  that lost it. A set that names its own firm, or names firms that are gone, could never be satisfied either.
+
+**What makes a replay safe** is one honest sealer: under the gate, its ledger is every honest node's. The node's own set matters beyond
+the margin. So the rule now asks for both.
+
+| Option | |
+| --- | --- |
+| Have the gate refuse any slice within the margin | Not built. It bans maps that are safe in a slot, and mends nothing that was too strict. |
+| Always demand a whole quorum of seals | Not built. It needs seals from nodes that the reader does not trust directly, for every old run. |
+| Believe any quorum's seals | The shortest, and it ends every stall here. But a firm that chose a stricter set would lose what it chose it for. |
+| **An honest sealer, and the node's own set** | Chosen. |
+
+Each stall then needs its own source of authority, and each has one:
+
+| Stall | Authority |
+| --- | --- |
+| The log is damaged, the journal is not | The journal holds the header before each vote. That also lets the node seal it for peers still in that slot. |
+| The newest ledger has too few seals | An earlier header's seals. The distance back doubles with each source that fails, so no bound is needed. |
+| The set names the node's own firm | The firm's own, if the others are a quorum without it. Colleagues count only after a loss of memory. |
+| The firm has edited dead firms out | Its admin's signature on that edit, which peers keep in their state and send with headers. |
+| Several disks are lost | The operator's override, which vouches that the network came that far. |
+
+**A wrong guess.** At first the node advised an override in whichever slot it was stuck in. With four of five disks wiped, following that
+advice decided the newest ledger anew, and the one intact node stopped on the fork. It now names no slot that a peer has closed, unless
+the nodes that remember the value can block any other.
+
+**What is left.**
+
+- With a whole quorum's disks lost, a newest ledger that lacks seals cannot be proved, and there is no safe override.
+- A firm that rotates its admin key while stranded, before it edits its set, signs that edit with a key that its nodes do not know yet.
+- Two *firms* that need each other, of which one loses its disk, need an override, although the rest of the network goes on.
