@@ -1,16 +1,15 @@
 // One asset of a wallet: payers queue here for outputs, and the purse is kept in step with the nodes.
 
-import type { Outcome, OutputInfo } from "./api.js";
+import type { LargestOutputs, Outcome } from "./api.js";
 import { TrellisError, check } from "./error.js";
 import { addressOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { PATIENCE_MS } from "./nodes.js";
 import type { Output } from "./payment.js";
-import { Purse, type Reservation } from "./purse.js";
+import { NONE_UNLISTED, Purse, type Reservation } from "./purse.js";
 
 /** Money that others paid in is noticed this often, and whenever the wallet is short. */
 const LISTING_LIFE_MS = 30_000;
-const MAX_PAGES = 1_024;
 
 export class Account {
   readonly purse = new Purse();
@@ -19,6 +18,8 @@ export class Account {
   #waiting = 0;
   #wake = () => {};
   #listAgainAtMs = 0;
+  /** Where the listing goes on. */
+  #cursor: string | null = null;
   /** The latest ledger known to have confirmed one of its payments. */
   #confirmedIn = 0;
 
@@ -45,6 +46,8 @@ export class Account {
         const choice = this.purse.choose({ ...need, keep, waiting: this.#waiting }, performance.now());
         if (choice.kind === "wait") {
           await new Promise<void>((resolve) => (this.#wake = resolve));
+        } else if (choice.kind === "list_more") {
+          await this.#listMore();
         } else if (choice.kind === "short") {
           const message = `the wallet needs ${need.spend + keep} units of asset ${this.asset} but has ${choice.available}`;
           if (hasListed) throw new TrellisError("insufficient", message);
@@ -91,23 +94,29 @@ export class Account {
     return output.owner === this.owner && output.asset === this.asset;
   }
 
-  /** Replaces the free outputs by those that a node lists. */
+  /** Replaces the free outputs by the largest that a node lists. */
   async #list(): Promise<void> {
     this.purse.forgetFree();
-    const [began, confirmedIn] = [performance.now(), this.#confirmedIn];
-    const wanted = Math.max(confirmedIn, (await this.network.tip()).as_of);
-    let from: number | null = 0;
-    for (let pages = 0; from !== null && pages < MAX_PAGES; pages++) {
-      const path: string = `/v1/addresses/${this.owner}/outputs?asset=${this.asset}&from=${from}&limit=1000`;
-      const page = await this.network.nodes.ask(async (node) => {
-        const page = await node.get<{ as_of: number; outputs: OutputInfo[]; next: number | null }>(path);
-        // An old listing can cost a refusal but no money, so it will do in the end.
-        check(page.as_of >= wanted || performance.now() > began + PATIENCE_MS / 2, "unavailable", "its indexes lag");
-        return page;
-      });
-      this.purse.add(page.outputs.map(({ number, amount }) => ({ number, amount: BigInt(amount) })));
-      from = page.next;
-    }
+    this.#cursor = null;
+    await this.#listMore((await this.network.tip()).as_of);
     this.#listAgainAtMs = performance.now() + LISTING_LIFE_MS;
+  }
+
+  /** Adds the listing's next page to the free outputs. It should reflect at least `ledger`. */
+  async #listMore(ledger = 0): Promise<void> {
+    const [began, wanted] = [performance.now(), Math.max(ledger, this.#confirmedIn)];
+    const cursor = this.#cursor ? `&cursor=${this.#cursor}` : "";
+    const path = `/v1/addresses/${this.owner}/outputs/largest?asset=${this.asset}${cursor}&limit=1000`;
+    const page = await this.network.nodes.ask(async (node) => {
+      const page = await node.get<LargestOutputs>(path);
+      // An old listing can cost a refusal but no money, so it will do in the end.
+      check(page.as_of >= wanted || performance.now() > began + PATIENCE_MS / 2, "unavailable", "its indexes lag");
+      return page;
+    });
+    const coins = page.outputs.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
+    this.purse.add(coins);
+    const last = page.next && coins.at(-1);
+    this.purse.unlisted = last ? { total: BigInt(page.remaining), largest: last.amount } : NONE_UNLISTED;
+    this.#cursor = page.next;
   }
 }

@@ -29,6 +29,15 @@ export interface OutputInfo {
   amount: string;
 }
 
+/** A page of an address's outputs, from the largest down. */
+export interface LargestOutputs {
+  as_of: number;
+  outputs: OutputInfo[];
+  /** The total of the outputs that come after these. */
+  remaining: string;
+  next: string | null;
+}
+
 export type OutputReply = { as_of: number } & (
   { status: "unspent"; output: OutputInfo } | { status: "spent" | "not_yet" }
 );

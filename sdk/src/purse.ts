@@ -3,12 +3,14 @@
 // Change can be spent only once it is confirmed, so a wallet can have no more payments in flight than it has outputs.
 // The purse aims at twice as many outputs as it has payments in flight or waiting. Short of that, each payment cuts
 // its change into more pieces; well above it, each sweeps up small outputs.
+//
+// Strangers can send the wallet any number of tiny outputs. So the purse learns of outputs from the largest down, a page
+// at a time and only as it needs them. Of the rest it knows the total.
 
 import { sum } from "./amount.js";
 
 const MAX_POOL = 8_192;
 const MIN_POOL = 8;
-const MAX_COINS = 65_536;
 /** How many spent numbers it remembers, to know a node's stale listing when it sees one. */
 const MAX_REMEMBERED = 65_536;
 const MAX_SWEPT = 64;
@@ -26,6 +28,15 @@ export interface Reservation {
   change: bigint[];
 }
 
+/** The wallet's outputs that come after those listed so far. */
+export interface Unlisted {
+  total: bigint;
+  /** None of them is larger than this. */
+  largest: bigint;
+}
+
+export const NONE_UNLISTED: Unlisted = { total: 0n, largest: 0n };
+
 export interface Need {
   spend: bigint;
   /** The least change that must come back. */
@@ -42,9 +53,12 @@ export type Choice =
   | ({ kind: "merge" } & Reservation)
   /** There will be enough when change comes back. */
   | { kind: "wait" }
+  /** It needs the next page of the listing. */
+  | { kind: "list_more" }
   | { kind: "short"; available: bigint };
 
 export class Purse {
+  unlisted = NONE_UNLISTED;
   /** Largest first, which keeps the pieces about even, and so all of them useful. */
   #free: Coin[] = [];
   readonly #reserved = new Set<number>();
@@ -55,6 +69,7 @@ export class Purse {
 
   forgetFree(): void {
     this.#free = [];
+    this.unlisted = NONE_UNLISTED;
   }
 
   add(coins: Coin[]): void {
@@ -62,7 +77,6 @@ export class Purse {
       const place = this.#placeOf(coin);
       if (this.#free[place]?.number !== coin.number) this.#free.splice(place, 0, coin);
     }
-    this.#free.splice(MAX_COINS);
   }
 
   /** How many free coins come before `coin`. */
@@ -82,20 +96,17 @@ export class Purse {
   }
 
   choose(need: Need, nowMs: number): Choice {
+    const [needed, demand] = [need.spend + need.keep, this.#inFlight + need.waiting];
+    // Outputs that exist already are better than splitting change to make more.
+    if (this.unlisted.largest >= needed && this.#free.length < Math.min(MAX_POOL, 2 * demand))
+      return { kind: "list_more" };
+    const largest = this.#free.slice(0, need.maxInputs);
     let [count, total] = [0, 0n];
-    while (total < need.spend + need.keep) {
-      const coin = this.#free[count++];
-      if (!coin) {
-        const available = total + this.#returning.amount;
-        return available >= need.spend + need.keep ? { kind: "wait" } : { kind: "short", available };
-      }
+    while (total < needed) {
+      const coin = largest[count++];
+      if (!coin) return this.#makeUp(needed, largest, need.maxInputs);
       total += coin.amount;
     }
-    if (count > need.maxInputs) {
-      const coins = this.#free.slice(0, need.maxInputs);
-      return { kind: "merge", coins, change: [sum(coins)] };
-    }
-    const demand = this.#inFlight + need.waiting;
     if (demand >= this.#rush.demand || nowMs > this.#rush.atMs + RUSH_MEMORY_MS) this.#rush = { demand, atMs: nowMs };
     const left = this.#free.length - count;
     const surplus = left + this.#returning.count + 1 - Math.max(MIN_POOL, 4 * this.#rush.demand);
@@ -106,6 +117,15 @@ export class Purse {
     const lack = Math.max(0, Math.min(MAX_POOL, 2 * demand - 1) - useful - this.#returning.count - 1);
     const wanted = Math.min(need.maxChange, 1 + Math.ceil(lack / (useful + 1)));
     return { kind: "spend", coins, change: cut(sum(coins) - need.spend, wanted, need.spend) };
+  }
+
+  /** What to do when the largest free outputs, as many as one payment can spend, come to less than `needed`. */
+  #makeUp(needed: bigint, largest: Coin[], maxInputs: number): Choice {
+    const available = sum(this.#free) + this.#returning.amount + this.unlisted.total;
+    if (available < needed) return { kind: "short", available };
+    if (sum(largest) + this.#returning.amount >= needed) return { kind: "wait" };
+    if (largest.length === maxInputs) return { kind: "merge", coins: largest, change: [sum(largest)] };
+    return { kind: "list_more" };
   }
 
   reserve({ coins, change }: Reservation): void {

@@ -119,6 +119,29 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     assert.equal((await (await open(context, hoarder)).wallet.pay("all", to(payee, 300n))).status, "confirmed");
   });
 
+  test("dust costs a wallet no further page, hides none of its money, and can be spent", async (context) => {
+    const [{ wallet: stranger }, key, payee] = [
+      await open(context, await funded("99")),
+      Key.generate(),
+      Key.generate(),
+    ];
+    const payees = Array(250).fill({ address: key.address, amount: 1n });
+    for (let round = 0; round < 12; round++) await stranger.pay(`dust ${round}`, { asset: USD, payees });
+    await stranger.pay("money", to(key, 5_000n));
+    while ((await network.balance(key.address, USD)) < 8_000n);
+    const pages = new Set<string>();
+    const counting = await serve(async (incoming, reply) => {
+      if (incoming.url!.includes("/outputs")) pages.add(incoming.url!);
+      relay(await forward(incoming, options.nodes[0]!), reply);
+    });
+    context.after(counting.close);
+    const { wallet } = await open(context, key, [counting.url]);
+    assert.equal((await wallet.pay("some", to(payee, 4_000n))).status, "confirmed");
+    await assert.rejects(wallet.pay("too much", to(payee, 4_001n)), { kind: "insufficient", message: /has 4000$/ });
+    assert.equal(pages.size, 1);
+    assert.equal((await wallet.pay("all", to(payee, 4_000n))).status, "confirmed");
+  });
+
   test("neither side of an exchange signs what was not agreed", async (context) => {
     const [{ wallet: sender }, { wallet: desk }] = [
       await open(context, await funded("10")),

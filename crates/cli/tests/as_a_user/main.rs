@@ -1,7 +1,9 @@
 //! The `trellis` program and the wallet library, used as their documents say, against real processes.
 
 mod devnet_cleans_up_and_continues;
+mod dust_hides_no_money;
 mod founding_follows_the_guide;
 mod harness;
 mod wallet_commands;
 mod wallet_pays_exactly_once;
+mod wallets;

@@ -1,79 +1,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::task::JoinSet;
-use trellis_client::Client;
-use trellis_client::api::Address;
-use trellis_client::wallet::{Incoming, Nodes, Order, Outcome, Paid, Wallet, WalletError};
-use trellis_ledger::{Rejection, SecretKey};
+use trellis_client::wallet::{Incoming, Order, Outcome, WalletError};
+use trellis_ledger::Rejection;
 
 use crate::harness::*;
-
-fn key(seed: u8) -> SecretKey {
-    SecretKey::from_seed([seed; 32])
-}
-
-fn to(seed: u8, cents: u64) -> Order {
-    Order::pay(Address(key(seed).public()), 0, cents)
-}
-
-fn nodes(ports: &Ports) -> Nodes {
-    Nodes::new(
-        [2, 3, 4]
-            .map(|node| Client::new(&api(ports, node)).unwrap())
-            .into(),
-    )
-    .unwrap()
-}
-
-async fn open(
-    user: &User,
-    ports: &Ports,
-    seed: u8,
-    folder: &str,
-) -> Result<Arc<Wallet>, WalletError> {
-    let network = nodes(ports)
-        .ask(|node| async move { node.network().await })
-        .await?
-        .network;
-    Wallet::open(key(seed), network, nodes(ports), &user.path(folder))
-        .await
-        .map(Arc::new)
-}
-
-/// The wallet of key 1, with a single output of that many dollars.
-async fn funded(user: &User, ports: &Ports, dollars: u32) -> Arc<Wallet> {
-    user.ok(&format!(
-        "wallet issue mint {} {dollars} USD",
-        key(1).public().address()
-    ));
-    let wallet = open(user, ports, 1, "records").await.unwrap();
-    Incoming::new(nodes(ports), key(1).public(), None)
-        .next()
-        .await
-        .unwrap();
-    wallet
-}
-
-fn pay_each(wallet: &Arc<Wallet>, numbers: impl Iterator<Item = u32>) -> JoinSet<Paid> {
-    let pay = |(wallet, number): (Arc<Wallet>, u32)| async move {
-        wallet.pay(&number.to_string(), &to(2, 1)).await.unwrap()
-    };
-    numbers
-        .map(|number| (wallet.clone(), number))
-        .map(pay)
-        .collect()
-}
+use crate::wallets::{funded, key, nodes, open, pay_each, to};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_output_fills_a_three_second_ledger_with_600_payments() {
     let (user, ports) = (User::new(), Ports::claim());
     let _devnet = Devnet::start(&user, &ports, 3_000);
     let mut in_ledger = BTreeMap::<u64, u32>::new();
-    for paid in pay_each(&funded(&user, &ports, 100).await, 0..2_000)
+    for paid in pay_each(&funded(&user, &ports, 100).await, 0..2_000, to(2, 1))
         .join_all()
         .await
     {
@@ -93,7 +34,7 @@ async fn losing_its_node_under_load_costs_time_and_each_order_arrives_once() {
     let (user, ports) = (User::new(), Ports::claim());
     let _devnet = Devnet::start(&user, &ports, 200);
     let wallet = funded(&user, &ports, 100).await;
-    let mut paying = pay_each(&wallet, (0..1_000).chain(0..1_000));
+    let mut paying = pay_each(&wallet, (0..1_000).chain(0..1_000), to(2, 1));
     let mut answers = Vec::new();
     while let Some(paid) = paying.join_next().await {
         answers.push(paid.unwrap());

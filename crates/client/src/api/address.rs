@@ -53,6 +53,17 @@ pub struct OutputPage {
     pub next: Option<u64>,
 }
 
+/// Some of an address's unspent outputs of one asset: larger amounts first, and equal ones by rising number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LargestOutputs {
+    pub as_of: u64,
+    pub outputs: Vec<OutputInfo>,
+    /// The total of the outputs that come after these.
+    pub remaining: Amount,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Balances {
     pub as_of: u64,

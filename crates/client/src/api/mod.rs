@@ -13,8 +13,8 @@ mod text;
 mod trust;
 
 pub use address::{
-    Balance, Balances, HistoryEntry, HistoryPage, Movement, OutputInfo, OutputPage, OutputReply,
-    OutputStatus,
+    Balance, Balances, HistoryEntry, HistoryPage, LargestOutputs, Movement, OutputInfo, OutputPage,
+    OutputReply, OutputStatus,
 };
 pub use answer::{Answer, AnswerLine, Delay, PaymentStatus, SubmitMany, SubmitOne};
 pub use error::{ApiError, ErrorCode};

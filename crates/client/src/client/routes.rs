@@ -10,8 +10,9 @@ use trellis_ledger::{AssetId, Genesis, Hash, Ledger, Payment, PublicKey};
 use super::lines::Lines;
 use super::{Answers, Client, ClientError, LedgerStream};
 use crate::api::{
-    Answer, Balances, EvidenceList, HeaderPage, HistoryPage, LedgerInfo, Network, NodeStatus,
-    OutputPage, OutputReply, PaymentPage, PaymentReply, ReceiptReply, SealedHeader, SubmitOne,
+    Answer, Balances, EvidenceList, HeaderPage, HistoryPage, LargestOutputs, LedgerInfo, Network,
+    NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply, ReceiptReply, SealedHeader,
+    SubmitOne,
 };
 
 type Reply<T> = Result<T, ClientError>;
@@ -187,6 +188,21 @@ impl Client {
         let (address, asset) = (owner.address(), pair("asset", asset));
         self.get(&format!(
             "/v1/addresses/{address}/outputs?{asset}from={from}&limit={limit}"
+        ))
+        .await
+    }
+
+    /// Unspent outputs from the largest down, starting after the `cursor`.
+    pub async fn largest_outputs(
+        &self,
+        owner: &PublicKey,
+        asset: AssetId,
+        cursor: Option<&str>,
+        limit: u32,
+    ) -> Reply<LargestOutputs> {
+        let (address, cursor) = (owner.address(), pair("cursor", cursor));
+        self.get(&format!(
+            "/v1/addresses/{address}/outputs/largest?asset={asset}&{cursor}limit={limit}"
         ))
         .await
     }

@@ -10,14 +10,13 @@ use trellis_ledger::{AssetId, Payment, PublicKey};
 use super::clock::Clock;
 use super::journal::Record;
 use super::nodes::PATIENCE;
-use super::purse::{Choice, Coin, Need, Purse};
+use super::purse::{Choice, Coin, Need, Purse, Unlisted};
 use super::{Nodes, Outcome};
 use crate::ClientError;
 use crate::api::{ErrorCode, MAX_PAGE};
 
 /// Money that others paid in is noticed this often, and whenever the wallet is short.
 const LISTING_LIFE: Duration = Duration::from_secs(30);
-const MAX_PAGES: usize = 1_024;
 
 pub(super) struct Account {
     owner: PublicKey,
@@ -37,6 +36,8 @@ pub(super) struct Account {
 pub(super) struct Turn {
     pub clock: Clock,
     listed: Option<Instant>,
+    /// Where the listing goes on.
+    cursor: Option<String>,
 }
 
 impl Account {
@@ -127,35 +128,45 @@ impl Account {
                 .is_none_or(|listed| listed.elapsed() > LISTING_LIFE)
     }
 
-    /// Replaces the free outputs by those that a node lists.
+    /// Replaces the free outputs by the largest that a node lists.
     pub async fn list(&self, turn: &mut Turn, nodes: &Nodes) -> Result<(), ClientError> {
-        turn.listed = None;
+        (turn.listed, turn.cursor) = (None, None);
         self.doubted.store(false, SeqCst);
         self.purse.lock().forget_free();
-        let (began, confirmed_in) = (Instant::now(), self.confirmed_in.load(SeqCst));
-        let (owner, asset, mut from) = (&self.owner, Some(self.asset), 0);
-        for _ in 0..MAX_PAGES {
-            let page = nodes.ask(|node| async move {
-                let page = node.outputs(owner, asset, from, MAX_PAGE).await?;
-                // An old listing lacks the wallet's own change. It can cost a refusal but no money, so it will do in
-                // the end, and a node that named a ledger far in the future cannot block the wallet.
-                if page.as_of < confirmed_in && began.elapsed() < PATIENCE / 2 {
-                    return Err(ErrorCode::NotYet.because("the node's index lags").into());
-                }
-                Ok(page)
-            });
-            let page = page.await?;
-            let mut purse = self.purse.lock();
-            page.outputs.iter().for_each(|output| {
-                purse.add(Coin {
-                    amount: output.amount.0,
-                    number: output.number,
-                })
-            });
-            let Some(next) = page.next else { break };
-            from = next;
-        }
+        self.list_more(turn, nodes).await?;
         turn.listed = Some(Instant::now());
+        Ok(())
+    }
+
+    /// Adds the listing's next page to the free outputs.
+    pub async fn list_more(&self, turn: &mut Turn, nodes: &Nodes) -> Result<(), ClientError> {
+        let (began, confirmed_in) = (Instant::now(), self.confirmed_in.load(SeqCst));
+        let cursor = turn.cursor.as_deref();
+        let page = nodes.ask(|node| async move {
+            let page = node
+                .largest_outputs(&self.owner, self.asset, cursor, MAX_PAGE)
+                .await?;
+            // An old listing lacks the wallet's own change. It can cost a refusal but no money, so it will do in
+            // the end, and a node that named a ledger far in the future cannot block the wallet.
+            if page.as_of < confirmed_in && began.elapsed() < PATIENCE / 2 {
+                return Err(ErrorCode::NotYet.because("the node's index lags").into());
+            }
+            Ok(page)
+        });
+        let page = page.await?;
+        let mut purse = self.purse.lock();
+        for output in &page.outputs {
+            purse.add(Coin {
+                amount: output.amount.0,
+                number: output.number,
+            });
+        }
+        let last = page.outputs.last().filter(|_| page.next.is_some());
+        purse.set_unlisted(last.map_or_else(Unlisted::default, |last| Unlisted {
+            total: page.remaining.0,
+            largest: last.amount.0,
+        }));
+        turn.cursor = page.next;
         Ok(())
     }
 

@@ -172,6 +172,7 @@ impl Wallet {
                     self.send(claim, record);
                 }
                 Choice::Wait => account.change_came_back().await,
+                Choice::ListMore => account.list_more(&mut turn, nodes).await?,
                 Choice::Short { available } if just_listed => {
                     return Err(WalletError::Insufficient {
                         asset: order.asset,

@@ -4,6 +4,9 @@
 //! outputs. The purse aims at twice as many outputs as it has payments in flight or waiting. Short of that, each
 //! payment cuts its change into more pieces; well above it, each sweeps up small outputs. So splitting and merging
 //! cost no payments of their own, but for an amount that needs more inputs than one payment can have.
+//!
+//! Strangers can send the wallet any number of tiny outputs. So the purse learns of outputs from the largest down, a
+//! page at a time and only as it needs them. Of the rest it knows the total.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,8 +19,6 @@ use super::order::MAX_PARTS;
 const MAX_POOL: usize = 8_192;
 /// It merges no further than this.
 const MIN_POOL: usize = 8;
-/// Beyond this many it forgets the smallest, until they are listed again.
-const MAX_COINS: usize = 65_536;
 /// How many spent numbers it remembers, to know a node's stale listing when it sees one.
 const MAX_REMEMBERED: usize = 65_536;
 const MAX_SWEPT: usize = 64;
@@ -28,6 +29,14 @@ const RUSH_MEMORY: Duration = Duration::from_secs(60);
 pub(super) struct Coin {
     pub amount: u64,
     pub number: u64,
+}
+
+/// The wallet's outputs that come after those listed so far.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Unlisted {
+    pub total: u64,
+    /// None of them is larger than this.
+    pub largest: u64,
 }
 
 pub(super) struct Need {
@@ -53,6 +62,8 @@ pub(super) enum Choice {
     },
     /// There will be enough when change comes back.
     Wait,
+    /// It needs the next page of the listing.
+    ListMore,
     Short {
         available: u64,
     },
@@ -61,6 +72,7 @@ pub(super) enum Choice {
 #[derive(Default)]
 pub(super) struct Purse {
     free: BTreeSet<Coin>,
+    unlisted: Unlisted,
     /// Numbers that are reserved or lately spent.
     taken: HashSet<u64>,
     spent: VecDeque<u64>,
@@ -74,22 +86,31 @@ pub(super) struct Purse {
 impl Purse {
     pub fn forget_free(&mut self) {
         self.free.clear();
+        self.unlisted = Unlisted::default();
     }
 
     pub fn add(&mut self, coin: Coin) {
-        if !self.taken.contains(&coin.number)
-            && self.free.insert(coin)
-            && self.free.len() > MAX_COINS
-        {
-            self.free.pop_first();
+        if !self.taken.contains(&coin.number) {
+            self.free.insert(coin);
         }
+    }
+
+    pub fn set_unlisted(&mut self, unlisted: Unlisted) {
+        self.unlisted = unlisted;
     }
 
     /// Takes the largest outputs first, which keeps the pieces about even, and so all of them useful.
     pub fn choose(&mut self, need: &Need, now: Instant) -> Choice {
         let needed = u128::from(need.spend) + u128::from(need.keep);
+        let demand = self.in_flight + need.waiting;
+        // Outputs that exist already are better than splitting change to make more.
+        if u128::from(self.unlisted.largest) >= needed.max(1)
+            && self.free.len() < MAX_POOL.min(2 * demand)
+        {
+            return Choice::ListMore;
+        }
         let (mut coins, mut sum) = (Vec::new(), 0);
-        for coin in self.free.iter().rev() {
+        for coin in self.free.iter().rev().take(MAX_PARTS) {
             if sum >= needed {
                 break;
             }
@@ -97,23 +118,8 @@ impl Purse {
             sum += u128::from(coin.amount);
         }
         if sum < needed {
-            let available = sum + self.returning.1;
-            return if available >= needed {
-                Choice::Wait
-            } else {
-                Choice::Short {
-                    available: clamp(available),
-                }
-            };
+            return self.make_up(needed, coins);
         }
-        if coins.len() > MAX_PARTS {
-            coins.truncate(MAX_PARTS);
-            return Choice::Merge {
-                total: total(&coins),
-                coins,
-            };
-        }
-        let demand = self.in_flight + need.waiting;
         let pool_after = self.free.len() - coins.len() + self.returning.0 + 1;
         let surplus = pool_after.saturating_sub(MIN_POOL.max(4 * self.note_demand(demand, now)));
         let swept = surplus
@@ -123,6 +129,26 @@ impl Purse {
         coins.extend(self.free.iter().take(swept));
         let change = self.cut(total(&coins) - need.spend, need, demand, coins.len());
         Choice::Spend { coins, change }
+    }
+
+    /// What to do when the largest free outputs, as many as one payment can spend, come to less than `needed`.
+    fn make_up(&self, needed: u128, largest: Vec<Coin>) -> Choice {
+        let free: u128 = self.free.iter().map(|coin| u128::from(coin.amount)).sum();
+        let available = free + self.returning.1 + u128::from(self.unlisted.total);
+        if available < needed {
+            Choice::Short {
+                available: clamp(available),
+            }
+        } else if u128::from(total(&largest)) + self.returning.1 >= needed {
+            Choice::Wait
+        } else if largest.len() == MAX_PARTS {
+            Choice::Merge {
+                total: total(&largest),
+                coins: largest,
+            }
+        } else {
+            Choice::ListMore
+        }
     }
 
     fn note_demand(&mut self, demand: usize, now: Instant) -> usize {

@@ -1,6 +1,7 @@
 //! What an owner holds: its first outputs, with its postings applied in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use parking_lot::Mutex;
 use trellis_ledger::{AssetId, PublicKey};
@@ -8,47 +9,127 @@ use trellis_ledger::{AssetId, PublicKey};
 use super::entries::Posting;
 use super::keys::When;
 
-/// The cache forgets the owners that were asked about longest ago, to stay within both.
+/// The cache forgets the owners that were asked about longest ago, to stay within both. An output takes 24 bytes.
 const MAX_CACHED_OWNERS: usize = 1_024;
-const MAX_CACHED_OUTPUTS: usize = 1_000_000;
+const MAX_CACHED_OUTPUTS: usize = 4_000_000;
 
 /// An owner's unspent outputs.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Holdings(BTreeMap<u64, (AssetId, u64)>);
+///
+/// Strangers can send an owner millions, so they are kept in an array, which is quick to build and to scan.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    /// By rising number. Spent ones are removed in bulk, once they are half of all.
+    outputs: Vec<Held>,
+    spent: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Held {
+    number: u64,
+    amount: u64,
+    asset: AssetId,
+    is_spent: bool,
+}
+
+/// An output's place in the order by size: larger amounts first, and equal ones by rising number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BySize {
+    pub amount: u64,
+    pub number: u64,
+}
+
+impl Ord for BySize {
+    fn cmp(&self, other: &BySize) -> Ordering {
+        (other.amount, self.number).cmp(&(self.amount, other.number))
+    }
+}
+
+impl PartialOrd for BySize {
+    fn partial_cmp(&self, other: &BySize) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// A page of the order by size.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Largest {
+    pub outputs: Vec<BySize>,
+    /// The total of the outputs that come after the page.
+    pub remaining: u64,
+}
 
 impl Holdings {
     /// Number, asset and amount, by rising number.
     pub fn from(&self, number: u64) -> impl Iterator<Item = (u64, AssetId, u64)> {
-        self.0
-            .range(number..)
-            .map(|(number, (asset, amount))| (*number, *asset, *amount))
+        let first = self.outputs.partition_point(|held| held.number < number);
+        let unspent = self.outputs[first..].iter().filter(|held| !held.is_spent);
+        unspent.map(|held| (held.number, held.asset, held.amount))
+    }
+
+    /// The `limit` largest outputs of `asset` among those that come after `after`.
+    pub fn largest(&self, asset: AssetId, after: Option<BySize>, limit: usize) -> Largest {
+        // The heap's top is the last in the order, and so the one to give up for a larger output.
+        let (mut page, mut remaining) = (BinaryHeap::<BySize>::new(), 0u64);
+        for (number, _, amount) in self.from(0).filter(|(_, held, _)| *held == asset) {
+            let mut output = BySize { amount, number };
+            if after.is_some_and(|after| output <= after) {
+                continue;
+            }
+            if page.len() < limit {
+                page.push(output);
+                continue;
+            }
+            if let Some(mut last) = page.peek_mut().filter(|last| output < **last) {
+                std::mem::swap(&mut *last, &mut output);
+            }
+            remaining = remaining.saturating_add(output.amount);
+        }
+        Largest {
+            outputs: page.into_sorted_vec(),
+            remaining,
+        }
     }
 
     /// For each asset held, the total and the count of outputs.
     pub fn balances(&self) -> BTreeMap<AssetId, (u64, u64)> {
         let mut balances = BTreeMap::<AssetId, (u64, u64)>::new();
-        for (asset, amount) in self.0.values() {
-            let (total, count) = balances.entry(*asset).or_default();
+        for (_, asset, amount) in self.from(0) {
+            let (total, count) = balances.entry(asset).or_default();
             // No sum of unspent outputs exceeds its asset's supply.
-            (*total, *count) = (total.saturating_add(*amount), *count + 1);
+            (*total, *count) = (total.saturating_add(amount), *count + 1);
         }
         balances
     }
 
     /// Gives the asset and amount of each of the owner's outputs that the posting spends.
     pub(super) fn apply(&mut self, posting: &Posting) -> Vec<(AssetId, u64)> {
-        let spent = posting
-            .inputs
-            .iter()
-            .filter_map(|input| self.0.remove(input))
-            .collect();
-        self.0.extend(
-            posting
-                .outputs
-                .iter()
-                .map(|(number, asset, amount)| (*number, (*asset, *amount))),
-        );
+        let inputs = posting.inputs.iter();
+        let spent = inputs.filter_map(|input| self.spend(*input)).collect();
+        if self.spent > self.outputs.len() / 2 {
+            self.outputs.retain(|held| !held.is_spent);
+            self.outputs.shrink_to_fit();
+            self.spent = 0;
+        }
+        // Postings come in the ledgers' order, so their outputs' numbers rise.
+        let created = posting.outputs.iter().map(|&(number, asset, amount)| Held {
+            number,
+            amount,
+            asset,
+            is_spent: false,
+        });
+        self.outputs.extend(created);
         spent
+    }
+
+    /// `None` if the output is not the owner's.
+    fn spend(&mut self, number: u64) -> Option<(AssetId, u64)> {
+        let place = self
+            .outputs
+            .binary_search_by_key(&number, |held| held.number);
+        let held = &mut self.outputs[place.ok()?];
+        held.is_spent = true;
+        self.spent += 1;
+        Some((held.asset, held.amount))
     }
 }
 
@@ -72,15 +153,13 @@ impl HoldingsCache {
         let mut cached = self.0.lock();
         cached.retain(|(key, ..)| *key != owner);
         cached.push_front((owner, when, holdings));
-        let mut outputs = 0;
-        let fitting = cached
-            .iter()
-            .take(MAX_CACHED_OWNERS)
-            .take_while(|(.., holdings)| {
-                outputs += holdings.0.len();
-                outputs <= MAX_CACHED_OUTPUTS
-            });
-        let fitting = fitting.count();
-        cached.truncate(fitting);
+        cached.truncate(MAX_CACHED_OWNERS);
+        // An owner that does not fit is left out alone, and takes no older one with it.
+        let mut room = MAX_CACHED_OUTPUTS;
+        cached.retain(|(.., holdings)| {
+            let left = room.checked_sub(holdings.outputs.len());
+            room = left.unwrap_or(room);
+            left.is_some()
+        });
     }
 }

@@ -21,7 +21,7 @@ mod tests;
 
 pub use feed::Index;
 pub use history::{Cursor, Entry, Movement, Order, Statement};
-pub use holdings::Holdings;
+pub use holdings::{BySize, Holdings, Largest};
 pub use keys::Place;
 pub use reader::Reader;
 

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::wallet::purse::{Choice, Coin, Need, Purse};
+use crate::wallet::purse::{Choice, Coin, Need, Purse, Unlisted};
 
 const PRICE: u64 = 100;
 
@@ -148,4 +148,43 @@ fn a_stale_listing_brings_back_no_output_but_a_failed_payment_does() {
     purse.settle(&[coin], &[], Some(1));
     purse.add(coin);
     assert!(!is_free(&mut purse));
+}
+
+#[test]
+fn dust_is_neither_listed_nor_merged_while_real_money_is_on_its_way_back() {
+    let Shop { mut purse, now, .. } = Shop::new(&[[1; 999].as_slice(), &[1_000_000]].concat());
+    purse.set_unlisted(Unlisted {
+        total: 1_000_000,
+        largest: 1,
+    });
+    let Choice::Spend { coins, change } = purse.choose(&need(5_000, 600), now) else {
+        panic!()
+    };
+    let returning = Vec::from_iter(
+        (0..)
+            .zip(change)
+            .map(|(number, amount)| Coin { amount, number }),
+    );
+    purse.reserve(&coins, &returning);
+    assert_eq!(purse.choose(&need(5_000, 599), now), Choice::Wait);
+    assert_eq!(
+        purse.choose(&need(3_000_000, 1), now),
+        Choice::Short {
+            available: 1_995_999
+        }
+    );
+}
+
+#[test]
+fn a_rush_lists_the_outputs_that_exist_before_it_makes_more() {
+    let Shop { mut purse, now, .. } = Shop::new(&[PRICE; 1_000]);
+    purse.set_unlisted(Unlisted {
+        total: 1_000 * PRICE,
+        largest: PRICE,
+    });
+    assert!(matches!(
+        purse.choose(&need(PRICE, 100), now),
+        Choice::Spend { .. }
+    ));
+    assert_eq!(purse.choose(&need(PRICE, 900), now), Choice::ListMore);
 }

@@ -1,15 +1,17 @@
 //! Outputs, and what an address holds and has done.
 
+use std::str::FromStr;
+
 use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
 use trellis_client::api::{
-    Address, Amount, Balance, Balances, ErrorCode, HistoryEntry, HistoryPage, Movement, OutputInfo,
-    OutputPage, OutputReply, OutputStatus,
+    Address, Amount, Balance, Balances, ErrorCode, HistoryEntry, HistoryPage, LargestOutputs,
+    Movement, OutputInfo, OutputPage, OutputReply, OutputStatus,
 };
 use trellis_ledger::AssetId;
 use trellis_replica::OutputState;
-use trellis_store::index::{Cursor, Entry, Holdings, Order};
+use trellis_store::index::{BySize, Cursor, Entry, Holdings, Order};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Shared, page_size};
@@ -103,6 +105,54 @@ pub(super) async fn outputs(
     .await?
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LargestQuery {
+    #[param(value_type = u16, maximum = 65535)]
+    asset: AssetId,
+    /// The `next` of the page before. It means the same on every node.
+    #[param(pattern = "^[0-9]{1,19}-[0-9]{1,19}$")]
+    cursor: Option<String>,
+    /// By default 100; at most 1,000.
+    limit: Option<u32>,
+}
+
+/// An address's largest unspent outputs
+///
+/// Anyone can send an address any number of tiny outputs. A wallet that reads this listing need never read those.
+#[utoipa::path(get, path = "/v1/addresses/{address}/outputs/largest", tag = "addresses",
+    params(("address" = Address, Path), LargestQuery),
+    responses((status = 200, description = "From the largest down", body = LargestOutputs)))]
+pub(super) async fn largest_outputs(
+    api: Shared,
+    InPath(owner): InPath<Address>,
+    InQuery(query): InQuery<LargestQuery>,
+) -> Result<Response, Failure> {
+    let after = query.cursor.as_deref().map(parse_pair).transpose()?;
+    let after = after.map(|(amount, number)| BySize { amount, number });
+    let (asset, limit) = (query.asset, page_size(query.limit));
+    let tip = api.served().await?.tip;
+    let as_of = tip.sequence;
+    api.read_index(tip, move |api, reader| {
+        let page = reader.holdings(&owner.0, |held| held.largest(asset, after, limit))?;
+        let last = page.outputs.last().filter(|_| page.remaining > 0);
+        let outputs = page.outputs.iter().map(|output| OutputInfo {
+            number: output.number,
+            owner,
+            asset,
+            amount: Amount(output.amount),
+        });
+        let reply = LargestOutputs {
+            as_of,
+            outputs: outputs.collect(),
+            remaining: Amount(page.remaining),
+            next: last.map(|last| format!("{}-{}", last.amount, last.number)),
+        };
+        Ok(api.download_json(as_of, &reply))
+    })
+    .await?
+}
+
 #[derive(Clone, Copy, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum First {
@@ -132,16 +182,8 @@ pub(super) async fn history(
     InPath(owner): InPath<Address>,
     InQuery(query): InQuery<HistoryQuery>,
 ) -> Result<Response, Failure> {
-    let not_a_cursor = || {
-        Failure::new(
-            ErrorCode::BadRequest,
-            "that is no cursor; use the one of an entry",
-        )
-    };
-    let after = query
-        .cursor
-        .map(|text| parse_cursor(&text).ok_or_else(not_a_cursor))
-        .transpose()?;
+    let after = query.cursor.as_deref().map(parse_pair).transpose()?;
+    let after = after.map(|(ledger, index)| Cursor { ledger, index });
     let order = if let Some(First::Oldest) = query.order {
         Order::OldestFirst
     } else {
@@ -172,12 +214,12 @@ pub(super) async fn history(
     .await?
 }
 
-fn parse_cursor(text: &str) -> Option<Cursor> {
-    let (ledger, index) = text.split_once('-')?;
-    Some(Cursor {
-        ledger: ledger.parse().ok()?,
-        index: index.parse().ok()?,
-    })
+/// A cursor is two numbers joined by a dash.
+fn parse_pair<A: FromStr, B: FromStr>(cursor: &str) -> Result<(A, B), Failure> {
+    let parse = |(first, second): (&str, &str)| first.parse().ok().zip(second.parse().ok());
+    let message = "that is no cursor; use one that a reply gave";
+    let pair = cursor.split_once('-').and_then(parse);
+    pair.ok_or_else(|| Failure::new(ErrorCode::BadRequest, message))
 }
 
 fn entry(

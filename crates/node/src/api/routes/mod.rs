@@ -72,6 +72,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(addresses::output))
         .routes(routes!(addresses::balances))
         .routes(routes!(addresses::outputs))
+        .routes(routes!(addresses::largest_outputs))
         .routes(routes!(addresses::history))
         .routes(routes!(statement::statement))
         .routes(routes!(trust::trust_map))

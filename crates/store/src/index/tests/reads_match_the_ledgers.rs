@@ -4,7 +4,7 @@ use trellis_ledger::{AssetId, Hash};
 use trellis_replica::History;
 
 use super::chain::{Chain, OWNERS, Running, owner};
-use crate::index::{Entry, Index, IndexError, Order, Reader};
+use crate::index::{BySize, Entry, Index, IndexError, Order, Reader};
 
 /// Indexes some ledgers one at a time, enough for tables to be merged, and the rest at once.
 fn indexed() -> (Chain, Running, tempfile::TempDir) {
@@ -58,6 +58,35 @@ fn a_read_is_exact_for_the_ledger_that_it_names() {
         running.index.read(&chain.tip(), |_| Ok(())),
         Err(IndexError::Behind)
     ));
+}
+
+#[test]
+fn pages_by_size_hold_every_output_once_and_tell_what_remains() {
+    let (chain, running, _folder) = indexed();
+    let unspent = chain.unspent.last().unwrap();
+    for (owner, asset) in (0..OWNERS).flat_map(|number| [0, 1].map(|asset| (owner(number), asset)))
+    {
+        let owned = unspent
+            .iter()
+            .filter(|(_, output)| (output.owner, output.asset) == (owner, asset));
+        let mut expected = Vec::from_iter(owned.map(|(number, output)| BySize {
+            amount: output.amount,
+            number: *number,
+        }));
+        expected.sort_by_key(|output| (u64::MAX - output.amount, output.number));
+        for listed in (0..=expected.len()).step_by(3) {
+            let after = expected[..listed].last().copied();
+            let read =
+                |reader: &Reader| reader.holdings(&owner, |held| held.largest(asset, after, 3));
+            let page = running.index.read(&chain.tip(), read).unwrap();
+            let (wanted, rest) = expected[listed..].split_at(3.min(expected.len() - listed));
+            assert_eq!(page.outputs, wanted);
+            assert_eq!(
+                page.remaining,
+                rest.iter().map(|output| output.amount).sum::<u64>()
+            );
+        }
+    }
 }
 
 #[test]
