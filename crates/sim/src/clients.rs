@@ -54,7 +54,7 @@ pub fn genesis_of(plan: &Plan) -> (Genesis, Vec<Output>, Vec<u8>) {
         close_time_ms: EPOCH_MS,
         charter: plan.charter.clone(),
         assets: vec![asset("USD"), asset("EUR")],
-        map: plan.graph.map.clone(),
+        map: plan.genesis_map(),
         output_count: 0,
         chunks: Vec::new(),
     };

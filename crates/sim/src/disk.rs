@@ -10,6 +10,8 @@ use trellis_store::{Disk, File};
 use super::fault::Damage;
 use super::rng::SeededRng;
 
+const ROTTEN_BITS: usize = 20;
+
 #[derive(Clone, Default)]
 pub struct SimDisk(Arc<Mutex<Platter>>);
 
@@ -195,8 +197,33 @@ impl SimDisk {
 
     /// Strikes the used part of some file, as often as not near its end, and tells where.
     pub fn damage(&self, rng: &mut SeededRng, damage: Damage) -> Option<(String, usize)> {
+        match damage {
+            Damage::RottenLog => self.rot_log(rng, ROTTEN_BITS),
+            _ => self.damage_one(rng, damage, ""),
+        }
+    }
+
+    /// Flips `bits` bits of the log, and leaves the other files alone. Returns the first place that it hit.
+    pub fn rot_log(&self, rng: &mut SeededRng, bits: usize) -> Option<(String, usize)> {
+        (0..bits)
+            .filter_map(|_| self.damage_one(rng, Damage::FlippedBit, "log-"))
+            .min()
+    }
+
+    /// Damages one of the files whose names start with `prefix`.
+    fn damage_one(
+        &self,
+        rng: &mut SeededRng,
+        damage: Damage,
+        prefix: &str,
+    ) -> Option<(String, usize)> {
         let platter = &mut *self.0.lock();
-        let (name, file) = rng.some_of(platter.names.clone(), 1).pop()?;
+        let files = platter
+            .names
+            .clone()
+            .into_iter()
+            .filter(|(name, _)| name.starts_with(prefix));
+        let (name, file) = rng.some_of(files, 1).pop()?;
         let Content {
             durable, current, ..
         } = &mut platter.files[file];
@@ -213,7 +240,7 @@ impl SimDisk {
         );
         for bytes in [durable, current] {
             match damage {
-                Damage::FlippedBit => bytes[at] ^= bit,
+                Damage::FlippedBit | Damage::RottenLog => bytes[at] ^= bit,
                 Damage::BlankStretch => bytes[at.saturating_sub(length)..=at].fill(0),
                 Damage::LostFile => {
                     _ = (
@@ -224,24 +251,6 @@ impl SimDisk {
             }
         }
         Some((name, at))
-    }
-
-    /// Flips one bit in one of the files whose names begin with `prefix`.
-    pub fn flip_a_bit_in(&self, rng: &mut SeededRng, prefix: &str) -> Option<()> {
-        let platter = &mut *self.0.lock();
-        let named = platter
-            .names
-            .iter()
-            .filter(|(name, _)| name.starts_with(prefix));
-        let file = *rng.pick(&named.map(|(_, file)| *file).collect::<Vec<_>>())?;
-        let Content {
-            durable, current, ..
-        } = &mut platter.files[file];
-        let last = durable.iter().rposition(|byte| *byte != 0)?;
-        let (at, bit) = (rng.count(0..=last), 1 << rng.within(0..=7));
-        durable[at] ^= bit;
-        current[at] ^= bit;
-        Some(())
     }
 
     fn handle(&self, file: usize) -> Arc<dyn File> {

@@ -20,6 +20,8 @@ pub enum Fault {
         room: u64,
     },
     Damage(usize, Damage),
+    /// Every machine of this machine's firm stops for good. Neither ending the fault nor healing brings them back.
+    Depart(usize),
     Pause(usize),
     Skew {
         machine: usize,
@@ -55,6 +57,8 @@ pub enum Damage {
     /// Up to a few pages read as zeros.
     BlankStretch,
     LostFile,
+    /// Twenty flipped bits, all in the log of ledgers.
+    RottenLog,
 }
 
 /// What a crash leaves of a disk.
@@ -114,6 +118,9 @@ pub enum FaultKind {
     CrashInWrite,
     PowerCut,
     Blackout,
+    /// A blackout from which some disks come back empty or rotten, and perhaps one firm not at all.
+    Disaster,
+    Departure,
     EmptyDisk,
     OldDisk,
     FullDisk,
@@ -130,13 +137,15 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    pub const ALL: [FaultKind; 17] = {
+    pub const ALL: [FaultKind; 19] = {
         use FaultKind::*;
         [
             Kill,
             CrashInWrite,
             PowerCut,
             Blackout,
+            Disaster,
+            Departure,
             EmptyDisk,
             OldDisk,
             FullDisk,
@@ -184,7 +193,8 @@ impl FaultKind {
                 fuse: None,
                 disk: powerless,
             },
-            FaultKind::Blackout => Fault::Crash {
+            FaultKind::Departure => Fault::Depart(machine),
+            FaultKind::Blackout | FaultKind::Disaster => Fault::Crash {
                 machines: all.collect(),
                 fuse: None,
                 disk: powerless,
@@ -202,7 +212,7 @@ impl FaultKind {
             FaultKind::FlippedBit => Fault::Damage(machine, Damage::FlippedBit),
             FaultKind::Rot => Fault::Damage(
                 machine,
-                rng.one_of([Damage::BlankStretch, Damage::LostFile]),
+                rng.one_of([Damage::BlankStretch, Damage::LostFile, Damage::RottenLog]),
             ),
             FaultKind::Pause => Fault::Pause(machine),
             FaultKind::Skew => Fault::Skew {

@@ -53,9 +53,36 @@ impl Graph {
         Graph::new("flat", vec![(1, of_firms(need, 0..count)); count])
     }
 
+    pub fn node_count(&self) -> usize {
+        self.map.firms.iter().map(|firm| firm.nodes.len()).sum()
+    }
+
     pub fn with_watcher(mut self, firm: usize) -> Graph {
         add_node(&mut self.map.firms[firm], "w1", Role::Watcher);
         self
+    }
+
+    /// Adds a spare machine to the firm, for a rotation of keys. Returns its name.
+    pub(crate) fn add_spare(&mut self, firm: usize) -> String {
+        add_node(&mut self.map.firms[firm], "spare", Role::Watcher);
+        format!("{}-spare", firm_name(firm))
+    }
+
+    /// Adds a firm that nobody relies on, beside the first and with its quorum set. Returns the name of its validator.
+    pub(crate) fn add_firm(&mut self) -> String {
+        let name = firm_name(self.map.firms.len());
+        let mut firm = Firm {
+            admin: test_key(&name).public(),
+            name,
+            trusts: self.map.firms[0].trusts.clone(),
+            nodes: Vec::new(),
+        };
+        add_node(&mut firm, "1", Role::Validator);
+        let validator = firm.nodes[0].name.clone();
+        self.map.firms.push(firm);
+        self.one_way_ms.push(self.one_way_ms[0].clone());
+        self.one_way_ms.iter_mut().for_each(|row| row.push(row[0]));
+        validator
     }
 
     pub fn of_network(network: &Network) -> anyhow::Result<Graph> {
@@ -76,7 +103,16 @@ impl Graph {
     /// It need not have quorum intersection.
     pub fn draw(rng: &mut SeededRng) -> Graph {
         let shapes = [
-            flat, flat, tiers, tiers, mesh, ring, nested, lopsided, crowded,
+            flat,
+            flat,
+            tiers,
+            tiers,
+            mesh,
+            ring,
+            nested,
+            lopsided,
+            crowded,
+            self_needing,
         ];
         rng.one_of(shapes)(rng).scattered(rng)
     }
@@ -204,4 +240,36 @@ pub(super) fn lopsided(rng: &mut SeededRng) -> Graph {
     firms.push((1, of_firms(5, 0..5)));
     firms.push((1, of_firms(1, [rng.count(0..=4)])));
     Graph::new("lopsided", firms)
+}
+
+fn firm_and(firm: usize, group: TrustSet) -> TrustSet {
+    TrustSet {
+        need: 2,
+        members: vec![Member::Firm(firm_name(firm)), Member::Group(group)],
+    }
+}
+
+/// Firms whose every slice holds themselves: in the top tier, outside it, or a pair that also need each other.
+fn self_needing(rng: &mut SeededRng) -> Graph {
+    let top = rng.count(4..=5);
+    let share = rng.one_of([0, 50, 100]);
+    let inner = |firm| match rng.percent(share) {
+        true => (
+            1,
+            firm_and(
+                firm,
+                of_firms(top - 2, (0..top).filter(|other| *other != firm)),
+            ),
+        ),
+        false => (1, of_firms(top - 1, 0..top)),
+    };
+    let mut firms: Vec<_> = (0..top).map(inner).collect();
+    let mut outer = firm_and(top, of_firms(top - 1, 0..top));
+    if rng.percent(30) {
+        outer.need += 1;
+        outer.members.push(Member::Firm(firm_name(top + 1)));
+        firms.push((1, outer.clone()));
+    }
+    firms.push((rng.one_of([1, 1, 3]), outer));
+    Graph::new("self-needing", firms)
 }

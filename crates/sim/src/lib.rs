@@ -15,6 +15,7 @@ mod disk;
 mod event;
 mod fault;
 mod graph;
+mod guarantees;
 mod links;
 mod log;
 mod machine;
@@ -23,17 +24,17 @@ mod oracle;
 mod plan;
 mod rng;
 mod tally;
-mod tolerance;
+
 mod world;
 
 pub use campaign::{Campaign, Failure};
 pub use clients::genesis_of;
 pub use fault::{Aftermath, Damage, Fault, FaultId, FaultKind, Topic};
 pub use graph::Graph;
+pub use guarantees::{intact, intertwined};
 pub use mutate::mutate;
 pub use oracle::{Broken, Promise, Verdict};
 pub use plan::{Conduct, Plan};
 pub use rng::SeededRng;
 pub use tally::{RarePath, Tally};
-pub use tolerance::{intact, intertwined};
 pub use world::World;

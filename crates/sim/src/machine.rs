@@ -66,8 +66,14 @@ pub struct FaultState {
     pub backup: Option<(SimDisk, u64)>,
     /// Damage can lie unnoticed for any length of time, so this lasts.
     pub damaged: bool,
-    /// It has lost its memory of slots up to this one, and nobody may count on it until everyone is past them.
+    /// Its vote journal has been damaged since it last started.
+    pub journal_damaged: bool,
+    /// It has lost its memory of slots up to this one.
     pub forgot_through: Option<u64>,
+    /// It may not know of that loss, as with an old disk.
+    pub forgot_unawares: bool,
+    /// Its firm has left for good.
+    pub departed: bool,
 }
 
 #[derive(Default)]
@@ -87,6 +93,13 @@ pub struct Record {
 impl Machine {
     pub fn is_up(&self) -> bool {
         self.process.is_some() || self.joining.is_some()
+    }
+
+    /// Whether it has lost its memory and not voted since, or may find at its next start that it has.
+    pub fn has_amnesia(&self) -> bool {
+        let is_silent_since = |slot| self.record.votes.last_slot() <= slot;
+        self.fault_state.journal_damaged
+            || self.fault_state.forgot_through.is_some_and(is_silent_since)
     }
 
     pub fn clock(&self, now_ms: u64, steady_offset_ms: u64) -> Now {

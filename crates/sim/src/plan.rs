@@ -3,21 +3,25 @@
 use std::fmt;
 
 use trellis_ledger::Charter;
-use trellis_ledger::trust::Roster;
+use trellis_ledger::trust::{Gate, Roster, TrustMap, Verdict};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Tuning;
 use trellis_scp::Timing;
 
 use super::fault::FaultKind;
 use super::graph::{Graph, lopsided};
+use super::guarantees::{intact, intertwined};
 use super::oracle::MOST_EDITED_NODES;
 use super::rng::SeededRng;
-use super::tolerance::{intact, intertwined};
 use crate::liars::Lie;
 
 /// Only this many firms, the first ones, add a watcher that no machine runs.
 pub const MOST_UNRUN: usize = 3;
 const RECANTING_PERCENT: u64 = 5;
+/// No drawn graph bears more.
+const HIGHEST_MARGIN: u32 = 2;
+/// How many firms have a spare machine in a run that changes its members.
+const SPARES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
@@ -33,11 +37,13 @@ pub struct Plan {
     pub charter: Charter,
     pub tuning: Tuning,
     pub liars: Vec<(NodeId, Conduct)>,
-    /// Holds every honest node to the promises, even where the graph and the liars do not allow it. For controls.
-    pub expect_too_much: bool,
+    /// The nodes of the graph that the genesis leaves out, for edits to bring in. So it does a firm that has no others.
+    pub newcomers: Vec<String>,
     /// The kinds that this run draws from. Leaving most out makes the rest meet each other more often.
     pub faults: Vec<FaultKind>,
     pub fault_gap_ms: u64,
+    /// Also draws losses that leave no quorum. The network must then stall, and stay safe.
+    pub may_stall: bool,
     /// `None` leaves the payments to a scenario.
     pub payment_gap_ms: Option<u64>,
     /// `None` draws no trust edits.
@@ -62,9 +68,10 @@ impl Plan {
             },
             tuning: Tuning::default(),
             liars: Vec::new(),
-            expect_too_much: false,
+            newcomers: Vec::new(),
             faults: Vec::new(),
             fault_gap_ms: 1_000,
+            may_stall: false,
             payment_gap_ms: Some(200),
             edit_gap_ms: None,
             hard_edits: Vec::new(),
@@ -87,6 +94,13 @@ impl Plan {
             }
         };
         let mut plan = Plan::calm(seed, graph.cloned().unwrap_or_else(|| draw(rng)));
+        let has_room =
+            |plan: &Plan, more| plan.graph.node_count() + MOST_UNRUN + more <= MOST_EDITED_NODES;
+        let edits = rng.percent(25) && has_room(&plan, 0);
+        if edits && !recants && rng.percent(50) && has_room(&plan, SPARES + 1) {
+            plan.draw_newcomers(rng);
+        }
+        plan.draw_margins(rng);
         plan.charter.ledger_ms = rng.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
         // Short ones make nodes forget ids, but a payment must outlive a slow slot or none could be confirmed.
         let slow_slot_ms = 2 * plan.charter.ledger_ms + 25 * plan.farthest_ms();
@@ -102,6 +116,7 @@ impl Plan {
                 .take(1)
                 .map(|node| (node, Conduct::Lies(Lie::Recant)))
                 .collect(),
+            false if rng.percent(20) => draw_lying_firms(rng, &roster, &plan.charter),
             false => draw_liars(rng, &roster),
         };
         let share = rng.one_of([15, 30, 60, 100]);
@@ -111,22 +126,67 @@ impl Plan {
             .collect();
         plan.fault_gap_ms = plan.pace_ms() * rng.spread(3..=30) / 10;
         plan.payment_gap_ms = Some(plan.pace_ms() / rng.within(1..=5));
+        plan.may_stall = rng.percent(3);
         plan.work_ms = rng.one_of([0, 2, 10, 40]);
         plan.ledgers = if graph.is_none() && rng.percent(3) {
             60
+        } else if plan.changes_members() {
+            rng.within(15..=30)
         } else {
             rng.within(7..=14)
         };
-        if rng.percent(25) && roster.node_count() + MOST_UNRUN <= MOST_EDITED_NODES {
+        if edits {
             plan.draw_edits(rng);
         }
         plan
     }
 
+    fn draw_newcomers(&mut self, rng: &mut SeededRng) {
+        for firm in rng.some_of(0..self.graph.map.firms.len(), SPARES) {
+            self.newcomers.push(self.graph.add_spare(firm));
+        }
+        self.newcomers.push(self.graph.add_firm());
+    }
+
+    /// Mostly the highest that the gate accepts of the genesis. Lower ones let more edits through.
+    fn draw_margins(&mut self, rng: &mut SeededRng) {
+        let roster = Roster::new(self.genesis_map());
+        let highest = |charter: &dyn Fn(u32) -> Charter| {
+            (1..=HIGHEST_MARGIN)
+                .take_while(|margin| gate_accepts(&charter(*margin), &roster))
+                .count() as u64
+        };
+        let safety = highest(&|safety_margin| Charter {
+            safety_margin,
+            ..Charter::default()
+        });
+        let liveness = highest(&|liveness_margin| Charter {
+            liveness_margin,
+            ..Charter::default()
+        });
+        let mut up_to = |highest| if rng.percent(50) { highest } else { rng.within(0..=highest) } as u32;
+        (self.charter.safety_margin, self.charter.liveness_margin) =
+            (up_to(safety), up_to(liveness));
+    }
+
+    /// The graph without the newcomers.
+    pub fn genesis_map(&self) -> TrustMap {
+        let mut map = self.graph.map.clone();
+        for firm in &mut map.firms {
+            firm.nodes
+                .retain(|node| !self.newcomers.contains(&node.name));
+        }
+        map.firms.retain(|firm| !firm.nodes.is_empty());
+        map
+    }
+
+    /// Whether the drawn edits include admissions, expulsions and rotations of keys.
+    pub fn changes_members(&self) -> bool {
+        !self.newcomers.is_empty()
+    }
+
     fn draw_edits(&mut self, rng: &mut SeededRng) {
         self.edit_gap_ms = Some(self.pace_ms() * rng.spread(3..=30) / 10);
-        (self.charter.safety_margin, self.charter.liveness_margin) =
-            (rng.one_of([0, 1, 1]), rng.one_of([0, 0, 1]));
         if let Some((_, conduct)) = self.liars.first_mut().filter(|_| rng.percent(50)) {
             *conduct = Conduct::Lies(Lie::Meddle);
         }
@@ -152,12 +212,19 @@ impl Plan {
     }
 }
 
-/// Nearly always one with quorum intersection, as a run on any other has little to check.
+fn gate_accepts(charter: &Charter, roster: &Roster) -> bool {
+    let gate = Gate {
+        charter,
+        keep_going: &|| true,
+    };
+    gate.judge_genesis(roster) == Verdict::Endorse
+}
+
+/// Any that a network could be founded on.
 fn draw_graph(rng: &mut SeededRng) -> Graph {
     loop {
         let graph = Graph::draw(rng);
-        let fbas = Roster::new(graph.map.clone()).fbas().clone();
-        if rng.percent(3) || intertwined(&fbas, NodeSet::EMPTY) == fbas.nodes() {
+        if gate_accepts(&Charter::default(), &Roster::new(graph.map.clone())) {
             return graph;
         }
     }
@@ -190,6 +257,42 @@ fn draw_tuning(rng: &mut SeededRng) -> Tuning {
     tuning
 }
 
+/// The kinds that a run's liars draw from. Liars of one kind work together, as flatterers must to fork anything.
+fn draw_lies(rng: &mut SeededRng) -> Vec<Lie> {
+    let any = rng.one_of(Lie::ALL);
+    rng.one_of([
+        Lie::ALL.to_vec(),
+        Lie::ALL.to_vec(),
+        vec![any],
+        vec![any, Lie::Flatter, Lie::Garble],
+        vec![Lie::RewriteHistory, Lie::ForgeHistory],
+    ])
+}
+
+/// Every validator of as many firms as one of the charter's margins allows for, whichever firms those are.
+fn draw_lying_firms(
+    rng: &mut SeededRng,
+    roster: &Roster,
+    charter: &Charter,
+) -> Vec<(NodeId, Conduct)> {
+    let both = charter.safety_margin.min(charter.liveness_margin);
+    let count = if both > 0 && rng.percent(80) {
+        both
+    } else {
+        charter.safety_margin
+    };
+    let (firms, kinds) = (
+        rng.some_of(0..roster.map().firms.len(), count as usize),
+        draw_lies(rng),
+    );
+    let nodes = firms
+        .into_iter()
+        .flat_map(|firm| Vec::from_iter((roster.nodes_of(firm) & roster.validators()).iter()));
+    nodes
+        .map(|node| (node, Conduct::Lies(kinds[rng.count(0..=kinds.len() - 1)])))
+        .collect()
+}
+
 /// Mostly as many as leave a quorum intact. Now and then they may block it, or cut some nodes loose.
 fn draw_liars(rng: &mut SeededRng, roster: &Roster) -> Vec<(NodeId, Conduct)> {
     let (fbas, wanted, may_block) = (
@@ -198,14 +301,7 @@ fn draw_liars(rng: &mut SeededRng, roster: &Roster) -> Vec<(NodeId, Conduct)> {
         rng.percent(12),
     );
     let (mut liars, mut set) = (Vec::new(), NodeSet::EMPTY);
-    // Liars of one kind work together, as flatterers must to fork anything.
-    let (any, kinds) = (rng.one_of(Lie::ALL), Lie::ALL.to_vec());
-    let kinds = rng.one_of([
-        kinds.clone(),
-        kinds,
-        vec![any],
-        vec![any, Lie::Flatter, Lie::Garble],
-    ]);
+    let kinds = draw_lies(rng);
     for node in rng.some_of(roster.validators().iter(), 2 * wanted) {
         let left = if may_block {
             intertwined(fbas, set.with(node))

@@ -10,7 +10,7 @@ pub struct Tally {
     pub runs: u64,
     pub ledgers: u64,
     pub faults_done: u64,
-    /// Losses of a disk that the graph could not have borne on top of what else was wrong.
+    /// Drawn losses of a disk or a firm that would have exceeded the margins, on top of what else was wrong.
     pub faults_skipped: u64,
     pub payments_confirmed: u64,
     pub final_answers: u64,
@@ -47,10 +47,16 @@ pub enum RarePath {
     EditRefused,
     MapChanged,
     MapChangedInFault,
+    DiskLostInBlackout,
+
+    FirmDeparted,
+    KeyRotated,
+    FirmAdmitted,
+    FirmExpelled,
 }
 
 impl RarePath {
-    const NAMES: [(RarePath, &'static str); 20] = [
+    const NAMES: [(RarePath, &'static str); 25] = [
         (RarePath::CrashInTurn, "crash in the middle of a turn"),
         (
             RarePath::CrashInRecovery,
@@ -83,6 +89,14 @@ impl RarePath {
             RarePath::MapChangedInFault,
             "trust map changed during a fault",
         ),
+        (
+            RarePath::DiskLostInBlackout,
+            "disk lost or rotten in a blackout",
+        ),
+        (RarePath::FirmDeparted, "firm left for good"),
+        (RarePath::KeyRotated, "validator key rotated"),
+        (RarePath::FirmAdmitted, "firm admitted"),
+        (RarePath::FirmExpelled, "firm expelled"),
     ];
 }
 

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Hash, State};
-use trellis_quorum::NodeId;
+use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::Slot;
 
 use super::bodies::{Body, Fetch};
@@ -44,6 +44,8 @@ pub(crate) struct OpenSlot {
     /// How often we have said that we are waiting, and when last.
     pub(super) reminders: u32,
     pub(super) reminded_ms: u64,
+    /// The validators that have sent a statement of their own in this slot since the last reminder.
+    pub(super) spoke: NodeSet,
 }
 
 impl OpenSlot {
@@ -73,6 +75,7 @@ impl OpenSlot {
             holdings: Holdings::default(),
             reminders: 0,
             reminded_ms: 0,
+            spoke: NodeSet::EMPTY,
         }
     }
 

@@ -101,6 +101,16 @@ impl Replica {
                 unheard: Vec::new(),
             },
         );
+        self.open.spoke = NodeSet::EMPTY;
+    }
+
+    /// Validators that we need, and that no longer repeat their statements when reminded. One that has lost its journal still
+    /// answers on its link, but what it said before may be all that we lack, and only other peers hold that.
+    fn silent_in_slot(&self) -> NodeSet {
+        if self.open.reminders < 2 || self.has_missed_slot() {
+            return NodeSet::EMPTY;
+        }
+        self.seat.closure - self.open.spoke - self.peers.at_least(self.open.sequence)
     }
 
     /// Returns whom it asked.
@@ -117,7 +127,7 @@ impl Replica {
         } else {
             NodeSet::EMPTY
         };
-        let unheard = (self.seat.roster.validators() - heard - quiet)
+        let unheard = ((self.seat.roster.validators() - heard - quiet) | self.silent_in_slot())
             .iter()
             .map(|node| self.key_of(node));
         let unheard: Vec<PublicKey> = unheard.filter(|key| *key != self.key).collect();

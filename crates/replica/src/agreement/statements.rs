@@ -20,6 +20,9 @@ impl Replica {
         let Some(node) = self.seat.roster.validator(&envelope.node) else {
             return;
         };
+        if direct && envelope.slot == self.open.sequence {
+            self.open.spoke.insert(node);
+        }
         let held = self.memory.journal().heard.get(&envelope.node);
         let is_newest = held.is_none_or(|held| held.position() < envelope.position());
         let is_of_open_slot = envelope.slot == self.open.sequence;

@@ -16,7 +16,7 @@ pub(super) struct Forger {
 }
 
 /// An empty ledger leaves the state as it was, so its header can be written without knowing that state.
-fn empty_ledger_after(parent: &Header) -> Option<Ledger> {
+pub(super) fn empty_ledger_after(parent: &Header) -> Option<Ledger> {
     let (sequence, close_time_ms) = (
         parent.sequence.checked_add(1)?,
         parent.close_time_ms.checked_add(1)?,

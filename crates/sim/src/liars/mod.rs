@@ -13,6 +13,7 @@ mod flatterer;
 mod flooder;
 mod forger;
 mod garbler;
+mod history_rewriter;
 mod lane_forker;
 mod meddler;
 mod polluter;
@@ -57,13 +58,14 @@ pub enum Lie {
     Meddle,
     Scramble,
     ForgeHistory,
+    RewriteHistory,
     Stuff,
     Straddle,
     Recant,
 }
 
 impl Lie {
-    pub const ALL: [Lie; 17] = [
+    pub const ALL: [Lie; 18] = [
         Lie::Equivocate,
         Lie::Withhold,
         Lie::Invalid,
@@ -78,6 +80,7 @@ impl Lie {
         Lie::Meddle,
         Lie::Scramble,
         Lie::ForgeHistory,
+        Lie::RewriteHistory,
         Lie::Stuff,
         Lie::Straddle,
         Lie::Recant,
@@ -100,6 +103,7 @@ impl Lie {
             Lie::Stuff => Box::new(stuffer::Stuffer::default()),
             Lie::Recant => Box::new(recanter::Recanter),
             Lie::ForgeHistory => Box::new(forger::Forger::default()),
+            Lie::RewriteHistory => Box::new(history_rewriter::HistoryRewriter::default()),
             Lie::FalseSeal => Box::new(false_sealer::FalseSealer),
             Lie::FalseWitness => Box::new(false_witness::FalseWitness::default()),
         }

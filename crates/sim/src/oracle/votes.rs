@@ -34,6 +34,8 @@ enum Memory {
     Lost,
     /// The disk was put back to before it, which only a peer can tell.
     RolledBack,
+    /// The operator has made the node vote although it had lost this.
+    Overridden,
 }
 
 impl Votes {
@@ -49,8 +51,8 @@ impl Votes {
         self.said.last_key_value().map_or(0, |(slot, _)| *slot)
     }
 
-    /// Returns whether the node has contradicted itself in the one way that is allowed: with an old disk that no peer
-    /// had exposed.
+    /// Returns whether the node has contradicted itself in a way that is allowed: with an old disk that no peer had
+    /// exposed, or by its operator's override.
     pub fn record(&mut self, envelope: &Envelope) -> Result<bool, super::Broken> {
         let earlier = self.said.entry(envelope.slot).or_default();
         if earlier.iter().any(|said| said.envelope == *envelope) {
@@ -74,7 +76,7 @@ impl Votes {
                 && !before.statement.contradicts(&envelope.statement);
             let unaware = *memory == Memory::RolledBack && !self.exposed;
             ensure!(
-                consistent || unaware,
+                consistent || unaware || *memory == Memory::Overridden,
                 Consistency,
                 "it stated {before:?}, and then {envelope:?}"
             );
@@ -98,6 +100,13 @@ impl Votes {
         self.all()
             .filter(|said| said.memory == Memory::Held)
             .for_each(|said| said.memory = Memory::Lost);
+    }
+
+    /// The operator has overridden the node's amnesia.
+    pub fn excuse_forgotten(&mut self) {
+        self.all()
+            .filter(|said| said.memory != Memory::Held)
+            .for_each(|said| said.memory = Memory::Overridden);
     }
 
     /// The disk is now as it was when [`Votes::count`] gave `count`.

@@ -103,10 +103,10 @@ impl World {
                     ..
                 } if said.node == me => {
                     let machine = &mut self.machines[at];
-                    if machine.record.votes.record(said)? {
+                    if machine.record.votes.record(said)? && !machine.record.has_lied {
                         self.log.record(
                             self.now_ms,
-                            format_args!("node {at}, with an old disk, contradicts itself"),
+                            format_args!("node {at} contradicts a vote that it has forgotten"),
                         );
                         machine.record.has_lied = true;
                     }

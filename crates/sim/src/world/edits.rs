@@ -4,13 +4,12 @@
 //! and shift every number after theirs.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use trellis_ledger::trust::{
-    Change, Edit, Firm, Node, Role, Roster, SignedEdit, TrustSet, Verdict as GateVerdict,
+    Change, Edit, Firm, Node, Role, SignedEdit, Stage, TrustSet, Verdict as GateVerdict,
 };
 use trellis_ledger::{Charter, Ledger, SecretKey};
-use trellis_quorum::{Fbas, NodeSet};
+
 use trellis_replica::{Desk, Input, Inquiry};
 
 use super::World;
@@ -20,7 +19,6 @@ use crate::network::test_key;
 use crate::oracle::Verdict;
 use crate::plan::MOST_UNRUN;
 use crate::tally::RarePath;
-use crate::tolerance::{intact, intertwined};
 
 /// Each firm takes turns between two admin keys.
 fn admin_keys(firm: &Firm) -> (SecretKey, SecretKey) {
@@ -38,12 +36,19 @@ fn admin_keys(firm: &Firm) -> (SecretKey, SecretKey) {
 impl World {
     /// An edit with all the signatures that it needs, and a serial above any before it.
     pub fn sign_edit(&mut self, firm: usize, change: Change, lifetime_ms: u64) -> SignedEdit {
-        let firm = &self.maps.state.roster().map().firms[firm];
-        let ((admin, next_admin), serial) = (admin_keys(firm), self.maps.signed.len() as u64 + 1);
-        let (rotates, expiry_ms) = (
-            change.incoming_admin().is_some(),
-            EPOCH_MS + self.now_ms + lifetime_ms,
-        );
+        let firms = &self.maps.state.roster().map().firms;
+        let (firm, serial) = (&firms[firm], self.maps.signed.len() as u64 + 1);
+        let (admin, next_admin) = admin_keys(firm);
+        let mut signers = match change.needs_the_members() {
+            true => firms.iter().map(|firm| admin_keys(firm).0).collect(),
+            false => vec![admin],
+        };
+        match &change {
+            Change::RotateAdmin(_) => signers.push(next_admin),
+            Change::Admit(newcomer) => signers.push(admin_keys(newcomer).0),
+            _ => {}
+        }
+        let expiry_ms = EPOCH_MS + self.now_ms + lifetime_ms;
         let edit = Edit {
             network: self.chain.network,
             firm: firm.name.clone(),
@@ -52,12 +57,7 @@ impl World {
             change,
         };
         self.maps.signed.insert(edit.id());
-        let signed = edit.unsigned().signed_by(&admin);
-        if rotates {
-            signed.signed_by(&next_admin)
-        } else {
-            signed
-        }
+        signers.iter().fold(edit.unsigned(), SignedEdit::signed_by)
     }
 
     /// Whether the machine took it on.
@@ -91,11 +91,13 @@ impl World {
         let Some(gap_ms) = self.plan.edit_gap_ms.filter(|_| !self.healing) else {
             return;
         };
-        let firm = self.rng.count(0..=self.roster.map().firms.len() - 1);
-        let (change, lifetime_ms) = (
-            self.draw_change(firm),
-            self.plan.pace_ms() * self.rng.one_of([3, 10, 1_000]),
-        );
+        let firm = self.rng.count(0..=self.map().firms.len() - 1);
+        let of_members = self.plan.changes_members() && self.rng.percent(70);
+        let change = of_members
+            .then(|| self.draw_membership_change(firm))
+            .flatten();
+        let change = change.unwrap_or_else(|| self.draw_change(firm));
+        let lifetime_ms = self.plan.pace_ms() * self.rng.one_of([3, 10, 1_000]);
         let signed = self.sign_edit(firm, change, lifetime_ms);
         for machine in self.rng.some_of(0..self.machines.len(), 2) {
             self.submit_edit(machine, signed.clone());
@@ -164,7 +166,7 @@ impl World {
         );
     }
 
-    /// Takes in the chain's next ledger. Whoever a new map lets the faulty mislead is from then on owed nothing.
+    /// Takes in the chain's next ledger. A new map can leave a node unprotected only if the liars exceed the margin.
     pub(super) fn check_map(&mut self, at: usize, ledger: &Ledger) -> Verdict {
         let is_refused = |(_, verdict): &(_, _)| matches!(verdict, Some(GateVerdict::Refuse(_)));
         if self
@@ -187,19 +189,13 @@ impl World {
         } else {
             RarePath::MapChangedInFault
         });
-        let forgetful = self.forgetful();
-        self.roster = Arc::new(Roster::new(self.map_of_machines()));
-        self.past_maps.push(self.roster.fbas().clone());
-        if !self.plan.expect_too_much {
-            let lost = self.lost_under_any_map(self.roster.fbas().nodes() - self.intertwined);
-            let with_forgetful = self.lost_under_any_map(lost | forgetful);
-            self.intertwined = self.roster.fbas().nodes()
-                - if with_forgetful == lost | forgetful {
-                    lost
-                } else {
-                    with_forgetful
-                };
-        }
+        self.count_membership_change(ledger.header.sequence);
+        let unaware = self.losses().unaware;
+        self.follow_map();
+        let liars = self.with_the_misled(self.unprotected());
+        let with_unaware = self.with_the_misled(liars | unaware);
+        let is_bearable = with_unaware == liars | unaware;
+        self.intertwined = self.all_nodes() - if is_bearable { liars } else { with_unaware };
         let (sequence, owed) = (ledger.header.sequence, self.intertwined);
         self.log.record(
             self.now_ms,
@@ -208,24 +204,23 @@ impl World {
         Ok(())
     }
 
-    /// The `faulty`, and all whom they could mislead. A node may be at any ledger, so every map so far counts.
-    pub(super) fn lost_under_any_map(&self, faulty: NodeSet) -> NodeSet {
-        self.spread(faulty, intertwined)
-    }
-
-    pub(super) fn intact_under_every_map(&self, faulty: NodeSet) -> NodeSet {
-        self.roster.fbas().nodes() - self.spread(faulty, intact)
-    }
-
-    fn spread(&self, faulty: NodeSet, spared: fn(&Fbas, NodeSet) -> NodeSet) -> NodeSet {
-        let more = self
-            .past_maps
-            .iter()
-            .fold(faulty, |faulty, fbas| fbas.nodes() - spared(fbas, faulty));
-        if more == faulty || self.past_maps.len() == 1 {
-            more
-        } else {
-            self.spread(more, spared)
+    fn count_membership_change(&mut self, sequence: u64) {
+        let motions = self.maps.state.governance().motions();
+        let enacted = motions
+            .values()
+            .filter(|motion| motion.stage == Stage::Enacted { ledger: sequence });
+        for motion in enacted {
+            match &motion.edit.change {
+                Change::Admit(_) => self.tally.reach(RarePath::FirmAdmitted),
+                Change::Expel(_) => self.tally.reach(RarePath::FirmExpelled),
+                Change::PutNode(node)
+                    if node.role == Role::Validator
+                        && node.key != test_key(&node.name).public() =>
+                {
+                    self.tally.reach(RarePath::KeyRotated)
+                }
+                _ => {}
+            }
         }
     }
 }

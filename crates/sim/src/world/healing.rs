@@ -6,7 +6,10 @@ use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::{History, Stage};
 
 use super::World;
+
 use crate::fault::{Aftermath, Fault};
+use crate::guarantees::Losses;
+use crate::machine::Machine;
 use crate::oracle::{Verdict, ensure};
 
 /// How long the intact nodes have. It is room for a dozen timeouts of the longest kind.
@@ -18,6 +21,8 @@ const SEAL_REQUESTS: usize = 10;
 /// One each for headers, seals and bodies, and twice that, since it falls back again while it fetches the next run.
 const MOST_TRAILING_ROUND_TRIPS: u64 = 6;
 const POLL_MS: u64 = 100;
+/// Every machine that is going to start does so within this time.
+const STARTING_MS: u64 = 1_500;
 
 impl World {
     pub fn heal(&mut self) -> Verdict {
@@ -27,11 +32,11 @@ impl World {
             .copied()
             .collect::<Vec<_>>()
             .into_iter()
-            .for_each(|fault| self.end(fault));
+            .for_each(|fault| self.end_within_margins(fault));
         self.machines
             .iter()
             .for_each(|machine| machine.disk.set_fuse(None));
-        let due = self.leave_a_quorum();
+        let due = self.leave_a_quorum()?;
         self.log.record(
             self.now_ms,
             format_args!("healed; progress is due from {due:?}"),
@@ -94,31 +99,34 @@ impl World {
         Ok(true)
     }
 
-    /// Returns the nodes that must make progress.
-    fn leave_a_quorum(&mut self) -> NodeSet {
-        let (fbas, drawn) = (self.roster.fbas().clone(), !self.plan.faults.is_empty());
-        let (mut gone, forgetful) = (fbas.nodes() - self.intertwined, self.forgetful());
-        let mut down = if drawn && self.rng.percent(50) {
-            self.plan.liar_set()
-        } else {
-            NodeSet::EMPTY
-        };
-        let most_down = if drawn {
-            self.rng.one_of([0, 0, 1, 3])
-        } else {
-            0
-        };
-        for node in self.rng.some_of(fbas.nodes().iter(), most_down) {
-            if !self
-                .intact_under_every_map(gone.with(node) | forgetful)
-                .is_empty()
-            {
-                (gone, down) = (gone.with(node), down.with(node));
+    /// In a drawn run, some more nodes go down for good, but never so many that no progress is due.
+    fn leave_a_quorum(&mut self) -> Result<NodeSet, crate::Broken> {
+        let is_starting = |machine: &Machine| !machine.is_up() && !machine.fault_state.departed;
+        if self.past_maps.len() > 1 && self.machines.iter().any(is_starting) {
+            // Only a running node can be asked which seals it holds on a change of the map.
+            self.run_for(STARTING_MS)?;
+        }
+        let mut losses = self.losses();
+        if self.plan.faults.is_empty() {
+            return Ok(self.due(losses));
+        }
+        let departed = losses.down;
+        if self.rng.percent(50) {
+            losses.down = losses.down | self.plan.liar_set();
+        }
+        let most_down = self.rng.one_of([0, 0, 1, 3]);
+        for node in self.rng.some_of(self.all_nodes().iter(), most_down) {
+            let worse = Losses {
+                down: losses.down.with(node),
+                ..losses
+            };
+            if !self.due(worse).is_empty() {
+                losses = worse;
             }
         }
-        let machines: Vec<usize> = (0..self.machines.len())
-            .filter(|at| down.contains(self.machines[*at].node))
-            .collect();
+        let due = self.due(losses);
+        let is_leaving = |at: &usize| (losses.down - departed).contains(self.machines[*at].node);
+        let machines: Vec<usize> = (0..self.machines.len()).filter(is_leaving).collect();
         if !machines.is_empty() {
             self.begin(Fault::Crash {
                 machines,
@@ -126,19 +134,11 @@ impl World {
                 disk: Aftermath::Synced,
             });
         }
-        // Those who lost their memory can come back only on the word of a quorum that has its own.
-        let core = self.intact_under_every_map(gone | forgetful);
-        if drawn && self.rng.percent(25) {
-            self.leave_links_cut(core & self.roster.validators());
+        if self.rng.percent(25) {
+            let whole = due - losses.amnesiac - losses.unaware - losses.damaged;
+            self.leave_links_cut(whole & self.roster.validators());
         }
-        core | (forgetful - gone)
-            .iter()
-            .filter(|node| {
-                self.past_maps
-                    .iter()
-                    .all(|fbas| fbas.satisfies(*node, &core))
-            })
-            .collect()
+        Ok(due)
     }
 
     /// One validator loses its links to some others, but keeps that to one which can relay.

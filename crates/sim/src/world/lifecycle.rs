@@ -26,7 +26,7 @@ impl World {
 
     pub(super) fn start(&mut self, at: usize) -> Verdict {
         let machine = &mut self.machines[at];
-        if machine.is_up() || machine.fault_state.held_down > 0 {
+        if machine.is_up() || machine.fault_state.held_down > 0 || machine.fault_state.departed {
             return Ok(());
         }
         if !self.healing
@@ -46,7 +46,9 @@ impl World {
             chores,
         } = match Store::open(Arc::new(machine.disk.clone()), Options::tiny(&machine.key)) {
             Ok(opened) => opened,
-            Err(OpenError::NoGenesis) if machine.fault_state.forgot_through.is_some() => {
+            Err(OpenError::NoGenesis)
+                if machine.fault_state.forgot_through.is_some() || machine.fault_state.damaged =>
+            {
                 self.begin_joining(at);
                 return Ok(());
             }
@@ -65,6 +67,7 @@ impl World {
             self.now_ms,
             format_args!("node {at} starts at ledger {tip}, with a journal: {journal}"),
         );
+        self.note_journal_at_start(at, journal);
         let history = store.history();
         self.check_recovery(at, &recovered, &*history)?;
         let machine = &mut self.machines[at];
@@ -142,6 +145,7 @@ impl World {
             Aftermath::Empty => {
                 (machine.disk, machine.record.closed) = (SimDisk::default(), 0);
                 machine.record.votes.lose();
+                self.forget(at, false);
             }
         }
         if was_running {

@@ -1,14 +1,16 @@
 //! Machines whose keys leave the trust map, or come into it.
 //!
-//! The machines are those of the genesis. So a scenario that needs a new key or a new firm founds it with the rest,
-//! takes it out of the map, and brings it back in later, far behind.
+//! A run has all its machines from the start. Those that the plan lists as newcomers are not in the genesis, and a key
+//! that leaves the map can come back later, far behind.
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Firm, Role, Roster, TrustMap};
+use trellis_ledger::trust::{Change, Firm, Member, Node, Role, Roster, TrustMap, TrustSet};
 use trellis_replica::MapHistory;
 
 use super::World;
+use crate::guarantees::MapInForce;
+use crate::network::test_key;
 
 impl World {
     /// The trust map that the chain's last ledger left.
@@ -16,8 +18,85 @@ impl World {
         self.maps.state.roster().map()
     }
 
+    /// Makes the chain's latest map the one that the oracles go by.
+    pub(super) fn follow_map(&mut self) {
+        self.roster = Arc::new(Roster::new(self.map_of_machines()));
+        let chain = self.maps.state.roster();
+        let members = self
+            .machines
+            .iter()
+            .filter(|machine| chain.id(&machine.public).is_some());
+        let members = members.map(|machine| machine.node).collect();
+        self.past_maps.push(MapInForce::new(&self.roster, members));
+    }
+
+    /// An admission, an expulsion, a rotation of a key or a retirement, proposed by the chain's firm number `sponsor`.
+    pub(super) fn draw_membership_change(&mut self, sponsor: usize) -> Option<Change> {
+        let (chain, founders) = (self.maps.state.roster().clone(), &self.plan.graph.map);
+        let (firms, rng) = (&chain.map().firms, &mut self.rng);
+        let sponsor = &firms[sponsor];
+        match rng.within(0..=9) {
+            0..=1 => {
+                let outside = founders
+                    .firms
+                    .iter()
+                    .filter(|firm| chain.map().firm(&firm.name).is_none());
+                let newcomer = rng.some_of(outside, 1).pop()?;
+                let nodes = newcomer.validators().cloned().collect();
+                Some(Change::Admit(Firm {
+                    trusts: sponsor.trusts.clone(),
+                    nodes,
+                    ..newcomer.clone()
+                }))
+            }
+            2..=4 => {
+                let has_left = |firm: &&Firm| {
+                    self.machines_of
+                        .get(&firm.nodes[0].key)
+                        .is_some_and(|at| self.machines[at[0]].fault_state.departed)
+                };
+                let firm = firms.iter().find(has_left).or(rng.pick(firms))?;
+                Some(Change::Expel(firm.name.clone()))
+            }
+            5 => Some(Change::RetireNode(rng.pick(&sponsor.nodes)?.name.clone())),
+            _ => {
+                let spares = founders
+                    .firm(&sponsor.name)?
+                    .nodes
+                    .iter()
+                    .filter(|node| chain.id(&node.key).is_none());
+                let key = test_key(&rng.some_of(spares, 1).pop()?.name);
+                let replaced = rng.some_of(sponsor.validators(), 1).pop()?;
+                Some(Change::PutNode(Node::new(
+                    &sponsor.name,
+                    &replaced.name,
+                    replaced.role,
+                    &replaced.address,
+                    &key,
+                )))
+            }
+        }
+    }
+
+    /// Where `set` names a validator, it comes to name the machine that holds that validator's key now.
+    fn name_machines(&self, set: &mut TrustSet) {
+        for member in &mut set.members {
+            match member {
+                Member::Group(group) => self.name_machines(group),
+                Member::Firm(_) => {}
+                Member::Validator(name) => {
+                    let mut nodes = self.map().firms.iter().flat_map(|firm| &firm.nodes);
+                    let node = nodes
+                        .find(|node| node.name == *name)
+                        .expect("a map names only its own nodes");
+                    name.clone_from(&self.machines[self.machines_of[&node.key][0]].name);
+                }
+            }
+        }
+    }
+
     /// That map as the oracles see it, with one node for each machine. One whose key is not in it is no validator.
-    pub(super) fn map_of_machines(&self) -> TrustMap {
+    fn map_of_machines(&self) -> TrustMap {
         let chain = self.maps.state.roster();
         let firm = |founder: &Firm| {
             let mut firm = founder.clone();
@@ -27,6 +106,7 @@ impl World {
                 .unwrap_or(&chain.map().firms[0])
                 .trusts
                 .clone();
+            self.name_machines(&mut firm.trusts);
             for node in &mut firm.nodes {
                 node.role = if chain.validator(&node.key).is_some() {
                     Role::Validator

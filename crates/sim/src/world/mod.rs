@@ -7,6 +7,8 @@ mod healing;
 mod inspect;
 mod join;
 mod lifecycle;
+mod losses;
+mod margins;
 mod membership;
 mod payments;
 mod timing;
@@ -17,13 +19,14 @@ use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Checked, Hash, PublicKey};
-use trellis_quorum::{Fbas, NodeId, NodeSet};
+use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Message;
 
 use crate::clients::{Clients, genesis_of};
 use crate::disk::SimDisk;
 use crate::event::{Event, EventQueue, Incarnation};
 use crate::fault::{Fault, FaultId};
+use crate::guarantees::{MapInForce, intact};
 use crate::liars::Lying;
 use crate::links::Links;
 use crate::log::EventLog;
@@ -33,7 +36,6 @@ use crate::oracle::{Answers, ChainModel, Maps, Verdict, ensure};
 use crate::plan::{Conduct, Plan};
 use crate::rng::SeededRng;
 use crate::tally::{RarePath, Tally};
-use crate::tolerance::{intact, intertwined};
 
 /// A run that sends more than this over the average link is feeding on itself.
 const MOST_MESSAGES_PER_LINK: u64 = 20_000;
@@ -45,8 +47,8 @@ pub struct World {
     events: EventQueue,
     /// The chain's latest map, with only the nodes that have a machine.
     roster: Arc<Roster>,
-    /// The quorum sets of that map, and of all before it.
-    past_maps: Vec<Arc<Fbas>>,
+    /// That map, after all those before it.
+    past_maps: Vec<MapInForce>,
     machines: Vec<Machine>,
     machines_of: BTreeMap<PublicKey, Vec<usize>>,
     links: Links,
@@ -94,18 +96,14 @@ impl World {
         let links = Links::new(machines.len(), |from, to| {
             plan.graph.one_way_ms[firm(from)][firm(to)]
         });
-        let (fbas, liars) = (roster.fbas(), plan.liar_set());
         let mut world = World {
-            intertwined: if plan.expect_too_much {
-                fbas.nodes() - liars
-            } else {
-                intertwined(fbas, liars)
-            },
-            past_maps: vec![fbas.clone()],
+            intertwined: NodeSet::EMPTY,
+            past_maps: Vec::new(),
             now_ms: 0,
             events: EventQueue::default(),
             faults: BTreeMap::new(),
             healing: false,
+
             standstill: (0, 0),
             closed_ms: vec![0],
             checked: BTreeMap::new(),
@@ -132,9 +130,11 @@ impl World {
     }
 
     fn open(&mut self) {
-        if !self
-            .intertwined
-            .is_subset(&intact(self.roster.fbas(), self.plan.liar_set()))
+        self.follow_map();
+        let liars = self.plan.liar_set();
+        self.intertwined = self.current_map().intertwined(liars);
+        if !(self.intertwined & self.current_map().members)
+            .is_subset(&intact(&self.current_map().fbas, liars))
         {
             self.tally.reach(RarePath::BlockableByLiars);
         }
@@ -175,23 +175,12 @@ impl World {
         self.overheard.replace(Vec::new()).unwrap_or_default()
     }
 
-    /// Takes effect at the machine's next start.
+    /// Takes effect at the machine's next start. The node then counts as a liar for what it has forgotten.
     pub fn override_amnesia(&mut self, machine: usize, from_slot: u64) {
-        self.machines[machine].override_amnesia_from = Some(from_slot);
-    }
-
-    /// From now on no node is held to the promises, so that a scenario can go on past a fault beyond the margin.
-    pub fn waive_promises(&mut self) {
-        self.intertwined = NodeSet::EMPTY;
-    }
-
-    /// Flips `bits` bits of the machine's log, and leaves its other files alone.
-    pub fn rot_log(&mut self, machine: usize, bits: usize) {
         let machine = &mut self.machines[machine];
-        machine.fault_state.damaged = true;
-        for _ in 0..bits {
-            machine.disk.flip_a_bit_in(&mut self.rng, "log-");
-        }
+        machine.override_amnesia_from = Some(from_slot);
+        machine.record.votes.excuse_forgotten();
+        machine.record.ever_served = 0;
     }
 
     /// The whole plan: faults, healing, progress.
@@ -272,7 +261,7 @@ impl World {
             Event::Found(incarnation, finding) => self.input(incarnation, *finding),
             Event::NextEdit => self.next_edit(),
             Event::NextFault => self.next_fault(),
-            Event::EndFault(fault) => self.end(fault),
+            Event::EndFault(fault) => self.end_within_margins(fault),
         }
         Ok(())
     }

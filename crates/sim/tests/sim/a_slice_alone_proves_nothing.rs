@@ -24,7 +24,6 @@ fn accepted_by_the_gate(mut plan: Plan) -> Plan {
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 0);
     genesis_of(&plan).0.check_with_gate(&|| true).unwrap();
     Plan {
-        expect_too_much: true,
         payment_gap_ms: None,
         ..plan
     }

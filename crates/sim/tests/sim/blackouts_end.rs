@@ -13,8 +13,7 @@ fn five_firms(seed: u64, validators: [usize; 5]) -> Plan {
     let graph = Graph::new("flat", validators.map(|count| (count, set.clone())));
     let mut plan = Plan::calm(seed, graph);
     (plan.charter.ledger_ms, plan.charter.safety_margin) = (100, 1);
-    // The simulator would otherwise decline to take disks that the quorum needs.
-    plan.expect_too_much = true;
+
     plan
 }
 

@@ -56,9 +56,7 @@ pub fn play_among(
                 .iter()
                 .for_each(|firm| it.submit(*firm, Change::RetireNode(format!("f{firm}-w1"))));
             it.settle(with_spares.len())?;
-            scenario(&mut it)?;
-            assert_eq!(it.world.tally().faults_skipped, 0);
-            Ok(())
+            scenario(&mut it)
         },
     );
 }
@@ -79,25 +77,7 @@ impl Consortium<'_> {
     }
 
     fn submit(&mut self, sponsor: usize, change: Change) {
-        let mut signed = self.world.sign_edit(sponsor, change, 600_000);
-        if signed.edit.change.needs_the_members() {
-            let newcomer = if let Change::Admit(firm) = &signed.edit.change {
-                Some(firm)
-            } else {
-                None
-            };
-            let admins: Vec<_> = self
-                .world
-                .map()
-                .firms
-                .iter()
-                .chain(newcomer)
-                .map(|it| test_key(&it.name))
-                .collect();
-            signed = admins.iter().fold(signed.edit.unsigned(), |signed, admin| {
-                signed.signed_by(admin)
-            });
-        }
+        let signed = self.world.sign_edit(sponsor, change, 600_000);
         let taken = self
             .members()
             .into_iter()

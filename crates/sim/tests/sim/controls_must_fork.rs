@@ -12,10 +12,8 @@ use crate::stage::{Scene, TWO_SEEDS, nodes, with_liars};
 
 /// Holds every honest node to the promises while those of each of `pairs` cannot reach each other.
 fn broken_when_cut(plan: Plan, pairs: &[(usize, usize)]) -> Option<Promise> {
-    let mut world = World::new(Plan {
-        expect_too_much: true,
-        ..plan
-    });
+    let mut world = World::new(plan);
+    world.go_beyond_the_margins();
     world.begin(Fault::Cut {
         pairs: pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect(),
         noticed: true,
@@ -68,10 +66,7 @@ fn one_key_on_two_machines_forks_a_bare_majority_and_nothing_stronger() {
 
 #[test]
 fn putting_every_disk_back_at_once_is_seen_to_go_backward() {
-    let mut world = World::new(Plan {
-        expect_too_much: true,
-        ..Plan::calm(0, Graph::flat(3, 4))
-    });
+    let mut world = World::new(Plan::calm(0, Graph::flat(3, 4)));
     world.close_ledgers(2).unwrap();
     let backups: Vec<_> = (0..4)
         .map(|machine| world.begin(Fault::OldDisk(machine)))
@@ -83,10 +78,7 @@ fn putting_every_disk_back_at_once_is_seen_to_go_backward() {
 
 #[test]
 fn a_network_that_cannot_go_on_is_seen_to_stall() {
-    let mut world = World::new(Plan {
-        expect_too_much: true,
-        ..Plan::calm(0, Graph::flat(3, 4))
-    });
+    let mut world = World::new(Plan::calm(0, Graph::flat(3, 4)));
     world.close_ledgers(2).unwrap();
     world.restart([0, 1], Aftermath::Empty);
     assert_eq!(
@@ -120,10 +112,8 @@ fn the_promises_are_owed_to_the_right_nodes() {
 fn believes_forgers(need: usize, forgers: &[u16]) -> bool {
     let liars = Vec::from_iter(forgers.iter().map(|node| (*node, Lie::ForgeHistory)));
     let honest = Vec::from_iter((1..5).filter(|node| !forgers.contains(&(*node as u16))));
-    let mut world = World::new(Plan {
-        expect_too_much: true,
-        ..with_liars(0, Graph::flat(need, 5), &liars)
-    });
+    let mut world = World::new(with_liars(0, Graph::flat(need, 5), &liars));
+    world.go_beyond_the_margins();
     world.begin(Fault::partition(&honest, 5, true));
     // No true ledger closes, so none can overtake the forged one.
     world.begin(Fault::Deaf {

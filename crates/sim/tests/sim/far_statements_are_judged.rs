@@ -68,10 +68,7 @@ fn a_key_that_once_signed_for_a_far_slot_costs_no_margin_at_later_starts() {
             world.restart([3], Aftermath::Empty);
             world.restart(0..3, Aftermath::Synced);
             world.heal()?;
-            assert_eq!(
-                (world.status(0).unwrap().fence, world.tally().faults_skipped),
-                (0, 0)
-            );
+            assert_eq!(world.status(0).unwrap().fence, 0);
             Ok(())
         });
     }

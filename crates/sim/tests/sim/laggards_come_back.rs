@@ -58,7 +58,7 @@ fn a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in()
             world.run_for(100)?;
             let away = world.begin(crash([3], Aftermath::Synced));
             let deaf = [Topic::AcceptedCommits, Topic::Seals];
-            let deaf = deaf.map(|to| {
+            let [to_acceptances, to_seals] = deaf.map(|to| {
                 world.begin(Fault::Deaf {
                     machines: vec![1, 2],
                     to,
@@ -66,11 +66,16 @@ fn a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in()
             });
             world.close_ledgers(1)?;
             world.restart([2], Aftermath::Empty);
-            deaf.into_iter().for_each(|fault| world.end(fault));
+            // Node 1 stays deaf to acceptances for now, or the one that node 2 has forgotten would be relayed to it.
+            world.end(to_seals);
             world.run_for(10_000)?;
             assert!(world.tip_of(1) < world.tip_of(0));
             world.begin(apart(3, [0], true));
             world.end(away);
+            world.wait_for("node 3's ledger", |world| {
+                world.tip_of(3) == world.tip_of(0)
+            })?;
+            world.end(to_acceptances);
             world.demand_progress(nodes([0, 1, 3])).map(drop)
         });
     }

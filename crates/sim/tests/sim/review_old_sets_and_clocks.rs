@@ -97,10 +97,9 @@ fn one_liar_cannot_fork_a_map_that_the_gate_holds_safe_against_one() {
         1,
         0,
     );
-    // Otherwise the simulator, unlike the gate, takes f0 for lost from the start.
+
     play(
         Plan {
-            expect_too_much: true,
             payment_gap_ms: None,
             ..plan
         },
@@ -177,11 +176,7 @@ fn a_validator_whose_set_names_itself_comes_back_from_a_lost_disk() {
             members: vec![Member::Firm("f5".into()), Member::Group(firms(4, 0..5))],
         },
     ));
-    // Otherwise the simulator declines to take the disk.
-    let plan = Plan {
-        expect_too_much: true,
-        ..Plan::calm(0, Graph::new("tiers", sets))
-    };
+    let plan = Plan::calm(0, Graph::new("tiers", sets));
     play(with_margins(plan, 1, 1), |world| {
         world.restart([5], Aftermath::Empty);
         world.run_for(300_000)?;

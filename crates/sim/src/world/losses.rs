@@ -1,0 +1,203 @@
+//! Faults that take something for good: a disk's content, or a whole firm.
+//!
+//! A scenario gets every loss that it asks for. A drawn run skips those that would exceed the safety margin. Nearly
+//! every run also skips those after which no quorum is left, since the rest of it would test little.
+
+use trellis_quorum::NodeSet;
+
+use super::World;
+use crate::fault::{Aftermath, Damage, Fault};
+use crate::guarantees::Losses;
+use crate::tally::RarePath;
+
+impl World {
+    /// Whether a drawn fault may begin.
+    pub(super) fn may_draw(&mut self, fault: &Fault) -> bool {
+        match fault {
+            Fault::Crash {
+                machines,
+                disk: Aftermath::Empty,
+                ..
+            } => machines.iter().all(|at| self.may_lose(*at, Loss::Disk)),
+            Fault::Damage(at, damage) => self.may_lose(*at, Loss::of(*damage)),
+            Fault::Depart(at) => self.may_lose(*at, Loss::Firm),
+            _ => true,
+        }
+    }
+
+    pub(super) fn may_lose(&mut self, at: usize, loss: Loss) -> bool {
+        let node = self.machines[at].node;
+        if loss != Loss::Firm && !self.intertwined.contains(node) {
+            return true;
+        }
+        let lost = if loss == Loss::Firm {
+            self.firm_of(at)
+        } else {
+            NodeSet::EMPTY.with(node)
+        };
+        let is_safe = loss != Loss::MemoryUnawares || self.is_safe_if_contradicted_by(lost);
+        let losses = loss.added_to(self.losses(), lost);
+        let allowed = is_safe && {
+            let due = self.due(losses);
+            !due.is_empty() || self.plan.may_stall
+        };
+        self.tally.faults_skipped += u64::from(!allowed);
+        allowed
+    }
+
+    /// While everything is down in a disaster: perhaps a firm never returns, and disks are lost or rot.
+    pub(super) fn draw_disaster_losses(&mut self) {
+        let victims = self.rng.some_of(0..self.machines.len(), 3);
+        let mut victims = victims.into_iter();
+        if self.rng.percent(50)
+            && let Some(at) = victims.next().filter(|at| self.may_lose(*at, Loss::Firm))
+        {
+            self.begin(Fault::Depart(at));
+        }
+        for at in victims.take(self.rng.count(1..=2)) {
+            let rot = [
+                Damage::RottenLog,
+                Damage::RottenLog,
+                Damage::BlankStretch,
+                Damage::LostFile,
+            ];
+            let damage = self.rng.percent(60).then(|| self.rng.one_of(rot));
+            if !self.may_lose(at, damage.map_or(Loss::Disk, Loss::of)) {
+                continue;
+            }
+            self.tally.reach(RarePath::DiskLostInBlackout);
+            match damage {
+                Some(damage) => self.damage(at, damage),
+                None => {
+                    self.log
+                        .record(self.now_ms, format_args!("node {at} loses its disk"));
+                    self.crash(at, Aftermath::Empty);
+                }
+            }
+        }
+    }
+
+    fn firm_of(&self, at: usize) -> NodeSet {
+        self.roster
+            .nodes_of(self.roster.firm_index(self.machines[at].node))
+    }
+
+    /// Stops every machine of this machine's firm, for good.
+    pub(super) fn depart(&mut self, at: usize) {
+        let firm = self.firm_of(at);
+        for at in 0..self.machines.len() {
+            if firm.contains(self.machines[at].node) {
+                self.machines[at].fault_state.departed = true;
+                self.crash(at, Aftermath::Synced);
+            }
+        }
+        self.tally.reach(RarePath::FirmDeparted);
+    }
+
+    /// Notes that the machine no longer knows what it has said so far. `unawares` means that it cannot tell.
+    pub(super) fn forget(&mut self, at: usize, unawares: bool) {
+        let was_unaware = self.losses().unaware.contains(self.machines[at].node);
+        let slot = self.machines[at]
+            .record
+            .votes
+            .last_slot()
+            .max(self.height() + 1);
+        let state = &mut self.machines[at].fault_state;
+        (state.forgot_through, state.forgot_unawares) = (Some(slot), unawares || was_unaware);
+    }
+
+    pub(super) fn restore_backup(&mut self, at: usize) {
+        let Some((disk, statements)) = self.machines[at].fault_state.backup.take() else {
+            return;
+        };
+        self.log
+            .record(self.now_ms, format_args!("node {at} gets an old disk"));
+        self.forget(at, true);
+        self.crash(at, Aftermath::Kept);
+        let machine = &mut self.machines[at];
+        (machine.disk, machine.record.closed) = (disk, 0);
+        machine.record.votes.roll_back(statements);
+        self.start_soon(at, 1_000);
+    }
+
+    /// Damages each record on the machine's disk that holds `bytes`, and tells how many there were.
+    pub fn damage_copies_of(&mut self, at: usize, bytes: &[u8]) -> usize {
+        self.machines[at].fault_state.damaged = true;
+        self.machines[at].disk.damage_copies_of(bytes)
+    }
+
+    /// Flips `bits` bits of the machine's log, and leaves its other files alone.
+    pub fn rot_log(&mut self, at: usize, bits: usize) {
+        self.machines[at].fault_state.damaged = true;
+        self.machines[at].disk.rot_log(&mut self.rng, bits);
+    }
+
+    pub(super) fn damage(&mut self, at: usize, damage: Damage) {
+        let machine = &mut self.machines[at];
+        let Some((file, byte)) = machine.disk.damage(&mut self.rng, damage) else {
+            return;
+        };
+        machine.fault_state.damaged = true;
+        if file.starts_with("votes") {
+            machine.fault_state.journal_damaged = true;
+            if damage == Damage::BlankStretch {
+                // With both copies of its last writes gone, nothing tells the journal from an old one.
+                machine.record.votes.roll_back(0);
+                self.forget(at, true);
+            }
+        }
+        self.log.record(
+            self.now_ms,
+            format_args!("node {at} has {file} damaged at byte {byte}"),
+        );
+    }
+
+    /// A start is when damage to the vote journal comes to light, or turns out to be harmless.
+    pub(super) fn note_journal_at_start(&mut self, at: usize, has_journal: bool) {
+        let state = &self.machines[at].fault_state;
+        if !has_journal || (state.journal_damaged && state.forgot_unawares) {
+            self.forget(at, has_journal);
+        }
+        if !has_journal {
+            self.machines[at].record.votes.lose();
+        }
+        self.machines[at].fault_state.journal_damaged = false;
+    }
+}
+
+/// The worst that a fault can take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Loss {
+    Firm,
+    /// Ledgers, but no votes.
+    Log,
+    /// Ledgers and votes, in a way that the node notices.
+    Disk,
+    /// The same, but it may not notice, and so may contradict itself.
+    MemoryUnawares,
+}
+
+impl Loss {
+    fn of(damage: Damage) -> Loss {
+        match damage {
+            Damage::RottenLog => Loss::Log,
+            Damage::FlippedBit | Damage::LostFile => Loss::Disk,
+            Damage::BlankStretch => Loss::MemoryUnawares,
+        }
+    }
+
+    fn added_to(self, mut losses: Losses, nodes: NodeSet) -> Losses {
+        if self == Loss::Firm {
+            losses.down = losses.down | nodes;
+            return losses;
+        }
+        losses.damaged = losses.damaged | nodes;
+        if self != Loss::Log {
+            losses.amnesiac = losses.amnesiac | nodes;
+        }
+        if self == Loss::MemoryUnawares {
+            losses.unaware = losses.unaware | nodes;
+        }
+        losses
+    }
+}

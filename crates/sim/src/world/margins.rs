@@ -1,0 +1,128 @@
+//! Who is promised what at this point of a run, and so which losses may be drawn.
+//!
+//! [`crate::guarantees`] has the rules. This module supplies the facts: which maps there have been, and what each
+//! machine has lost.
+
+use trellis_ledger::Seal;
+use trellis_quorum::{NodeId, NodeSet};
+
+use super::World;
+use crate::guarantees::{Losses, MapInForce};
+use crate::machine::Machine;
+
+impl World {
+    /// Holds every honest node to the promises, although the liars exceed what the map is safe against. It is for the
+    /// controls, which show that the oracles notice a fork.
+    pub fn go_beyond_the_margins(&mut self) {
+        self.intertwined = self.all_nodes() - self.plan.liar_set();
+    }
+
+    /// From now on no node is held to the promises, so that a scenario can go on past a fault beyond the margin.
+    pub fn waive_promises(&mut self) {
+        self.intertwined = NodeSet::EMPTY;
+    }
+
+    pub(super) fn all_nodes(&self) -> NodeSet {
+        self.roster.fbas().nodes()
+    }
+
+    /// The liars, and any nodes that they could mislead because they are more than the gate allows for.
+    pub(super) fn unprotected(&self) -> NodeSet {
+        self.all_nodes() - self.intertwined
+    }
+
+    /// `liars`, and all whom they could mislead. A node may be at any ledger, so every map so far counts.
+    pub(super) fn with_the_misled(&self, liars: NodeSet) -> NodeSet {
+        let misled = |liars, map: &MapInForce| self.all_nodes() - map.intertwined(liars);
+        let more = self.past_maps.iter().fold(liars, misled);
+        if more == liars || self.past_maps.len() == 1 {
+            more
+        } else {
+            self.with_the_misled(more)
+        }
+    }
+
+    /// Whether everyone stays safe if these nodes contradict themselves too. That spends some of the safety margin.
+    pub(super) fn is_safe_if_contradicted_by(&self, nodes: NodeSet) -> bool {
+        let liars = self.unprotected() | self.losses().unaware | nodes;
+        // A node that counts itself and the liars as a whole slice could not tell that it has gone backward.
+        let is_captive = |node| {
+            self.past_maps
+                .iter()
+                .any(|map| map.fbas.satisfies(node, &liars))
+        };
+        self.with_the_misled(liars) == liars && !(liars & self.intertwined).iter().any(is_captive)
+    }
+
+    pub(super) fn losses(&self) -> Losses {
+        let those = |test: &dyn Fn(&Machine) -> bool| -> NodeSet {
+            let chosen = self.machines.iter().filter(|machine| test(machine));
+            chosen.map(|machine| machine.node).collect()
+        };
+        let down = those(&|machine| machine.fault_state.departed);
+        let active = (self.intertwined & self.current_map().members) - down;
+        let closed = active
+            .iter()
+            .map(|node| self.machines[node.index()].record.closed);
+        let slowest = closed.min().unwrap_or(0);
+        let validators = self.roster.validators();
+        let may_still_mislead = |machine: &Machine| {
+            machine
+                .fault_state
+                .forgot_through
+                .is_some_and(|slot| slowest < slot)
+                || (validators.contains(machine.node) && machine.has_amnesia())
+        };
+        Losses {
+            down,
+            amnesiac: those(&Machine::has_amnesia) & self.intertwined,
+            unaware: those(&|it| it.fault_state.forgot_unawares && may_still_mislead(it))
+                & self.intertwined,
+            damaged: those(&|machine| machine.fault_state.damaged),
+        }
+    }
+
+    pub(super) fn current_map(&self) -> &MapInForce {
+        self.past_maps.last().expect("the genesis has a map")
+    }
+
+    /// The nodes that must make progress in spite of `losses`. Each has to get past every old map first.
+    pub(super) fn due(&mut self, losses: Losses) -> NodeSet {
+        let (liars, current) = (self.unprotected(), self.current_map().clone());
+        if !current.keeps_history(liars, losses) {
+            return NodeSet::EMPTY;
+        }
+        let mut able = self.intertwined - losses.down;
+        loop {
+            let mut left = able;
+            for (map, change) in self.past_maps.clone().iter().zip(self.map_changes()) {
+                let has_closed =
+                    |node: &NodeId| self.machines[node.index()].record.closed >= change;
+                let past: NodeSet = (left - losses.damaged).iter().filter(has_closed).collect();
+                if past != left {
+                    let sealed = past | self.sealers_known_to(past, change);
+                    left = past | map.working(left, liars, losses, sealed);
+                }
+            }
+            // A key that has left the map closes no more ledgers, but can still seal the old ones.
+            let working = current.working(left, liars, losses, NodeSet::EMPTY) & current.members;
+            left = working | (left - current.members);
+            if left == able {
+                return working;
+            }
+            able = left;
+        }
+    }
+
+    /// The nodes whose seals on a ledger some running node among `holders` has.
+    fn sealers_known_to(&mut self, holders: NodeSet, sequence: u64) -> NodeSet {
+        let mut seals: Vec<Seal> = Vec::new();
+        for node in holders.iter() {
+            if let Some(process) = &mut self.machines[node.index()].process {
+                seals.extend(process.replica.seals(sequence).unwrap_or_default());
+            }
+        }
+        let signers = seals.iter().filter_map(|seal| self.roster.id(&seal.signer));
+        signers.collect::<NodeSet>() & self.intertwined
+    }
+}
