@@ -83,3 +83,5 @@ above is about keeping schedules alike.
 
 **On separate machines** (`c25ccfd`, one run, 30 million wallets), the p99 under four lying top-tier firms was 3.96 s equivocating, 4.23 s withholding,
 3.88 s with bad payments and 3.98 s flooding. The slowest slot took 1.0 s.
+
+**Since then** [leader rotation](leader-rotation.md) has replaced the six led ballots, which one liar could outlast.

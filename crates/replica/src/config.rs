@@ -35,7 +35,7 @@ impl Default for Tuning {
                 first_round_ms: 400,
                 round_increment_ms: 50,
                 first_ballot_ms: 800,
-                ballot_increment_ms: 200,
+                ballot_increment_ms: 100,
                 max_ms: 10_000,
             },
             cut_bytes: 64 << 10,

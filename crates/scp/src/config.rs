@@ -16,17 +16,24 @@ pub struct Config {
 /// Timeouts grow by a fixed step with each round or counter, up to `max_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
-    /// For this many rounds, nodes take their ballot from the round's leader without waiting for a candidate: five
-    /// message delays, not seven. With 0 this is SCP as published.
+    /// With 0 this is SCP as published, which takes seven message delays and which one liar can stall. Otherwise a
+    /// leader names every ballot. The number itself is for whoever draws up the schedule: so many rounds go to
+    /// leaders of good reputation, and the rest to all validators in an order that every node shares.
     pub led_rounds: u32,
+    /// How long a node waits for a leader's value. It should cover two message delays.
     pub first_round_ms: u64,
     pub round_increment_ms: u64,
+    /// How long a node waits for a ballot to be decided. It should cover five message delays.
     pub first_ballot_ms: u64,
     pub ballot_increment_ms: u64,
     pub max_ms: u64,
 }
 
 impl Timing {
+    pub(crate) fn is_led(&self) -> bool {
+        self.led_rounds > 0
+    }
+
     pub(crate) fn round_ms(&self, round: u32) -> u64 {
         self.grown(self.first_round_ms, self.round_increment_ms, round)
     }

@@ -134,11 +134,11 @@ impl Nominating {
         self.stale = true;
     }
 
-    pub fn cut_round_short(&mut self) {
-        self.rounds.cut_short();
-        self.paths.insert(Path::RoundAboveOne);
-        self.paths.insert(Path::RoundCutShort);
-        self.stale = true;
+    /// Starts every round of the schedule up to `round`.
+    pub fn keep_pace_with(&mut self, round: u32) {
+        while self.rounds.round() < round && self.rounds.next_leader().is_some() {
+            self.start_next_round();
+        }
     }
 
     pub fn run(&mut self, trust: &Trust, validated: &BTreeSet<Value>) {

@@ -13,8 +13,10 @@ pub enum Path {
     /// We named the ballot of a round above 1.
     BallotLed,
     LeaderFollowed,
-    /// A lost ballot was left for the value that is confirmed as prepared.
-    ReturnedToPrepared,
+    /// We led, and first waited for earlier commit votes to come to light.
+    LeaderWaited,
+    /// We followed a leader away from the value that we had confirmed as prepared.
+    PreparedValueLeft,
     PrepareAcceptedByBlockingSet,
     PreparedPrimeSet,
     CommitVoteAwaitedBody,
@@ -23,7 +25,7 @@ pub enum Path {
 }
 
 impl Path {
-    pub const ALL: [Path; 15] = [
+    pub const ALL: [Path; 16] = [
         Path::RoundAboveOne,
         Path::RoundCutShort,
         Path::NominationAcceptedByBlockingSet,
@@ -33,7 +35,8 @@ impl Path {
         Path::CounterCaughtUp,
         Path::BallotLed,
         Path::LeaderFollowed,
-        Path::ReturnedToPrepared,
+        Path::LeaderWaited,
+        Path::PreparedValueLeft,
         Path::PrepareAcceptedByBlockingSet,
         Path::PreparedPrimeSet,
         Path::CommitVoteAwaitedBody,
@@ -49,9 +52,10 @@ impl Path {
             Path::SeveralCandidates => "several candidates",
             Path::CounterAboveOne => "ballot counter above 1",
             Path::BallotTimedOut => "ballot timed out",
-            Path::CounterCaughtUp => "counter caught up with a blocking set",
+            Path::CounterCaughtUp => "counter or round caught up with a blocking set",
             Path::BallotLed => "later ballot named by its leader",
-            Path::ReturnedToPrepared => "lost ballot left for the prepared value",
+            Path::LeaderWaited => "leader waited for earlier commit votes",
+            Path::PreparedValueLeft => "prepared value left for a leader's",
             Path::LeaderFollowed => "later leader's ballot followed",
             Path::PrepareAcceptedByBlockingSet => "prepare accepted by a blocking set",
             Path::PreparedPrimeSet => "two values accepted as prepared",

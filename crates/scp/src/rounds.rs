@@ -1,4 +1,6 @@
 //! Nomination's rounds: each adds one leader from a schedule that all nodes share.
+//!
+//! Where leaders name the ballots, these rounds keep pace with theirs, and the timer here is not used.
 
 use trellis_quorum::NodeId;
 
@@ -10,8 +12,6 @@ pub(crate) struct Rounds {
     schedule: Vec<NodeId>,
     round: u32,
     ends_ms: u64,
-    /// How much sooner every later round ends, because earlier ones were cut short.
-    saved_ms: u64,
     /// Everyone who has led so far (L), earliest first.
     leaders: Vec<NodeId>,
 }
@@ -23,7 +23,6 @@ impl Rounds {
             schedule: Vec::new(),
             round: 1,
             ends_ms: 0,
-            saved_ms: 0,
             leaders: Vec::new(),
         }
     }
@@ -33,7 +32,6 @@ impl Rounds {
         self.ends_ms = (1..=self.round)
             .map(|round| self.timing.round_ms(round))
             .fold(start_ms, u64::saturating_add);
-        self.ends_ms -= self.saved_ms;
         self.admit_leaders();
     }
 
@@ -41,17 +39,8 @@ impl Rounds {
         self.round
     }
 
-    /// How many rounds have a leader who names a ballot.
-    pub fn led(&self) -> u32 {
-        self.timing.led_rounds
-    }
-
     pub fn leaders(&self) -> &[NodeId] {
         &self.leaders
-    }
-
-    pub fn schedule(&self) -> &[NodeId] {
-        &self.schedule
     }
 
     pub fn next_leader(&self) -> Option<NodeId> {
@@ -70,15 +59,6 @@ impl Rounds {
             .ends_ms
             .saturating_add(self.timing.round_ms(self.round));
         self.admit_leaders();
-    }
-
-    /// Ends a round early. A split shows about halfway through it, so the rounds after it move up by that much: by a
-    /// fixed time, which keeps nodes in step.
-    pub fn cut_short(&mut self) {
-        let saved_ms = self.timing.round_ms(self.round) / 2;
-        self.saved_ms += saved_ms;
-        self.ends_ms = self.ends_ms.saturating_sub(saved_ms);
-        self.start_next();
     }
 
     fn admit_leaders(&mut self) {

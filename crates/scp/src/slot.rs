@@ -7,6 +7,7 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use crate::balloting::Balloting;
 use crate::nominating::Nominating;
+use crate::rotation::Rotation;
 use crate::trust::Trust;
 use crate::{Ballot, Config, Insane, Paths, Phase, Statement, Value};
 
@@ -29,19 +30,17 @@ pub struct Slot {
     validated: BTreeSet<Value>,
     nominating: Nominating,
     balloting: Balloting,
+    /// Without it, this is SCP as published.
+    rotation: Option<Rotation>,
     last_taken: Statement,
 }
 
 impl Slot {
     pub fn new(config: Config, now_ms: u64) -> Slot {
-        let statement = Statement {
-            nomination: None,
-            ballot: None,
-        };
         Slot::restore(
             config,
             Saved {
-                statement,
+                statement: Statement::default(),
                 confirmed_prepared: None,
                 passed_first_ballot: false,
             },
@@ -60,14 +59,23 @@ impl Slot {
                 saved.statement.nomination.clone().unwrap_or_default(),
             ),
             balloting: Balloting::new(&trust, config.timing, &saved, now_ms),
+            rotation: config
+                .timing
+                .is_led()
+                .then(|| Rotation::new(&trust, config.timing, saved.statement.round, now_ms)),
             last_taken: saved.statement,
             trust,
         }
     }
 
-    /// Round `r` adds `leaders[r - 1]`, and round 1 is timed from `start_ms`. The last round never ends.
-    /// A second call replaces the schedule, but whoever has led stays a leader.
+    /// Round `r` is led by `leaders[r - 1]`, and after the last the first leads again. Round 1 is timed from `start_ms`.
+    /// A second call replaces the schedule, but whoever has led stays a leader in nomination.
+    ///
+    /// Liars cannot stall a slot if the nodes' schedules have the same length, and the same honest leader in some place.
     pub fn set_leaders(&mut self, leaders: Vec<NodeId>, start_ms: u64) {
+        if let Some(rotation) = &mut self.rotation {
+            rotation.set_leaders(leaders.clone(), start_ms);
+        }
         self.nominating.set_leaders(leaders, start_ms);
     }
 
@@ -85,7 +93,9 @@ impl Slot {
         }
         if let Some(ballot) = statement.ballot {
             self.balloting.record(&self.trust, from, ballot);
-            self.balloting.note_shown(from, ballot);
+        }
+        if let Some(rotation) = &mut self.rotation {
+            rotation.record(&self.trust, from, statement);
         }
         Ok(())
     }
@@ -100,11 +110,12 @@ impl Slot {
 
     /// Whether we lead, and have no value to back yet.
     pub fn wants_proposal(&self) -> bool {
-        let to_nominate = self.nominating.wants_proposal(&self.trust)
-            && !self.balloting.first_ballot_is_winning();
-        self.trust.voting
-            && !self.is_over()
-            && (to_nominate || self.balloting.wants_proposal(&self.trust, &self.validated))
+        let to_nominate =
+            self.nominating.wants_proposal(&self.trust) && !self.first_ballot_is_winning();
+        let to_lead = self.rotation.as_ref().is_some_and(|rotation| {
+            rotation.wants_proposal(&self.trust, &self.balloting, &self.validated)
+        });
+        self.trust.voting && !self.is_over() && (to_nominate || to_lead)
     }
 
     /// Backs our own, validated value, unless we have come to back another in the meantime.
@@ -112,74 +123,74 @@ impl Slot {
         self.validated(value);
         if !self.is_over() {
             self.nominating.propose(&self.trust, value);
-            self.balloting.set_proposal(value);
+            if let Some(rotation) = &mut self.rotation {
+                rotation.set_proposal(value);
+            }
         }
     }
 
     /// Runs the rules until nothing changes. What has arrived is counted first, and may spare a timer that is due.
     pub fn advance(&mut self, now_ms: u64) {
         self.run_rules(now_ms);
-        if self
-            .next_deadline()
-            .is_some_and(|deadline| deadline <= now_ms)
-        {
-            while self
-                .round_deadline()
-                .is_some_and(|deadline| deadline <= now_ms)
-            {
-                self.nominating.start_next_round();
+        while self.next_deadline().is_some_and(|at_ms| at_ms <= now_ms) {
+            if let Some(rotation) = &mut self.rotation {
+                rotation.expire(&self.trust, &mut self.balloting, now_ms);
+            } else {
+                while self
+                    .end_of_nomination_round()
+                    .is_some_and(|at_ms| at_ms <= now_ms)
+                {
+                    self.nominating.start_next_round();
+                }
+                self.balloting.expire(&self.trust, now_ms);
             }
-            self.balloting.expire(&self.trust, now_ms);
             self.run_rules(now_ms);
         }
     }
 
     fn run_rules(&mut self, now_ms: u64) {
         while !self.is_over() {
+            self.nominating.keep_pace_with(self.round());
             self.nominating.run(&self.trust, &self.validated);
-            let (composite, rounds) = (self.nominating.composite(), self.nominating.rounds());
-            composite
-                .into_iter()
-                .for_each(|value| self.balloting.set_composite(value));
-            self.balloting.set_round(rounds.round(), rounds.schedule());
-            // A later leader's ballot goes before opening the first.
-            if rounds.round() > 1 && rounds.led() > 1 {
-                self.balloting.run(&self.trust, &self.validated, now_ms);
-            }
-            if let Some(value) = composite.or(self
-                .nominating
-                .own()
-                .favourite()
-                .filter(|_| rounds.led() > 0))
-            {
-                self.balloting.open(&self.trust, value);
+            if let Some(composite) = self.nominating.composite() {
+                self.balloting.set_composite(composite);
+                if self.rotation.is_none() {
+                    self.balloting.open(&self.trust, composite);
+                }
             }
             self.balloting.run(&self.trust, &self.validated, now_ms);
-            // Only another leader can help a lost ballot. Liars alone cannot make an intact node lose one.
-            let is_its_round = self.round() <= self.balloting.counter();
-            if !(is_its_round && self.has_led_round_left() && self.balloting.is_lost(&self.trust)) {
+            let stepped = !self.is_over()
+                && self.rotation.as_mut().is_some_and(|rotation| {
+                    rotation.step(&self.trust, &mut self.balloting, &self.validated, now_ms)
+                });
+            if !stepped {
                 return;
             }
-            self.nominating.cut_round_short();
         }
     }
 
-    fn has_led_round_left(&self) -> bool {
-        let rounds = self.nominating.rounds();
-        rounds.round() < rounds.led() && rounds.next_leader().is_some()
+    fn end_of_nomination_round(&self) -> Option<u64> {
+        let goes_on = self.nominating.composite().is_none();
+        self.nominating.rounds().deadline().filter(|_| goes_on)
     }
 
-    /// Rounds go on while nomination could use another leader, or our ballot may yet need one.
-    fn round_deadline(&self) -> Option<u64> {
-        let for_ballots =
-            || self.has_led_round_left() && !self.balloting.is_on_its_way(&self.trust);
-        let goes_on = !self.is_over() && (self.nominating.composite().is_none() || for_ballots());
-        self.nominating.rounds().deadline().filter(|_| goes_on)
+    /// Whether ballot 1 looks set to finish without nomination. If it does not, its timer ends this state.
+    fn first_ballot_is_winning(&self) -> bool {
+        let is_timed = match &self.rotation {
+            Some(rotation) => rotation.requested() == 1,
+            None => self.balloting.deadline().is_some(),
+        };
+        is_timed && self.balloting.first_ballot_is_winning()
     }
 
     /// Whether we have no ballot, or have given up on ours.
     pub fn needs_a_leader(&self) -> bool {
-        self.balloting.needs_a_leader(&self.trust)
+        let counter = self.balloting.counter();
+        counter == 0
+            || self
+                .rotation
+                .as_ref()
+                .is_some_and(|rotation| counter < rotation.requested())
     }
 
     /// Our statement, if it has changed since it was last taken. While ballot 1 is winning, news of nomination is not
@@ -187,14 +198,19 @@ impl Slot {
     pub fn take_statement(&mut self) -> Option<Saved> {
         let nomination = Some(self.nominating.own()).filter(|own| own.favourite().is_some());
         let ballot = self.balloting.own();
-        let nominated = nomination != self.last_taken.nomination.as_ref()
-            && !self.balloting.first_ballot_is_winning();
-        if !self.trust.voting || (ballot == self.last_taken.ballot && !nominated) {
+        let round = self.rotation.as_ref().map(Rotation::requested);
+        let round = round.filter(|round| *round > 1).unwrap_or(0);
+        let nominated =
+            nomination != self.last_taken.nomination.as_ref() && !self.first_ballot_is_winning();
+        let is_news =
+            nominated || ballot != self.last_taken.ballot || round != self.last_taken.round;
+        if !(self.trust.voting && is_news) {
             return None;
         }
         self.last_taken = Statement {
             nomination: nomination.cloned(),
             ballot,
+            round,
         };
         Some(Saved {
             statement: self.last_taken.clone(),
@@ -204,10 +220,15 @@ impl Slot {
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
-        self.round_deadline()
-            .into_iter()
-            .chain(self.balloting.deadline())
-            .min()
+        match &self.rotation {
+            _ if self.is_over() => None,
+            Some(rotation) => rotation.deadline(&self.trust, &self.balloting),
+            None => self
+                .end_of_nomination_round()
+                .into_iter()
+                .chain(self.balloting.deadline())
+                .min(),
+        }
     }
 
     /// The values whose bodies we lack and could use, most pressing first. A liar that leads adds two at most.
@@ -217,13 +238,21 @@ impl Slot {
             .balloting
             .confirmed_prepared()
             .filter(|_| self.phase() == Phase::Prepare);
-        let offered = self.balloting.offered(&self.trust);
+        let awaited = self
+            .balloting
+            .awaited()
+            .filter(|_| self.phase() == Phase::Prepare);
+        let offered = self
+            .rotation
+            .iter()
+            .flat_map(|rotation| rotation.wanted(&self.trust, &self.balloting));
         let nominated = self.nominating.wanted().filter(|_| !self.is_over());
         let mut wanted = Vec::new();
         for value in ballots
             .chain(prepared)
             .map(|ballot| ballot.value)
             .chain(offered)
+            .chain(awaited)
             .chain(nominated)
         {
             if !self.validated.contains(&value) && !wanted.contains(&value) {
@@ -241,8 +270,12 @@ impl Slot {
         self.balloting.own()?.accepted_commit()
     }
 
+    /// The highest round that we have entered or asked to enter.
     pub fn round(&self) -> u32 {
-        self.nominating.rounds().round()
+        match &self.rotation {
+            Some(rotation) => rotation.requested(),
+            None => self.nominating.rounds().round(),
+        }
     }
 
     /// The current ballot's counter: 0 before the first, and the lowest that was committed once the slot is over.
@@ -275,7 +308,8 @@ impl Slot {
     }
 
     pub fn paths(&self) -> Paths {
-        self.nominating.paths | self.balloting.paths
+        let rotation = self.rotation.as_ref().map(|rotation| rotation.paths);
+        self.nominating.paths | self.balloting.paths | rotation.unwrap_or_default()
     }
 
     fn is_over(&self) -> bool {

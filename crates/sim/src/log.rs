@@ -119,6 +119,9 @@ impl fmt::Display for Summary<'_> {
 }
 
 fn statement(f: &mut fmt::Formatter<'_>, statement: &Statement) -> fmt::Result {
+    if statement.round > 0 {
+        write!(f, " ROUND {}", statement.round)?;
+    }
     if let Some(nomination) = &statement.nomination {
         write!(
             f,

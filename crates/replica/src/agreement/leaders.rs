@@ -64,34 +64,24 @@ impl Replica {
         (willing & present) - benched.collect()
     }
 
-    /// Each led round has its own share of the schedule, and goes to the first fit leader there. If the unfit simply
-    /// dropped out of one line, nodes that differ about a single validator would differ about every round after it.
-    /// The rest are put in order only if the caller comes that far.
+    /// Each of the first rounds has its own share of the schedule, and goes to the first fit leader there, or else to
+    /// one from the schedule's end. If the unfit simply dropped out of one line, nodes that differ about a single
+    /// validator would differ about every round after it. Then comes the schedule itself, which is the same at every
+    /// node whatever liars do.
     fn order_of(&self, schedule: &[NodeId], present: NodeSet) -> impl Iterator<Item = NodeId> {
         let fit = self.fit_leaders(present);
-        let rounds = self.config.tuning.timing.led_rounds.max(1) as usize;
-        let first_fit = |round| {
-            schedule
-                .iter()
-                .copied()
-                .skip(round)
-                .step_by(rounds)
-                .find(|node| fit.contains(*node))
+        // In a small network there are fewer shares, so that each has two validators to choose from.
+        let rounds = (self.config.tuning.timing.led_rounds as usize)
+            .min(schedule.len() / 2)
+            .max(1);
+        let first_fit = move |round| {
+            let share = schedule.iter().skip(round).step_by(rounds);
+            let stand_ins = schedule.iter().rev().cycle().skip(round);
+            let mut choices = share.chain(stand_ins.take(schedule.len()));
+            let leader = choices.find(|node| fit.contains(**node));
+            leader.or(schedule.iter().cycle().nth(round))
         };
-        let leaders: Vec<NodeId> = (0..rounds).filter_map(first_fit).collect();
-        let placed: NodeSet = leaders.iter().copied().collect();
-        let rest = move || {
-            let mut rest: Vec<NodeId> = schedule
-                .iter()
-                .copied()
-                .filter(|node| !placed.contains(*node))
-                .collect();
-            rest.sort_by_key(|node| (!fit.contains(*node), !present.contains(*node)));
-            rest
-        };
-        leaders
-            .into_iter()
-            .chain(std::iter::once_with(rest).flatten())
+        (0..rounds).filter_map(first_fit).chain(schedule).copied()
     }
 
     pub(super) fn update_leaders(&mut self, now: Now) {

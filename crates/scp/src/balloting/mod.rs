@@ -2,10 +2,10 @@
 
 mod commit;
 mod counter;
+mod led;
 #[cfg(test)]
 mod model_check;
 mod prepare;
-mod succession;
 mod tally;
 
 use std::collections::BTreeSet;
@@ -14,10 +14,9 @@ use std::fmt;
 use trellis_quorum::{NodeId, NodeSet};
 
 use crate::BallotStatement::{Confirm, Externalize, Prepare};
+use crate::ceiling::Ceiling;
 use crate::trust::Trust;
 use crate::{Ballot, BallotStatement, INFINITY, Path, Paths, Saved, Timing, Value};
-use counter::Ceiling;
-use succession::Succession;
 use tally::Tally;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,14 +42,17 @@ impl fmt::Display for Phase {
 #[derive(Clone, Debug)]
 pub(crate) struct Balloting {
     own: Option<BallotStatement>,
-    /// The highest ballot ever confirmed as prepared (H). Later ballots take its value.
+    /// The highest ballot ever confirmed as prepared (H).
     confirmed_prepared: Option<Ballot>,
     /// Nomination's choice, which later ballots take until one is confirmed as prepared.
     composite: Option<Value>,
     tally: Tally,
-    succession: Succession,
+    /// We cast no new commit vote below this counter.
+    lowest_open_counter: u32,
+    /// A value that we would confirm as prepared if we had its body.
+    awaited: Option<Value>,
     timing: Timing,
-    /// When the current counter times out. It is set once a quorum has reached that counter.
+    /// When the current counter times out, where there are no leaders. It is set once a quorum has reached that counter.
     deadline: Option<u64>,
     ceiling: Ceiling,
     passed_first_ballot: bool,
@@ -70,7 +72,9 @@ impl Balloting {
             confirmed_prepared: saved.confirmed_prepared,
             composite: None,
             tally: Tally::default(),
-            succession: Succession::default(),
+            // We do not save which round we had entered, but it is no higher than this.
+            lowest_open_counter: saved.statement.round,
+            awaited: None,
             timing,
             deadline: None,
             ceiling: Ceiling::new(counter, now_ms),
@@ -100,6 +104,10 @@ impl Balloting {
         self.confirmed_prepared
     }
 
+    pub fn awaited(&self) -> Option<Value> {
+        self.awaited
+    }
+
     pub fn passed_first_ballot(&self) -> bool {
         self.passed_first_ballot
     }
@@ -117,10 +125,10 @@ impl Balloting {
         }
     }
 
-    /// Whether ballot 1 looks set to finish without nomination. If it does not, its timer ends this state.
+    /// Whether ballot 1 looks set to finish without nomination.
     pub fn first_ballot_is_winning(&self) -> bool {
         let chosen = self.confirmed_prepared.is_some() || self.phase() == Phase::Confirm;
-        chosen && self.counter() == 1 && self.deadline.is_some()
+        chosen && self.counter() == 1
     }
 
     /// Those who already say what our next step needs, once we have a ballot.
@@ -167,17 +175,19 @@ impl Balloting {
         if !self.stale {
             return;
         }
+        let is_leaderless = !self.timing.is_led();
         while let Some(next) = self
             .accept_prepared(trust)
             .or_else(|| self.confirm_prepared(trust, validated))
             .or_else(|| self.accept_commit(trust))
             .or_else(|| self.confirm_commit(trust))
-            .or_else(|| self.follow_or_lead(trust, validated, now_ms))
-            .or_else(|| self.catch_up(trust, now_ms))
+            .or_else(|| is_leaderless.then(|| self.catch_up(trust, now_ms))?)
         {
             self.say(trust, next);
         }
-        self.arm_timer(trust, now_ms);
+        if is_leaderless {
+            self.arm_timer(trust, now_ms);
+        }
         self.stale = false;
     }
 

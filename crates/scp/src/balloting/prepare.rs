@@ -17,7 +17,7 @@ impl Balloting {
                 let grounds = self.tally.grounds(
                     trust,
                     |s| s.votes_prepare(ballot),
-                    |s| s.accepts_prepare(ballot),
+                    |s| s.implies_prepared(ballot),
                 )?;
                 Some((ballot, grounds))
             })?;
@@ -77,6 +77,31 @@ impl Balloting {
         }
     }
 
+    fn raise_confirmed_prepared(&mut self, trust: &Trust, validated: &BTreeSet<Value>) {
+        // What a quorum has accepted, we have accepted by now, so nothing higher can pass.
+        let accepted = self.highest_accepted();
+        let higher = self
+            .tally
+            .ballots(|ballot| self.confirmed_prepared < Some(*ballot) && Some(*ballot) <= accepted);
+        self.awaited = None;
+        for ballot in higher {
+            if !self
+                .tally
+                .quorum_says(trust, |s| s.implies_prepared(ballot))
+            {
+                continue;
+            }
+            // What is only implied holds of any value, also of one that a liar made up.
+            if validated.contains(&ballot.value)
+                || self.tally.quorum_says(trust, |s| s.accepts_prepare(ballot))
+            {
+                self.confirmed_prepared = Some(ballot);
+                return;
+            }
+            self.awaited = self.awaited.or(ballot.value.into());
+        }
+    }
+
     /// Confirms the highest ballot that a quorum has prepared, moves up to it, and votes to commit it if we may.
     pub(super) fn confirm_prepared(
         &mut self,
@@ -93,25 +118,19 @@ impl Balloting {
         else {
             return None;
         };
-        // What a quorum has accepted, we have accepted by now, so nothing above `prepared` can pass.
-        let higher = self
-            .tally
-            .ballots(|ballot| self.confirmed_prepared < Some(*ballot) && Some(*ballot) <= prepared);
-        let confirmed = higher.into_iter().find(|ballot| {
-            self.tally
-                .quorum_says(trust, |s| s.accepts_prepare(*ballot))
-        });
-        self.confirmed_prepared = confirmed.or(self.confirmed_prepared);
+        self.raise_confirmed_prepared(trust, validated);
         let high = self.confirmed_prepared?;
 
         let ballot = old.max(high);
         // If the values differ, what we last confirmed for our own still stands. Dropping it would look like old news.
-        if ballot.value == high.value {
+        // While we vote to commit, raising `high_counter` is one more such vote.
+        let is_open = high.counter >= self.lowest_open_counter;
+        if ballot.value == high.value && (commit_counter == 0 || is_open) {
             high_counter = high.counter;
         }
         // Voting to prepare our own ballot was a vote to abort those below it, so commit can start no lower.
         let may_commit = high.covers(old) && !own.prepared().any(|prepared| prepared.aborts(high));
-        if commit_counter == 0 && may_commit {
+        if commit_counter == 0 && may_commit && is_open {
             if validated.contains(&high.value) {
                 commit_counter = old.counter;
             } else {

@@ -39,6 +39,10 @@ impl Tally {
         true
     }
 
+    pub fn externalized(&self) -> NodeSet {
+        self.externalized
+    }
+
     pub fn who(&self, says: impl Fn(&BallotStatement) -> bool) -> NodeSet {
         let agreeing = self.senders.iter().filter(|(statement, _)| says(statement));
         agreeing.fold(NodeSet::EMPTY, |all, (_, senders)| all | *senders)
@@ -59,10 +63,12 @@ impl Tally {
 
     /// The ballots that someone is preparing or has prepared (K) and that are of `interest`, highest first.
     pub fn ballots(&self, interest: impl Fn(&Ballot) -> bool) -> Vec<Ballot> {
-        let named = self
-            .senders
-            .keys()
-            .flat_map(|statement| statement.prepared().chain([statement.preparing()]));
+        let named = self.senders.keys().flat_map(|statement| {
+            statement
+                .prepared()
+                .chain([statement.preparing()])
+                .chain(statement.confirmed_prepared())
+        });
         descending(named.filter(interest))
     }
 

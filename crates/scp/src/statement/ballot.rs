@@ -179,6 +179,24 @@ impl BallotStatement {
         self.prepared().any(|prepared| prepared.covers(ballot))
     }
 
+    /// Whether the sender has accepted as aborted all that preparing `ballot` would abort. A statement shows only two
+    /// prepared ballots, but those two between them abort everything below the second, whatever its value.
+    pub(crate) fn implies_prepared(&self, ballot: Ballot) -> bool {
+        self.accepts_prepare(ballot) || self.prepared().nth(1) >= Some(ballot)
+    }
+
+    /// The highest ballot that the sender says it has confirmed as prepared, while it is still preparing.
+    pub(crate) fn confirmed_prepared(&self) -> Option<Ballot> {
+        match *self {
+            Prepare {
+                ballot,
+                high_counter: counter @ 1..,
+                ..
+            } => Some(Ballot { counter, ..ballot }),
+            _ => None,
+        }
+    }
+
     /// Here and for commit, having accepted counts as a vote.
     pub(crate) fn votes_prepare(&self, ballot: Ballot) -> bool {
         self.preparing().covers(ballot) || self.accepts_prepare(ballot)

@@ -22,11 +22,14 @@ impl fmt::Debug for Value {
     }
 }
 
-/// A node's whole position in a slot. Both streams travel together, so that they need only one signature.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// A node's whole position in a slot. Its parts travel together, so that they need only one signature.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Statement {
     pub nomination: Option<Nomination>,
     pub ballot: Option<BallotStatement>,
+    /// The highest round that the sender has requested, having given up on those before. It is 0 until it gives up on
+    /// the first.
+    pub round: u32,
 }
 
 /// Why no honest node can have made a statement.
@@ -61,11 +64,12 @@ impl Statement {
                 commit,
                 high_counter: INFINITY,
             }),
+            round: 0,
         }
     }
 
     pub fn check(&self) -> Result<(), Insane> {
-        if self.nomination.is_none() && self.ballot.is_none() {
+        if self.nomination.is_none() && self.ballot.is_none() && self.round < 2 {
             return Err(Insane::Empty);
         }
         self.nomination.iter().try_for_each(Nomination::check)?;

@@ -45,6 +45,7 @@ fn equivocate(led_rounds: u32, shown: impl Fn(u16) -> u8) -> u64 {
                 commit_counter: 0,
                 high_counter: 0,
             }),
+            round: 0,
         };
         network.send(victim, Event::Body(value));
         network.send(victim, Event::Statement(NodeId(0), statement));

@@ -28,6 +28,7 @@ pub fn lie(network: &mut Network, victim: NodeId, flattery: f64) -> Statement {
         let statement = Statement {
             nomination: Some(nomination),
             ballot,
+            round: counter(network),
         };
         if statement.check().is_ok() {
             return statement;

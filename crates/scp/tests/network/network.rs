@@ -251,7 +251,7 @@ fn in_order(earlier: &Statement, later: &Statement) -> bool {
             voted: (0..votes).map(value).collect(),
             accepted: Vec::new(),
         }),
-        ballot: statement.ballot,
+        ..statement.clone()
     };
     !stamped(earlier, 1).contradicts(&stamped(later, 2))
 }

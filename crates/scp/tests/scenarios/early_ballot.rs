@@ -8,13 +8,16 @@ fn the_first_vote_opens_the_ballot_and_later_votes_leave_it() {
     node.hears(&[2], "NOMINATE y")
         .is_quiet()
         .times_out()
-        .says("NOMINATE xy + PREPARE 1x");
+        .says("NOMINATE xy + PREPARE 1x + ROUND 2");
 }
 
 #[test]
-fn a_first_ballot_opened_by_a_candidate_is_kept() {
+fn without_its_leader_the_first_ballot_opens_on_a_candidate() {
     Node::new(early())
+        .led_by(&[4])
         .hears_at_once(&[1, 2, 3], "NOMINATE x/x")
+        .says("NOMINATE /x")
+        .times_out()
         .says("NOMINATE /x + PREPARE 1x");
 }
 
@@ -41,15 +44,16 @@ fn nomination_rides_along_while_ballot_one_is_winning() {
         node.hears(&[1, 2], "NOMINATE /y")
             .is_quiet()
             .times_out()
-            .says(&format!("NOMINATE /y + {timed_out}"));
+            .says(&format!("NOMINATE /y + {timed_out} + ROUND 2"));
     }
 }
 
 #[test]
 fn nomination_is_never_held_back_unless_a_timer_will_release_it() {
-    let mut node = Node::new(early()).having_said("PREPARE 1x p=1x c=1 h=1");
+    let mut node = Node::new(early()).having_said("PREPARE 1x p=1x c=1 h=1 + ROUND 2");
     node.hears(&[1, 2], "NOMINATE /y")
-        .says("NOMINATE /y + PREPARE 1x p=1x c=1 h=1");
+        .has_deadline(None)
+        .says("NOMINATE /y + PREPARE 1x p=1x c=1 h=1 + ROUND 2");
 }
 
 #[test]

@@ -12,5 +12,5 @@ mod notation;
 mod operators;
 mod prepared;
 mod restart_and_roles;
+mod rotation;
 mod statements;
-mod succession;

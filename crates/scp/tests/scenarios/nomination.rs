@@ -215,7 +215,7 @@ fn numbered(range: std::ops::Range<usize>) -> Vec<Value> {
 fn nominate(node: &mut Node, sender: usize, voted: Vec<Value>, accepted: Vec<Value>) {
     let statement = Statement {
         nomination: Some(Nomination { voted, accepted }),
-        ballot: None,
+        ..Statement::default()
     };
     node.slot
         .receive(NodeId(sender as u16), &statement)

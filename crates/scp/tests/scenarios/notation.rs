@@ -1,6 +1,6 @@
 //! Statements as short text. A value is a letter, a ballot is a counter and a letter, and what is left out is null.
 //!
-//! `NOMINATE xy/x + PREPARE 2x p=2x p'=1y c=1 h=2`, `CONFIRM 2x p=2 c=1 h=2`, `EXTERNALIZE 1x h=∞`
+//! `NOMINATE xy/x + PREPARE 2x p=2x p'=1y c=1 h=2`, `CONFIRM 2x p=2 c=1 h=2`, `EXTERNALIZE 1x h=∞`, `ROUND 2`
 
 use trellis_scp::{Ballot, BallotStatement, INFINITY, Nomination, Statement, Value};
 
@@ -29,10 +29,7 @@ fn counter(text: &str) -> u32 {
 }
 
 pub fn statement(text: &str) -> Statement {
-    let mut statement = Statement {
-        nomination: None,
-        ballot: None,
-    };
+    let mut statement = Statement::default();
     for stream in text.split(" + ") {
         let words: Vec<&str> = stream.split(' ').collect();
         if words[0] == "NOMINATE" {
@@ -41,6 +38,8 @@ pub fn statement(text: &str) -> Statement {
                 voted: values(voted),
                 accepted: values(accepted),
             });
+        } else if words[0] == "ROUND" {
+            statement.round = counter(words[1]);
         } else {
             statement.ballot = Some(ballot_statement(&words));
         }

@@ -33,14 +33,7 @@ fn an_insane_statement_is_refused_whole_and_with_its_reason() {
         );
         node.is_quiet();
     }
-    assert_eq!(
-        Statement {
-            nomination: None,
-            ballot: None
-        }
-        .check(),
-        Err(Insane::Empty)
-    );
+    assert_eq!(Statement::default().check(), Err(Insane::Empty));
 }
 
 #[test]
@@ -64,7 +57,7 @@ fn an_overlong_nomination_is_neither_sane_nor_decoded() {
         for (voted, accepted) in [(long.clone(), vec![]), (vec![], long)] {
             let statement = Statement {
                 nomination: Some(Nomination { voted, accepted }),
-                ballot: None,
+                ..Statement::default()
             };
             assert_eq!(statement.check().is_ok(), allowed);
             let decoded = borsh::from_slice::<Statement>(&borsh::to_vec(&statement).unwrap());
@@ -91,8 +84,8 @@ fn the_encoding_is_pinned() {
     ];
     for (text, parts) in expected {
         assert_eq!(
-            borsh::to_vec(&statement(text)).unwrap(),
-            parts.concat(),
+            borsh::to_vec(&statement(&format!("{text} + ROUND 3"))).unwrap(),
+            [&parts.concat(), &three[..]].concat(),
             "{text}"
         );
     }

@@ -107,7 +107,7 @@ fn propose(world: &mut World, leader: usize, batches: &[Batch]) {
         0,
         Statement {
             nomination,
-            ballot: None,
+            ..Statement::default()
         },
     );
     world.forge(leader, &HONEST, Message::Proposal(proposal));

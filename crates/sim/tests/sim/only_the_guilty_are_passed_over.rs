@@ -194,7 +194,7 @@ fn listing_a_lanes_old_batches_does_not_make_it_a_withholder() {
             };
             let statement = Statement {
                 nomination: Some(nomination),
-                ballot: None,
+                ..Statement::default()
             };
             let envelope = Envelope::sign(
                 &network,

@@ -1,4 +1,4 @@
-//! One firm that watches the ballot timers keeps a slot open for as long as it likes. Every honest node is up, every
+//! In published SCP, one firm that watches the timers keeps a slot open for as long as it likes. Every honest node is up, every
 //! message arrives in 85 to 113 ms, and the tuning is the default.
 //!
 //! `need - 1` honest firms (the many) stand on one value, and the rest (the few) on another. The liar gives the many its
@@ -92,7 +92,11 @@ fn attack(
             &test_key("junk"),
             tip.sequence + 1,
             serial,
-            Statement { nomination, ballot },
+            Statement {
+                nomination,
+                ballot,
+                round: 0,
+            },
         );
         world.forge(
             liar,
@@ -182,7 +186,7 @@ fn attack(
         .min(timing.max_ms);
         world.run_for(ballot_ms - WAY_MS * 7 / 5)?;
         if counter == 1 {
-            // `counter_after_timeout` takes one node's word, so this sends everyone past all the led ballots.
+            // If one node's word could move counters, this would send everyone past five leaders.
             say(
                 &mut world,
                 &many,

@@ -2,6 +2,7 @@
 //!
 //! `journal/model-check.md` says what is covered. `SCP_MODEL=<counters>,<window>,<infinity>` sets other bounds.
 
+mod honest_round;
 mod lies;
 mod model;
 mod node;

@@ -8,10 +8,11 @@ use std::sync::{Arc, RwLock};
 use stateright::{Model, Property};
 use trellis_quorum::{Fbas, NodeId, QuorumSet};
 
+use super::honest_round;
 use super::lies::{self, VALUES};
 use super::node::{self, Position};
 use crate::trust::Trust;
-use crate::{BallotStatement, INFINITY, Value};
+use crate::{Ballot, BallotStatement, INFINITY, Value};
 
 pub const NO_FORK: &str = "no two nodes externalize different values";
 
@@ -51,6 +52,7 @@ pub struct Network {
     /// By a node, and by its own position among those that it hears from the others.
     moves: Memo<(usize, Vec<Id>), Vec<Id>>,
     recoveries: Memo<Vec<Id>, bool>,
+    honest_rounds: Memo<Vec<Id>, bool>,
 }
 
 impl Network {
@@ -74,6 +76,7 @@ impl Network {
             ids: Memo::default(),
             moves: Memo::default(),
             recoveries: Memo::default(),
+            honest_rounds: Memo::default(),
         }
     }
 
@@ -112,16 +115,21 @@ impl Network {
         let (trust, from) = (&self.honest[node], self.position(view[node]));
         let said = |(peer, id): (&Trust, &Id)| Some((peer.node, self.position(*id).said?));
         let heard: Vec<_> = self.honest.iter().zip(view).filter_map(said).collect();
-        let mut reached = BTreeSet::from_iter(from.after_hearing(trust, &heard));
+        let rounds = self.bounds.counters + 1;
+        let mut reached = BTreeSet::from_iter(from.after_hearing(trust, &heard, rounds));
         for lie in &self.lies {
             let lie = (NodeId(self.honest.len() as u16), *lie);
-            reached.extend(from.after_hearing(trust, &[&heard[..], &[lie]].concat()));
+            reached.extend(from.after_hearing(trust, &[&heard[..], &[lie]].concat(), rounds));
         }
         if from
             .said
             .is_some_and(|said| said.ballot().counter < self.bounds.counters)
         {
             reached.extend(VALUES.map(|composite| from.after_bump(trust, composite)));
+        }
+        for (counter, value) in (1..rounds).flat_map(|counter| VALUES.map(|value| (counter, value)))
+        {
+            reached.insert(from.after_following(trust, Ballot { counter, value }));
         }
         reached.remove(&from);
         reached
@@ -145,6 +153,13 @@ impl Network {
             .latest(state)
             .filter(|said| matches!(said, BallotStatement::Externalize { .. }));
         externalizes.map(|said| said.ballot().value).collect()
+    }
+
+    fn any_honest_round_decides(&self, state: &State) -> bool {
+        self.honest_rounds.get(latest_ids(state), |ids| {
+            let positions: Vec<Position> = ids.iter().map(|id| self.position(*id)).collect();
+            honest_round::always_decides(&self.honest, &positions, self.bounds.counters)
+        })
     }
 
     fn recovers(&self, state: &State) -> bool {
@@ -210,6 +225,10 @@ impl Model for Network {
             Claim::always(
                 "intact nodes can finish without the liar",
                 |model, state| !model.intact || model.recovers(state),
+            ),
+            Claim::always(
+                "a round with an honest leader decides in spite of the liar",
+                |model, state| !model.intact || model.any_honest_round_decides(state),
             ),
             Claim::sometimes("all externalize the lesser value", |model, state| {
                 model.externalized(state) == vec![VALUES[0]; state.len()]

@@ -10,7 +10,7 @@ use crate::balloting::Balloting;
 use crate::trust::Trust;
 use crate::{Ballot, BallotStatement, Config, Path, Saved, Statement, Timing, Value};
 
-/// Leading a ballot is one way to leave a counter, and the search lets a node do that at any moment, with any value.
+/// SCP as published.
 const TIMING: Timing = Timing {
     led_rounds: 0,
     first_round_ms: 1,
@@ -19,9 +19,8 @@ const TIMING: Timing = Timing {
     ballot_increment_ms: 0,
     max_ms: 1,
 };
-/// The worst that led rounds can do to a recovery: counters are not caught up with, and no leader speaks.
-const LEADERLESS: Timing = Timing {
-    led_rounds: 6,
+pub const LED: Timing = Timing {
+    led_rounds: 1,
     ..TIMING
 };
 /// Far more exchanges than any recovery takes.
@@ -30,7 +29,7 @@ const PATIENCE: u64 = 100;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Position {
     pub said: Option<BallotStatement>,
-    confirmed_prepared: Option<Ballot>,
+    pub confirmed_prepared: Option<Ballot>,
 }
 
 pub fn trust(fbas: &Arc<Fbas>, node: NodeId) -> Trust {
@@ -48,10 +47,10 @@ fn nominate(balloting: &mut Balloting, trust: &Trust, composite: Value) {
 }
 
 impl Position {
-    fn restore(self, trust: &Trust, timing: Timing) -> Balloting {
+    pub fn restore(self, trust: &Trust, timing: Timing) -> Balloting {
         let statement = Statement {
-            nomination: None,
             ballot: self.said,
+            ..Statement::default()
         };
         let saved = Saved {
             statement,
@@ -68,13 +67,32 @@ impl Position {
         }
     }
 
-    /// Where a node can get to when it holds `heard`, whatever nomination yields, with both bodies or neither.
+    /// Where a node can get to when it holds `heard`: with leaders or without, and in any round up to `rounds`.
     pub fn after_hearing(
         self,
         trust: &Trust,
         heard: &[(NodeId, BallotStatement)],
+        rounds: u32,
     ) -> Vec<Position> {
-        let mut informed = self.restore(trust, TIMING);
+        let mut reached = self.after_rules(self.restore(trust, TIMING), trust, heard);
+        // With leaders there is less that a node does unasked, so where it stays put without them it does with them.
+        if reached.iter().any(|position| *position != self) {
+            for round in 1..=rounds {
+                let mut led = self.restore(trust, LED);
+                led.close_counters_below(round);
+                reached.extend(self.after_rules(led, trust, heard));
+            }
+        }
+        reached
+    }
+
+    /// Whatever nomination yields, with both bodies or neither.
+    fn after_rules(
+        self,
+        mut informed: Balloting,
+        trust: &Trust,
+        heard: &[(NodeId, BallotStatement)],
+    ) -> Vec<Position> {
         heard
             .iter()
             .for_each(|(from, statement)| informed.record(trust, *from, *statement));
@@ -100,7 +118,14 @@ impl Position {
             .collect()
     }
 
-    /// A node may leave its counter at any moment, which covers both the timer and following a leader.
+    /// A leader may name any ballot at any moment.
+    pub fn after_following(self, trust: &Trust, ballot: Ballot) -> Position {
+        let mut balloting = self.restore(trust, LED);
+        balloting.vote(trust, ballot);
+        Position::of(&balloting)
+    }
+
+    /// A timer may fire at any moment.
     pub fn after_bump(self, trust: &Trust, composite: Value) -> Position {
         let mut balloting = self.restore(trust, TIMING);
         nominate(&mut balloting, trust, composite);
@@ -111,21 +136,10 @@ impl Position {
 
 /// Whether all externalize once the liar is silent, nomination agrees on `composite`, and messages outrun timers.
 pub fn recover(trusts: &[Trust], positions: &[Position], composite: Value) -> bool {
-    [TIMING, LEADERLESS]
-        .into_iter()
-        .all(|timing| recover_with(timing, trusts, positions, composite))
-}
-
-fn recover_with(
-    timing: Timing,
-    trusts: &[Trust],
-    positions: &[Position],
-    composite: Value,
-) -> bool {
     let mut nodes: Vec<Balloting> = positions
         .iter()
         .zip(trusts)
-        .map(|(at, trust)| at.restore(trust, timing))
+        .map(|(at, trust)| at.restore(trust, TIMING))
         .collect();
     let statements = |nodes: &[Balloting]| nodes.iter().map(Balloting::own).collect::<Vec<_>>();
     // Exchanges are a second apart, so that the ceiling on counters rises.
