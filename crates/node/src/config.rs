@@ -25,6 +25,9 @@ pub struct NodeConfig {
     pub archive: ArchiveConfig,
     #[serde(default)]
     pub log: LogConfig,
+    /// The file that this was loaded from, from which a running node reloads the API's clients.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +111,8 @@ const NOTES: &[(&str, &str, &str, &str)] = &[
         "api",
         "listen",
         "Where clients connect, and where the console and the metrics are. Beyond loopback it needs the certificate\n\
-         below, and a table like this for each client. `printf %s TOKEN | sha256sum` gives the hash.\n  \
+         below, and a table like this for each client. `printf %s TOKEN | sha256sum` gives the hash.\n\
+         On SIGHUP the node reads these tables again, so that tokens can be added and revoked without a restart.\n  \
          [[api.clients]]\n  name = \"wallets\"\n  token_sha256 = \"...\"\n  requests_per_s = 2000",
         "",
     ),
@@ -135,6 +139,12 @@ const NOTES: &[(&str, &str, &str, &str)] = &[
         "allow_origins",
         "Web pages that may call the API, such as \"https://wallet.example\".",
         "",
+    ),
+    (
+        "api",
+        "allow_hosts",
+        "On loopback, the host names that the API answers to besides localhost, such as a reverse proxy's.",
+        "[\"trellis.example\"]",
     ),
     (
         "api",
@@ -171,6 +181,7 @@ impl NodeConfig {
             api: ApiConfig::default(),
             archive: ArchiveConfig::default(),
             log: LogConfig::default(),
+            file: None,
         }
     }
 
@@ -200,6 +211,7 @@ impl NodeConfig {
             *path = folder.join(&path);
         }
         config.archive.start_from(folder);
+        config.file = Some(path.into());
         Ok(config)
     }
 

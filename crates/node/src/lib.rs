@@ -25,9 +25,11 @@ pub mod key_file;
 mod links;
 mod logging;
 mod metrics;
+mod open_files;
 mod preparer;
 mod run;
 mod threads;
+mod token_bucket;
 mod turns;
 
 pub use archive::ArchiveConfig;

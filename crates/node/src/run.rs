@@ -1,16 +1,18 @@
 //! Starting a node's parts, and stopping them.
 
+use std::error::Error;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use trellis_ledger::{Genesis, SecretKey};
 use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
 use trellis_store::{Opened, Options, Store, read_genesis, write_genesis};
 
+use crate::api::Tokens;
 use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::history_server::HistoryServer;
@@ -19,37 +21,40 @@ use crate::inquirer::Inquirer;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::preparer::Preparer;
-use crate::threads::{Priority, Thread};
+use crate::threads::{Priority, TaskThread, Thread};
 use crate::turns::Turns;
 use crate::{
     DataFolder, FolderError, FolderProblem, Handle, Hooks, NodeConfig, NodeError, View, api, join,
-    key_file, logging,
+    key_file, logging, open_files,
 };
 
 /// Damage that reopening does not cure must not become a busy loop.
 const REOPEN_GAP: Duration = Duration::from_secs(2);
 
-/// Runs a node until SIGTERM or SIGINT.
+/// Runs a node until SIGTERM or SIGINT. On SIGHUP it reloads the API's clients from its configuration file.
 pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     logging::start(&config.log);
-    // Three connections a peer and a file for each segment soon pass the usual soft limit of 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    );
-
+    open_files::raise_limit();
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
+    let tokens = Tokens::NotRequired.updated(&config.api.clients)?;
     let node = Node {
+        tokens: watch::Sender::new(tokens),
         config,
         hooks,
         key,
         folder,
     };
+    // On a thread of its own, so that no signal is missed while the store is being reopened.
+    let reloader = TaskThread::spawn("reload", Priority::Votes, || ())?;
+    let hangups = {
+        let _inside = reloader.handle.enter();
+        signal(SignalKind::hangup())?
+    };
+    let file = node.config.file.clone();
+    reloader
+        .handle
+        .spawn(reload_tokens(hangups, file, node.tokens.clone()));
     loop {
         let began = Instant::now();
         // Dropping the runtime ends the API's tasks, which hold on to the store and the port.
@@ -71,8 +76,27 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     }
 }
 
+async fn reload_tokens(mut hangups: Signal, file: Option<PathBuf>, tokens: watch::Sender<Tokens>) {
+    let load = || -> Result<Tokens, Box<dyn Error>> {
+        let config = NodeConfig::load(file.as_ref().ok_or("this node has no configuration file")?)?;
+        Ok(tokens.borrow().updated(&config.api.clients)?)
+    };
+    while hangups.recv().await.is_some() {
+        match load() {
+            Ok(loaded) => {
+                tokens.send_replace(loaded);
+                tracing::info!(
+                    "reloaded the API's clients; other settings change only at a restart"
+                );
+            }
+            Err(error) => tracing::error!("the API's clients stay as they were: {error}"),
+        }
+    }
+}
+
 struct Node {
     config: NodeConfig,
+    tokens: watch::Sender<Tokens>,
     hooks: Hooks,
     key: SecretKey,
     folder: DataFolder,
@@ -171,6 +195,7 @@ impl Node {
     ) -> Result<Turns, NodeError> {
         let Node {
             config,
+            tokens,
             hooks,
             key,
             folder,
@@ -203,8 +228,13 @@ impl Node {
         let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
         let handle = Handle::new(inbox.clone(), viewed, history, metrics.clone(), clock);
         // Binds its port, spawns its tasks on the current runtime, and returns.
-        let observer: Box<dyn crate::Observer> =
-            api::start(&config.api, &folder.index(), key.public(), handle)?;
+        let observer: Box<dyn crate::Observer> = api::start(
+            &config.api,
+            tokens.subscribe(),
+            &folder.index(),
+            key.public(),
+            handle,
+        )?;
         Ok(Turns {
             replica,
             clock,

@@ -3,6 +3,8 @@
 mod a_connection_outlives_abandoned_requests;
 mod a_running_node_passes_its_audit;
 mod answers_are_right;
+mod attacks;
 mod network;
+mod no_client_can_crowd_out_another;
 mod reads_never_go_backward;
 mod safe_by_default;

@@ -1,5 +1,6 @@
 //! Two validators that need each other, and a watcher, closing ledgers ten times a second.
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::PathBuf;
@@ -7,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpSocket;
 use trellis_client::api::{Answer, PaymentStatus};
 use trellis_client::{Client, ClientOptions};
@@ -54,6 +56,10 @@ pub struct Network {
 
 impl Network {
     pub fn found() -> Network {
+        Network::found_with(FIRST_OUTPUTS)
+    }
+
+    pub fn found_with(first_outputs: u64) -> Network {
         // A loopback address of its own, so that no other test can take a port while its node is down.
         let host = Ipv4Addr::new(
             127,
@@ -117,7 +123,7 @@ impl Network {
             asset: 0,
             amount: 1_000,
         };
-        let outputs = genesis.fund(&vec![first; FIRST_OUTPUTS as usize]).unwrap();
+        let outputs = genesis.fund(&vec![first; first_outputs as usize]).unwrap();
         let (id, founding) = (genesis.hash(), folder.path().join("genesis"));
         write_genesis(
             Arc::new(Folder::new(&founding).unwrap()),
@@ -172,25 +178,77 @@ impl Network {
         network
     }
 
-    pub fn command(&self, node: usize) -> Command {
-        let file: PathBuf = self.folder.path().join(format!("node{node}.toml"));
+    pub fn save_config(&self, node: usize) -> PathBuf {
+        let file = self.folder.path().join(format!("node{node}.toml"));
         self.configs[node].save(&file).unwrap();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_trellis"));
+        file
+    }
+
+    pub fn command(&self, node: usize) -> Command {
+        // To see what another build does under the same tests.
+        let program = std::env::var_os("TRELLIS_PROGRAM");
+        let mut command = Command::new(program.unwrap_or(env!("CARGO_BIN_EXE_trellis").into()));
         command
             .args(["node", "--stop-with-stdin"])
-            .arg(file)
+            .arg(self.save_config(node))
             .stdin(Stdio::piped());
         command
     }
 
     pub fn start(&mut self, node: usize) {
-        self.running[node] = Some(
-            self.command(node)
-                .stdout(Stdio::null())
-                .stderr(Stdio::null())
-                .spawn()
-                .unwrap(),
-        );
+        self.spawn(node, self.command(node));
+    }
+
+    /// With a hard limit on open files, which the node cannot raise.
+    pub fn start_with_max_files(&mut self, node: usize, max_files: usize) {
+        let (plain, mut limited) = (self.command(node), Command::new("sh"));
+        limited
+            .args(["-c", &format!("ulimit -n {max_files} && exec \"$@\""), "sh"])
+            .arg(plain.get_program())
+            .args(plain.get_args())
+            .stdin(Stdio::piped());
+        self.spawn(node, limited);
+    }
+
+    fn spawn(&mut self, node: usize, mut command: Command) {
+        let log = File::create(self.log_file(node)).unwrap();
+        self.running[node] = Some(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    }
+
+    fn log_file(&self, node: usize) -> PathBuf {
+        self.folder.path().join(format!("node{node}.log"))
+    }
+
+    /// What the node has logged since it last started.
+    pub fn log(&self, node: usize) -> String {
+        std::fs::read_to_string(self.log_file(node)).unwrap()
+    }
+
+    fn pid(&self, node: usize) -> Pid {
+        Pid::from_child(self.running[node].as_ref().unwrap())
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) {
+        kill_process(self.pid(node), signal).unwrap();
+    }
+
+    /// `None` if the node has died.
+    pub fn peak_memory_mb(&self, node: usize) -> Option<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid(node))).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+        let peak_kb: u64 = peak?.trim_end_matches("kB").trim().parse().unwrap();
+        Some(peak_kb / 1_000)
+    }
+
+    pub fn open_files(&self, node: usize) -> usize {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", self.pid(node)));
+        files.unwrap().count()
+    }
+
+    /// Where the node listens for its peers.
+    pub fn peer_address(&self, node: usize) -> SocketAddr {
+        let mut nodes = self.genesis.map.firms.iter().flat_map(|firm| &firm.nodes);
+        nodes.nth(node).unwrap().address.parse().unwrap()
     }
 
     pub fn kill(&mut self, node: usize) {
@@ -206,6 +264,15 @@ impl Network {
 
     pub fn client(&self, node: usize) -> Client {
         let options = ClientOptions {
+            timeout: PATIENCE,
+            ..ClientOptions::default()
+        };
+        Client::with_options(&self.api(node).to_string(), options).unwrap()
+    }
+
+    pub fn client_with_token(&self, node: usize, token: &str) -> Client {
+        let options = ClientOptions {
+            token: Some(token.into()),
             timeout: PATIENCE,
             ..ClientOptions::default()
         };
@@ -263,7 +330,7 @@ impl Network {
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         write!(
             socket,
-            "{request_line} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n{rest}"
+            "{request_line} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n{rest}"
         )
         .unwrap();
         let mut reply = Vec::new();
@@ -276,6 +343,14 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         (0..3).for_each(|node| self.kill(node));
+        if std::thread::panicking() {
+            for node in 0..3 {
+                let log = std::fs::read_to_string(self.log_file(node)).unwrap_or_default();
+                let lines = Vec::from_iter(log.lines());
+                let last = lines[lines.len().saturating_sub(10)..].join("\n");
+                eprintln!("the end of node {node}'s log:\n{last}");
+            }
+        }
     }
 }
 

@@ -3,22 +3,11 @@
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 
-use sha2::{Digest, Sha256};
 use trellis_client::api::{ErrorCode, MAX_BODY_BYTES, PaymentStatus};
 use trellis_client::{Client, ClientOptions};
-use trellis_ledger::Hash;
-use trellis_node::api::ApiClient;
 
+use crate::attacks::client_entry;
 use crate::network::{Network, OTHER, PATIENCE, VALIDATOR, eventually};
-
-fn client_entry(token: &str, requests_per_s: u32) -> ApiClient {
-    let token_sha256 = Hash(Sha256::digest(token).into());
-    ApiClient {
-        name: token.into(),
-        token_sha256,
-        requests_per_s: requests_per_s.try_into().unwrap(),
-    }
-}
 
 #[test]
 fn beyond_loopback_it_does_not_start_without_both_tls_and_tokens() {
@@ -114,8 +103,7 @@ async fn tokens_admit_each_client_at_its_own_rate_over_tls() {
 #[tokio::test]
 async fn slow_oversized_and_endless_requests_are_ended_while_payments_go_on() {
     let network = Network::running().await;
-    let post =
-        "POST /v1/submissions HTTP/1.1\r\nhost: test\r\ncontent-type: application/octet-stream\r\n";
+    let post = "POST /v1/submissions HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/octet-stream\r\n";
     let beginnings = [
         "",
         "GET /v1/no",
@@ -173,9 +161,9 @@ async fn a_stranger_cannot_pile_up_replies_by_never_reading_them() {
     for stream in (1..1_000_u32).step_by(2) {
         bytes.extend(
             [
-                &[0, 0, 6, HEADERS, 5],
+                &[0, 0, 14, HEADERS, 5],
                 &stream.to_be_bytes()[..],
-                b"\x82\x86\x84\x01\x01x",
+                b"\x82\x86\x84\x01\x09localhost",
             ]
             .concat(),
         );
@@ -216,7 +204,7 @@ async fn one_client_cannot_use_up_the_room_for_uploads() {
         let mut socket = eventually(async || TcpStream::connect(network.api(VALIDATOR)).ok()).await;
         write!(
             socket,
-            "POST /v1/payments HTTP/1.1\r\nhost: test\r\n{}",
+            "POST /v1/payments HTTP/1.1\r\nhost: localhost\r\n{}",
             headers("hog", 1 << 20)
         )
         .unwrap();

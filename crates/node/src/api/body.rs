@@ -5,62 +5,22 @@ use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::header::CONTENT_TYPE;
-use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use serde::de::DeserializeOwned;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trellis_client::api::{ErrorCode, MAX_BODY_BYTES};
 
+use super::access::Permit;
+use super::budget::Budget;
+use super::clients::Client;
 use super::context::Api;
 use super::failure::Failure;
-use super::gate::Pass;
 
 pub(crate) const JSON: &str = "application/json";
 pub(crate) const BYTES: &str = "application/octet-stream";
 pub(crate) const LINES: &str = "application/x-ndjson";
 
 const BODY_TIME: Duration = Duration::from_secs(10);
-
-/// Bytes that all clients together may keep in memory, however slowly they send or read.
-pub(crate) struct Budget(Arc<Semaphore>);
-
-impl Budget {
-    pub fn new(bytes: usize) -> Budget {
-        Budget(Arc::new(Semaphore::new(bytes)))
-    }
-
-    pub fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Failure> {
-        let bytes = u32::try_from(bytes).map_err(|_| Failure::busy())?;
-        self.0
-            .clone()
-            .try_acquire_many_owned(bytes)
-            .map_err(|_| Failure::busy())
-    }
-
-    /// Counts `bytes` against the budget until the last of them has left.
-    pub fn hold(&self, bytes: Vec<u8>) -> Result<Bytes, Failure> {
-        let share = self.take(bytes.len())?;
-        Ok(holding(bytes.into(), share))
-    }
-}
-
-/// The same bytes, which keep `guard` for as long as any of them is in memory.
-pub(super) fn holding(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
-    struct Held<G> {
-        bytes: Bytes,
-        _guard: G,
-    }
-    impl<G> AsRef<[u8]> for Held<G> {
-        fn as_ref(&self) -> &[u8] {
-            &self.bytes
-        }
-    }
-    Bytes::from_owner(Held {
-        bytes,
-        _guard: guard,
-    })
-}
 
 /// A request's whole body.
 pub(crate) struct Upload {
@@ -109,9 +69,10 @@ impl FromRequest<Arc<Api>> for Upload {
                 "the body took more than ten seconds to arrive; send it again",
             )
         };
-        let (parts, body) = request.into_parts();
-        let own = parts.extensions.get::<Pass>().and_then(Pass::uploads);
-        let bytes = tokio::time::timeout(BODY_TIME, read(body, own, &api.uploads))
+        let permit = request.extensions().get::<Permit>();
+        let client = permit.and_then(Permit::client).cloned();
+        let reading = read(request.into_body(), client.as_deref(), &api.uploads);
+        let bytes = tokio::time::timeout(BODY_TIME, reading)
             .await
             .map_err(slow)??;
         Ok(Upload { bytes, media_type })
@@ -120,23 +81,26 @@ impl FromRequest<Arc<Api>> for Upload {
 
 async fn read(
     mut body: axum::body::Body,
-    own: Option<&Budget>,
+    client: Option<&Client>,
     budget: &Budget,
 ) -> Result<Vec<u8>, Failure> {
     let (mut bytes, mut share) = (Vec::new(), budget.take(0)?);
-    let mut own_share = own.map(|own| own.take(0)).transpose()?;
+    let mut own_share = client.map(|client| client.uploads.take(0)).transpose()?;
     while bytes.len() as u64 + body.size_hint().lower().min(u32::MAX.into())
         <= MAX_BODY_BYTES as u64
     {
         let Some(frame) = body.frame().await else {
+            client.inspect(|client| client.charge_bytes(bytes.len()));
             return Ok(bytes);
         };
         let frame = frame.map_err(|_| {
             Failure::new(ErrorCode::BadRequest, "the body broke off; send it again")
         })?;
         if let Some(data) = frame.data_ref() {
-            if let Some((own, own_share)) = own.zip(own_share.as_mut()) {
-                own_share.merge(own.take(data.len())?);
+            if let Some((client, own_share)) = client.zip(own_share.as_mut()) {
+                let taken = client.uploads.take(data.len());
+                own_share.merge(taken.map_err(|_| client.refuse_as_busy())?);
+                client.read_limit.exempt(data.len());
             }
             share.merge(budget.take(data.len())?);
             bytes.extend_from_slice(data);

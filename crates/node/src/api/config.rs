@@ -1,5 +1,6 @@
 //! The `[api]` table of a node's configuration.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -21,6 +22,9 @@ pub struct ApiConfig {
     pub open_test_network: bool,
     /// Web pages from these origins may call the API.
     pub allow_origins: Vec<String>,
+    /// On loopback, the host names that the API answers to besides `localhost`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allow_hosts: Vec<String>,
     /// If there are any, every request needs the token of one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clients: Vec<ApiClient>,
@@ -32,8 +36,34 @@ pub struct ApiClient {
     pub name: String,
     /// The file holds no token, so reading it gives none away.
     pub token_sha256: Hash,
-    /// Each payment of a request counts as one. A client may use a whole second's worth at once.
+    /// Costly requests count as several. A client may use a whole second's worth at once.
     pub requests_per_s: NonZeroU32,
+}
+
+/// Who may use the API. Unlike the rest of the configuration, it can change while the node runs.
+#[derive(Clone, Debug)]
+pub(crate) enum Tokens {
+    NotRequired,
+    /// With no clients, everyone is refused.
+    Required(Vec<ApiClient>),
+}
+
+impl Tokens {
+    /// The tokens that apply once the configuration lists `clients`. An API that has required tokens goes on requiring
+    /// them, so that revoking the last one does not open it to everyone.
+    pub fn updated(&self, clients: &[ApiClient]) -> Result<Tokens, ApiConfigError> {
+        let mut seen = HashSet::new();
+        if let Some(client) = clients
+            .iter()
+            .find(|client| !seen.insert(client.token_sha256))
+        {
+            return Err(ApiConfigError::SharedToken(client.name.clone()));
+        }
+        Ok(match self {
+            Tokens::NotRequired if clients.is_empty() => Tokens::NotRequired,
+            _ => Tokens::Required(clients.to_vec()),
+        })
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -62,6 +92,7 @@ impl Default for ApiConfig {
             certificate_key_file: None,
             open_test_network: false,
             allow_origins: Vec::new(),
+            allow_hosts: Vec::new(),
             clients: Vec::new(),
         }
     }

@@ -5,20 +5,28 @@
 //! begins after another has ended can reflect an earlier ledger.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use axum::extract::FromRequestParts;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Semaphore;
 use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Genesis, Hash, Header, Ledger, PublicKey, Seal};
 use trellis_replica::{Halt, History, MapHistory, Now, Replica, TryLater};
 
-use super::body::{Budget, JSON};
+use super::access::Permit;
+use super::body::JSON;
+use super::budget::{Budget, DOWNLOAD_BYTES, MAX_WORKERS, UPLOAD_BYTES};
+use super::clients::Client;
 use super::failure::Failure;
 use super::indexes::Indexes;
 use super::payments::Desk;
@@ -26,14 +34,9 @@ use super::routes::LastMargins;
 use super::seals::VerifiedSeals;
 use crate::{Handle, View};
 
-/// Threads that read the disk or think for clients at once.
-const MAX_WORKERS: usize = 4;
-/// How long a request waits for one of those.
+/// How long a request waits for a worker thread.
 const WORKER_WAIT: Duration = Duration::from_secs(5);
 const PULSE_GAP: Duration = Duration::from_secs(1);
-pub(super) const UPLOAD_BYTES: usize = 32 << 20;
-/// Room for two of the largest ledgers.
-pub(super) const DOWNLOAD_BYTES: usize = 128 << 20;
 
 pub(crate) struct Api {
     pub handle: Handle,
@@ -134,23 +137,6 @@ impl Api {
             .map_err(stuck)?
     }
 
-    /// Runs work that blocks or takes long, apart from the API's thread.
-    pub async fn work<T: Send + 'static>(
-        self: &Arc<Api>,
-        work: impl FnOnce(&Api) -> Result<T, Failure> + Send + 'static,
-    ) -> Result<T, Failure> {
-        let place = tokio::time::timeout(WORKER_WAIT, self.workers.clone().acquire_owned()).await;
-        let (place, api) = (
-            place.ok().and_then(Result::ok).ok_or_else(Failure::busy)?,
-            self.clone(),
-        );
-        let done = tokio::task::spawn_blocking(move || {
-            let _place = place;
-            work(&api)
-        });
-        done.await.map_err(|_| Failure::busy())?
-    }
-
     /// A reply that may be long. It counts against a budget until the client has taken it.
     pub fn download(
         &self,
@@ -176,20 +162,6 @@ impl Api {
 
     pub fn history(&self) -> &dyn History {
         &**self.handle.history()
-    }
-
-    /// The replica's seals on a ledger and those in the archive, which it never waits for. Unchecked.
-    pub async fn seals(self: &Arc<Api>, sequence: u64) -> Result<(u64, Vec<Seal>), Failure> {
-        let (as_of, at_hand) = self.ask(move |replica, _| replica.seals(sequence)).await?;
-        let stored = self
-            .work(move |api| Ok(api.history().seals(sequence).unwrap_or_default()))
-            .await?;
-        let by_signer: BTreeMap<_, _> = stored
-            .into_iter()
-            .chain(at_hand)
-            .map(|seal| (seal.signer, seal))
-            .collect();
-        Ok((as_of, by_signer.into_values().collect()))
     }
 
     /// Blocks, as do the two below.
@@ -225,6 +197,106 @@ impl Api {
             .ok_or_else(|| not_held(sequence))?;
         Ok(Arc::new(Roster::new(map)))
     }
+}
+
+/// The [`Api`] as one request uses it. Work that is started through it is charged to that request's client.
+#[derive(Clone)]
+pub(crate) struct Context {
+    api: Arc<Api>,
+    client: Option<Arc<Client>>,
+    /// A request that has begun its work may finish, even if that puts its client in debt.
+    has_begun_work: Arc<AtomicBool>,
+}
+
+impl FromRequestParts<Arc<Api>> for Context {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Context, Infallible> {
+        let permit = parts.extensions.get::<Permit>();
+        Ok(Context {
+            api: api.clone(),
+            client: permit.and_then(Permit::client).cloned(),
+            has_begun_work: Arc::default(),
+        })
+    }
+}
+
+impl Deref for Context {
+    type Target = Api;
+
+    fn deref(&self) -> &Api {
+        &self.api
+    }
+}
+
+impl Context {
+    /// `None` on a node that needs no tokens.
+    pub fn client(&self) -> Option<&Arc<Client>> {
+        self.client.as_ref()
+    }
+
+    /// For work whose outcome all clients share.
+    pub fn free_of_charge(self) -> Context {
+        Context {
+            client: None,
+            ..self
+        }
+    }
+
+    /// Runs work that blocks or takes long on a worker thread, and charges the client for its processor time.
+    pub async fn work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Api) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let deadline = tokio::time::Instant::now() + WORKER_WAIT;
+        let acquire = async |workers: &Arc<Semaphore>| {
+            let waited = tokio::time::timeout_at(deadline, workers.clone().acquire_owned()).await;
+            waited.ok()?.ok()
+        };
+        let mut own_worker = None;
+        if let Some(client) = &self.client {
+            own_worker = Some(
+                acquire(&client.workers)
+                    .await
+                    .ok_or_else(|| client.refuse_as_busy())?,
+            );
+            if !self.has_begun_work.swap(true, Ordering::Relaxed) {
+                client.check_not_in_debt()?;
+            }
+        }
+        let worker = acquire(&self.workers).await.ok_or_else(Failure::busy)?;
+        let (api, client) = (self.api.clone(), self.client.clone());
+        let done = tokio::task::spawn_blocking(move || {
+            let (_held, began) = ((worker, own_worker), thread_processor_time());
+            let outcome = work(&api);
+            client.inspect(|client| {
+                client.charge_time(thread_processor_time().saturating_sub(began))
+            });
+            outcome
+        });
+        done.await.map_err(|_| Failure::busy())?
+    }
+
+    /// The replica's seals on a ledger and those in the archive, which it never waits for. Unchecked.
+    pub async fn seals(&self, sequence: u64) -> Result<(u64, Vec<Seal>), Failure> {
+        let (as_of, at_hand) = self.ask(move |replica, _| replica.seals(sequence)).await?;
+        let stored = self
+            .work(move |api| Ok(api.history().seals(sequence).unwrap_or_default()))
+            .await?;
+        let by_signer: BTreeMap<_, _> = stored
+            .into_iter()
+            .chain(at_hand)
+            .map(|seal| (seal.signer, seal))
+            .collect();
+        Ok((as_of, by_signer.into_values().collect()))
+    }
+}
+
+/// Unlike the time that passes, this does not grow while the machine is busy with something else.
+fn thread_processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .unwrap_or_default()
 }
 
 fn reached(view: &View, sequence: u64) -> Result<(), Failure> {

@@ -10,7 +10,7 @@ use trellis_ledger::Header;
 use trellis_ledger::trust::Roster;
 use trellis_store::index::{Index, IndexError, Reader};
 
-use super::context::Api;
+use super::context::{Api, Context};
 use super::failure::Failure;
 
 /// How long a read waits for the indexes to reach its ledger.
@@ -73,10 +73,10 @@ pub(super) async fn keep(api: Arc<Api>, wanted: Option<bool>, folder: PathBuf) {
     }
 }
 
-impl Api {
+impl Context {
     /// Runs `read` on the indexes as they were just after `as_of`, which the node must have served.
     pub async fn read_index<T: Send + 'static>(
-        self: &Arc<Api>,
+        &self,
         as_of: Header,
         read: impl FnOnce(&Api, &Reader) -> Result<T, IndexError> + Send + 'static,
     ) -> Result<T, Failure> {

@@ -10,7 +10,7 @@ use trellis_client::api::ErrorCode;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Header, Seal};
 
-use super::context::Api;
+use super::context::{Api, Context};
 use super::failure::Failure;
 
 /// How long a request waits for seals that the node has to ask its peers for.
@@ -51,7 +51,7 @@ pub(super) fn own_firm(api: &Api, current: &Roster) -> String {
 
 /// The valid seals on `header` by validators of `roster`, once they convince a reader who relies on `firm`.
 pub(super) async fn enough_seals(
-    api: &Arc<Api>,
+    api: &Context,
     header: &Header,
     roster: &Arc<Roster>,
     firm: &str,

@@ -1,11 +1,11 @@
 //! Connections: HTTP/1.1 and HTTP/2, with TLS or without, bounded in number and closed when they are not in use.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::net::IpAddr;
 use std::path::Path;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
@@ -15,17 +15,18 @@ use hyper_util::server::conn::auto::Builder;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use trellis_client::api::MAX_WAIT_MS;
 
-use super::gate::{Gate, Line, MAX_REQUESTS};
-use super::{ApiConfig, ApiConfigError};
-use crate::NodeError;
+use super::access::{AccessControl, Overrun};
+use super::budget::MAX_REQUESTS;
+use super::config::{ApiConfig, ApiConfigError};
+use super::connection::{Connection, MeteredStream};
+use crate::{NodeError, open_files};
 
-const MAX_CONNECTIONS: usize = 2_048;
-/// From one address other than loopback.
+/// From one address other than loopback. [`open_files`] bounds them in all.
 const MAX_CONNECTIONS_EACH: usize = 128;
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// The time for a TLS handshake, for a first request, and for the headers of any.
@@ -42,7 +43,7 @@ pub(super) struct Server {
 struct Shared {
     tls: Option<TlsAcceptor>,
     http: Builder<TokioExecutor>,
-    gate: Gate,
+    access: AccessControl,
     router: Router,
 }
 
@@ -70,72 +71,118 @@ impl Server {
         Ok(Server { listener, tls })
     }
 
-    pub async fn run(self, gate: Gate, router: Router) {
+    pub async fn run(self, access: AccessControl, router: Router) {
         let shared = Arc::new(Shared {
             tls: self.tls,
             http: http(),
-            gate,
+            access,
             router,
         });
-        let (mut connections, mut sources) = (JoinSet::new(), HashMap::<_, IpAddr>::new());
+        let mut connections = Connections {
+            most: open_files::max_api_connections(),
+            tasks: JoinSet::new(),
+            open: VecDeque::new(),
+        };
         loop {
             tokio::select! {
-                Some(ended) = connections.join_next_with_id() => {
-                    sources.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+                biased;
+                Some(ended) = connections.tasks.join_next_with_id() => {
+                    connections.forget(ended.map_or_else(|error| error.id(), |(task, ())| task));
                 }
-                accepted = self.listener.accept() => {
-                    let Ok((stream, from)) = accepted else {
-                        // Out of file descriptors, most likely. Trying again at once would spin.
-                        tokio::time::sleep(Duration::from_millis(100)).await;
-                        continue;
-                    };
-                    let from = from.ip().to_canonical();
-                    let has_share = || sources.values().filter(|source| **source == from).count() >= MAX_CONNECTIONS_EACH;
-                    if connections.len() < MAX_CONNECTIONS && (from.is_loopback() || !has_share()) {
-                        sources.insert(connections.spawn(shared.clone().open(stream)).id(), from);
+                accepted = self.listener.accept() => match accepted {
+                    Ok((stream, from)) => {
+                        connections.accept(&shared, stream, from.ip().to_canonical());
+                        // Open connections get a turn after each new one, and one that it pushed out gets to close.
+                        tokio::task::yield_now().await;
                     }
+                    // Out of file descriptors, most likely. Trying again at once would spin.
+                    Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
                 }
             }
         }
     }
 }
 
+struct Connections {
+    most: usize,
+    tasks: JoinSet<()>,
+    /// Oldest first.
+    open: VecDeque<OpenConnection>,
+}
+
+struct OpenConnection {
+    task: AbortHandle,
+    from: IpAddr,
+    state: Arc<Connection>,
+}
+
+impl Connections {
+    /// Where there is no room, the oldest connection of a stranger makes way. If there is none, the new one is closed.
+    fn accept(&mut self, shared: &Arc<Shared>, stream: TcpStream, from: IpAddr) {
+        let from_there = self.open.iter().filter(|open| open.from == from);
+        let is_address_full = !from.is_loopback() && from_there.count() >= MAX_CONNECTIONS_EACH;
+        if is_address_full || self.open.len() >= self.most {
+            let can_make_way = |open: &OpenConnection| {
+                (open.from == from || !is_address_full) && open.state.is_strangers()
+            };
+            let oldest = self.open.iter().position(can_make_way);
+            match oldest.and_then(|at| self.open.remove(at)) {
+                Some(stranger) => stranger.task.abort(),
+                None => return,
+            }
+        }
+        let state = shared.access.new_connection();
+        let task = self.tasks.spawn(shared.clone().open(stream, state.clone()));
+        self.open.push_back(OpenConnection { task, from, state });
+    }
+
+    fn forget(&mut self, task: tokio::task::Id) {
+        self.open.retain(|open| open.task.id() != task);
+    }
+}
+
 impl Shared {
-    async fn open(self: Arc<Shared>, stream: TcpStream) {
+    async fn open(self: Arc<Shared>, stream: TcpStream, state: Arc<Connection>) {
         _ = stream.set_nodelay(true);
         let Some(tls) = &self.tls else {
-            return self.serve(stream).await;
+            return self.serve(stream, state).await;
         };
         if let Ok(Ok(stream)) = timeout(OPENING, tls.accept(stream)).await {
-            self.serve(stream).await;
+            self.serve(stream, state).await;
         }
     }
 
     async fn serve(
-        self: &Arc<Shared>,
+        &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        state: Arc<Connection>,
     ) {
-        let line = Arc::new(Line::default());
         let service = service_fn(|request| {
-            let (shared, line) = (self.clone(), line.clone());
-            async move {
-                shared
-                    .gate
-                    .serve(shared.router.clone(), request, line)
-                    .await
-            }
+            // Outside the future, so that a refused request is freed before more of the connection is read.
+            let (decision, router) = (self.access.decide(request, &state), self.router.clone());
+            async move { Ok::<_, Overrun>(decision?.carry_out(router).await) }
         });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
-        let mut patience = OPENING;
-        while timeout(patience, connection.as_mut()).await.is_err() {
-            if !line.in_use.swap(false, Ordering::Relaxed) {
+        let stream = TokioIo::new(MeteredStream::new(stream, state.clone()));
+        let mut connection = pin!(self.http.serve_connection(stream, service));
+        let mut limit = OPENING;
+        while !ends_within(limit, connection.as_mut(), &state).await {
+            if !state.take_in_use() {
                 connection.as_mut().graceful_shutdown();
-                _ = timeout(CLOSING, connection).await;
+                ends_within(CLOSING, connection, &state).await;
                 return;
             }
-            patience = IDLE;
+            limit = IDLE;
         }
     }
+}
+
+/// Drives the HTTP library's future for a connection, for `limit` at most.
+async fn ends_within(limit: Duration, mut http: Pin<&mut impl Future>, state: &Connection) -> bool {
+    let turns = poll_fn(|context| {
+        state.begin_turn();
+        http.as_mut().poll(context)
+    });
+    timeout(limit, turns).await.is_ok()
 }
 
 fn http() -> Builder<TokioExecutor> {
@@ -145,7 +192,7 @@ fn http() -> Builder<TokioExecutor> {
         .header_read_timeout(OPENING)
         .max_buf_size(4 * MAX_HEADER_BYTES);
     http.http2()
-        .max_concurrent_streams(MAX_REQUESTS)
+        .max_concurrent_streams(MAX_REQUESTS as u32)
         .max_header_list_size(MAX_HEADER_BYTES as u32)
         // After a pause, a node finds many requests that their client has given up on. That is no attack.
         .max_pending_accept_reset_streams(1_024)

@@ -13,8 +13,8 @@ use trellis_replica::{Channel, Message};
 
 use super::handshake::{Connection, LinkError, Stream};
 use super::outbox::LENGTH_BYTES;
-use super::pace::Pace;
 use super::switchboard::{Link, Switchboard};
+use crate::token_bucket::TokenBucket;
 
 /// What a message counts as, at least, against its sender's share of the inbox. It caps that sender's part of a turn.
 const SMALLEST_CHARGE_BYTES: usize = 4 << 10;
@@ -58,7 +58,7 @@ async fn write(
             upload => {
                 upload
                     .iter()
-                    .for_each(|upload| _ = upload.spend(bytes.len()));
+                    .for_each(|upload| _ = upload.take(bytes.len()));
                 writer.write_all(&bytes).await?;
             }
         }
@@ -75,7 +75,7 @@ async fn read(
     mut reader: ReadHalf<Stream>,
 ) -> Result<Infallible, LinkError> {
     let share = Arc::new(Semaphore::new(channel.max_message_bytes()));
-    let pace = Pace::new(MAX_MESSAGES_PER_S, BURST);
+    let rate = TokenBucket::new(MAX_MESSAGES_PER_S, BURST);
     loop {
         let length = reader.read_u32_le().await? as usize;
         if length > channel.max_message_bytes() {
@@ -83,7 +83,7 @@ async fn read(
                 "a message longer than its channel allows",
             ));
         }
-        pace.wait_for(1 + length / BYTES_A_MESSAGE[channel as usize])
+        rate.wait_for(1 + length / BYTES_A_MESSAGE[channel as usize])
             .await;
         switchboard
             .metrics

@@ -14,11 +14,12 @@ use trellis_ledger::PublicKey;
 
 use super::handshake::{Connection, HANDSHAKE_TIMEOUT, LinkError};
 use super::keeper::Keeper;
-use super::pace::Pace;
 use super::switchboard::Origin;
+use crate::open_files;
+use crate::token_bucket::TokenBucket;
 
-/// One more pushes out the oldest, so strangers who connect and then stall cannot keep members out.
-const MAX_HANDSHAKES: usize = 1_024;
+/// Connections that the kernel holds until they are accepted. They take no file descriptor meanwhile.
+const BACKLOG: i32 = 1_024;
 /// Strangers must not be able to fill the log either.
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ pub(super) fn bind(address: &str) -> io::Result<std::net::TcpListener> {
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
-    socket.listen(MAX_HANDSHAKES as i32)?;
+    socket.listen(BACKLOG)?;
     Ok(socket.into())
 }
 
@@ -83,15 +84,20 @@ pub(super) async fn listen(keeper: &Arc<Keeper>, listener: std::net::TcpListener
     let mut porch = Porch {
         keeper,
         tasks: JoinSet::new(),
+        max_handshakes: open_files::max_handshakes(),
         oldest: VecDeque::new(),
         met: HashMap::new(),
-        paces: HashMap::new(),
+        link_rates: HashMap::new(),
         quiet_until: Instant::now(),
     };
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
-                Ok((socket, address)) => porch.greet(socket, address),
+                Ok((socket, address)) => {
+                    porch.greet(socket, address);
+                    // A handshake that was pushed out closes its socket only when its task next runs.
+                    tokio::task::yield_now().await;
+                }
                 Err(error) => {
                     tracing::warn!("cannot accept a peer's connection: {error}");
                     sleep(RETRY_GAP).await;
@@ -110,18 +116,20 @@ pub(super) async fn listen(keeper: &Arc<Keeper>, listener: std::net::TcpListener
 struct Porch<'a> {
     keeper: &'a Arc<Keeper>,
     tasks: JoinSet<(SocketAddr, Result<Connection, LinkError>)>,
+    /// One more pushes out the oldest, so strangers who connect and then stall cannot keep members out.
+    max_handshakes: usize,
     oldest: VecDeque<AbortHandle>,
     /// At most two connections of each member.
     met: HashMap<PublicKey, Vec<Connection>>,
     /// How fast each member has been opening links.
-    paces: HashMap<PublicKey, Pace>,
+    link_rates: HashMap<PublicKey, TokenBucket>,
     quiet_until: Instant,
 }
 
 impl Porch<'_> {
     fn greet(&mut self, socket: TcpStream, address: SocketAddr) {
         self.oldest.retain(|task| !task.is_finished());
-        if self.oldest.len() == MAX_HANDSHAKES {
+        if self.oldest.len() >= self.max_handshakes {
             self.oldest.pop_front().inspect(AbortHandle::abort);
         }
         let keeper = self.keeper.clone();
@@ -157,11 +165,11 @@ impl Porch<'_> {
     fn may_link(&mut self, peer: PublicKey) -> bool {
         // A key that was retired must not hold its sockets for good.
         self.met.retain(|key, _| self.keeper.is_member(key));
-        self.paces.retain(|key, _| self.keeper.is_member(key));
-        self.paces
+        self.link_rates.retain(|key, _| self.keeper.is_member(key));
+        self.link_rates
             .entry(peer)
-            .or_insert_with(|| Pace::new(LINKS_PER_S, LINKS_BURST))
-            .allows_one()
+            .or_insert_with(|| TokenBucket::new(LINKS_PER_S, LINKS_BURST))
+            .try_take(1)
     }
 
     fn refuse(&mut self, address: SocketAddr, error: LinkError) {

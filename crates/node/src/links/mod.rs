@@ -9,7 +9,6 @@ mod handshake;
 mod keeper;
 mod listener;
 mod outbox;
-mod pace;
 mod switchboard;
 mod tls;
 

@@ -12,10 +12,10 @@ use trellis_ledger::PublicKey;
 use trellis_replica::{Channel, Input, Message};
 
 use super::outbox::{Frame, Outbox};
-use super::pace::Pace;
 use crate::hooks::{Hooks, Interceptor};
 use crate::inbox::{Haste, Inbox, Item};
 use crate::metrics::Metrics;
+use crate::token_bucket::TokenBucket;
 
 /// Messages on their way from the replica's thread to a channel's.
 const MAX_POSTED: usize = 16_384;
@@ -96,7 +96,7 @@ impl Link {
 pub(crate) struct Switchboard {
     pub(super) me: PublicKey,
     pub(super) metrics: Arc<Metrics>,
-    pub(super) upload: Option<Pace>,
+    pub(super) upload: Option<TokenBucket>,
     links: RwLock<HashMap<PublicKey, Arc<Link>>>,
     inbox: Arc<Inbox>,
     interceptor: Option<Arc<dyn Interceptor>>,
@@ -116,7 +116,7 @@ impl Switchboard {
             [(); 2].map(|()| mpsc::channel(MAX_POSTED));
         let upload = hooks
             .upload_mbit_s
-            .map(|mbit_s| Pace::new(mbit_s * 1e6 / 8.0, UPLOAD_BURST));
+            .map(|mbit_s| TokenBucket::new(mbit_s * 1e6 / 8.0, UPLOAD_BURST));
         let (links, interceptor) = (RwLock::default(), hooks.interceptor.clone());
         let switchboard = Arc::new(Switchboard {
             me,

@@ -111,6 +111,7 @@ fn a_written_configuration_reads_back_and_a_misspelt_one_does_not() {
     config.links.seeds = vec!["seed.example:7400".into()];
     config.save(&path).unwrap();
     (config.key_file, config.data) = (root.path().join("node.key"), root.path().join("data"));
+    config.file = Some(path.clone());
     assert_eq!(NodeConfig::load(&path).unwrap(), config);
 
     let text = fs::read_to_string(&path).unwrap();

@@ -1,22 +1,21 @@
 //! One request's payments, each of which gets exactly one reply: as soon as it is settled, or when the wait is over.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use trellis_client::api::{self, Delay, ErrorCode, PaymentStatus};
 use trellis_ledger::{Hash, Malformed, Payment};
-use trellis_replica::{Answer, Replica, Try, TryLater};
+use trellis_replica::{Answer, Replica, TryLater};
 use trellis_store::index::{Place, Reader};
 
-use super::admission::{FULL_GROUP, Submission};
 use super::reply::Reply;
-use super::{Asker, Habits, Item, KEPT_FOR_FIRST_TRIES, Word};
+use super::{Asker, Item, Word};
 use crate::View;
-use crate::api::context::Api;
+use crate::api::context::{Api, Context};
 use crate::api::failure::Failure;
 use crate::api::indexes::watchers;
+use crate::api::retry_classifier::Habits;
 
 /// In a rush, a client that has waited a ledger and this much more hears "try later", though its payment goes on. It
 /// would soon send it elsewhere anyway, but take this node for dead, and so leave its part of the next ledgers empty.
@@ -31,7 +30,7 @@ enum Progress {
 }
 
 pub(crate) struct Inquiry {
-    api: Arc<Api>,
+    api: Context,
     payments: Vec<(Hash, Progress)>,
     unreplied: usize,
     /// Replies that needed no word from the replica.
@@ -48,7 +47,7 @@ pub(crate) struct Inquiry {
 impl Inquiry {
     /// The first `retried` of the payments have been sent before, if the client says.
     pub fn submit(
-        api: &Arc<Api>,
+        api: &Context,
         payments: Vec<Result<Payment, Malformed>>,
         retried: Option<u32>,
         habits: &mut Habits,
@@ -84,30 +83,11 @@ impl Inquiry {
                 ),
             }
         }
-        if api.desk.room.available_permits() < KEPT_FOR_FIRST_TRIES {
-            let retries = items.extract_if(.., |item| item.which == Try::Again);
-            retries.for_each(|item| item.asker.tell(try_later(TryLater::Overloaded)));
-        }
-        // Each part of a long request queues by itself, so that no group is much larger than it should be.
-        while !items.is_empty() {
-            let rest = items.split_off(items.len().min(FULL_GROUP));
-            let items = std::mem::replace(&mut items, rest);
-            match api
-                .desk
-                .room
-                .clone()
-                .try_acquire_many_owned(items.len() as u32)
-            {
-                Ok(places) => _ = api.desk.queue.send(Submission { items, places }),
-                Err(_) => items
-                    .iter()
-                    .for_each(|item| item.asker.tell(try_later(TryLater::Overloaded))),
-            }
-        }
+        api.desk.enqueue(api.client(), items);
         inquiry
     }
 
-    pub async fn look_up(api: &Arc<Api>, id: Hash, wait: Duration) -> Inquiry {
+    pub async fn look_up(api: &Context, id: Hash, wait: Duration) -> Inquiry {
         let ((mut inquiry, asker), door) = (Inquiry::new(api, 1, wait), api.desk.door.clone());
         inquiry.payments[0].0 = id;
         let asked = api.handle.call(move |replica, _| {
@@ -118,7 +98,7 @@ impl Inquiry {
         inquiry
     }
 
-    fn new(api: &Arc<Api>, count: usize, wait: Duration) -> (Inquiry, Asker) {
+    fn new(api: &Context, count: usize, wait: Duration) -> (Inquiry, Asker) {
         let (sender, words) = mpsc::unbounded_channel();
         let deadline = (!wait.is_zero()).then(|| Instant::now() + wait);
         let payments = vec![(Hash::default(), Progress::Unheard); count];

@@ -14,14 +14,15 @@ use trellis_replica::OutputState;
 use trellis_store::index::{BySize, Cursor, Entry, Holdings, Order};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Shared, page_size};
+use super::page_size;
+use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
 
 /// An output, by its number
 #[utoipa::path(get, path = "/v1/outputs/{number}", tag = "addresses", params(("number" = u64, Path)),
     responses((status = 200, description = "Whether it can be spent, and if so what it is", body = OutputReply)))]
 pub(super) async fn output(
-    api: Shared,
+    api: Context,
     InPath(number): InPath<u64>,
 ) -> Result<Json<OutputReply>, Failure> {
     let (as_of, state) = api.ask(move |replica, _| replica.output(number)).await?;
@@ -39,7 +40,7 @@ pub(super) async fn output(
 #[utoipa::path(get, path = "/v1/addresses/{address}/balances", tag = "addresses", params(("address" = Address, Path)),
     responses((status = 200, description = "One for each asset that it holds", body = Balances)))]
 pub(super) async fn balances(
-    api: Shared,
+    api: Context,
     InPath(owner): InPath<Address>,
 ) -> Result<Json<Balances>, Failure> {
     let tip = api.served().await?.tip;
@@ -77,7 +78,7 @@ pub(super) struct OutputsQuery {
     params(("address" = Address, Path), OutputsQuery),
     responses((status = 200, description = "By rising number", body = OutputPage)))]
 pub(super) async fn outputs(
-    api: Shared,
+    api: Context,
     InPath(owner): InPath<Address>,
     InQuery(query): InQuery<OutputsQuery>,
 ) -> Result<Response, Failure> {
@@ -178,7 +179,7 @@ pub(super) struct HistoryQuery {
     params(("address" = Address, Path), HistoryQuery),
     responses((status = 200, description = "An entry for each payment that it signed or got", body = HistoryPage)))]
 pub(super) async fn history(
-    api: Shared,
+    api: Context,
     InPath(owner): InPath<Address>,
     InQuery(query): InQuery<HistoryQuery>,
 ) -> Result<Response, Failure> {

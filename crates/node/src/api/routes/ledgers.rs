@@ -8,8 +8,9 @@ use trellis_ledger::encode;
 use trellis_ledger::trust::TrustMap;
 use utoipa::IntoParams;
 
-use super::{RawBytes, Shared, page_size};
+use super::{RawBytes, page_size};
 use crate::api::body::BYTES;
+use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
 
 /// A page of payments ends early once it has this many inputs and outputs.
@@ -28,7 +29,7 @@ pub(super) struct Page {
 #[utoipa::path(get, path = "/v1/ledgers", tag = "ledgers", params(Page),
     responses((status = 200, description = "Oldest first; none if `from` is past the tip", body = HeaderPage)))]
 pub(super) async fn headers(
-    api: Shared,
+    api: Context,
     InQuery(page): InQuery<Page>,
 ) -> Result<Response, Failure> {
     let view = api.served().await?;
@@ -46,7 +47,7 @@ pub(super) async fn headers(
 /// The newest ledger
 #[utoipa::path(get, path = "/v1/ledgers/latest", tag = "ledgers",
     responses((status = 200, description = "Its header", body = LedgerInfo)))]
-pub(super) async fn latest_ledger(api: Shared) -> Result<Json<LedgerInfo>, Failure> {
+pub(super) async fn latest_ledger(api: Context) -> Result<Json<LedgerInfo>, Failure> {
     let header = api.served().await?.tip;
     Ok(Json(LedgerInfo {
         as_of: header.sequence,
@@ -59,7 +60,7 @@ pub(super) async fn latest_ledger(api: Shared) -> Result<Json<LedgerInfo>, Failu
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}", tag = "ledgers", params(("sequence" = u64, Path)),
     responses((status = 200, description = "Its header", body = LedgerInfo)))]
 pub(super) async fn ledger(
-    api: Shared,
+    api: Context,
     InPath(sequence): InPath<u64>,
 ) -> Result<Json<LedgerInfo>, Failure> {
     let view = api.served().await?;
@@ -76,7 +77,7 @@ pub(super) async fn ledger(
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}/payments", tag = "ledgers", params(("sequence" = u64, Path), Page),
     responses((status = 200, description = "In ledger order", body = PaymentPage)))]
 pub(super) async fn ledger_payments(
-    api: Shared,
+    api: Context,
     InPath(sequence): InPath<u64>,
     InQuery(page): InQuery<Page>,
 ) -> Result<Response, Failure> {
@@ -115,7 +116,7 @@ pub(super) async fn ledger_payments(
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}/raw", tag = "ledgers", params(("sequence" = u64, Path)),
     responses((status = 200, description = "The ledger", body = RawBytes, content_type = "application/octet-stream")))]
 pub(super) async fn ledger_bytes(
-    api: Shared,
+    api: Context,
     InPath(sequence): InPath<u64>,
 ) -> Result<Response, Failure> {
     let view = api.served().await?;
@@ -132,7 +133,10 @@ pub(super) async fn ledger_bytes(
 /// A header with the seals that the node holds
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}/seals", tag = "ledgers", params(("sequence" = u64, Path)),
     responses((status = 200, description = "The header and its seals", body = SealedHeader)))]
-pub(super) async fn seals(api: Shared, InPath(sequence): InPath<u64>) -> Result<Response, Failure> {
+pub(super) async fn seals(
+    api: Context,
+    InPath(sequence): InPath<u64>,
+) -> Result<Response, Failure> {
     let view = api.served().await?;
     let header = api.work(move |api| api.header(&view, sequence)).await?;
     let (as_of, seals) = api.seals(sequence).await?;
@@ -152,7 +156,7 @@ pub(super) async fn seals(api: Shared, InPath(sequence): InPath<u64>) -> Result<
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}/trust-map", tag = "ledgers", params(("sequence" = u64, Path)),
     responses((status = 200, description = "The map", body = TrustMap)))]
 pub(super) async fn trust_map_after(
-    api: Shared,
+    api: Context,
     InPath(sequence): InPath<u64>,
 ) -> Result<Response, Failure> {
     let view = api.served().await?;

@@ -9,7 +9,7 @@ use trellis_ledger::trust::Roster;
 use trellis_quorum::NodeSet;
 use trellis_quorum::analysis::{find_split, halting_outages};
 
-use super::Shared;
+use crate::api::context::Context;
 use crate::api::failure::Failure;
 
 /// For each of the two searches. What they have not settled by then is given as a lower bound.
@@ -24,7 +24,8 @@ pub(crate) type LastMargins = tokio::sync::Mutex<Option<(Hash, NodeSet, Margins)
 /// the validators that this node misses now, without stopping it.
 #[utoipa::path(get, path = "/v1/trust/margins", tag = "trust",
     responses((status = 200, description = "Counted in firms", body = Margins)))]
-pub(super) async fn margins(api: Shared) -> Result<Json<Margins>, Failure> {
+pub(super) async fn margins(api: Context) -> Result<Json<Margins>, Failure> {
+    let api = api.free_of_charge();
     // It goes on if its client leaves, so that clients who come and go cannot start one search after another.
     let search = tokio::spawn(async move {
         let mut last = api.margins.lock().await;

@@ -27,8 +27,6 @@ use super::body::JSON;
 use super::context::Api;
 use super::failure::Failure;
 
-type Shared = axum::extract::State<Arc<Api>>;
-
 const DEFAULT_PAGE: u32 = 100;
 
 static DOCUMENT: LazyLock<String> = LazyLock::new(|| {

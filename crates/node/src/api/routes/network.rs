@@ -5,14 +5,15 @@ use axum::response::Response;
 use trellis_client::api::{Address, Amount, AssetInfo, ErrorCode, Network};
 use trellis_ledger::encode;
 
-use super::{RawBytes, Shared};
+use super::RawBytes;
 use crate::api::body::BYTES;
+use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath};
 
 /// What a wallet needs before it signs
 #[utoipa::path(get, path = "/v1/network", tag = "network",
     responses((status = 200, description = "The network's identity, charter and assets", body = Network)))]
-pub(super) async fn network(api: Shared) -> Result<Json<Network>, Failure> {
+pub(super) async fn network(api: Context) -> Result<Json<Network>, Failure> {
     let asked = api.ask(|replica, _| {
         Ok((
             replica.state().tip().close_time_ms,
@@ -47,7 +48,7 @@ pub(super) async fn network(api: Shared) -> Result<Json<Network>, Failure> {
 /// It never changes, so a node gives it even while it is not serving.
 #[utoipa::path(get, path = "/v1/genesis", tag = "network",
     responses((status = 200, description = "The genesis", body = RawBytes, content_type = "application/octet-stream")))]
-pub(super) async fn genesis(api: Shared) -> Result<Response, Failure> {
+pub(super) async fn genesis(api: Context) -> Result<Response, Failure> {
     api.download(0, BYTES, encode(&*api.genesis))
 }
 
@@ -57,7 +58,7 @@ pub(super) async fn genesis(api: Shared) -> Result<Response, Failure> {
 #[utoipa::path(get, path = "/v1/genesis/chunks/{index}", tag = "network", params(("index" = u64, Path)),
     responses((status = 200, description = "Outputs", body = RawBytes, content_type = "application/octet-stream")))]
 pub(super) async fn genesis_chunk(
-    api: Shared,
+    api: Context,
     InPath(index): InPath<u64>,
 ) -> Result<Response, Failure> {
     let chunks = api.genesis.chunks.len() as u64;

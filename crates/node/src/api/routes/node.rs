@@ -8,7 +8,7 @@ use trellis_ledger::encode;
 use trellis_ledger::trust::Roster;
 use trellis_replica::{Evidence, TryLater};
 
-use super::Shared;
+use crate::api::context::Context;
 use crate::api::failure::Failure;
 
 /// The node's status
@@ -16,7 +16,7 @@ use crate::api::failure::Failure;
 /// It is given even while the node is not serving, but then without a tip.
 #[utoipa::path(get, path = "/v1/node", tag = "node",
     responses((status = 200, description = "Its account of itself", body = NodeStatus)))]
-pub(super) async fn node_status(api: Shared) -> Result<Json<NodeStatus>, Failure> {
+pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failure> {
     let status = api
         .handle
         .call(|replica, now| Ok(replica.status(now)))
@@ -48,7 +48,7 @@ pub(super) async fn node_status(api: Shared) -> Result<Json<NodeStatus>, Failure
 /// Proof that validators lied
 #[utoipa::path(get, path = "/v1/evidence", tag = "node",
     responses((status = 200, description = "All that this node has seen", body = EvidenceList)))]
-pub(super) async fn evidence(api: Shared) -> Result<Response, Failure> {
+pub(super) async fn evidence(api: Context) -> Result<Response, Failure> {
     let held = api.ask(|replica, _| {
         Ok((
             Vec::from_iter(replica.evidence().cloned()),
@@ -96,7 +96,7 @@ fn describe(evidence: &Evidence, roster: &Roster) -> EvidenceInfo {
 /// It is if its replica takes turns. A stalled network is no reason to restart a node, so that does not count here.
 #[utoipa::path(get, path = "/health", tag = "node", security(()),
     responses((status = 200, description = "It is", body = String, content_type = "text/plain")))]
-pub(super) async fn health(api: Shared) -> Result<&'static str, Failure> {
+pub(super) async fn health(api: Context) -> Result<&'static str, Failure> {
     api.check_pulse().await?;
     Ok("alive\n")
 }
@@ -106,7 +106,7 @@ pub(super) async fn health(api: Shared) -> Result<&'static str, Failure> {
 /// Yes if the node is serving and keeps up. One that is only overloaded is still ready.
 #[utoipa::path(get, path = "/ready", tag = "node", security(()),
     responses((status = 200, description = "Yes", body = String, content_type = "text/plain")))]
-pub(super) async fn ready(api: Shared) -> Result<&'static str, Failure> {
+pub(super) async fn ready(api: Context) -> Result<&'static str, Failure> {
     match api.served().await?.refusal {
         None | Some(TryLater::Overloaded) => Ok("ready\n"),
         Some(why) => Err(why.into()),
@@ -116,7 +116,7 @@ pub(super) async fn ready(api: Shared) -> Result<&'static str, Failure> {
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", tag = "node",
     responses((status = 200, description = "Metrics", body = String, content_type = "application/openmetrics-text")))]
-pub(super) async fn metrics(api: Shared) -> Result<Response, Failure> {
+pub(super) async fn metrics(api: Context) -> Result<Response, Failure> {
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     Ok((
         [(CONTENT_TYPE, media_type)],

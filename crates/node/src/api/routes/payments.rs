@@ -15,10 +15,12 @@ use trellis_client::api::{
 use trellis_ledger::{Hash, Malformed, Payment, PaymentView};
 use utoipa::IntoParams;
 
-use super::{RawBytes, Shared};
-use crate::api::body::{BYTES, Budget, LINES, Upload};
+use super::RawBytes;
+use crate::api::access::Permit;
+use crate::api::body::{BYTES, LINES, Upload};
+use crate::api::budget::Budget;
+use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
-use crate::api::gate::Pass;
 use crate::api::payments::Inquiry;
 
 #[derive(Deserialize, IntoParams)]
@@ -49,18 +51,19 @@ impl Waiting {
 #[utoipa::path(post, path = "/v1/payments", tag = "payments", params(Waiting, Retrying), request_body = SubmitOne,
     responses((status = 200, description = "What the node knows of the payment", body = Answer)))]
 pub(super) async fn submit(
-    api: Shared,
-    Extension(pass): Extension<Pass>,
+    api: Context,
+    Extension(permit): Extension<Permit>,
     query: InQuery<Waiting>,
     retrying: InQuery<Retrying>,
     upload: Upload,
 ) -> Result<Json<Answer>, Failure> {
-    let payment = Payment::from_base64(&upload.json::<SubmitOne>()?.payment);
+    let payments = vec![Payment::from_base64(&upload.json::<SubmitOne>()?.payment)];
+    charge_for(&api, &payments)?;
     let inquiry = Inquiry::submit(
         &api,
-        vec![payment],
+        payments,
         retrying.0.retried,
-        &mut pass.habits(),
+        &mut permit.habits(),
         query.0.duration(),
     );
     inquiry.only().await.map(Json)
@@ -74,19 +77,19 @@ pub(super) async fn submit(
     request_body(content((SubmitMany = "application/json"), (RawBytes = "application/octet-stream"))),
     responses((status = 200, description = "A line each", body = AnswerLine, content_type = "application/x-ndjson")))]
 pub(super) async fn submit_many(
-    api: Shared,
-    Extension(pass): Extension<Pass>,
+    api: Context,
+    Extension(permit): Extension<Permit>,
     query: InQuery<Waiting>,
     retrying: InQuery<Retrying>,
     upload: Upload,
 ) -> Result<Response, Failure> {
     let payments = unpack(upload, &api.uploads)?;
-    pass.charge(payments.len())?;
+    charge_for(&api, &payments)?;
     let mut inquiry = Inquiry::submit(
         &api,
         payments,
         retrying.0.retried,
-        &mut pass.habits(),
+        &mut permit.habits(),
         query.0.duration(),
     );
     // The headers wait for the first lines, which are often all of them. Then the whole reply is one write.
@@ -114,6 +117,17 @@ pub(super) async fn submit_many(
         body,
     )
         .into_response())
+}
+
+fn charge_for(api: &Context, payments: &[Result<Payment, Malformed>]) -> Result<(), Failure> {
+    let Some(client) = api.client() else {
+        return Ok(());
+    };
+    let signers = payments
+        .iter()
+        .flatten()
+        .map(|payment| payment.view().signers().len());
+    client.admit_payments(payments.len(), signers.sum())
 }
 
 fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
@@ -165,7 +179,7 @@ async fn next_lines(inquiry: &mut Inquiry) -> Vec<u8> {
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(("id" = Hash, Path), Waiting),
     responses((status = 200, description = "What the node knows of the payment", body = Answer)))]
 pub(super) async fn payment_status(
-    api: Shared,
+    api: Context,
     InPath(id): InPath<Hash>,
     query: InQuery<Waiting>,
 ) -> Result<Json<Answer>, Failure> {

@@ -1,6 +1,5 @@
 //! Confirmed payments: what they did, and proof of it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -9,8 +8,7 @@ use trellis_client::api::{ErrorCode, PaymentInfo, PaymentReply, PaymentStatus, R
 use trellis_ledger::{Hash, Receipt};
 use utoipa::IntoParams;
 
-use super::Shared;
-use crate::api::context::Api;
+use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::payments::Inquiry;
 use crate::api::seals::{enough_seals, own_firm};
@@ -19,7 +17,7 @@ use crate::api::seals::{enough_seals, own_firm};
 #[utoipa::path(get, path = "/v1/payments/{id}/details", tag = "payments", params(("id" = Hash, Path)),
     responses((status = 200, description = "The payment", body = PaymentReply)))]
 pub(super) async fn payment_details(
-    api: Shared,
+    api: Context,
     InPath(id): InPath<Hash>,
 ) -> Result<Json<PaymentReply>, Failure> {
     let sequence = ledger_of(&api, id).await?;
@@ -63,7 +61,7 @@ pub(super) struct ReceiptQuery {
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt", tag = "payments", params(("id" = Hash, Path), ReceiptQuery),
     responses((status = 200, description = "The receipt", body = ReceiptReply)))]
 pub(super) async fn receipt(
-    api: Shared,
+    api: Context,
     InPath(id): InPath<Hash>,
     InQuery(query): InQuery<ReceiptQuery>,
 ) -> Result<Json<ReceiptReply>, Failure> {
@@ -100,7 +98,7 @@ pub(super) async fn receipt(
     }))
 }
 
-async fn ledger_of(api: &Arc<Api>, id: Hash) -> Result<u64, Failure> {
+async fn ledger_of(api: &Context, id: Hash) -> Result<u64, Failure> {
     match Inquiry::look_up(api, id, Duration::ZERO)
         .await
         .only()

@@ -10,7 +10,7 @@ use trellis_ledger::{Asset, AssetId};
 use trellis_store::index::Statement;
 use utoipa::IntoParams;
 
-use super::Shared;
+use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
 
 const MAX_ENTRIES: usize = 50_000;
@@ -32,7 +32,7 @@ pub(super) struct Period {
     params(("address" = Address, Path), Period),
     responses((status = 200, description = "The statement", body = String, content_type = "text/csv")))]
 pub(super) async fn statement(
-    api: Shared,
+    api: Context,
     InPath(owner): InPath<Address>,
     InQuery(period): InQuery<Period>,
 ) -> Result<Response, Failure> {

@@ -1,7 +1,6 @@
 //! The stream of ledgers. It reads from the log at the client's pace, so a slow client costs no memory and misses nothing.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -13,11 +12,10 @@ use serde::Deserialize;
 use trellis_client::api::LedgerInfo;
 use utoipa::IntoParams;
 
-use super::Shared;
+use crate::api::access::Permit;
 use crate::api::body::{LINES, push_line};
-use crate::api::context::Api;
+use crate::api::context::Context;
 use crate::api::failure::{Failure, InQuery};
-use crate::api::gate::Pass;
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
 const LEDGERS_AT_ONCE: usize = 16;
@@ -32,19 +30,20 @@ pub(super) struct Start {
 /// Follow the ledgers
 ///
 /// One line for each ledger, in order and without gaps, and an empty line after five seconds without one. It ends if the
-/// node stops serving; open it again, at any node, from the next ledger that you need.
+/// node stops serving or the token is revoked; open it again, at any node, from the next ledger that you need.
 #[utoipa::path(get, path = "/v1/ledgers/stream", tag = "ledgers", params(Start),
     responses((status = 200, description = "Endless", body = LedgerInfo, content_type = "application/x-ndjson")))]
 pub(super) async fn stream_ledgers(
-    api: Shared,
-    Extension(pass): Extension<Pass>,
+    api: Context,
+    Extension(permit): Extension<Permit>,
     InQuery(start): InQuery<Start>,
 ) -> Result<Response, Failure> {
     let from = start.from.unwrap_or(api.served().await?.tip.sequence);
-    let lines = stream::unfold((api.0, pass, from), async |(api, pass, next)| {
-        pass.keep_connection();
+    let lines = stream::unfold((api, permit, from), async |(api, permit, next)| {
+        permit.keep_connection();
         let (lines, next) = lines_from(&api, next).await.ok()?;
-        Some((Ok::<_, Infallible>(lines), (api, pass, next)))
+        let is_revoked = api.client().is_some_and(|client| client.is_revoked());
+        (!is_revoked).then_some((Ok::<_, Infallible>(lines), (api, permit, next)))
     });
     Ok((
         [(CONTENT_TYPE, LINES), (CACHE_CONTROL, "no-store")],
@@ -54,7 +53,7 @@ pub(super) async fn stream_ledgers(
 }
 
 /// Some lines, and the ledger that comes after them.
-async fn lines_from(api: &Arc<Api>, next: u64) -> Result<(Vec<u8>, u64), Failure> {
+async fn lines_from(api: &Context, next: u64) -> Result<(Vec<u8>, u64), Failure> {
     let mut views = api.handle.view().clone();
     let closed = async {
         views
@@ -73,12 +72,17 @@ async fn lines_from(api: &Arc<Api>, next: u64) -> Result<(Vec<u8>, u64), Failure
         std::cmp::Ordering::Equal => vec![view.tip],
         std::cmp::Ordering::Less => {
             let sequences = (next..=as_of).take(LEDGERS_AT_ONCE);
-            api.work(move |api| {
-                sequences
-                    .map(|sequence| api.header(&view, sequence))
-                    .collect()
-            })
-            .await?
+            if let Some(client) = api.client() {
+                client.wait_and_charge(1).await;
+            }
+            api.clone()
+                .free_of_charge()
+                .work(move |api| {
+                    sequences
+                        .map(|sequence| api.header(&view, sequence))
+                        .collect()
+                })
+                .await?
         }
     };
     let (mut lines, after) = (Vec::new(), next + headers.len() as u64);

@@ -10,8 +10,8 @@ use trellis_ledger::trust::{Motion, Roster, SignedEdit, Stage, Verdict};
 use trellis_replica::EditNotTaken;
 use utoipa::IntoParams;
 
-use super::Shared;
 use crate::api::body::Upload;
+use crate::api::context::Context;
 use crate::api::failure::{Failure, InQuery};
 use crate::api::seals::{enough_seals, own_firm};
 
@@ -21,7 +21,7 @@ const CHANGES_IN_A_PAGE: usize = 32;
 /// The trust map in force
 #[utoipa::path(get, path = "/v1/trust/map", tag = "trust",
     responses((status = 200, description = "The map", body = TrustMapReply)))]
-pub(super) async fn trust_map(api: Shared) -> Result<Response, Failure> {
+pub(super) async fn trust_map(api: Context) -> Result<Response, Failure> {
     let view = api.served().await?;
     let as_of = view.tip.sequence;
     api.download_json(
@@ -48,7 +48,7 @@ pub(super) struct ChangesQuery {
 #[utoipa::path(get, path = "/v1/trust/changes", tag = "trust", params(ChangesQuery),
     responses((status = 200, description = "The next few", body = MapChangePage)))]
 pub(super) async fn map_changes(
-    api: Shared,
+    api: Context,
     InQuery(query): InQuery<ChangesQuery>,
 ) -> Result<Response, Failure> {
     let view = api.served().await?;
@@ -79,7 +79,7 @@ pub(super) async fn map_changes(
 #[utoipa::path(post, path = "/v1/trust/edits", tag = "trust", request_body = SignedEdit,
     responses((status = 200, description = "The node has taken it on", body = EditSubmitted)))]
 pub(super) async fn submit_edit(
-    api: Shared,
+    api: Context,
     upload: Upload,
 ) -> Result<Json<EditSubmitted>, Failure> {
     let roster = api.served().await?.roster;
@@ -113,7 +113,7 @@ impl From<EditNotTaken> for Failure {
 /// One that this node refuses comes with the witness.
 #[utoipa::path(get, path = "/v1/trust/edits", tag = "trust",
     responses((status = 200, description = "The edits", body = EditList)))]
-pub(super) async fn edits(api: Shared) -> Result<Response, Failure> {
+pub(super) async fn edits(api: Context) -> Result<Response, Failure> {
     let (as_of, (edits, roster)) = api
         .ask(|replica, _| Ok((replica.edits(), replica.state().roster().clone())))
         .await?;

@@ -1,6 +1,6 @@
 use trellis_replica::Try::{self, Again, First};
 
-use crate::api::payments::Habits;
+use crate::api::retry_classifier::Habits;
 
 /// One request, whose payments have these many seconds to live.
 fn tries(

@@ -1,0 +1,245 @@
+//! Access control: deciding, from a request's headers alone, whether it reaches the routes.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::header::{self, HeaderValue};
+use axum::http::{Method, Request};
+use axum::response::{IntoResponse, Response};
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Incoming};
+use parking_lot::MutexGuard;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tower_service::Service;
+use trellis_client::api::ErrorCode;
+
+use super::browsers::{self, BrowserPolicy};
+use super::budget::{MAX_REQUESTS, holding};
+use super::clients::{Client, Clients};
+use super::config::ApiConfig;
+use super::connection::{Connection, Sender};
+use super::failure::Failure;
+use super::read_limit::{MIN_BYTES_PER_S, ReadLimit};
+use super::retry_classifier::Habits;
+use crate::Metrics;
+
+/// HTTP/1 has the same bound, by the HTTP library's default.
+const MAX_HEADER_FIELDS: usize = 100;
+
+pub(super) struct AccessControl {
+    clients: Arc<Clients>,
+    browsers: BrowserPolicy,
+    strangers: Arc<ReadLimit>,
+    places: Arc<Semaphore>,
+    requests: Counter,
+    turned_away: Counter,
+}
+
+/// The request is dropped without a reply.
+#[derive(Debug, thiserror::Error)]
+#[error("the connection asks for replies faster than it reads them")]
+pub(super) struct Overrun;
+
+/// A request's right to be under way. It lasts until the last byte of the reply has left.
+#[derive(Clone)]
+pub(crate) struct Permit(Arc<PermitState>);
+
+struct PermitState {
+    client: Option<Arc<Client>>,
+    connection: Arc<Connection>,
+    _place: Place,
+}
+
+/// Even a refusal takes memory until it is read, so every request holds a place of one kind or the other.
+#[expect(dead_code, reason = "the permits are held only to be dropped")]
+enum Place {
+    /// Among all clients' requests, and among its own client's if it has one.
+    Admitted(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
+    /// Among its connection's few others, so that strangers can never crowd a client out.
+    Unadmitted(OwnedSemaphorePermit),
+}
+
+/// What is to become of a request. It holds nothing of a refused one, whose headers may be large.
+pub(super) struct Decision {
+    permit: Permit,
+    origin: Option<HeaderValue>,
+    action: Action,
+}
+
+enum Action {
+    Route(Request<Incoming>),
+    Preflight,
+    Refuse(Failure),
+}
+
+impl AccessControl {
+    pub fn new(config: &ApiConfig, clients: Arc<Clients>, metrics: &Metrics) -> AccessControl {
+        let (requests, turned_away) = (Counter::default(), Counter::default());
+        metrics.register("api_requests", "Requests to the API", requests.clone());
+        let help =
+            "Requests refused for their headers, for want of a token, or over a rate or a bound";
+        metrics.register("api_requests_turned_away", help, turned_away.clone());
+        AccessControl {
+            clients,
+            browsers: BrowserPolicy::new(config),
+            strangers: Arc::new(ReadLimit::new(MIN_BYTES_PER_S)),
+            places: Arc::new(Semaphore::new(MAX_REQUESTS)),
+            requests,
+            turned_away,
+        }
+    }
+
+    pub fn new_connection(&self) -> Arc<Connection> {
+        Arc::new(Connection::new(self.strangers.clone()))
+    }
+
+    pub fn decide(
+        &self,
+        request: Request<Incoming>,
+        connection: &Arc<Connection>,
+    ) -> Result<Decision, Overrun> {
+        self.requests.inc();
+        let client = bearer_token(&request).and_then(|token| self.clients.find(token));
+        let is_stranger = client.is_none() && self.clients.need_tokens();
+        match &client {
+            Some(client) => connection.set_sender(Sender::Client(client.read_limit.clone())),
+            None if is_stranger => {}
+            None => connection.set_sender(Sender::Unlimited),
+        }
+        let admitted = self
+            .check_headers(&request)
+            .and_then(|()| match is_stranger {
+                true if needs_token(request.uri().path()) => Err(unauthorized()),
+                true => Ok(None),
+                false => self.admit(client.as_deref(), connection, &request),
+            });
+        let origin = self.browsers.allowed_origin(&request);
+        let (place, action) = match admitted {
+            _ if origin.is_some() && request.method() == Method::OPTIONS => {
+                (None, Action::Preflight)
+            }
+            Ok(place) => (place, Action::Route(request)),
+            Err(failure) => {
+                self.turned_away.inc();
+                (None, Action::Refuse(failure))
+            }
+        };
+        let unadmitted = || try_acquire(&connection.unadmitted_requests).map(Place::Unadmitted);
+        let permit = Permit(Arc::new(PermitState {
+            client,
+            connection: connection.clone(),
+            _place: place.or_else(unadmitted).ok_or(Overrun)?,
+        }));
+        Ok(Decision {
+            permit,
+            origin,
+            action,
+        })
+    }
+
+    fn check_headers(&self, request: &Request<Incoming>) -> Result<(), Failure> {
+        if request.headers().len() > MAX_HEADER_FIELDS {
+            let message = format!("a request may have {MAX_HEADER_FIELDS} header fields at most");
+            return Err(Failure::new(ErrorCode::BadRequest, message));
+        }
+        self.browsers.check_host(request)
+    }
+
+    /// `None` serves the request as it would be served to a stranger.
+    fn admit(
+        &self,
+        client: Option<&Client>,
+        connection: &Connection,
+        request: &Request<Incoming>,
+    ) -> Result<Option<Place>, Failure> {
+        let own = client
+            .map(|client| try_acquire(&client.requests).ok_or_else(|| client.refuse_as_busy()));
+        let place = own.transpose().and_then(|own| {
+            let shared = try_acquire(&self.places).ok_or_else(Failure::busy)?;
+            Ok(Place::Admitted(shared, own))
+        });
+        if place.is_err() && !needs_token(request.uri().path()) {
+            return Ok(None);
+        }
+        let place = place?;
+        connection.mark_in_use();
+        client.map_or(Ok(()), Client::admit_request)?;
+        Ok(Some(place))
+    }
+}
+
+impl Decision {
+    pub async fn carry_out(self, mut router: Router) -> Response {
+        let response = match self.action {
+            Action::Route(mut request) => {
+                request.extensions_mut().insert(self.permit.clone());
+                router.call(request).await.into_response()
+            }
+            Action::Preflight => browsers::preflight_reply(),
+            Action::Refuse(failure) => failure.into_response(),
+        };
+        let mut response = self.permit.attach_to(response);
+        if let Some(origin) = self.origin {
+            browsers::share_with(origin, &mut response);
+        }
+        response
+    }
+}
+
+impl Permit {
+    /// `None` for a stranger, and on a node that needs no tokens.
+    pub fn client(&self) -> Option<&Arc<Client>> {
+        self.0.client.as_ref()
+    }
+
+    pub fn keep_connection(&self) {
+        self.0.connection.mark_in_use();
+    }
+
+    /// The retry classifier of the request's connection.
+    pub fn habits(&self) -> MutexGuard<'_, Habits> {
+        self.0.connection.retries.lock()
+    }
+
+    /// Makes the reply hold the permit, and its length of its client's downloads, until its last byte has left.
+    /// If those are used up, the reply becomes "try later".
+    fn attach_to(self, mut response: Response) -> Response {
+        let length = response.body().size_hint().lower() as usize;
+        let mut downloads = None;
+        if let Some(client) = self.client() {
+            client.charge_bytes(length);
+            match client.downloads.take(length) {
+                Ok(share) => downloads = Some(Arc::new(share)),
+                Err(_) => response = client.refuse_as_busy().into_response(),
+            }
+        }
+        let guard = (self, downloads);
+        response.map(|body| {
+            Body::new(
+                body.map_frame(move |frame| frame.map_data(|data| holding(data, guard.clone()))),
+            )
+        })
+    }
+}
+
+fn try_acquire(places: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+    places.clone().try_acquire_owned().ok()
+}
+
+/// The other paths are the console's own files, the OpenAPI document and the two probes: nothing about the ledger.
+fn needs_token(path: &str) -> bool {
+    path.starts_with("/v1/") || path.starts_with("/metrics")
+}
+
+fn bearer_token(request: &Request<Incoming>) -> Option<&str> {
+    let value = request.headers().get(header::AUTHORIZATION)?;
+    let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+fn unauthorized() -> Failure {
+    let message = "this node needs `Authorization: Bearer TOKEN`; ask its operator for a token";
+    Failure::new(ErrorCode::Unauthorized, message)
+}
