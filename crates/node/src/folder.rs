@@ -66,7 +66,14 @@ struct Label {
 /// Holds the folder's lock until it is dropped.
 pub struct DataFolder {
     path: PathBuf,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for DataFolder {
+    /// Closing the file is not enough: a child process that is just being started has a copy, which shares the lock.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 impl DataFolder {
@@ -133,7 +140,7 @@ impl DataFolder {
         match lock.try_lock() {
             Ok(()) => Ok(DataFolder {
                 path: path.into(),
-                _lock: lock,
+                lock,
             }),
             Err(TryLockError::WouldBlock) => Err(FolderProblem::InUse),
             Err(TryLockError::Error(error)) => Err(error.into()),
@@ -163,5 +170,19 @@ impl DataFolder {
         file.sync_all()?;
         fs::rename(draft, self.path.join(LABEL))?;
         File::open(&self.path)?.sync_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_free_once_it_is_dropped_even_if_a_child_process_has_a_copy_of_its_lock() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = DataFolder::lock(root.path()).unwrap();
+        let _childs_copy = folder.lock.try_clone().unwrap();
+        drop(folder);
+        assert!(DataFolder::lock(root.path()).is_ok());
     }
 }
