@@ -73,7 +73,8 @@ async fn a_strangers_compressed_headers_take_little_memory() {
 
 #[tokio::test]
 async fn a_clients_compressed_headers_take_little_memory() {
-    let network = with_two_clients(1_000_000).await;
+    // With this rate, nothing slows the reading down.
+    let network = with_two_clients(u32::MAX).await;
     flood_with_headers(&network, Fields::InHeaders, Some("hog")).await;
 }
 

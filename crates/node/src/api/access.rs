@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::http::header::{self, HeaderValue};
-use axum::http::{Method, Request};
+use axum::http::{Method, Request, Version};
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
@@ -27,6 +27,8 @@ use crate::Metrics;
 
 /// HTTP/1 has the same bound, by the HTTP library's default.
 const MAX_HEADER_FIELDS: usize = 100;
+/// What each field of HTTP/2's headers adds to a client's bytes, since it may have been compressed to one.
+const BYTES_PER_FIELD: usize = 32;
 
 pub(super) struct AccessControl {
     clients: Arc<Clients>,
@@ -104,7 +106,14 @@ impl AccessControl {
         let client = bearer_token(&request).and_then(|token| self.clients.find(token));
         let is_stranger = client.is_none() && self.clients.need_tokens();
         match &client {
-            Some(client) => connection.set_sender(Sender::Client(client.read_limit.clone())),
+            Some(client) => {
+                connection.set_sender(Sender::Client(client.read_limit.clone()));
+                if request.version() == Version::HTTP_2 {
+                    client
+                        .read_limit
+                        .count(request.headers().len() * BYTES_PER_FIELD);
+                }
+            }
             None if is_stranger => {}
             None => connection.set_sender(Sender::Unlimited),
         }

@@ -125,7 +125,7 @@ pub(super) struct LargestQuery {
     params(("address" = Address, Path), LargestQuery),
     responses((status = 200, description = "From the largest down", body = LargestOutputs)))]
 pub(super) async fn largest_outputs(
-    api: Shared,
+    api: Context,
     InPath(owner): InPath<Address>,
     InQuery(query): InQuery<LargestQuery>,
 ) -> Result<Response, Failure> {
