@@ -16,7 +16,7 @@ One that hears but is not heard never found out at all: its ledgers kept coming.
 | Wait for the slot to be overdue, but less long | up to 3.7 s | On paper only. By then the next ledger is missed, and it does not find an unheard node |
 | Notice that nobody has spoken | | On paper only. Between slots, and on a quiet network, silence is usual |
 | Ping everyone who is trusted, all the time | 0.7 s | On paper only. Twice a second, that is half as many messages again |
-| Ping one at a time, and call the roll when one is silent | about 1.2 s | **Built**: `replica/src/clients/reach.rs`. Four pings a second, and only while payments are pending |
+| Ping one at a time, and call the roll when one is silent | about 1.2 s | **Built**: `replica/src/liveness/`. Four pings a second, and only while payments are pending |
 
 A false alarm has clients send three seconds of traffic twice, which a network that is short of processors cannot afford. So the silent must be a blocking set, and over two
 thirds of those asked; patience follows the measured round trip; and a node that is rationing, or whose own turn came late, judges nobody.

@@ -13,7 +13,7 @@ A client also shuns a silent node for 10 s. So one payment that waits for a seco
 
 ## Rations
 
-`replica/src/clients/allowance/`. In a rush, the nodes together take on 95% of one ledger, counting the one being
+`replica/src/admission/`. In a rush, the nodes together take on 95% of one ledger, counting the one being
 agreed. Each works out its part from what the last ledger took from every lane, so nothing new is sent. Where decided ledgers need over a
 second to finish, they divide less, and work their way back up. At first a rush was any ledger that was half full; see below.
 

@@ -11,7 +11,7 @@ relayed, and no speaker passed them.
 | --- | --- |
 | Refuse a request that lists the relay itself as unheard | Not built. It stops this liar, and none that reads the code |
 | A receiver says when it hears the speaker directly | Not built. It ends the copies to everyone, but not those to the liars, which carry the bytes |
-| **One budget for each relay, shared equally among those who ask** | Kept (`replica/src/agreement/leases.rs`): 800 copies a second |
+| **One budget for each relay, shared equally among those who ask** | Kept (`replica/src/context/subscriptions.rs`): 800 copies a second |
 
 `meridian.toml` on one EPYC, 3 million wallets, 6,000 a second for 45 s, turn about:
 

@@ -8,7 +8,7 @@ watcher's payments, uploaded about 155 Mbit/s and its colleagues 80. A 100 Mbit/
 ## What was built
 
 `87eb15d` holds all three variants, as `--tune spread_from_bytes_per_s=none|0|N`: never, always, or while the lane carries
-N bytes a second. The code is `crates/replica/src/lanes/spreading.rs`.
+N bytes a second. The code is `crates/replica/src/mempool/spreading.rs`.
 
 The author sends to one present validator of each other firm, in rotation, and that *go-between* passes the batch to its
 colleagues. That is about 53 copies instead of 136, for one more hop of 10 ms. Relaying by region would save more, but

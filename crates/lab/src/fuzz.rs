@@ -127,7 +127,7 @@ fn use_message(message: Message) {
             _ = (proposal.is_whole(), state.check_value(&proposal.value))
         }
         Message::Seals { header, seals } => _ = state.roster().sealers(network, &header, &seals),
-        Message::Testimony(testimony) => _ = testimony.is_signed(network),
+        Message::RecoveryResponse(response) => _ = response.is_signed(network),
         Message::Batch(batch) | Message::Spread(batch) => use_batch(batch),
         Message::Handoff(payments) => payments
             .iter()

@@ -39,7 +39,7 @@ impl View {
             tip,
             roster,
             refusal: replica.refusal(now),
-            rationing: replica.is_rationing(),
+            rationing: replica.is_overloaded(),
         }
     }
 

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 
-use trellis_replica::{Input, Inquiry};
+use trellis_replica::{Input, SafetyCheck};
 
 use crate::inbox::{Haste, Inbox, Item};
 use crate::threads::{Priority, Thread};
 
 pub(crate) struct Inquirer {
     /// By desk. Dropping a sender stops its thread, also in the middle of a check.
-    desks: [(SyncSender<Inquiry>, Thread); 2],
+    desks: [(SyncSender<SafetyCheck>, Thread); 2],
 }
 
 impl Inquirer {
@@ -33,20 +33,24 @@ impl Inquirer {
         })
     }
 
-    pub fn inquire(&self, inquiry: Inquiry) {
-        self.desks[inquiry.desk as usize]
+    pub fn inquire(&self, inquiry: SafetyCheck) {
+        self.desks[inquiry.tier as usize]
             .0
             .send(inquiry)
             .expect("a desk's thread outlives its sender");
     }
 }
 
-fn work(asked: &Receiver<Inquiry>, inbox: &Inbox) {
+fn work(asked: &Receiver<SafetyCheck>, inbox: &Inbox) {
     for inquiry in asked {
-        let deadline = Instant::now() + Duration::from_millis(inquiry.allowance_ms);
+        let deadline = Instant::now() + Duration::from_millis(inquiry.time_limit_ms);
         let finding = inquiry.run(&|| {
             Instant::now() < deadline && matches!(asked.try_recv(), Err(TryRecvError::Empty))
         });
-        inbox.push(Item::Input(Input::Found(finding)), None, Haste::Soon);
+        inbox.push(
+            Item::Input(Input::SafetyChecked(finding)),
+            None,
+            Haste::Soon,
+        );
     }
 }

@@ -93,7 +93,7 @@ impl Turns {
                 Effect::Check(batch) => self.checker.check(batch),
                 Effect::HurryChecks => self.checker.hurry(),
                 Effect::Prepare(fetched) => self.preparer.prepare(fetched),
-                Effect::Inquire(inquiry) => self.inquirer.inquire(inquiry),
+                Effect::CheckSafety(inquiry) => self.inquirer.inquire(inquiry),
                 Effect::Serve { to, request } => self.history_server.serve(to, request),
                 Effect::Answers(answers) => self.observer.answers(answers),
                 Effect::Closed(ledger) => closed = Some(ledger),

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Batch, Checked, Diverged, Hash, Ledger, PublicKey};
 
-use crate::{Answer, Fetched, Finding, HistoryRequest, Inquiry, Message, StorageError};
+use crate::{Answer, Fetched, HistoryRequest, Message, SafetyCheck, SafetyResult, StorageError};
 
 /// The time, by two clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,8 +31,8 @@ pub enum Input {
         batch: Hash,
         checked: Vec<Checked>,
     },
-    /// The outcome of [`Effect::Inquire`].
-    Found(Finding),
+    /// The outcome of [`Effect::CheckSafety`].
+    SafetyChecked(SafetyResult),
 }
 
 /// Whatever an effect depends on is already durable.
@@ -49,14 +49,14 @@ pub enum Effect {
     HurryChecks,
     /// Call [`Fetched::prepare`] if a core is free. It needs no answer, and may be left undone.
     Prepare(Weak<Fetched>),
-    /// Run this on its desk's own worker, below live work in priority. Each must be answered by an [`Input::Found`].
-    Inquire(Inquiry),
+    /// Run this on its tier's own worker, below live work in priority. Each must be answered by an [`Input::SafetyChecked`].
+    CheckSafety(SafetyCheck),
     /// Send `to` what [`crate::serve`] gives, below live work in priority.
     Serve {
         to: PublicKey,
         request: HistoryRequest,
     },
-    /// The last word of this node on payments that it had answered with [`Answer::Pending`].
+    /// This node's last answers to payments that it had answered with [`Answer::Pending`].
     Answers(Vec<(Hash, Answer)>),
     /// The next ledger. Clients may see it only once [`crate::Replica::is_serving`].
     Closed(Arc<Ledger>),

@@ -8,51 +8,87 @@
 //! 3. carry those out, and sleep until the next input or `deadline()`.
 //!
 //! Between calls, everything that the replica can be asked about is durable.
+//!
+//! # Inside
+//!
+//! | Component | Owns |
+//! | --- | --- |
+//! | `chain` | the ledger state, the membership, the last few ledgers, recent confirmations |
+//! | `consensus` | the open slot, its leaders, the vote journal |
+//! | `seals` | validators' signatures on ledger headers |
+//! | `mempool` | the pool of batches, our own lane, the payments that we have taken on |
+//! | `admission` | admission control: whether to take a payment on |
+//! | `liveness` | the partition detector |
+//! | `recovery` | the start-up handshake, catching up, repairing the store |
+//! | `governance` | trust edits on their way to a ledger, and our checks of them |
+//!
+//! A component has private fields and never calls another. It reads a `View` (the time, the chain, the peers), and
+//! queues messages, writes and timers on a `Context`. What another component must hear of, it returns to the router
+//! in `replica`, which alone knows them all and alone syncs the disk. Each keeps its constants in a `limits.rs`.
 
 #![expect(
     clippy::large_enum_variant,
     reason = "the large variant is a statement, and most messages are"
 )]
 
-mod agreement;
+// The router.
+mod replica;
+
+// The components.
+mod admission;
+mod chain;
+mod consensus;
+mod governance;
+mod liveness;
+mod mempool;
+mod recovery;
+mod seals;
+
+// What components are given.
+mod context;
+mod disk;
+mod peers;
+mod pool;
+mod progress;
+mod rng;
+mod seal_book;
+mod token_bucket;
+mod vote_journal;
+
+// What the driver and other nodes see.
 mod answer;
-mod clients;
-mod coming_back;
 mod config;
-mod credit;
-mod dice;
 mod envelope;
 mod evidence;
-mod hearing;
-mod history;
 mod io;
-mod joining;
 mod journal;
-mod lanes;
 mod message;
-mod peers;
-mod replica;
-mod report;
-mod seat;
+mod recovery_response;
 mod status;
 mod storage;
-mod testimony;
-mod trust;
 
+// Work that runs apart from the replica.
+mod funding;
+mod history;
+mod joining;
+mod map_history;
+
+pub use admission::Try;
 pub use answer::{Answer, TryLater};
-pub use clients::{OutputState, Try};
-pub use coming_back::Fetched;
+pub use chain::OutputState;
 pub use config::{Config, Tuning};
 pub use envelope::Envelope;
 pub use evidence::Evidence;
+pub use funding::mark_funded;
+pub use governance::{CheckTier, EditNotTaken, SafetyCheck, SafetyResult};
 pub use history::{HistoryReply, HistoryRequest, serve};
 pub use io::{Effect, Halt, Input, Now};
 pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Vote};
-pub use lanes::mark_funded;
-pub use message::{Alarm, Channel, Message, Undecodable, WIRE_VERSION};
+pub use map_history::MapHistory;
+pub use message::{Channel, Message, OverloadReport, Undecodable, WIRE_VERSION};
+pub use recovery::Fetched;
+pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
 pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status};
 pub use storage::{History, LOOSE_BATCH_LEDGERS, Missing, Recovered, Storage, StorageError};
-pub use testimony::Testimony;
-pub use trust::{Desk, EditNotTaken, Finding, Inquiry, MapHistory};

@@ -6,11 +6,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Value};
 
-use crate::lanes::ShortHash;
-use crate::{Envelope, HistoryReply, HistoryRequest, Testimony};
+use crate::{Envelope, HistoryReply, HistoryRequest, RecoveryResponse};
 
 /// Changes whenever the encoding or the meaning of a message does.
 pub const WIRE_VERSION: u16 = 4;
+
+/// The most batches that one [`Message::WantBatches`] is answered with.
+pub(crate) const MAX_WANTED_BATCHES: usize = 32;
+
+/// Half of a batch's hash.
+pub type ShortHash = [u8; 16];
 
 /// Messages of one channel never wait behind those of a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,7 +54,7 @@ pub enum Message {
         header: Header,
         seals: Vec<Seal>,
     },
-    /// The sender's slot is overdue. It wants the receiver's word on that slot again, and for a while also whatever
+    /// The sender's slot is overdue. It wants the receiver's statement or seal for that slot again, and for a while also whatever
     /// the receiver hears from the nodes in `unheard`.
     Waiting {
         slot: u64,
@@ -58,14 +63,14 @@ pub enum Message {
     WantProposal(Hash),
     WantBatches(Vec<Hash>),
     WantSeals(u64),
-    /// `asker` has just started. The receiver testifies, and passes the question on to `unreached`.
-    Ask {
-        asker: PublicKey,
+    /// `requester` has just started. The receiver responds, and passes the request on to `unreached`.
+    RecoveryRequest {
+        requester: PublicKey,
         nonce: Hash,
         unreached: Vec<PublicKey>,
     },
-    Testimony(Box<Testimony>),
-    /// Measures the way to a leader, so that a batch can be cut just in time to reach it: the sender's wall clock.
+    RecoveryResponse(Box<RecoveryResponse>),
+    /// Measures the delay to a leader, so that a batch can be cut just in time to reach it: the sender's wall clock.
     Ping(u64),
     /// How much later the ping arrived by the leader's clock. That is the delay and the clocks' difference together.
     Pong(u64),
@@ -78,7 +83,7 @@ pub enum Message {
     Edit(Box<SignedEdit>),
     /// From its author, a batch to pass on to the receiver's colleagues. From a colleague, one that is being passed on.
     Spread(Batch),
-    /// The receiver's batches have not been reaching the sender, which wants them with no go-between up to this ledger.
+    /// The receiver's batches have not been reaching the sender, which wants them with no forwarder up to this ledger.
     WantDirect {
         until: u64,
     },
@@ -91,19 +96,19 @@ pub enum Message {
     },
     /// Two proposals of one leader for one slot.
     Equivocated(Box<[Value; 2]>),
-    Rationing(Alarm),
+    Overload(OverloadReport),
     /// For a node that asks for headers: the edit by which its own firm has since chosen another quorum set.
     NewerSet(Box<SignedEdit>),
 }
 
-/// The sender has just found a rush, or is refusing more than it takes on.
+/// The sender has just detected an overload, or is refusing more than it takes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Alarm {
-    /// The bytes of all lanes that it takes the network to get through in a span.
-    pub pace: u64,
-    /// The bytes that it has refused in about the last span.
+pub struct OverloadReport {
+    /// Its estimate of the bytes of all lanes that the network gets through in a period of admission control.
+    pub capacity: u64,
+    /// The bytes that it has refused in about the last period.
     pub refused: u64,
-    /// Whether first tries alone are more than its ration.
+    /// Whether first tries alone are more than its quota.
     pub is_swamped: bool,
 }
 

@@ -6,67 +6,12 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{Header, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
-use crate::credit::Credit;
-use crate::{Message, Now};
+use crate::Now;
 
-/// The way to a peer until it is measured, and the most that it is believed to be.
-const UNMEASURED_MS: u64 = 150;
-const LONGEST_WAY_MS: u64 = 600;
-const CREDIT_A_SECOND: u64 = 500;
-const CREDIT_SAVED_MS: u64 = 4_000;
-/// What work for others leaves a peer for its own messages.
-const OWN_RESERVE: u64 = 500;
-
-/// Work that a peer makes us do, in signature checks or the like. No peer gets more than a few percent of a core.
-#[derive(Clone, Copy)]
-pub(crate) struct Cost(u64);
-
-impl Cost {
-    pub const SIGNATURE: Cost = Cost(1);
-
-    pub fn of(message: &Message) -> Cost {
-        Cost(match message {
-            // These are charged for only where they turn out to need a signature check.
-            Message::Statement(_)
-            | Message::Closed { .. }
-            | Message::Seals { .. }
-            | Message::Pong(_) => 0,
-            // Anyone's are checked against headers that we trust, and we asked for them.
-            Message::HistoryReply(_) => 0,
-            Message::Batch(_)
-            | Message::Handoff(_)
-            | Message::Ping(_)
-            | Message::HistoryRequest(_) => 1,
-            Message::Spread(_)
-            | Message::WantDirect { .. }
-            | Message::LeavingOut
-            | Message::Rationing(_) => 1,
-            Message::Edit(signed) | Message::NewerSet(signed) => 1 + signed.approvals.len() as u64,
-            Message::Proposal(_)
-            | Message::Testimony(_)
-            | Message::Ask { .. }
-            | Message::Equivocated(_) => 2,
-            Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
-            Message::WantProposal(_)
-            | Message::WantBatches(_)
-            | Message::WantSeals(_)
-            | Message::Waiting { .. } => 5,
-        })
-    }
-
-    pub fn of_passing_on(messages: usize) -> Cost {
-        Cost(messages as u64)
-    }
-
-    /// However few the copies, one peer can have no more than 50 messages a second relayed.
-    pub fn of_relaying(copies: usize, bytes: usize) -> Cost {
-        Cost((copies as u64).max(CREDIT_A_SECOND / 50) + Cost::of_sending(copies * bytes).0)
-    }
-
-    pub fn of_sending(bytes: usize) -> Cost {
-        Cost(bytes as u64 / (32 << 10))
-    }
-}
+/// The one-way delay to a peer until it is measured.
+const UNMEASURED_DELAY_MS: u64 = 150;
+/// The most that it is believed to be.
+const MAX_DELAY_MS: u64 = 600;
 
 struct Peer {
     id: Option<NodeId>,
@@ -77,19 +22,16 @@ struct Peer {
     /// Of the last ledger that it announced.
     close_time_ms: u64,
     can_lead: bool,
-    /// It says that it leaves our lane out, and that holds while our tip is below this.
-    leaves_us_out_until: u64,
     heard_ms: u64,
-    /// By its clock when a message arrives, less ours when it was sent.
-    way_ms: u64,
-    /// In units of [`Cost`].
-    credit: Credit,
+    /// Its clock when a message of ours arrives, less our clock when we sent it.
+    delay_ms: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Peers {
     by_key: BTreeMap<PublicKey, Peer>,
     linked: NodeSet,
+    /// The furthest ledger that any peer claims.
     highest: u64,
 }
 
@@ -101,10 +43,8 @@ impl Peers {
             close_time_ms: 0,
             moved_ms: now.steady_ms,
             can_lead: false,
-            leaves_us_out_until: 0,
             heard_ms: now.steady_ms,
-            way_ms: UNMEASURED_MS,
-            credit: Credit::full(now),
+            delay_ms: UNMEASURED_DELAY_MS,
         });
         if let Some(id) = peer.id {
             self.linked.insert(id);
@@ -152,42 +92,10 @@ impl Peers {
         }
     }
 
-    /// Notes that a peer leaves our lane out, and returns all that do at `tip`.
-    pub fn leaves_us_out(&mut self, key: &PublicKey, until: u64, tip: u64) -> NodeSet {
+    pub fn measured(&mut self, key: &PublicKey, delay_ms: u64) {
         if let Some(peer) = self.by_key.get_mut(key) {
-            peer.leaves_us_out_until = until;
+            peer.delay_ms = delay_ms.min(MAX_DELAY_MS);
         }
-        self.those(|peer| peer.leaves_us_out_until > tip)
-    }
-
-    pub fn measured(&mut self, key: &PublicKey, way_ms: u64) {
-        if let Some(peer) = self.by_key.get_mut(key) {
-            peer.way_ms = way_ms.min(LONGEST_WAY_MS);
-        }
-    }
-
-    /// Whether the peer can afford `cost`. If not, its message is dropped like one that was lost.
-    pub fn charge(&mut self, now: Now, key: &PublicKey, cost: Cost) -> bool {
-        self.charge_down_to(now, key, cost, 0)
-    }
-
-    /// For work that others asked for.
-    pub fn charge_if_spare(&mut self, now: Now, key: &PublicKey, cost: Cost) -> bool {
-        self.charge_down_to(now, key, cost, OWN_RESERVE)
-    }
-
-    fn charge_down_to(
-        &mut self,
-        now: Now,
-        key: &PublicKey,
-        Cost(cost): Cost,
-        reserve: u64,
-    ) -> bool {
-        let Some(peer) = self.by_key.get_mut(key) else {
-            return true;
-        };
-        peer.credit.earn(now, CREDIT_A_SECOND, CREDIT_SAVED_MS);
-        peer.credit.spend(cost, reserve)
     }
 
     pub fn linked(&self) -> NodeSet {
@@ -245,7 +153,7 @@ impl Peers {
     pub fn one_way_ms(&self, key: &PublicKey) -> u64 {
         self.by_key
             .get(key)
-            .map_or(UNMEASURED_MS, |peer| peer.way_ms)
+            .map_or(UNMEASURED_DELAY_MS, |peer| peer.delay_ms)
     }
 
     fn those(&self, test: impl Fn(&Peer) -> bool) -> NodeSet {

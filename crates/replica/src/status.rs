@@ -54,7 +54,7 @@ pub struct SlotStatus {
     pub leader: Option<String>,
     /// How long ago its proposal was due.
     pub open_ms: u64,
-    /// Whose word it lacks for its next step; while starting, whose testimony.
+    /// Whose statement it lacks for its next step; while starting, whose recovery response.
     pub waiting_for: Vec<String>,
     /// Set while the slot is stuck and the node is silent in it because it lost its vote journal. If no other validator
     /// can be brought back, this is the value to give the setting of the same name.
@@ -75,7 +75,7 @@ pub struct Counters {
     pub ledgers_agreed: u64,
     /// Those of them that took one ballot.
     pub first_ballot_ledgers: u64,
-    /// Ledgers that it fetched as history, and replayed on the word of their seals.
+    /// Ledgers that it fetched as history, and replayed on the strength of their seals.
     pub ledgers_fetched: u64,
     pub payments_confirmed: u64,
     pub statements_signed: u64,

@@ -81,7 +81,7 @@ pub enum Topic {
     CommitVotes,
     AcceptedCommits,
     Seals,
-    Testimonies,
+    RecoveryResponses,
     History,
 }
 
@@ -93,7 +93,7 @@ impl Topic {
             | (Topic::Fetches, Message::WantBatches(_))
             | (Topic::Proposals, Message::Proposal(_))
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
-            | (Topic::Testimonies, Message::Testimony(_))
+            | (Topic::RecoveryResponses, Message::RecoveryResponse(_))
             | (Topic::History, Message::HistoryReply(_)) => true,
             (
                 Topic::AcceptedPrepares | Topic::CommitVotes | Topic::AcceptedCommits,
@@ -255,7 +255,7 @@ impl FaultKind {
                     CommitVotes,
                     AcceptedCommits,
                     Seals,
-                    Testimonies,
+                    RecoveryResponses,
                     History,
                 ];
                 let machines = if rng.percent(50) {

@@ -81,12 +81,12 @@ impl fmt::Display for Summary<'_> {
                     header.hash()
                 )
             }
-            Message::Testimony(told) => {
+            Message::RecoveryResponse(told) => {
                 let heard = told.heard.as_ref().map(|said| said.position());
                 write!(
                     f,
-                    "Testimony of {:?} on {:?}: height {:?}",
-                    told.witness, told.asker, told.height
+                    "RecoveryResponse of {:?} on {:?}: height {:?}",
+                    told.responder, told.requester, told.height
                 )?;
                 write!(f, ", starting: {}, heard {heard:?}", told.starting)
             }

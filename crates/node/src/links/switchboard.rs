@@ -272,7 +272,7 @@ fn only_asks(message: &Message) -> bool {
             | WantProposal(_)
             | WantBatches(_)
             | Waiting { .. }
-            | Ask { .. }
+            | RecoveryRequest { .. }
             | Ping(_)
     )
 }

@@ -4,29 +4,29 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use trellis_ledger::PublicKey;
-use trellis_replica::{Envelope, Message, Testimony};
+use trellis_replica::{Envelope, Message, RecoveryResponse};
 use trellis_scp::{Statement, Value};
 
 use super::{Liar, Voice};
 
 #[derive(Default)]
 pub(super) struct FalseWitness {
-    /// The first testimony that passed through it for each asker and witness, to replay under a later nonce.
-    old: BTreeMap<(PublicKey, PublicKey), Testimony>,
+    /// The first response that passed through it for each requester and responder, to replay under a later nonce.
+    old: BTreeMap<(PublicKey, PublicKey), RecoveryResponse>,
 }
 
 impl Liar for FalseWitness {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
-        let Message::Testimony(truth) = message else {
+        let Message::RecoveryResponse(truth) = message else {
             return voice.send(to, message);
         };
         let old = self
             .old
-            .entry((truth.asker, truth.witness))
+            .entry((truth.requester, truth.responder))
             .or_insert_with(|| (*truth).clone());
         voice.send(
             to,
-            Message::Testimony(Box::new(Testimony {
+            Message::RecoveryResponse(Box::new(RecoveryResponse {
                 nonce: truth.nonce,
                 ..old.clone()
             })),
@@ -34,7 +34,7 @@ impl Liar for FalseWitness {
         let slot = truth.height.unwrap_or(0).saturating_add(1);
         let made_up = Statement::externalized(Value(voice.made_up_hash().0));
         let never_said = Envelope {
-            node: truth.asker,
+            node: truth.requester,
             ..Envelope::sign(&voice.network, &voice.key, slot, 9, made_up)
         };
         let (height, heard) = match voice.rng.random_range(0..5) {
@@ -43,19 +43,19 @@ impl Liar for FalseWitness {
             3 => (Some(u64::MAX), None),
             _ => (truth.height, Some(never_said)),
         };
-        let lie = Testimony {
+        let lie = RecoveryResponse {
             height,
             heard,
             starting: false,
             ..*truth
         };
-        for witness in voice.peers().into_iter().take(8).chain([voice.me()]) {
-            let signed = Testimony {
-                witness,
+        for responder in voice.peers().into_iter().take(8).chain([voice.me()]) {
+            let signed = RecoveryResponse {
+                responder,
                 ..lie.clone()
             }
             .signed(&voice.network, &voice.key);
-            voice.send(to, Message::Testimony(Box::new(signed)));
+            voice.send(to, Message::RecoveryResponse(Box::new(signed)));
         }
     }
 }

@@ -55,8 +55,8 @@ impl World {
             return;
         };
         match message {
-            Message::Testimony(told) => {
-                // Only a witness that is held to the promises can be relied on to pass its word on unspoiled.
+            Message::RecoveryResponse(told) => {
+                // Only a responder that is held to the promises can be relied on to pass its word on unspoiled.
                 let honest = self
                     .roster
                     .id(from)
@@ -125,9 +125,12 @@ impl World {
                     self.chain.check_header(header)?;
                 }
                 Effect::Send {
-                    message: Message::Ask { asker, nonce, .. },
+                    message:
+                        Message::RecoveryRequest {
+                            requester, nonce, ..
+                        },
                     ..
-                } if *asker == me => {
+                } if *requester == me => {
                     self.machines[at].record.nonce = Some(*nonce);
                 }
                 Effect::Answers(answers) => {

@@ -10,7 +10,7 @@ use trellis_ledger::trust::{
 };
 use trellis_ledger::{Charter, Ledger, SecretKey};
 
-use trellis_replica::{Desk, Input, Inquiry};
+use trellis_replica::{CheckTier, Input, SafetyCheck};
 
 use super::World;
 use crate::event::{Event, Incarnation};
@@ -149,19 +149,19 @@ impl World {
     }
 
     /// Now and then a check runs out of time.
-    pub(super) fn inquire(&mut self, incarnation: Incarnation, inquiry: &Inquiry) {
+    pub(super) fn inquire(&mut self, incarnation: Incarnation, inquiry: &SafetyCheck) {
         let in_time = !self.plan.hard_edits.contains(&inquiry.edit().firm)
-            && (inquiry.desk == Desk::Thorough || !self.rng.percent(10));
+            && (inquiry.tier == CheckTier::Thorough || !self.rng.percent(10));
         let takes_ms = if in_time {
             self.rng.within(0..=self.plan.work_ms)
         } else {
-            inquiry.allowance_ms
+            inquiry.time_limit_ms
         };
         self.events.add(
             self.now_ms + takes_ms,
             Event::Found(
                 incarnation,
-                Box::new(Input::Found(inquiry.run(&|| in_time))),
+                Box::new(Input::SafetyChecked(inquiry.run(&|| in_time))),
             ),
         );
     }

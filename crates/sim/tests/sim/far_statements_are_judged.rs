@@ -20,22 +20,23 @@ fn signed_by_node_0(world: &World, slot: u64) -> Envelope {
     )
 }
 
-/// What `witness` would show node 0 at a start.
-fn shown_by(world: &mut World, witness: usize) -> Result<Option<Envelope>, Broken> {
-    let (asker, nonce, go_between) = (test_key("f0-1").public(), Hash([7; 32]), witness % 3 + 1);
+/// What `responder` would show node 0 at a start.
+fn shown_by(world: &mut World, responder: usize) -> Result<Option<Envelope>, Broken> {
+    let (requester, nonce, go_between) =
+        (test_key("f0-1").public(), Hash([7; 32]), responder % 3 + 1);
     world.overhear();
     world.forge(
         go_between,
-        &[witness],
-        Message::Ask {
-            asker,
+        &[responder],
+        Message::RecoveryRequest {
+            requester,
             nonce,
             unreached: Vec::new(),
         },
     );
     world.run_for(50)?;
     let answer = |message| {
-        if let Message::Testimony(it) = message {
+        if let Message::RecoveryResponse(it) = message {
             Some(it)
         } else {
             None
@@ -103,7 +104,7 @@ fn a_lagging_witness_keeps_a_far_statement_though_its_clock_is_slow() {
             ahead_ms: -3_600_000,
         });
         let far = signed_by_node_0(world, world.height() + 50);
-        // As far as the witness can tell, it lags: a blocking set says so.
+        // As far as the responder can tell, it lags: a blocking set says so.
         for peer in [2, 3] {
             world.forge(
                 peer,

@@ -4,7 +4,7 @@ use trellis_ledger::trust::{Change, Node, Role, TrustSet};
 use trellis_ledger::{
     Batch, Hash, Output, PaymentBuilder, Proposal, PublicKey, SecretKey, Signature,
 };
-use trellis_replica::{Envelope, Message, Testimony};
+use trellis_replica::{Envelope, Message, RecoveryResponse};
 use trellis_scp::{Nomination, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
@@ -130,11 +130,11 @@ fn batches_fetched(world: &World, machine: usize) -> u64 {
 #[test]
 fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
     let (victim, nonce) = (key(1).public(), Hash::default());
-    let errands = |witness| {
+    let errands = |responder| {
         let (height, heard, signature) = (None, None, Signature([0; 64]));
-        let testimony = Testimony {
-            witness,
-            asker: victim,
+        let response = RecoveryResponse {
+            responder,
+            requester: victim,
             nonce,
             height,
             starting: false,
@@ -142,9 +142,9 @@ fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
             signature,
         };
         [
-            Message::Testimony(Box::new(testimony)),
-            Message::Ask {
-                asker: witness,
+            Message::RecoveryResponse(Box::new(response)),
+            Message::RecoveryRequest {
+                requester: responder,
                 nonce,
                 unreached: vec![victim],
             },
@@ -388,13 +388,13 @@ fn a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_ti
 
 #[test]
 fn the_statements_of_retired_keys_do_not_pile_up_in_the_vote_journal() {
-    let remembers = |world: &mut World, asker| {
+    let remembers = |world: &mut World, requester| {
         world.overhear();
         world.forge(
             LIARS[0],
             &[0],
-            Message::Ask {
-                asker,
+            Message::RecoveryRequest {
+                requester,
                 nonce: Hash::default(),
                 unreached: Vec::new(),
             },
@@ -403,7 +403,7 @@ fn the_statements_of_retired_keys_do_not_pile_up_in_the_vote_journal() {
         world
             .overhear()
             .iter()
-            .any(|message| matches!(message, Message::Testimony(it) if it.heard.is_some()))
+            .any(|message| matches!(message, Message::RecoveryResponse(it) if it.heard.is_some()))
     };
     play(plan(500), |world| {
         let keys = [0, 1, 2].map(|generation| test_key(&format!("generation {generation}")));

@@ -123,7 +123,7 @@ fn true_testimonies_from_an_earlier_start_do_not_count() {
     world.overhear();
     world.close_ledgers(5).unwrap();
     let mut old = world.overhear();
-    old.retain(|message| matches!(message, Message::Testimony(_)));
+    old.retain(|message| matches!(message, Message::RecoveryResponse(_)));
     // The liar relays nothing but what it has saved up.
     world.begin(Fault::Cut {
         pairs: vec![(0, 6)],
@@ -137,7 +137,7 @@ fn true_testimonies_from_an_earlier_start_do_not_count() {
     for _ in 0..10 {
         world.run_for(1_000).unwrap();
         old.iter()
-            .for_each(|testimony| world.forge(6, &[0], testimony.clone()));
+            .for_each(|response| world.forge(6, &[0], response.clone()));
     }
     assert!(world.is_at(0, Stage::Starting));
 }

@@ -2,7 +2,7 @@
 
 use trellis_ledger::trust::TrustSet;
 use trellis_ledger::{Batch, Output, Payment, PaymentBuilder};
-use trellis_replica::{Alarm, Answer, Message, TryLater};
+use trellis_replica::{Answer, Message, OverloadReport, TryLater};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Graph, Plan, World};
@@ -160,7 +160,7 @@ fn a_rush_is_refused_and_afterwards_new_payments_go_ahead_of_its_backlog() {
         clients.send(world, 75, 1, 60)?;
         assert!(clients.refused.is_empty());
         world.close_ledgers(7)?;
-        assert!(!world.replica(0).unwrap().is_rationing());
+        assert!(!world.replica(0).unwrap().is_overloaded());
         Ok(())
     });
 }
@@ -227,19 +227,19 @@ fn word_of_a_rush_takes_a_blocking_set_and_does_not_keep_itself_up() {
     let mut plan = with_liars(0, Graph::flat(5, 7), &[]);
     plan.charter.ledger_ms = 3_000;
     play(plan, |world| {
-        let alarm = Message::Rationing(Alarm {
-            pace: 0,
+        let report = Message::Overload(OverloadReport {
+            capacity: 0,
             refused: u64::MAX,
             is_swamped: true,
         });
         let rationing = |world: &World| {
             (0..7)
-                .filter(|it| world.replica(*it).unwrap().is_rationing())
+                .filter(|it| world.replica(*it).unwrap().is_overloaded())
                 .count()
         };
         world.close_ledgers(2)?;
         for (sender, expected) in [(4, 0), (5, 0), (6, 4)] {
-            world.forge(sender, &[0, 1, 2, 3], alarm.clone());
+            world.forge(sender, &[0, 1, 2, 3], report.clone());
             world.run_for(500)?;
             assert_eq!(rationing(world), expected);
         }
@@ -255,19 +255,19 @@ fn a_rush_ends_even_where_short_ledgers_leave_distant_validators_behind() {
     let mut plan = with_liars(0, Graph::flat(5, 7), &[]);
     (plan.graph.one_way_ms[5], plan.graph.one_way_ms[6]) = (vec![700; 7], vec![700; 7]);
     play(plan, |world| {
-        let alarm = Message::Rationing(Alarm {
-            pace: 0,
+        let report = Message::Overload(OverloadReport {
+            capacity: 0,
             refused: 0,
             is_swamped: false,
         });
         world.close_ledgers(10)?;
         [2, 3, 4]
             .into_iter()
-            .for_each(|sender| world.forge(sender, &[0], alarm.clone()));
+            .for_each(|sender| world.forge(sender, &[0], report.clone()));
         world.run_for(500)?;
-        assert!(world.replica(0).unwrap().is_rationing());
+        assert!(world.replica(0).unwrap().is_overloaded());
         world.run_for(20_000)?;
-        assert!(!world.replica(0).unwrap().is_rationing());
+        assert!(!world.replica(0).unwrap().is_overloaded());
         Ok(())
     });
 }

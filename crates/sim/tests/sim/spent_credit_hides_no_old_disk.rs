@@ -1,15 +1,15 @@
-//! A liar can have a witness pass on so much that its credit with a starting node is nearly spent. Whatever is left
-//! then, a testimony that counts towards the height must also have been read for the statement that it shows.
+//! A liar can have a responder pass on so much that its credit with a starting node is nearly spent. Whatever is left
+//! then, a response that counts towards the height must also have been read for the statement that it shows.
 
 use trellis_ledger::Signature;
-use trellis_replica::{Envelope, Message, Testimony};
+use trellis_replica::{Envelope, Message, RecoveryResponse};
 use trellis_scp::{Statement, Value};
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan};
 
 use crate::stage::{Scene, crash, play};
 
-/// Whether node 0 is free to vote after the one testimony that it lacks, which comes behind `pings` pings.
+/// Whether node 0 is free to vote after the one response that it lacks, which comes behind `pings` pings.
 fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
     let mut votes = false;
     play(
@@ -24,7 +24,7 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
             world.overhear();
             world.run_for(10_000)?;
             let nonce = |message| {
-                if let Message::Ask { nonce, .. } = message {
+                if let Message::RecoveryRequest { nonce, .. } = message {
                     Some(nonce)
                 } else {
                     None
@@ -32,17 +32,17 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
             };
             let nonce = world.overhear().into_iter().rev().find_map(nonce).unwrap();
             let (network, height) = (world.replica(0).unwrap().state().network(), world.height());
-            let [asker, witness] = ["f0-1", "f1-1"].map(test_key);
+            let [requester, responder] = ["f0-1", "f1-1"].map(test_key);
             let forgotten = Envelope::sign(
                 &network,
-                &asker,
+                &requester,
                 height + 2,
                 0,
                 Statement::externalized(Value([0; 32])),
             );
-            let testimony = Testimony {
-                witness: witness.public(),
-                asker: asker.public(),
+            let response = RecoveryResponse {
+                responder: responder.public(),
+                requester: requester.public(),
                 nonce,
                 height: Some(height),
                 starting: false,
@@ -56,7 +56,7 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
             world.forge(
                 1,
                 &[0],
-                Message::Testimony(Box::new(testimony.signed(&network, &witness))),
+                Message::RecoveryResponse(Box::new(response.signed(&network, &responder))),
             );
             world.run_for(50)?;
             world.end(pause);
@@ -69,7 +69,7 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
 }
 
 #[test]
-fn no_testimony_counts_while_the_statement_that_it_shows_goes_unread() {
+fn no_response_counts_while_the_statement_that_it_shows_goes_unread() {
     let pings = 1_995..=2_001;
     assert!(
         votes_after(*pings.start(), false) && !votes_after(*pings.end(), false),

@@ -1,0 +1,172 @@
+//! The ids of recently confirmed payments, without which a copy could not be told from a double spend.
+//!
+//! Every payment is added, but few are ever looked up here. So each ledger has a small table of its own, which is built
+//! in the cache and dropped whole, and a look-up tries one table after another.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashTable;
+use trellis_ledger::{Charter, Confirmation, Hash, Header, State};
+
+use super::limits::{REMEMBERED_LEDGERS, REMEMBERED_MS};
+use crate::rng::first_u64;
+use crate::{Answer, History, StorageError, TryLater};
+
+struct Page {
+    sequence: u64,
+    /// An upper bound, if the ledger's header is damaged too.
+    close_time_ms: u64,
+    /// The ledger could not be read, so the page is empty until the ledger has been repaired.
+    is_damaged: bool,
+    confirmations: Vec<Confirmation>,
+    positions: HashTable<u32>,
+}
+
+impl Page {
+    fn damaged(sequence: u64, close_time_ms: u64) -> Page {
+        Page {
+            sequence,
+            close_time_ms,
+            is_damaged: true,
+            confirmations: Vec::new(),
+            positions: HashTable::new(),
+        }
+    }
+}
+
+pub(super) struct RecentConfirmations {
+    /// Newest first.
+    pages: VecDeque<Page>,
+    /// Every ledger that closed after this is among the pages. `None` if every ledger is.
+    complete_after_ms: Option<u64>,
+    /// Odd and secret, so that nobody can grind ids that collide in the tables.
+    salt: u64,
+}
+
+impl RecentConfirmations {
+    /// Reads back as many ledgers as a node that had never stopped would remember.
+    pub fn load(
+        history: &dyn History,
+        state: &State,
+        salt: u64,
+    ) -> Result<RecentConfirmations, StorageError> {
+        let charter = &history.genesis().charter;
+        let mut recent = RecentConfirmations {
+            pages: VecDeque::new(),
+            complete_after_ms: None,
+            salt: salt | 1,
+        };
+        let mut latest_ms = state.tip().close_time_ms;
+        for sequence in (1..=state.tip().sequence).rev() {
+            let header = history.header(sequence)?;
+            let close_time_ms = header.map_or(latest_ms, |header| header.close_time_ms);
+            if recent.is_stale(close_time_ms, charter) {
+                recent.complete_after_ms = Some(close_time_ms);
+                break;
+            }
+            let page = recent.read_page(history, state, sequence)?;
+            let page = page.unwrap_or_else(|| Page::damaged(sequence, close_time_ms));
+            recent.pages.push_back(page);
+            latest_ms = close_time_ms.saturating_sub(1);
+        }
+        Ok(recent)
+    }
+
+    /// Reads again the ledgers that were damaged at the start, in case they have been repaired since.
+    pub fn reread_damaged(
+        &mut self,
+        history: &dyn History,
+        state: &State,
+    ) -> Result<(), StorageError> {
+        for index in 0..self.pages.len() {
+            if self.pages[index].is_damaged
+                && let Some(page) = self.read_page(history, state, self.pages[index].sequence)?
+            {
+                self.pages[index] = page;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_page(
+        &self,
+        history: &dyn History,
+        state: &State,
+        sequence: u64,
+    ) -> Result<Option<Page>, StorageError> {
+        let ledger = history.ledger(sequence)?;
+        Ok(ledger.map(|ledger| self.page(&ledger.header, ledger.confirmations(&state.network()))))
+    }
+
+    pub fn push(&mut self, header: &Header, confirmations: Vec<Confirmation>, charter: &Charter) {
+        self.pages.push_front(self.page(header, confirmations));
+        while let Some(oldest_ms) = self
+            .pages
+            .back()
+            .map(|page| page.close_time_ms)
+            .filter(|at| self.is_stale(*at, charter))
+        {
+            self.pages.pop_back();
+            self.complete_after_ms = Some(oldest_ms);
+        }
+    }
+
+    /// Whether we would know if a payment with this expiry had been confirmed.
+    pub fn covers(&self, expiry_ms: u64, charter: &Charter) -> bool {
+        self.complete_after_ms
+            .is_none_or(|after_ms| expiry_ms.saturating_sub(charter.max_lifetime_ms) > after_ms)
+    }
+
+    /// `Confirmed`; or "try later" while a damaged ledger may hold the payment; or `None` if no recent ledger does.
+    pub fn look_up(&self, id: &Hash) -> Option<Answer> {
+        let confirmed = self.pages.iter().find_map(|page| self.find(page, id));
+        confirmed.or_else(|| {
+            let is_damaged = self.pages.iter().any(|page| page.is_damaged);
+            is_damaged.then_some(Answer::TryLater(TryLater::NotInSync))
+        })
+    }
+
+    pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
+        self.find(self.pages.front()?, id)
+    }
+
+    fn is_stale(&self, close_time_ms: u64, charter: &Charter) -> bool {
+        let needed_until_ms = close_time_ms
+            .saturating_add(charter.max_lifetime_ms)
+            .saturating_add(REMEMBERED_MS);
+        self.pages
+            .get(REMEMBERED_LEDGERS)
+            .is_some_and(|later| later.close_time_ms > needed_until_ms)
+    }
+
+    fn page(&self, header: &Header, confirmations: Vec<Confirmation>) -> Page {
+        let mut positions = HashTable::with_capacity(confirmations.len());
+        let slot_of = |position: &u32| self.slot(&confirmations[*position as usize].id);
+        for position in 0..confirmations.len() as u32 {
+            positions.insert_unique(slot_of(&position), position, slot_of);
+        }
+        Page {
+            sequence: header.sequence,
+            close_time_ms: header.close_time_ms,
+            is_damaged: false,
+            confirmations,
+            positions,
+        }
+    }
+
+    fn find(&self, page: &Page, id: &Hash) -> Option<Answer> {
+        let at = |position: &u32| page.confirmations[*position as usize];
+        let found = page
+            .positions
+            .find(self.slot(id), |position| at(position).id == *id)?;
+        Some(Answer::Confirmed {
+            ledger: page.sequence,
+            first_output: at(found).first_output,
+        })
+    }
+
+    fn slot(&self, id: &Hash) -> u64 {
+        let product = u128::from(first_u64(id)) * u128::from(self.salt);
+        product as u64 ^ (product >> 64) as u64
+    }
+}

@@ -1,0 +1,119 @@
+//! Membership: who is in the network under one trust map, and this node's place among them.
+
+use std::sync::Arc;
+
+use trellis_ledger::PublicKey;
+use trellis_ledger::trust::Roster;
+use trellis_quorum::{NodeId, NodeSet};
+
+pub(crate) struct Membership {
+    pub roster: Arc<Roster>,
+    /// `None` before the edit that admits this node, and after the one that retires it.
+    pub me: Option<NodeId>,
+    /// The nodes of our own firm.
+    pub colleagues: NodeSet,
+    /// The validators whose statements can matter to us.
+    pub closure: NodeSet,
+    /// Who gets our statements in a slot that goes well: those to whom they can matter, and those whom we trust,
+    /// who are the ones that we would ask after losing our disk.
+    pub audience: NodeSet,
+    /// For each firm, how many firms trust it.
+    pub trusted_by: Vec<u64>,
+}
+
+impl Membership {
+    pub fn new(roster: Arc<Roster>, key: &PublicKey) -> Membership {
+        let (fbas, me) = (roster.fbas(), roster.id(key));
+        let firms: Vec<NodeSet> = (0..roster.map().firms.len())
+            .map(|firm| roster.nodes_of(firm))
+            .collect();
+        let (mut colleagues, mut closure, mut audience) =
+            (NodeSet::EMPTY, NodeSet::EMPTY, NodeSet::EMPTY);
+        let mut trusted_by = vec![0; firms.len()];
+        // A firm's nodes share a quorum set, so its first node speaks for them all.
+        for (nodes, first) in firms
+            .iter()
+            .filter_map(|nodes| Some((*nodes, nodes.iter().next()?)))
+        {
+            let (trusted, reached) = (fbas.quorum_set(first).members(), fbas.closure(first));
+            for (count, firm) in trusted_by.iter_mut().zip(&firms) {
+                *count += u64::from(!(trusted & *firm).is_empty());
+            }
+            if me.is_some_and(|me| reached.contains(me)) {
+                audience = audience | nodes;
+            }
+            if me.is_some_and(|me| nodes.contains(me)) {
+                (colleagues, closure, audience) = (nodes, reached, audience | trusted);
+            }
+        }
+        Membership {
+            roster,
+            me,
+            colleagues,
+            closure,
+            audience,
+            trusted_by,
+        }
+    }
+
+    /// Our number, if we are a validator.
+    pub fn validator(&self) -> Option<NodeId> {
+        self.me.filter(|me| self.roster.validators().contains(*me))
+    }
+
+    pub fn is_validator(&self) -> bool {
+        self.validator().is_some()
+    }
+
+    /// The set of this node alone. It is empty while we are not in the map.
+    pub fn only_me(&self) -> NodeSet {
+        self.me.into_iter().collect()
+    }
+
+    /// The members of our quorum set.
+    pub fn trusted(&self) -> NodeSet {
+        self.me.map_or(NodeSet::EMPTY, |me| {
+            self.roster.fbas().quorum_set(me).members()
+        })
+    }
+
+    pub fn is_colleague(&self, key: &PublicKey) -> bool {
+        self.roster
+            .id(key)
+            .is_some_and(|node| self.colleagues.contains(node))
+    }
+
+    /// Whether we put the payments and edits that `key` hands us into our lane.
+    pub fn packs_for(&self, key: &PublicKey) -> bool {
+        self.is_validator() && self.is_colleague(key)
+    }
+
+    /// A node's name, or its key if it is not in the map.
+    pub fn name_of(&self, key: &PublicKey) -> String {
+        self.roster
+            .id(key)
+            .map_or_else(|| key.to_string(), |id| self.roster.node(id).name.clone())
+    }
+
+    pub fn is_quorum(&self, nodes: &NodeSet) -> bool {
+        self.me.is_some_and(|me| {
+            self.roster
+                .fbas()
+                .has_quorum_for(me, nodes, &NodeSet::EMPTY)
+        })
+    }
+
+    pub fn is_blocking(&self, nodes: &NodeSet) -> bool {
+        self.me
+            .is_some_and(|me| self.roster.fbas().blocks(me, nodes))
+    }
+
+    /// `others` together with `own` nodes of our firm. If those satisfy our quorum set by themselves, they are left out,
+    /// since just any others would then do.
+    pub fn joined_by(&self, others: &NodeSet, own: NodeSet) -> NodeSet {
+        match self.me {
+            Some(me) if !self.roster.fbas().satisfies(me, &own) => *others | own,
+            _ => *others,
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! The ledgers that we have applied, the state that they leave, and who is in the network by that state.
+//!
+//! Every other component reads this one through its view. Only the router changes it.
+
+mod confirmations;
+mod limits;
+mod membership;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use trellis_ledger::trust::Roster;
+use trellis_ledger::{
+    Applied, Batch, Checked, Diverged, Genesis, Hash, Header, Ledger, Output, Payment, PaymentView,
+    Proposal, PublicKey, Rejection, State, Summary,
+};
+
+use self::confirmations::RecentConfirmations;
+use self::limits::SLOT_MARGIN;
+use crate::disk::Disk;
+use crate::{Answer, History, Now, StorageError, TryLater};
+
+pub(crate) use limits::{LAST_LEDGERS, SHORTEST_LEDGER_MS};
+pub(crate) use membership::Membership;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutputState {
+    Unspent(Output),
+    Spent,
+    NotYet,
+}
+
+pub(crate) struct Chain {
+    key: PublicKey,
+    genesis: Arc<Genesis>,
+    network: Hash,
+    history: Arc<dyn History>,
+    state: State,
+    /// Under the map that the open slot runs under.
+    membership: Membership,
+    /// The map under which the tip was agreed. After a start it is the current one.
+    tip_roster: Arc<Roster>,
+    /// Newest first.
+    last_ledgers: VecDeque<Arc<Ledger>>,
+    confirmations: RecentConfirmations,
+}
+
+impl Chain {
+    /// `salt` must be secret.
+    pub fn load(
+        key: PublicKey,
+        state: State,
+        history: Arc<dyn History>,
+        salt: u64,
+    ) -> Result<Chain, StorageError> {
+        Ok(Chain {
+            key,
+            genesis: history.genesis(),
+            network: state.network(),
+            membership: Membership::new(state.roster().clone(), &key),
+            tip_roster: state.roster().clone(),
+            last_ledgers: VecDeque::new(),
+            confirmations: RecentConfirmations::load(&*history, &state, salt)?,
+            history,
+            state,
+        })
+    }
+
+    pub fn apply_agreed(
+        &mut self,
+        disk: &mut Disk,
+        proposal: Proposal,
+        batches: Vec<Batch>,
+        checked: &[Checked],
+    ) -> Result<(Ledger, Applied), StorageError> {
+        self.state
+            .close(&self.genesis, proposal, batches, checked, |number| {
+                disk.output(number)
+            })
+    }
+
+    pub fn apply_fetched(
+        &mut self,
+        ledger: &Ledger,
+        summary: Summary,
+    ) -> Result<Applied, Diverged> {
+        self.state.replay_with(ledger, summary)
+    }
+
+    /// Records the ledger that was just applied. Until then the membership is still that of its slot.
+    pub fn append(
+        &mut self,
+        disk: &mut Disk,
+        ledger: Ledger,
+        applied: Applied,
+    ) -> Result<Arc<Ledger>, StorageError> {
+        disk.append_ledger(&ledger, &applied, &self.state)?;
+        self.tip_roster = self.membership.roster.clone();
+        if self.state.roster().hash() != self.tip_roster.hash() {
+            self.membership = Membership::new(self.state.roster().clone(), &self.key);
+        }
+        self.confirmations
+            .push(&ledger.header, applied.confirmations, &self.genesis.charter);
+        let ledger = Arc::new(ledger);
+        self.last_ledgers.push_front(ledger.clone());
+        self.last_ledgers.truncate(LAST_LEDGERS);
+        Ok(ledger)
+    }
+
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn network(&self) -> &Hash {
+        &self.network
+    }
+
+    pub fn history(&self) -> &dyn History {
+        &*self.history
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn tip_roster(&self) -> &Arc<Roster> {
+        &self.tip_roster
+    }
+
+    /// Whether the last ledger that was appended changed the trust map.
+    pub fn has_just_changed_map(&self) -> bool {
+        self.tip_roster.hash() != self.membership.roster.hash()
+    }
+
+    /// Whether `key` is in the current map, or in the one that the tip was agreed under.
+    pub fn is_member(&self, key: &PublicKey) -> bool {
+        self.membership.roster.id(key).is_some() || self.tip_roster.id(key).is_some()
+    }
+
+    /// Those that are still in memory, newest first.
+    pub fn last_ledgers(&self) -> impl Iterator<Item = &Ledger> {
+        self.last_ledgers.iter().map(Arc::as_ref)
+    }
+
+    /// The header of a ledger that we have applied.
+    pub fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
+        let mut in_memory = self
+            .last_ledgers()
+            .map(|ledger| &ledger.header)
+            .chain([self.state.tip()]);
+        match in_memory.find(|header| header.sequence == sequence) {
+            Some(header) => Ok(Some(header.clone())),
+            None => self.history.header(sequence),
+        }
+    }
+
+    /// Our own header, if it shows that `theirs` is of another chain.
+    pub fn rival_of(&self, theirs: &Header) -> Result<Option<Header>, StorageError> {
+        let tip = self.state.tip();
+        Ok(if theirs.sequence <= tip.sequence {
+            self.header(theirs.sequence)?.filter(|ours| ours != theirs)
+        } else {
+            (theirs.sequence == tip.sequence + 1 && theirs.parent != tip.hash())
+                .then(|| tip.clone())
+        })
+    }
+
+    /// The last slot that anyone can have come to by now, had ledgers closed back to back ever since our tip.
+    pub fn furthest_possible_slot(&self, now: Now) -> u64 {
+        let tip = self.state.tip();
+        tip.sequence
+            + SLOT_MARGIN
+            + now.wall_ms.saturating_sub(tip.close_time_ms) / SHORTEST_LEDGER_MS
+    }
+
+    pub fn output(&self, disk: &mut Disk, number: u64) -> Result<OutputState, StorageError> {
+        Ok(if number >= self.state.tip().output_count {
+            OutputState::NotYet
+        } else if self.state.spent().is_spent(number) {
+            OutputState::Spent
+        } else {
+            OutputState::Unspent(disk.output(number)?)
+        })
+    }
+
+    pub fn has_spent_input(&self, payment: PaymentView) -> bool {
+        payment
+            .inputs()
+            .any(|input| self.state.spent().is_spent(input))
+    }
+
+    /// Reads again the recent ledgers that were damaged at the start, in case they have been repaired since.
+    pub fn reread_damaged(&mut self) -> Result<(), StorageError> {
+        self.confirmations
+            .reread_damaged(&*self.history, &self.state)
+    }
+
+    /// `Confirmed`; or "try later" while a damaged ledger may hold the payment; or `None` if no recent ledger does.
+    pub fn look_up(&self, id: &Hash) -> Option<Answer> {
+        self.confirmations.look_up(id)
+    }
+
+    pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
+        self.confirmations.confirmed_by_tip(id)
+    }
+
+    /// What to say of a payment that the next ledger could not take, or `None` if it could. `Confirmed`, `Rejected`
+    /// and `Expired` are final, so each is said only when it is certain.
+    pub fn judge(
+        &self,
+        disk: &mut Disk,
+        now: Now,
+        payment: &Payment,
+        id: &Hash,
+    ) -> Result<Option<Answer>, StorageError> {
+        let (charter, expiry_ms) = (&self.genesis.charter, payment.view().expiry_ms());
+        // Expiry is judged by close times alone. Our clock only spares a payment from being called too early.
+        let opens_ms = expiry_ms
+            .saturating_sub(charter.max_lifetime_ms)
+            .min(now.wall_ms);
+        let soonest_ms = self
+            .state
+            .tip()
+            .close_time_ms
+            .saturating_add(1)
+            .max(opens_ms);
+        let Err(rejection) =
+            self.state
+                .judge(&self.genesis, payment.view(), soonest_ms, |input| {
+                    disk.output(input)
+                })?
+        else {
+            return Ok(None);
+        };
+        Ok(Some(match rejection {
+            // A copy of a confirmed payment fails in just these ways.
+            Rejection::SpentInput { .. } | Rejection::Expired => match self.look_up(id) {
+                Some(answer) => answer,
+                None if !self.confirmations.covers(expiry_ms, charter) => Answer::Unknown,
+                None if rejection == Rejection::Expired => Answer::Expired,
+                None => Answer::Rejected(rejection),
+            },
+            _ if rejection.is_for_good() => Answer::Rejected(rejection),
+            _ => self
+                .look_up(id)
+                .unwrap_or(Answer::TryLater(TryLater::NotYet(rejection))),
+        }))
+    }
+}

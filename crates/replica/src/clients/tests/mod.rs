@@ -1,3 +1,0 @@
-mod a_stall_is_no_rush;
-mod rations_are_fair_and_fit;
-mod the_pace_finds_what_processors_can_do;

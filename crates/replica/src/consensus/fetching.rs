@@ -1,0 +1,160 @@
+//! Asking peers for the proposals and batches that the open slot lacks.
+
+use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
+
+use super::Consensus;
+use super::limits::{FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS};
+use crate::chain::LAST_LEDGERS;
+use crate::context::{Context, View};
+use crate::message::MAX_WANTED_BATCHES;
+use crate::{HistoryRequest, Message, Now};
+
+/// Our requests for what one value lacks.
+pub(super) struct Fetch {
+    next_ms: u64,
+    attempts: u64,
+    /// How many batches were missing when we last looked.
+    lacking: usize,
+}
+
+impl Fetch {
+    /// Returns whether a request is due now, and if so counts it.
+    fn take_attempt(&mut self, now: Now, lacking: usize) -> bool {
+        if lacking < std::mem::replace(&mut self.lacking, lacking) && self.attempts > 0 {
+            // Answers are coming in, and asking again would only have them sent twice.
+            self.next_ms = self.next_ms.max(now.steady_ms + FETCH_BACKOFF_MS);
+        }
+        let is_due = self.next_ms <= now.steady_ms;
+        if is_due {
+            self.attempts += 1;
+            self.next_ms =
+                now.steady_ms + (self.attempts * FETCH_BACKOFF_MS).min(MAX_FETCH_BACKOFF_MS);
+        }
+        is_due
+    }
+}
+
+impl Consensus {
+    pub fn is_fetching(&self, value: &Value) -> bool {
+        self.open.fetches.contains_key(&value.hash())
+    }
+
+    /// Whether a ledger from a peer's history has a sound body that we are asking for.
+    pub fn is_fetching_body_of(&self, ledger: &Ledger) -> bool {
+        self.open.fetches.contains_key(&ledger.header.value) && ledger.check_body().is_ok()
+    }
+
+    /// Whether a wanted proposal lists this batch and we lack it. Such a batch gets past every budget of the pool.
+    pub fn is_missing(&self, batch: &Batch) -> bool {
+        self.open.missing.contains(&batch.hash())
+    }
+
+    /// Because missing batches get past every budget, each turn lists them afresh.
+    pub fn forget_missing(&mut self) {
+        self.open.missing.clear();
+    }
+
+    /// Asks for the `missing` batches of `value`, or if there are none, for its proposal.
+    pub(super) fn fetch(
+        &mut self,
+        cx: &mut Context,
+        value: Hash,
+        missing: Vec<Hash>,
+        in_lockstep: bool,
+    ) {
+        // Those who are this far ahead have the body in their history alone, and are not about to send it.
+        let is_past = self.has_missed_slot() || cx.is_behind_by(LAST_LEDGERS as u64);
+        let delay_ms = if is_past && !in_lockstep {
+            0
+        } else {
+            FETCH_DELAY_MS
+        };
+        let first = Fetch {
+            next_ms: cx.now.steady_ms + delay_ms,
+            attempts: 0,
+            lacking: missing.len(),
+        };
+        let fetch = self.open.fetches.entry(value).or_insert(first);
+        let (is_due, attempt) = (fetch.take_attempt(cx.now, missing.len()), fetch.attempts);
+        cx.wake_at(fetch.next_ms);
+        self.open.missing.extend(&missing);
+        if is_due {
+            self.ask_history(cx, attempt);
+            self.ask_holders(cx, value, &missing, attempt);
+        }
+    }
+
+    /// Asks a peer that no longer has the slot's ledger in memory. From the third attempt any peer that has applied it
+    /// will do, since one that has restarted has it only in its history too.
+    fn ask_history(&self, cx: &mut Context, attempt: u64) {
+        let sequence = self.open.sequence;
+        let ahead_by = if attempt < 3 { LAST_LEDGERS as u64 } else { 0 };
+        let ahead: Vec<PublicKey> = cx.peers.keys_at_least(sequence + ahead_by).collect();
+        if let Some(peer) = cx.rng.pick(&ahead) {
+            let request = HistoryRequest::Ledgers {
+                from: sequence,
+                count: 1,
+            };
+            cx.send(peer, Message::HistoryRequest(request));
+        }
+    }
+
+    fn ask_holders(&self, cx: &mut Context, value: Hash, missing: &[Hash], attempt: u64) {
+        let holders = self.holders(cx, &value, attempt);
+        let mut requests: Vec<Message> = missing
+            .chunks(MAX_WANTED_BATCHES)
+            .map(|hashes| Message::WantBatches(hashes.to_vec()))
+            .collect();
+        if requests.is_empty() {
+            // A proposal is small, so asking two makes up for a silent one cheaply.
+            requests = vec![Message::WantProposal(value); 2];
+        }
+        for request in requests {
+            if let Some(holder) = cx.rng.pick(&holders) {
+                cx.send(holder, request);
+            }
+        }
+    }
+
+    /// Peers that should hold the body: those who voted for it, or have applied it. In case they all withhold it or
+    /// are out of reach, every third attempt goes to anyone that we hear.
+    fn holders(&self, view: &View, value: &Hash, attempt: u64) -> Vec<PublicKey> {
+        let (roster, sequence) = (view.roster(), self.open.sequence);
+        let voters = self
+            .journal
+            .heard()
+            .values()
+            .filter(|envelope| envelope.slot == sequence && view.peers.is_linked(&envelope.node))
+            .filter(|envelope| envelope.statement.values().any(|named| named.0 == value.0));
+        let mut holders: Vec<PublicKey> = voters
+            .map(|envelope| envelope.node)
+            .chain(view.peers.keys_at_least(sequence))
+            .collect();
+        // While few have voted, they may all be liars but the proposer.
+        let proposer = self
+            .open
+            .bodies
+            .get(value)
+            .map(|body| body.proposal.value.proposer);
+        let known = holders
+            .iter()
+            .filter_map(|holder| roster.id(holder))
+            .collect();
+        if let Some(proposer) = proposer.filter(|it| attempt == 1 && holders.contains(it))
+            && !view.membership.is_blocking(&known)
+        {
+            holders = vec![proposer];
+        }
+        // A voter that we hear only through a relay cannot hear us either, though its link may look up.
+        let heard = view.recently_heard();
+        holders.retain(|holder| roster.id(holder).is_none_or(|node| heard.contains(node)));
+        if holders.is_empty() || attempt.is_multiple_of(3) {
+            holders = heard.iter().map(|node| view.key_of(node)).collect();
+        }
+        if holders.is_empty() {
+            view.peers.keys_at_least(0).collect()
+        } else {
+            holders
+        }
+    }
+}

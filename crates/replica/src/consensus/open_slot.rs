@@ -1,0 +1,155 @@
+//! All the state of one slot. The slot after the tip is the only one that a node ever votes in.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use trellis_ledger::{Hash, Header, Seal};
+use trellis_quorum::{NodeId, NodeSet};
+use trellis_scp::{Slot, Statement};
+
+use super::bodies::Body;
+use super::fetching::Fetch;
+use super::holdings::Holdings;
+use crate::context::View;
+use crate::seal_book::SealBook;
+use crate::{Envelope, Vote};
+
+pub(super) struct OpenSlot {
+    pub sequence: u64,
+    pub scp: Slot,
+    pub voting: bool,
+    pub opened_ms: u64,
+    /// When its first leader should propose.
+    pub due_ms: u64,
+
+    /// The order of leaders that every node draws for this slot.
+    pub schedule: Vec<NodeId>,
+    /// The same for the next slot, unless this one changes the map. It is drawn when first needed.
+    pub next_schedule: OnceCell<Vec<NodeId>>,
+    /// This slot's order, with those who seem unable to lead moved to the back.
+    pub leaders: Vec<NodeId>,
+    /// Whether something has happened that may change `leaders`.
+    pub leaders_stale: bool,
+    /// Whether SCP has yet to hear of `leaders`.
+    pub leaders_untold: bool,
+
+    /// The proposals that we hold, by the hash of their value.
+    pub bodies: BTreeMap<Hash, Body>,
+    /// Our requests for what a value lacks, by its hash.
+    pub fetches: BTreeMap<Hash, Fetch>,
+    /// Batches that some wanted proposal names and that we lack.
+    pub missing: BTreeSet<Hash>,
+    pub holdings: Holdings,
+
+    /// The value of our own proposal.
+    pub proposed: Option<Hash>,
+    /// Whether everyone has been sent a statement of ours since we proposed.
+    pub announced: bool,
+    /// Whether the driver has been told that the decided ledger is waiting for signature checks.
+    pub checks_hurried: bool,
+
+    /// How often we have told our peers that we are waiting, and when last.
+    pub reminders: u32,
+    pub reminded_ms: u64,
+    /// The validators that have sent a statement of their own in this slot since the last reminder.
+    pub spoke: NodeSet,
+}
+
+impl OpenSlot {
+    /// The slot after the tip. It begins as a silent follower.
+    pub fn new(view: &View, due_ms: u64) -> OpenSlot {
+        let sequence = view.tip() + 1;
+        let schedule = super::leaders::schedule(view, sequence);
+        OpenSlot {
+            sequence,
+            scp: Slot::new(scp_config(view, false), view.now.steady_ms),
+            voting: false,
+            opened_ms: view.now.steady_ms,
+            due_ms,
+            leaders: schedule.clone(),
+            schedule,
+            next_schedule: OnceCell::new(),
+            leaders_stale: true,
+            leaders_untold: true,
+            bodies: BTreeMap::new(),
+            fetches: BTreeMap::new(),
+            missing: BTreeSet::new(),
+            holdings: Holdings::default(),
+            proposed: None,
+            announced: false,
+            checks_hurried: false,
+            reminders: 0,
+            reminded_ms: 0,
+            spoke: NodeSet::EMPTY,
+        }
+    }
+
+    /// Begins SCP anew from `vote`, and tells it of the statements, seals and valid bodies that we already have.
+    pub fn restart_scp<'a>(
+        &mut self,
+        view: &View,
+        voting: bool,
+        vote: Option<&Vote>,
+        heard: impl Iterator<Item = &'a Envelope>,
+        seals: &SealBook,
+    ) {
+        let (config, now_ms) = (scp_config(view, voting), view.now.steady_ms);
+        self.scp = match vote {
+            Some(vote) => Slot::restore(config, vote.saved.clone(), now_ms),
+            None => Slot::new(config, now_ms),
+        };
+        self.voting = voting;
+        self.leaders_untold = true;
+        for envelope in heard.filter(|envelope| envelope.slot == self.sequence) {
+            if let Some(node) = view.roster().validator(&envelope.node) {
+                self.scp.receive(node, &envelope.statement).ok();
+            }
+        }
+        for (header, seal) in seals.on(self.sequence) {
+            self.count_seal(view, header, &seal);
+        }
+        for (hash, _) in self.bodies.iter().filter(|(_, body)| body.is_valid()) {
+            self.scp.validated(trellis_scp::Value(hash.0));
+        }
+    }
+
+    /// A seal is as good as its signer's EXTERNALIZE.
+    pub fn count_seal(&mut self, view: &View, header: &Header, seal: &Seal) {
+        if let Some(signer) = view.roster().validator(&seal.signer) {
+            self.count_as_externalized(signer, header.value);
+        }
+    }
+
+    pub fn count_as_externalized(&mut self, node: NodeId, value: Hash) {
+        let statement = Statement::externalized(trellis_scp::Value(value.0));
+        self.scp.receive(node, &statement).ok();
+    }
+
+    /// Whether the first leader or the first ballot has failed.
+    pub fn is_troubled(&self) -> bool {
+        self.reminders > 0
+            || self.scp.counter() > 1
+            || (self.scp.round() > 1 && self.scp.needs_a_leader())
+    }
+
+    /// Whether we lead one of these rounds. The first is number 0.
+    pub fn is_leader_in(&self, view: &View, rounds: Range<u32>) -> bool {
+        let mut leaders = self
+            .leaders
+            .iter()
+            .take(rounds.end as usize)
+            .skip(rounds.start as usize);
+        leaders.any(|leader| Some(*leader) == view.membership.me)
+    }
+}
+
+fn scp_config(view: &View, voting: bool) -> trellis_scp::Config {
+    trellis_scp::Config {
+        fbas: view.roster().fbas().clone(),
+        // A node outside the map never runs the slot, so whose view it would take does not matter.
+        node: view.membership.me.unwrap_or(NodeId(0)),
+        voting,
+        timing: view.config.tuning.timing,
+    }
+}

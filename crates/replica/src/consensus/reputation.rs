@@ -1,0 +1,253 @@
+//! Leader reputation: passing over leaders that looked present, and then failed their turn.
+//!
+//! Each node keeps its own record, so no leader can get another penalized. But nodes whose records differ follow
+//! different leaders, and split the ballot. So the rules go by what everyone sees, and proof that only some have is
+//! passed on.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::trust::Roster;
+use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
+use trellis_scp::INFINITY;
+
+use super::Consensus;
+use super::limits::{
+    BLAMELESS_AFTER_MS, FIRST_PENALTY_SLOTS, MAX_PENALTY_SLOTS, SURELY_ARRIVED_MS,
+};
+use crate::Message;
+use crate::context::{Context, View};
+use crate::pool::Pool;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Offence {
+    MissedTurn,
+    LeftOutMuch,
+    Equivocated,
+}
+
+impl Offence {
+    fn description(self) -> &'static str {
+        match self {
+            Offence::MissedTurn => "it missed its turn to lead",
+            Offence::LeftOutMuch => "its ledger left out most of what was waiting",
+            Offence::Equivocated => "its firm made two proposals for one slot",
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LeaderReputation(BTreeMap<PublicKey, Penalty>);
+
+/// A leader is passed over in the slots between `after` and `until`.
+struct Penalty {
+    /// The slot of the offence. Its own order of leaders stays as it was.
+    after: u64,
+    until: u64,
+    /// The length that was imposed, which the next penalty grows from.
+    slots: u64,
+    offence: Offence,
+}
+
+impl LeaderReputation {
+    fn penalize(&mut self, leader: PublicKey, sequence: u64, offence: Offence) {
+        let slots = match self.0.get_mut(&leader) {
+            Some(over) if over.until <= sequence => (4 * over.slots).min(MAX_PENALTY_SLOTS),
+            Some(current) if offence == Offence::Equivocated => return current.offence = offence,
+            Some(_) => return,
+            None => FIRST_PENALTY_SLOTS,
+        };
+        tracing::info!(%leader, slots, "passing over a leader: {}", offence.description());
+        self.0.insert(
+            leader,
+            Penalty {
+                after: sequence,
+                until: sequence + slots,
+                slots,
+                offence,
+            },
+        );
+    }
+
+    /// No accident makes two proposals, so the rest of the liar's firm would most likely do the same in their turns.
+    fn penalize_equivocation(&mut self, roster: &Roster, value: &Value) {
+        let Some(liar) = roster.validator(&value.proposer) else {
+            return;
+        };
+        for colleague in roster.firm(liar).validators() {
+            self.penalize(colleague.key, value.sequence, Offence::Equivocated);
+        }
+    }
+
+    fn is_known_equivocator(&self, leader: &PublicKey, sequence: u64) -> bool {
+        self.0
+            .get(leader)
+            .is_some_and(|it| it.offence == Offence::Equivocated && it.until > sequence)
+    }
+
+    /// A leader whose value won was followed by a quorum. Forgiving it brings our view back in line with theirs.
+    fn forgive(&mut self, leader: &PublicKey, sequence: u64) {
+        // Not for an offence in this very slot: the others have the proof too, and are about to act on it.
+        if self
+            .0
+            .get(leader)
+            .is_some_and(|penalty| penalty.after < sequence)
+        {
+            self.0.remove(leader);
+        }
+    }
+
+    /// Lifts the penalties nearest their end. A liar who got every honest leader penalized would lead every slot.
+    fn keep_at_most(&mut self, most: usize, sequence: u64) {
+        let mut current: Vec<&mut Penalty> = self
+            .0
+            .values_mut()
+            .filter(|it| it.until > sequence)
+            .collect();
+        current.sort_by_key(|penalty| penalty.until);
+        for penalty in current.into_iter().rev().skip(most) {
+            penalty.until = sequence;
+        }
+    }
+
+    /// The leaders to pass over in slot `sequence`, and why.
+    pub fn penalized(&self, sequence: u64) -> impl Iterator<Item = (&PublicKey, &'static str)> {
+        let current = self
+            .0
+            .iter()
+            .filter(move |(_, it)| it.after < sequence && sequence < it.until);
+        current.map(|(key, penalty)| (key, penalty.offence.description()))
+    }
+}
+
+impl Consensus {
+    pub(super) fn judge_leaders(
+        &mut self,
+        cx: &mut Context,
+        pool: &Pool,
+        ledger: &Ledger,
+        arrived_ms: u64,
+    ) {
+        let (sequence, winner) = (ledger.header.sequence, ledger.proposal.value.proposer);
+        for leader in self.who_missed_their_turn(cx, &winner, arrived_ms) {
+            self.reputation
+                .penalize(leader, sequence, Offence::MissedTurn);
+        }
+        if left_out_too_much(cx, pool, ledger, arrived_ms) {
+            self.reputation
+                .penalize(winner, sequence, Offence::LeftOutMuch);
+        } else {
+            self.reputation.forgive(&winner, sequence);
+        }
+        for pair in self.rival_proposals(&ledger.header.parent) {
+            if !self
+                .reputation
+                .is_known_equivocator(&pair[0].proposer, sequence)
+            {
+                self.reputation.penalize_equivocation(cx.roster(), &pair[0]);
+                cx.broadcast(Message::Equivocated(Box::new(pair)));
+            }
+        }
+        self.reputation
+            .keep_at_most(cx.roster().validators().len() / 2, sequence);
+    }
+
+    /// Two values of each proposer that has shown us more than one on top of `parent`.
+    fn rival_proposals(&self, parent: &Hash) -> Vec<[Value; 2]> {
+        let mut first_of = BTreeMap::new();
+        let values = self
+            .open
+            .proposals()
+            .map(|proposal| &proposal.value)
+            .filter(|value| value.parent == *parent);
+        values
+            .filter_map(|value| {
+                Some([
+                    first_of.insert(value.proposer, value)?.clone(),
+                    value.clone(),
+                ])
+            })
+            .collect()
+    }
+
+    fn who_missed_their_turn(
+        &self,
+        view: &View,
+        winner: &PublicKey,
+        arrived_ms: u64,
+    ) -> Vec<PublicKey> {
+        let (open, timing) = (&self.open, view.config.tuning.timing);
+        if view.now.steady_ms >= open.due_ms + BLAMELESS_AFTER_MS {
+            return Vec::new();
+        }
+        let fit = self.fit_leaders(view);
+        let place = open
+            .leaders
+            .iter()
+            .take(timing.led_rounds as usize)
+            .position(|node| view.key_of(*node) == *winner);
+        // If the winner was on time and had the first ballot, it was first for the others, and our own view is at fault.
+        let late = arrived_ms >= open.due_ms + timing.first_round_ms / 2;
+        let took_over =
+            place.is_some_and(|place| (place as u32 + 1..INFINITY).contains(&open.scp.counter()));
+        let ahead = open
+            .leaders
+            .iter()
+            .take(place.unwrap_or(1))
+            .filter(|node| (late || took_over) && fit.contains(**node));
+        ahead
+            .map(|node| view.key_of(*node))
+            .filter(|leader| leader != winner)
+            .collect()
+    }
+
+    pub fn on_equivocated(&mut self, cx: &mut Context, pair: &[Value; 2]) {
+        let ([first, second], tip) = (pair, cx.state.tip());
+        let is_news = (tip.sequence..=self.open.sequence).contains(&first.sequence)
+            && !self
+                .reputation
+                .is_known_equivocator(&first.proposer, first.sequence);
+        // The parent ties a value to this network.
+        let parent = if first.sequence == tip.sequence {
+            tip.parent
+        } else {
+            tip.hash()
+        };
+        let slot_of = |value: &Value| (value.sequence, value.parent, value.proposer);
+        let are_rivals =
+            first.parent == parent && slot_of(first) == slot_of(second) && first != second;
+        let is_of_a_leader = cx.roster().validator(&first.proposer).is_some();
+        if is_news && is_of_a_leader && are_rivals && first.is_signed() && second.is_signed() {
+            self.reputation.penalize_equivocation(cx.roster(), first);
+            // The liar itself may have sent this, to half of us.
+            cx.broadcast(Message::Equivocated(Box::new(pair.clone())));
+            self.reconsider_leaders();
+        }
+    }
+}
+
+/// The leader's own firm counts for nothing, or it could pad its ledger. Nor do the firms that had most left out,
+/// as many as may be lying, since a liar can send its batches to everyone but the leader.
+fn left_out_too_much(view: &View, pool: &Pool, ledger: &Ledger, arrived_ms: u64) -> bool {
+    let (roster, charter) = (view.roster(), view.charter());
+    let firm_of = |key: &PublicKey| roster.id(key).map(|node| roster.firm_index(node));
+    let leading = firm_of(&ledger.proposal.value.proposer);
+    let by_firm = |batches: &mut dyn Iterator<Item = &Batch>| {
+        let mut bytes = vec![0; roster.map().firms.len()];
+        for batch in batches {
+            if let Some(firm) = firm_of(&batch.lane()).filter(|firm| Some(*firm) != leading) {
+                bytes[firm] += batch.size() as u64;
+            }
+        }
+        bytes
+    };
+    let taken: u64 = by_firm(&mut ledger.batches.iter()).iter().sum();
+    let mut overlooked =
+        by_firm(&mut pool.overlooked(ledger, arrived_ms.saturating_sub(SURELY_ARRIVED_MS)));
+    overlooked.sort_unstable();
+    let surely_overlooked: u64 = overlooked
+        .iter()
+        .rev()
+        .skip(charter.safety_margin.max(1) as usize)
+        .sum();
+    surely_overlooked > taken && taken < charter.max_firm_bytes / 2
+}

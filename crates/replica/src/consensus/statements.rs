@@ -1,0 +1,147 @@
+//! Receiving peers' statements, and making our own.
+
+use trellis_ledger::{Hash, Header, PublicKey, Seal};
+use trellis_quorum::NodeSet;
+
+use super::Consensus;
+use crate::context::{Cause, Context, Cost, View};
+use crate::{Envelope, Evidence, JournalEntry, Message, Vote};
+
+impl Consensus {
+    /// A statement under another node's key, from that node or relayed.
+    pub fn on_statement(&mut self, cx: &mut Context, from: &PublicKey, envelope: Envelope) {
+        let Some(node) = cx.roster().validator(&envelope.node) else {
+            return;
+        };
+        let (is_direct, is_of_open_slot) =
+            (envelope.node == *from, envelope.slot == self.open.sequence);
+        if is_direct && is_of_open_slot {
+            self.open.spoke.insert(node);
+        }
+        let held = self.journal.heard().get(&envelope.node);
+        let is_newest = held.is_none_or(|held| held.position() < envelope.position());
+        let rival = held.filter(|held| held.slot == envelope.slot);
+        if held == Some(&envelope) || !(is_newest || is_of_open_slot || rival.is_some()) {
+            return;
+        }
+        let evidence =
+            rival.map(|rival| Evidence::Statements(Box::new([rival.clone(), envelope.clone()])));
+        if envelope.statement.check().is_err() {
+            return;
+        }
+        // The link has already proved who sent a statement of its own. Its signature matters only to third parties,
+        // and is checked by whoever gets it relayed, or keeps it as evidence.
+        if !is_direct {
+            if !cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
+                || !envelope.is_signed(cx.network)
+            {
+                return;
+            }
+            self.highest_relayed_slot = self.highest_relayed_slot.max(envelope.slot);
+        }
+        if let Some(evidence) = evidence {
+            self.weigh_evidence(cx, from, evidence);
+        }
+        if is_of_open_slot {
+            self.open.scp.receive(node, &envelope.statement).ok();
+        }
+        if is_newest {
+            cx.relay(from, &envelope.node, 0, || {
+                Message::Statement(envelope.clone())
+            });
+            self.journal.hear(envelope);
+        }
+    }
+
+    pub fn on_seal(&mut self, view: &View, header: &Header, seal: &Seal) {
+        if header.sequence == self.open.sequence {
+            self.open.count_seal(view, header, seal);
+        }
+    }
+
+    /// `nodes` have sealed a later header, which descends from a ledger that gives the open slot this value.
+    pub fn count_as_externalized(&mut self, nodes: NodeSet, value: Hash) {
+        for node in nodes.iter() {
+            self.open.count_as_externalized(node, value);
+        }
+    }
+
+    /// Keeps `evidence`, which `from` gave rise to, if it is sound and the first against that node.
+    pub fn weigh_evidence(&mut self, cx: &mut Context, from: &PublicKey, evidence: Evidence) {
+        let is_news =
+            evidence.is_contradiction() && !self.journal.evidence().contains_key(&evidence.liar());
+        if is_news
+            && cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
+            && evidence.holds(cx.network)
+        {
+            tracing::warn!(liar = %evidence.liar(), slot = evidence.slot(), "a validator contradicted itself");
+            self.journal
+                .record(JournalEntry::Evidence(Box::new(evidence)));
+        }
+    }
+
+    /// Signs our statement if it has changed. It reaches the journal at the end of the turn, before it leaves.
+    pub(super) fn send_statement(&mut self, cx: &mut Context) {
+        let open = &mut self.open;
+        let Some(saved) = open.scp.take_statement() else {
+            return;
+        };
+        let serial = self
+            .journal
+            .vote_in(open.sequence)
+            .map_or(0, |vote| vote.envelope.serial + 1);
+        let envelope = Envelope::sign(
+            cx.network,
+            &cx.config.key,
+            open.sequence,
+            serial,
+            saved.statement.clone(),
+        );
+        // Anyone may be following us as a leader: in our first statement after proposing, or in a later round.
+        let is_announcing =
+            open.proposed.is_some() && !std::mem::replace(&mut open.announced, true);
+        let leads_later_round = open.is_leader_in(cx, 1..open.scp.round());
+        let to = if is_announcing || leads_later_round || open.is_troubled() {
+            cx.peers.linked()
+        } else {
+            cx.membership.audience
+        };
+        cx.send_to(to, Message::Statement(envelope.clone()));
+        if serial == 0 {
+            self.journal
+                .record(JournalEntry::Closed(Box::new(cx.state.tip().clone())));
+        }
+        self.journal
+            .record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));
+        cx.counters.statements_signed += 1;
+    }
+
+    /// Sends one peer again all that we have said in the open slot.
+    pub fn repeat_to(&self, cx: &mut Context, to: PublicKey) {
+        if let Some(value) = self.open.proposed {
+            self.serve_proposal(cx, to, &value);
+        }
+        if let Some(vote) = self
+            .journal
+            .vote_in(self.open.sequence)
+            .filter(|_| self.open.voting)
+        {
+            cx.send(to, Message::Statement(vote.envelope.clone()));
+        }
+    }
+
+    /// After a ledger that we saw agreed. A forgery that stayed a peer's newest statement would hide all its true
+    /// ones, and give it amnesia at every start. A true one can expose an old disk, so it takes both our clock and
+    /// our peers' silence about later ledgers to drop one.
+    pub fn forget_forgeries(&mut self, view: &View) {
+        if !self.is_left_behind(view) {
+            self.journal
+                .forget_beyond(view.chain.furthest_possible_slot(view.now));
+        }
+    }
+
+    pub fn on_map_change(&mut self, view: &View) {
+        self.journal
+            .forget_retired(view.tip(), |key| view.chain.is_member(key));
+    }
+}

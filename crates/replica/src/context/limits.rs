@@ -1,0 +1,34 @@
+//! The limits and timers that all components share.
+
+/// The longest that a replica with nothing to wait for sleeps.
+pub(super) const IDLE_MS: u64 = 1_000;
+/// A turn that comes this long after it was due shows that the process was paused, or starved of processor time.
+pub(super) const PAUSED_MS: u64 = 300;
+
+/// A slot is overdue this long after its proposal was due. Reminders to peers then go out as far apart.
+pub(crate) const OVERDUE_MS: u64 = 2_000;
+/// A linked peer that has said nothing for this long, though reminded, is taken to be cut off from us.
+pub(super) const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
+
+/// Each peer's rate limit, in tokens. One token is about one signature check.
+pub(super) const TOKENS_PER_SECOND: u64 = 500;
+/// A peer's bucket holds this much time's worth of tokens.
+pub(super) const TOKEN_BURST_MS: u64 = 4_000;
+/// Work that third parties cause must leave a peer this many tokens for its own messages.
+pub(super) const RESERVED_TOKENS: u64 = 500;
+/// Sending this many bytes at a peer's request costs it a token.
+pub(super) const BYTES_PER_TOKEN: u64 = 32 << 10;
+/// However few the copies, one peer can have no more messages than this relayed in a second.
+pub(super) const MAX_RELAYED_PER_SECOND: u64 = 50;
+
+/// How long a request to relay holds.
+pub(super) const SUBSCRIPTION_MS: u64 = 20_000;
+/// The copies that we relay for all subscribers together: enough for one validator's traffic, both ways, among 130.
+pub(super) const RELAY_COPIES_PER_SECOND: u64 = 800;
+/// A slot's messages come together, so a subscriber's bucket holds this much time's worth.
+pub(super) const RELAY_BURST_MS: u64 = 3_000;
+
+// A full bucket must have room for third parties' work above the reserve.
+const _: () = assert!(RESERVED_TOKENS < TOKENS_PER_SECOND * TOKEN_BURST_MS / 1_000);
+// A node that is waiting renews its subscriptions before they lapse.
+const _: () = assert!(UNHEARD_MS < SUBSCRIPTION_MS);

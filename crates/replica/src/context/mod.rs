@@ -1,0 +1,131 @@
+//! All that a component may touch outside itself: a read-only [`View`], and a [`Context`] that adds ways to queue work.
+//!
+//! Nothing that is queued leaves the replica until the router has synced the disk at the end of the turn.
+
+mod limits;
+mod rate_limits;
+mod shared;
+mod subscriptions;
+mod view;
+
+use std::ops::Deref;
+
+use trellis_ledger::PublicKey;
+use trellis_quorum::NodeSet;
+
+use self::rate_limits::RateLimits;
+use self::subscriptions::RelaySubscriptions;
+use crate::disk::Disk;
+use crate::rng::SeededRng;
+use crate::{Counters, Effect, Message};
+
+pub(crate) use limits::OVERDUE_MS;
+pub(crate) use rate_limits::{Cause, Cost};
+pub(crate) use shared::Shared;
+pub(crate) use view::View;
+
+/// It dereferences to the [`View`].
+pub(crate) struct Context<'a> {
+    view: View<'a>,
+    outbox: &'a mut Outbox,
+    pub disk: Disk<'a>,
+    pub rng: &'a mut SeededRng,
+    pub counters: &'a mut Counters,
+}
+
+/// What is waiting to leave, and the limits on what peers can make us do and send.
+struct Outbox {
+    effects: Vec<Effect>,
+    /// When the next turn must come, if no input comes first.
+    wake_ms: u64,
+    rate_limits: RateLimits,
+    subscriptions: RelaySubscriptions,
+}
+
+impl<'a> Deref for Context<'a> {
+    type Target = View<'a>;
+
+    fn deref(&self) -> &View<'a> {
+        &self.view
+    }
+}
+
+impl Context<'_> {
+    pub fn emit(&mut self, effect: Effect) {
+        self.outbox.effects.push(effect);
+    }
+
+    pub fn send(&mut self, to: PublicKey, message: Message) {
+        self.emit(Effect::Send {
+            to: vec![to],
+            message,
+        });
+    }
+
+    /// Sends to those of `nodes` that we have a link with.
+    pub fn send_to(&mut self, nodes: NodeSet, message: Message) {
+        let to: Vec<PublicKey> = (nodes & self.peers.linked())
+            .iter()
+            .map(|node| self.key_of(node))
+            .collect();
+        if !to.is_empty() {
+            self.emit(Effect::Send { to, message });
+        }
+    }
+
+    pub fn broadcast(&mut self, message: Message) {
+        self.send_to(self.peers.linked(), message);
+    }
+
+    /// Asks for a turn no later than `at_ms`. Every turn must ask again, so no timer is ever cancelled.
+    pub fn wake_at(&mut self, at_ms: u64) {
+        self.outbox.wake_ms = self.outbox.wake_ms.min(at_ms);
+    }
+
+    /// Whether `at_ms` has come. If not, the replica wakes for it.
+    pub fn is_due(&mut self, at_ms: u64) -> bool {
+        let due = at_ms <= self.now.steady_ms;
+        if !due {
+            self.wake_at(at_ms);
+        }
+        due
+    }
+
+    /// Whether `peer`'s rate limit allows work of this cost. If not, drop its message like one that was lost.
+    pub fn charge(&mut self, peer: &PublicKey, cost: Cost, cause: Cause) -> bool {
+        self.outbox
+            .rate_limits
+            .charge(self.view.now, peer, cost, cause)
+    }
+
+    /// The table of whose messages we relay to whom.
+    pub fn subscriptions(&mut self) -> &mut RelaySubscriptions {
+        &mut self.outbox.subscriptions
+    }
+
+    /// Passes a message of `author`, which came by way of `from`, to those who subscribed because they cannot hear
+    /// it themselves. `bytes` is its size if it is a batch or a proposal, and otherwise zero.
+    ///
+    /// Each copy counts against the rate limit that its receiver applies to us. So `from` is charged for the copies,
+    /// or a liar could use up our limit with everyone.
+    pub fn relay(
+        &mut self,
+        from: &PublicKey,
+        author: &PublicKey,
+        bytes: usize,
+        message: impl FnOnce() -> Message,
+    ) {
+        let to = self
+            .outbox
+            .subscriptions
+            .recipients(self.view.now, author, from);
+        if !to.is_empty()
+            && self.charge(from, Cost::of_relaying(to.len(), bytes), Cause::ThirdParty)
+        {
+            self.emit(Effect::Send {
+                to,
+                message: message(),
+            });
+        }
+    }
+}

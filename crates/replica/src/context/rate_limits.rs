@@ -1,0 +1,97 @@
+//! A token bucket for each linked peer, so that none can make us spend more than a few percent of a core on it.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::PublicKey;
+
+use super::limits::{
+    BYTES_PER_TOKEN, MAX_RELAYED_PER_SECOND, RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND,
+};
+use crate::token_bucket::TokenBucket;
+use crate::{Message, Now};
+
+/// Work that a peer makes us do, in tokens.
+#[derive(Clone, Copy)]
+pub(crate) struct Cost(u64);
+
+/// Who made a peer send a message.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause {
+    Sender,
+    /// Another node or a client may have. Such work cannot use the sender's last tokens. Otherwise a liar could empty
+    /// the bucket that one honest node has with another, whose batches and proposals would then be dropped.
+    ThirdParty,
+}
+
+impl Cost {
+    pub const SIGNATURE: Cost = Cost(1);
+
+    pub fn of(message: &Message) -> Cost {
+        Cost(match message {
+            // These are charged for only where they turn out to need a signature check.
+            Message::Statement(_)
+            | Message::Closed { .. }
+            | Message::Seals { .. }
+            | Message::Pong(_) => 0,
+            // We asked for these, and they are checked against headers that we trust.
+            Message::HistoryReply(_) => 0,
+            Message::Batch(_)
+            | Message::Handoff(_)
+            | Message::Ping(_)
+            | Message::HistoryRequest(_)
+            | Message::Spread(_)
+            | Message::WantDirect { .. }
+            | Message::LeavingOut
+            | Message::Overload(_) => 1,
+            Message::Edit(signed) | Message::NewerSet(signed) => 1 + signed.approvals.len() as u64,
+            Message::Proposal(_)
+            | Message::RecoveryResponse(_)
+            | Message::RecoveryRequest { .. }
+            | Message::Equivocated(_) => 2,
+            Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
+            Message::WantProposal(_)
+            | Message::WantBatches(_)
+            | Message::WantSeals(_)
+            | Message::Waiting { .. } => 5,
+        })
+    }
+
+    pub fn of_passing_on(messages: usize) -> Cost {
+        Cost(messages as u64)
+    }
+
+    pub fn of_relaying(copies: usize, bytes: usize) -> Cost {
+        let least = TOKENS_PER_SECOND / MAX_RELAYED_PER_SECOND;
+        Cost((copies as u64).max(least) + Cost::of_sending(copies * bytes).0)
+    }
+
+    pub fn of_sending(bytes: usize) -> Cost {
+        Cost(bytes as u64 / BYTES_PER_TOKEN)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RateLimits(BTreeMap<PublicKey, TokenBucket>);
+
+impl RateLimits {
+    pub fn link_up(&mut self, now: Now, peer: PublicKey) {
+        self.0.entry(peer).or_insert(TokenBucket::full(now));
+    }
+
+    pub fn link_down(&mut self, peer: &PublicKey) {
+        self.0.remove(peer);
+    }
+
+    /// A key with no link, such as our own, is not limited.
+    pub fn charge(&mut self, now: Now, peer: &PublicKey, Cost(tokens): Cost, cause: Cause) -> bool {
+        let Some(bucket) = self.0.get_mut(peer) else {
+            return true;
+        };
+        let reserve = match cause {
+            Cause::Sender => 0,
+            Cause::ThirdParty => RESERVED_TOKENS,
+        };
+        bucket.refill(now, TOKENS_PER_SECOND, TOKEN_BURST_MS);
+        bucket.take(tokens, reserve)
+    }
+}

@@ -1,0 +1,228 @@
+//! The owner of all that a [`View`] and a [`Context`] lend out. Only the router holds it, so only the router can change
+//! the chain and the peers, sync the disk, or let effects out.
+
+use std::sync::Arc;
+
+use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State, Summary};
+
+use super::limits::{IDLE_MS, PAUSED_MS};
+use super::rate_limits::RateLimits;
+use super::subscriptions::RelaySubscriptions;
+use super::view::View;
+use super::{Context, Outbox};
+use crate::chain::Chain;
+use crate::disk::{Disk, DiskState};
+use crate::peers::Peers;
+use crate::rng::SeededRng;
+use crate::{Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError};
+
+pub(crate) struct Shared {
+    now: Now,
+    config: Config,
+    key: PublicKey,
+    chain: Chain,
+    peers: Peers,
+    storage: Box<dyn Storage>,
+    disk_state: DiskState,
+    outbox: Outbox,
+    rng: SeededRng,
+    counters: Counters,
+    /// When a turn last came long after it was due.
+    resumed_ms: Option<u64>,
+}
+
+impl Shared {
+    pub fn new(
+        config: Config,
+        storage: Box<dyn Storage>,
+        state: State,
+        now: Now,
+    ) -> Result<Shared, StorageError> {
+        let (key, mut rng) = (config.key.public(), SeededRng::new(config.seed));
+        Ok(Shared {
+            chain: Chain::load(key, state, storage.history(), rng.next_u64())?,
+            peers: Peers::default(),
+            disk_state: DiskState::of(&*storage),
+            outbox: Outbox {
+                effects: Vec::new(),
+                wake_ms: now.steady_ms,
+                rate_limits: RateLimits::default(),
+                subscriptions: RelaySubscriptions::default(),
+            },
+            counters: Counters::default(),
+            resumed_ms: None,
+            now,
+            config,
+            key,
+            storage,
+            rng,
+        })
+    }
+
+    /// As of the last time that was set.
+    pub fn view(&self) -> View<'_> {
+        self.view_at(self.now)
+    }
+
+    pub fn view_at(&self, now: Now) -> View<'_> {
+        view(
+            now,
+            &self.config,
+            self.key,
+            &self.chain,
+            &self.peers,
+            self.disk_state,
+        )
+    }
+
+    pub fn context(&mut self) -> Context<'_> {
+        Context {
+            view: view(
+                self.now,
+                &self.config,
+                self.key,
+                &self.chain,
+                &self.peers,
+                self.disk_state,
+            ),
+            outbox: &mut self.outbox,
+            disk: Disk::new(&mut *self.storage, &mut self.disk_state),
+            rng: &mut self.rng,
+            counters: &mut self.counters,
+        }
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    pub fn peers_mut(&mut self) -> &mut Peers {
+        &mut self.peers
+    }
+
+    pub fn link_up(&mut self, peer: PublicKey) {
+        self.peers
+            .link_up(self.now, peer, &self.chain.membership().roster);
+        self.outbox.rate_limits.link_up(self.now, peer);
+    }
+
+    pub fn link_down(&mut self, peer: &PublicKey) {
+        self.peers.link_down(peer);
+        self.outbox.rate_limits.link_down(peer);
+    }
+
+    /// Applies a value that we saw agreed. [`Shared::append`] must follow.
+    pub fn apply_agreed(
+        &mut self,
+        proposal: Proposal,
+        batches: Vec<Batch>,
+        checked: &[Checked],
+    ) -> Result<(Ledger, Applied), StorageError> {
+        let disk = &mut Disk::new(&mut *self.storage, &mut self.disk_state);
+        let closed = self.chain.apply_agreed(disk, proposal, batches, checked)?;
+        self.counters.ledgers_agreed += 1;
+        Ok(closed)
+    }
+
+    /// Applies a ledger that seals have proved. [`Shared::append`] must follow.
+    pub fn apply_fetched(&mut self, ledger: &Ledger, summary: Summary) -> Result<Applied, Halt> {
+        let applied = self.chain.apply_fetched(ledger, summary)?;
+        self.counters.ledgers_fetched += 1;
+        Ok(applied)
+    }
+
+    /// Appends the ledger that was just applied to the log, and moves to the membership that it leaves.
+    pub fn append(
+        &mut self,
+        ledger: Ledger,
+        applied: Applied,
+    ) -> Result<Arc<Ledger>, StorageError> {
+        self.counters.payments_confirmed += applied.confirmations.len() as u64;
+        let disk = &mut Disk::new(&mut *self.storage, &mut self.disk_state);
+        let ledger = self.chain.append(disk, ledger, applied)?;
+        if self.chain.has_just_changed_map() {
+            self.peers.renumber(&self.chain.membership().roster);
+        }
+        Ok(ledger)
+    }
+
+    pub fn reread_damaged(&mut self) -> Result<(), StorageError> {
+        self.chain.reread_damaged()
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        self.now = now;
+    }
+
+    /// Forgets all timers, since each component asks for its own again in every turn.
+    pub fn begin_turn(&mut self, now: Now) {
+        self.now = now;
+        self.resumed_ms = self.resumed_ms(now);
+        self.outbox.wake_ms = now.steady_ms + IDLE_MS;
+    }
+
+    /// When the process last ran again after a pause. Its peers' silence before then says nothing about them.
+    pub fn resumed_ms(&self, now: Now) -> Option<u64> {
+        if now.steady_ms > self.outbox.wake_ms.saturating_add(PAUSED_MS) {
+            Some(now.steady_ms)
+        } else {
+            self.resumed_ms
+        }
+    }
+
+    pub fn deadline(&self) -> u64 {
+        self.outbox.wake_ms
+    }
+
+    pub fn sync_log(&mut self) -> Result<(), StorageError> {
+        if std::mem::take(&mut self.disk_state.needs_sync) {
+            self.storage.sync_log()?;
+        }
+        Ok(())
+    }
+
+    pub fn sync_journal(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError> {
+        if !entries.is_empty() {
+            self.storage.write_journal(entries)?;
+        }
+        Ok(())
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.outbox.effects)
+    }
+}
+
+fn view<'a>(
+    now: Now,
+    config: &'a Config,
+    key: PublicKey,
+    chain: &'a Chain,
+    peers: &'a Peers,
+    disk: DiskState,
+) -> View<'a> {
+    View {
+        now,
+        config,
+        key,
+        chain,
+        state: chain.state(),
+        membership: chain.membership(),
+        genesis: chain.genesis(),
+        network: chain.network(),
+        peers,
+        has_all_outputs: disk.has_all_outputs,
+    }
+}

@@ -1,0 +1,108 @@
+//! Relay subscriptions: whose messages we pass on to whom, and how many.
+//!
+//! We cannot tell a node that is nearly cut off from a liar that tells every peer so. Unbounded, a few of those would
+//! have every node repeat every message to each of them, and theirs to everyone. So all subscribers share one budget.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::PublicKey;
+
+use super::limits::{RELAY_BURST_MS, RELAY_COPIES_PER_SECOND, SUBSCRIPTION_MS};
+use crate::Now;
+use crate::token_bucket::TokenBucket;
+
+#[derive(Default)]
+pub(crate) struct RelaySubscriptions {
+    /// For each author, the recipients of its messages.
+    by_author: BTreeMap<PublicKey, BTreeMap<PublicKey, Subscription>>,
+    budget: Budget,
+}
+
+/// Until when each end wants it. They are kept apart, so that a liar cannot move another's subscription onto its own
+/// share of the budget, and then exhaust that share.
+#[derive(Default)]
+struct Subscription {
+    recipient_until_ms: u64,
+    author_until_ms: u64,
+}
+
+/// The budget of copies, in equal shares.
+#[derive(Default)]
+struct Budget(BTreeMap<PublicKey, Share>);
+
+struct Share {
+    subscribed_ms: u64,
+    copies: TokenBucket,
+}
+
+impl Budget {
+    fn pay(&mut self, now: Now, subscriber: &PublicKey) -> bool {
+        let rate = RELAY_COPIES_PER_SECOND.div_ceil(self.0.len().max(1) as u64);
+        let Some(share) = self.0.get_mut(subscriber) else {
+            return false;
+        };
+        share.copies.refill(now, rate, RELAY_BURST_MS);
+        share.copies.take(1, 0)
+    }
+}
+
+impl RelaySubscriptions {
+    /// `subscriber` cannot hear `node`. With `both_ways` its own messages go there too: that end may have a quorum
+    /// without the subscriber, and so never ask for itself.
+    pub fn subscribe(&mut self, now: Now, subscriber: PublicKey, node: PublicKey, both_ways: bool) {
+        let fresh = Share {
+            subscribed_ms: 0,
+            copies: TokenBucket::full(now),
+        };
+        self.budget
+            .0
+            .entry(subscriber)
+            .or_insert(fresh)
+            .subscribed_ms = now.steady_ms;
+        let until_ms = now.steady_ms + SUBSCRIPTION_MS;
+        self.entry(node, subscriber).recipient_until_ms = until_ms;
+        if both_ways {
+            self.entry(subscriber, node).author_until_ms = until_ms;
+        }
+    }
+
+    fn entry(&mut self, author: PublicKey, recipient: PublicKey) -> &mut Subscription {
+        self.by_author
+            .entry(author)
+            .or_default()
+            .entry(recipient)
+            .or_default()
+    }
+
+    /// Takes one copy from `subscriber`'s share, if it has one left.
+    pub fn pay(&mut self, now: Now, subscriber: &PublicKey) -> bool {
+        self.budget.pay(now, subscriber)
+    }
+
+    /// Those who are to get one message of `author`, which came by way of `from`. Their copies are paid for.
+    pub(super) fn recipients(
+        &mut self,
+        now: Now,
+        author: &PublicKey,
+        from: &PublicKey,
+    ) -> Vec<PublicKey> {
+        let Some(subscriptions) = self.by_author.get_mut(author) else {
+            return Vec::new();
+        };
+        let (budget, lasts) = (&mut self.budget, |until_ms| until_ms > now.steady_ms);
+        budget
+            .0
+            .retain(|_, share| lasts(share.subscribed_ms + SUBSCRIPTION_MS));
+        subscriptions.retain(|_, it| lasts(it.recipient_until_ms.max(it.author_until_ms)));
+        let paid = subscriptions.iter().filter(|(recipient, it)| {
+            *recipient != from
+                && (lasts(it.recipient_until_ms) && budget.pay(now, recipient)
+                    || lasts(it.author_until_ms) && budget.pay(now, author))
+        });
+        let recipients = paid.map(|(recipient, _)| *recipient).collect();
+        if subscriptions.is_empty() {
+            self.by_author.remove(author);
+        }
+        recipients
+    }
+}

@@ -1,0 +1,86 @@
+//! The store as components see it. They can read and append, but only the router can sync.
+
+use trellis_ledger::{Applied, Batch, Ledger, Output, Proposal, Seal, State};
+
+use crate::{Missing, Storage, StorageError};
+
+#[derive(Clone, Copy)]
+pub(crate) struct DiskState {
+    /// Whether an effect of this turn depends on something in the log.
+    pub needs_sync: bool,
+    /// What the store said after the last call that could change it. Every view has it, and asking is not free.
+    pub has_all_outputs: bool,
+}
+
+impl DiskState {
+    pub fn of(storage: &dyn Storage) -> DiskState {
+        DiskState {
+            needs_sync: false,
+            has_all_outputs: storage.has_all_outputs(),
+        }
+    }
+}
+
+pub(crate) struct Disk<'a> {
+    storage: &'a mut dyn Storage,
+    state: &'a mut DiskState,
+}
+
+impl<'a> Disk<'a> {
+    pub fn new(storage: &'a mut dyn Storage, state: &'a mut DiskState) -> Disk<'a> {
+        Disk { storage, state }
+    }
+
+    /// Has the log synced before any effect of this turn leaves.
+    pub fn require_sync(&mut self) {
+        self.state.needs_sync = true;
+    }
+
+    pub fn will_sync(&self) -> bool {
+        self.state.needs_sync
+    }
+
+    pub fn output(&mut self, number: u64) -> Result<Output, StorageError> {
+        self.storage.output(number)
+    }
+
+    pub fn keep_batch(&mut self, batch: &Batch) -> Result<(), StorageError> {
+        self.storage.keep_batch(batch)
+    }
+
+    pub fn keep_proposal(&mut self, proposal: &Proposal) -> Result<(), StorageError> {
+        self.storage.keep_proposal(proposal)
+    }
+
+    pub fn append_ledger(
+        &mut self,
+        ledger: &Ledger,
+        applied: &Applied,
+        state: &State,
+    ) -> Result<(), StorageError> {
+        self.require_sync();
+        self.changing_outputs(|storage| storage.append_ledger(ledger, applied, state))
+    }
+
+    pub fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError> {
+        self.storage.append_seals(sequence, seals)
+    }
+
+    pub fn missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError> {
+        self.changing_outputs(|storage| storage.missing(limit))
+    }
+
+    pub fn mend_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
+        self.changing_outputs(|storage| storage.mend_chunk(index, outputs))
+    }
+
+    pub fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
+        self.changing_outputs(|storage| storage.mend_ledger(ledger))
+    }
+
+    fn changing_outputs<T>(&mut self, change: impl FnOnce(&mut dyn Storage) -> T) -> T {
+        let result = change(self.storage);
+        self.state.has_all_outputs = self.storage.has_all_outputs();
+        result
+    }
+}

@@ -1,0 +1,64 @@
+//! A node's part in trust edits: carrying them to the ledger, checking them, and endorsing those that pass.
+
+mod edit_queue;
+mod endorser;
+mod limits;
+mod safety_check;
+
+use trellis_ledger::trust::{Motion, Notice, SignedEdit, Verdict};
+
+use self::edit_queue::EditQueue;
+use self::endorser::Endorser;
+use self::limits::RESEND_LEDGERS;
+use crate::Effect;
+use crate::context::{Context, View};
+
+pub use edit_queue::EditNotTaken;
+pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
+
+#[derive(Default)]
+pub(crate) struct Governance {
+    queue: EditQueue,
+    endorser: Endorser,
+}
+
+impl Governance {
+    pub fn submit(&mut self, view: &View, signed: SignedEdit) -> Result<(), EditNotTaken> {
+        self.queue.submit(view.state, signed)
+    }
+
+    /// The submitted edits that should go into a batch now.
+    pub fn edits_to_send(&mut self, view: &View) -> Vec<SignedEdit> {
+        self.queue.due(view.state)
+    }
+
+    /// Starts safety checks of the ledger's pending edits, and returns the endorsements that should go into a batch now.
+    /// Watchers check too, so that they can show why an edit is refused.
+    pub fn review_pending(&mut self, cx: &mut Context) -> Vec<Notice> {
+        if cx.state.governance().pending().is_empty() || cx.is_behind_by(RESEND_LEDGERS) {
+            return Vec::new();
+        }
+        // Watchers count as present, so that a firm can warm a node up before it makes it a validator.
+        let present = cx.present() | cx.peers.at_least(cx.tip().saturating_sub(1));
+        // A node that sees no quorum knows too little of who is present to judge.
+        if cx.roster().holds_a_quorum(&present) {
+            for check in self.endorser.next_checks(cx.charter(), cx.state, present) {
+                cx.emit(Effect::CheckSafety(check));
+            }
+        }
+        self.endorser.endorse(cx.state, &cx.key)
+    }
+
+    pub fn on_result(&mut self, view: &View, result: SafetyResult) {
+        self.endorser.on_result(view.state, result);
+    }
+
+    /// Each firm's latest edit, with this node's own verdict if it has one.
+    pub fn edits(&self, view: &View) -> Vec<(Motion, Option<Verdict>)> {
+        let governance = view.state.governance();
+        let motions = governance.motions().values();
+        motions
+            .map(|motion| (motion.clone(), self.endorser.verdict(governance, motion)))
+            .collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! A watcher has no lane that a leader would list. It hands its payments to a validator of its firm, the *packer*.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_ledger::{Hash, Payment, PaymentView, PublicKey, check_payments};
+use trellis_quorum::NodeSet;
+
+use super::Mempool;
+use super::limits::{BYTES_PER_PACKER, PACKER_BACKOFF_LEDGERS, PACKER_LAG_MS};
+use super::pending::Place;
+use crate::context::{Context, View};
+use crate::{Answer, Message, TryLater};
+
+#[derive(Default)]
+pub(super) struct Packers {
+    /// All that we have handed off.
+    handed_bytes: usize,
+    /// Validators that lost what we handed them, each with the tip until which they get no more.
+    backoff: BTreeMap<PublicKey, u64>,
+}
+
+impl Packers {
+    pub fn back_off(&mut self, failed: BTreeSet<PublicKey>, tip: u64) {
+        self.backoff.retain(|_, until| *until > tip);
+        self.backoff.extend(
+            failed
+                .into_iter()
+                .map(|packer| (packer, tip + PACKER_BACKOFF_LEDGERS)),
+        );
+    }
+}
+
+impl Mempool {
+    /// The validators of our firm that a watcher could hand payments to.
+    pub(super) fn fit_packers(&self, view: &View) -> NodeSet {
+        let (roster, colleagues) = (view.roster(), view.membership.colleagues);
+        let unfit = self
+            .packers
+            .backoff
+            .keys()
+            .chain(self.pool.passed_over())
+            .filter_map(|key| roster.id(key));
+        let mut packers = view.present() & colleagues;
+        if packers.is_empty() {
+            let since_ms = view.state.tip().close_time_ms.saturating_sub(PACKER_LAG_MS);
+            packers = view.peers.closed_since(since_ms) & colleagues & roster.validators();
+        }
+        packers - unfit.collect()
+    }
+
+    /// The one that they go to for now.
+    pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
+        let fit = self.fit_packers(view);
+        let in_step = fit & view.peers.willing_to_lead();
+        let able = if in_step.is_empty() { fit } else { in_step };
+        let turn = (self.packers.handed_bytes / BYTES_PER_PACKER).checked_rem(able.len())?;
+        able.iter()
+            .nth(turn)
+            .map(|validator| view.key_of(validator))
+    }
+
+    /// Whether we are a watcher with nobody to hand payments to.
+    pub fn lacks_packer(&self, view: &View) -> bool {
+        !view.membership.is_validator() && self.packer(view).is_none()
+    }
+
+    /// Sends all queued payments to the packer.
+    pub fn hand_off(&mut self, cx: &mut Context, is_partitioned: bool) {
+        let Some(packer) = self.packer(cx).filter(|_| !is_partitioned) else {
+            return self.do_without_packer(cx);
+        };
+        for run in self.take_runs() {
+            for (id, payment) in &run {
+                self.packers.handed_bytes = self
+                    .packers
+                    .handed_bytes
+                    .wrapping_add(payment.bytes().len());
+                self.pending.place(cx, id, Place::HandedTo(packer));
+            }
+            let payments = run.into_iter().map(|(_, payment)| payment).collect();
+            cx.send(packer, Message::Handoff(payments));
+        }
+    }
+
+    /// Sets aside the queued payments that we promised to keep, and turns the rest away.
+    fn do_without_packer(&mut self, cx: &mut Context) {
+        let mut given_up = Vec::new();
+        for (id, _) in self.take_runs().into_iter().flatten() {
+            if self.pending.is_kept(&id) {
+                self.pending.place(cx, &id, Place::Aside);
+            } else {
+                given_up.push((id, Answer::TryLater(TryLater::NoValidator)));
+            }
+        }
+        self.give_answers(cx, given_up);
+    }
+
+    /// The well signed payments of a handoff, with their ids, if `from` may hand us any.
+    pub fn check_handoff(
+        &self,
+        view: &View,
+        from: &PublicKey,
+        payments: Vec<Payment>,
+    ) -> Vec<(Hash, Payment)> {
+        if !view.membership.packs_for(from) {
+            return Vec::new();
+        }
+        let views: Vec<PaymentView> = payments.iter().map(Payment::view).collect();
+        let checked = check_payments(view.network, &views);
+        let signed = checked
+            .into_iter()
+            .zip(payments)
+            .filter(|(checked, _)| checked.signed);
+        signed
+            .map(|(checked, payment)| (checked.id, payment))
+            .collect()
+    }
+}

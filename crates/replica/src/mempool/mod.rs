@@ -1,0 +1,172 @@
+//! Payments on their way to a ledger: those that we have taken on, and every lane's batches.
+//!
+//! A *lane* is the series of signed batches that one validator cuts. Each payment travels once, in the lane of the
+//! validator that admitted it, to every node, ahead of consensus. A proposal then lists batches by hash.
+
+mod exclusion;
+mod handoff;
+mod limits;
+mod own_lane;
+mod pending;
+mod receiving;
+mod settling;
+mod spreading;
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::{Batch, Checked, Hash, Payment, PaymentView, PublicKey};
+
+use self::exclusion::Exclusion;
+use self::handoff::Packers;
+use self::own_lane::Lane;
+use self::pending::{Pending, Place};
+use self::spreading::Spreading;
+use crate::context::{Context, View};
+use crate::pool::{Held, Pool};
+use crate::{Answer, Effect, Halt, Message, TryLater};
+
+pub(crate) use settling::Settlement;
+
+#[derive(Default)]
+pub(crate) struct Mempool {
+    pool: Pool,
+    pending: Pending,
+    lane: Lane,
+    packers: Packers,
+    spreading: Spreading,
+    exclusion: Exclusion,
+}
+
+impl Mempool {
+    /// `batches` are those in the log that no ledger has taken, each with the tip at the time that it was kept.
+    pub fn new(cx: &mut Context, batches: Vec<(Batch, u64)>) -> Mempool {
+        let mut mempool = Mempool::default();
+        for (batch, kept_at) in batches {
+            let held = Held::new(batch, kept_at);
+            if held.is_current(cx.state) {
+                if held.batch.lane() == cx.key {
+                    mempool.lane.numbered_up_to(held.batch.number());
+                }
+                cx.emit(Effect::Check(held.batch.clone()));
+                mempool.pool.insert(held);
+            }
+        }
+        mempool
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.pool
+    }
+
+    /// The answer to a payment that is pending already, or that the next ledger could not take.
+    pub fn answer_at_once(
+        &mut self,
+        cx: &mut Context,
+        payment: &Payment,
+        id: &Hash,
+    ) -> Result<Option<Answer>, Halt> {
+        if self.pending.contains(id) {
+            return Ok(Some(Answer::Pending));
+        }
+        let (chain, now) = (cx.chain, cx.now);
+        let answer = chain.judge(&mut cx.disk, now, payment, id)?;
+        if let Some(answer) = answer {
+            self.pending.conclude(id, answer);
+        }
+        Ok(answer)
+    }
+
+    /// A cheap test of whether a payment may be answered without being taken on. A copy of a confirmed payment has
+    /// spent inputs, and those are much cheaper to look up than its id.
+    pub fn may_have_answer(&self, view: &View, payment: PaymentView, id: &Hash) -> bool {
+        view.chain.has_spent_input(payment) || self.answer(id).is_some()
+    }
+
+    /// The answer to a payment that is pending here, or that we lately refused for good.
+    pub fn answer(&self, id: &Hash) -> Option<Answer> {
+        self.pending.answer(id)
+    }
+
+    /// The refusal for a payment that spends an input of a pending one.
+    pub fn conflict(&self, payment: &Payment) -> Option<TryLater> {
+        self.pending
+            .contested_input(payment)
+            .map(|input| TryLater::InputPending { input })
+    }
+
+    /// Takes a payment on. An [`Effect::Answers`] will follow.
+    pub fn insert(&mut self, view: &View, id: Hash, payment: Payment) {
+        self.lane.push(view.now, id, &payment);
+        self.pending.insert(id, payment);
+    }
+
+    pub fn pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn pending_bytes(&self) -> u64 {
+        self.pending.bytes()
+    }
+
+    pub fn on_checked(&mut self, batch: &Hash, checked: Vec<Checked>) {
+        self.pool.record_check(batch, checked);
+    }
+
+    /// Checks every batch's own signature. A manifest that we propose or vote for must hold none that others could refuse.
+    pub fn authenticate(&mut self, view: &View) {
+        self.pool.authenticate(view.network);
+    }
+
+    /// Has the payments of `manifest` checked without delay, since a ledger is about to need them.
+    pub fn check_now(&mut self, cx: &mut Context, manifest: &[Hash]) {
+        for batch in self.pool.take_deferred(manifest) {
+            cx.emit(Effect::Check(batch));
+        }
+        cx.emit(Effect::HurryChecks);
+    }
+
+    /// The bytes that have come from each lane since the last call.
+    pub fn take_arrivals(&mut self) -> BTreeMap<PublicKey, u64> {
+        self.pool.take_arrivals()
+    }
+
+    /// Updates the lanes' reputations after a ledger that we saw agreed. `listed` are the batches of all its slot's
+    /// proposals.
+    pub fn judge_lanes<'a>(&mut self, cx: &mut Context, listed: impl Iterator<Item = &'a Hash>) {
+        let withholders = self
+            .spreading
+            .find_withholders(cx, self.pool.undelivered_lanes(listed));
+        self.pool.judge_lanes(withholders);
+    }
+
+    /// The lanes that we leave out of our proposals, and why.
+    pub fn passed_over(&self) -> impl Iterator<Item = (&PublicKey, &'static str)> {
+        let why = "its lane carries bad signatures, or keeps batches from us";
+        self.pool.passed_over().map(move |lane| (lane, why))
+    }
+
+    /// Sends a peer those of our batches that no ledger has taken, since it may have missed them.
+    pub fn on_link_up(&self, cx: &mut Context, peer: PublicKey) {
+        let mut ours: Vec<&Batch> = self
+            .pool
+            .iter()
+            .filter(|batch| batch.lane() == cx.key)
+            .collect();
+        ours.sort_by_key(|batch| batch.number());
+        for batch in ours {
+            cx.send(peer, Message::Batch(batch.clone()));
+        }
+    }
+
+    pub fn on_link_down(&mut self, view: &View, peer: &PublicKey) {
+        self.exclusion.forget(peer);
+        for (id, payment) in self.pending.handed_to(peer) {
+            self.queue_again(view, id, &payment);
+        }
+    }
+
+    fn queue_again(&mut self, view: &View, id: Hash, payment: &Payment) {
+        self.pending.place(view, &id, Place::Queue);
+        self.lane.push(view.now, id, payment);
+    }
+}

@@ -1,0 +1,164 @@
+//! The payments that this node has taken on, and where each one is.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use trellis_ledger::{Hash, Payment, PublicKey};
+
+use super::limits::MAX_REFUSALS;
+use crate::context::View;
+use crate::{Answer, TryLater};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    /// Waiting for our next batch or handoff.
+    Queue,
+    /// In our batch of this number.
+    Batch(u64),
+    HandedTo(PublicKey),
+    /// At a watcher that has nobody to hand it to for now.
+    Aside,
+}
+
+pub(super) struct Entry {
+    pub payment: Payment,
+    pub place: Place,
+    /// The tip and the time when it got there.
+    pub placed_at: u64,
+    pub placed_ms: u64,
+    lost_handoffs: u8,
+    /// Its clients were sent elsewhere, and told that we keep it.
+    is_kept: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pending {
+    entries: BTreeMap<Hash, Entry>,
+    /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
+    inputs: BTreeSet<u64>,
+    bytes: u64,
+    /// The payments that we lately rejected or found expired, and their order from the oldest.
+    refusals: BTreeMap<Hash, Answer>,
+    refusal_order: VecDeque<Hash>,
+}
+
+impl Pending {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Hash, &Entry)> {
+        self.entries.iter()
+    }
+
+    pub fn contains(&self, id: &Hash) -> bool {
+        self.entries.contains_key(id)
+    }
+
+    pub fn answer(&self, id: &Hash) -> Option<Answer> {
+        if self.contains(id) {
+            Some(Answer::Pending)
+        } else {
+            self.refusals.get(id).copied()
+        }
+    }
+
+    pub fn contested_input(&self, payment: &Payment) -> Option<u64> {
+        payment
+            .view()
+            .inputs()
+            .find(|input| self.inputs.contains(input))
+    }
+
+    pub fn insert(&mut self, id: Hash, payment: Payment) {
+        self.inputs.extend(payment.view().inputs());
+        self.bytes += payment.bytes().len() as u64;
+        let entry = Entry {
+            payment,
+            place: Place::Queue,
+            placed_at: 0,
+            placed_ms: 0,
+            lost_handoffs: 0,
+            is_kept: false,
+        };
+        self.entries.insert(id, entry);
+    }
+
+    pub fn queued(&self, id: &Hash) -> Option<&Payment> {
+        self.entries
+            .get(id)
+            .filter(|entry| entry.place == Place::Queue)
+            .map(|entry| &entry.payment)
+    }
+
+    pub fn handed_to(&self, packer: &PublicKey) -> Vec<(Hash, Payment)> {
+        let handed = self
+            .iter()
+            .filter(|(_, entry)| entry.place == Place::HandedTo(*packer));
+        handed
+            .map(|(id, entry)| (*id, entry.payment.clone()))
+            .collect()
+    }
+
+    pub fn is_kept(&self, id: &Hash) -> bool {
+        self.entries.get(id).is_some_and(|entry| entry.is_kept)
+    }
+
+    /// Marks every payment as one that we keep although its clients are being sent elsewhere.
+    pub fn keep_all(&mut self) {
+        for entry in self.entries.values_mut() {
+            entry.is_kept = true;
+            // Its packer is not to blame for losing it.
+            if let Place::HandedTo(_) = entry.place {
+                entry.place = Place::Aside;
+            }
+        }
+    }
+
+    /// The same answer for every payment.
+    pub fn answer_all(&self, why: TryLater) -> Vec<(Hash, Answer)> {
+        self.entries
+            .keys()
+            .map(|id| (*id, Answer::TryLater(why)))
+            .collect()
+    }
+
+    pub fn place(&mut self, view: &View, id: &Hash, place: Place) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.place = place;
+            entry.placed_at = view.tip();
+            entry.placed_ms = view.now.steady_ms;
+        }
+    }
+
+    /// Returns how many of its handoffs have come to nothing, with this one.
+    pub fn count_lost_handoff(&mut self, id: &Hash) -> u8 {
+        self.entries.get_mut(id).map_or(0, |entry| {
+            entry.lost_handoffs = entry.lost_handoffs.saturating_add(1);
+            entry.lost_handoffs
+        })
+    }
+
+    /// Drops the payment if it is pending, and remembers an answer that refuses it for good.
+    pub fn conclude(&mut self, id: &Hash, answer: Answer) {
+        if let Some(entry) = self.entries.remove(id) {
+            for input in entry.payment.view().inputs() {
+                self.inputs.remove(&input);
+            }
+            self.bytes -= entry.payment.bytes().len() as u64;
+        }
+        if matches!(answer, Answer::Rejected(_) | Answer::Expired)
+            && self.refusals.insert(*id, answer).is_none()
+        {
+            self.refusal_order.push_back(*id);
+            if self.refusal_order.len() > MAX_REFUSALS
+                && let Some(oldest) = self.refusal_order.pop_front()
+            {
+                self.refusals.remove(&oldest);
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Seeing each pending payment into a ledger: answering it when one settles it, and packing it again if it is lost.
+
+use std::collections::BTreeSet;
+
+use trellis_ledger::{Batch, Hash, Ledger, MAX_BATCH_BYTES, Payment};
+
+use super::Mempool;
+use super::limits::{LAST_PACKER_TRIES, LOST_CROWDED_LEDGERS, LOST_LEDGERS, LOST_MS};
+use super::pending::Place;
+use crate::context::{Context, View};
+use crate::{Answer, Effect, Halt, TryLater};
+
+/// What a ledger has meant for the pending payments.
+pub(crate) struct Settlement {
+    /// For [`Mempool::give_answers`].
+    pub answers: Vec<(Hash, Answer)>,
+    /// A batch of ours was lost although ledgers had room. They can come on time from leaders that we have no link
+    /// with, and then no overdue slot will get us a relay.
+    pub wants_relays: bool,
+}
+
+/// A payment that the tip did not confirm, and that is lost or has lost an input to another.
+struct Doubtful {
+    id: Hash,
+    payment: Payment,
+    place: Place,
+}
+
+impl Mempool {
+    /// Drops the batches that the new tip has used up, and queues again the payments that it has passed over.
+    pub fn on_ledger(&mut self, cx: &mut Context, ledger: &Ledger) -> Result<Settlement, Halt> {
+        self.pool.sweep(cx.state);
+        self.lane.begin_slot();
+        let is_crowded = is_crowded(cx, ledger);
+        let on_last_packer = !cx.membership.is_validator() && self.fit_packers(cx).len() == 1;
+        let (mut settlement, doubtful) = self.review_pending(cx, is_crowded);
+        let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
+        for Doubtful { id, payment, place } in doubtful {
+            if let Some(answer) = chain.judge(&mut cx.disk, now, &payment, &id)? {
+                settlement.answers.push((id, answer));
+                continue;
+            }
+            if let Place::HandedTo(packer) = place
+                && (self.pending.count_lost_handoff(&id) >= LAST_PACKER_TRIES || !on_last_packer)
+            {
+                failed_packers.insert(packer);
+            }
+            self.queue_again(cx, id, &payment);
+        }
+        if !is_crowded {
+            self.packers.back_off(failed_packers, cx.tip());
+        }
+        Ok(settlement)
+    }
+
+    /// Finds the payments that the tip confirmed, and those that must be judged again.
+    fn review_pending(&self, view: &View, is_crowded: bool) -> (Settlement, Vec<Doubtful>) {
+        let lane_tip = view.state.lane_tip(&view.key);
+        let patience = if is_crowded {
+            LOST_CROWDED_LEDGERS
+        } else {
+            LOST_LEDGERS
+        };
+        let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
+        for (id, entry) in self.pending.iter() {
+            let waited = view.tip().saturating_sub(entry.placed_at);
+            let is_lost = waited >= patience && view.now.steady_ms >= entry.placed_ms + LOST_MS;
+            let needs_packing = match entry.place {
+                Place::Queue => false,
+                Place::Batch(number) => number <= lane_tip || is_lost,
+                Place::HandedTo(_) | Place::Aside => is_lost,
+            };
+            batch_lost |=
+                is_lost && matches!(entry.place, Place::Batch(number) if number > lane_tip);
+            match view.chain.confirmed_by_tip(id) {
+                Some(confirmed) => answers.push((*id, confirmed)),
+                // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
+                None if needs_packing || view.chain.has_spent_input(entry.payment.view()) => {
+                    doubtful.push(Doubtful {
+                        id: *id,
+                        payment: entry.payment.clone(),
+                        place: entry.place,
+                    })
+                }
+                None => {}
+            }
+        }
+        let wants_relays = batch_lost && !is_crowded;
+        (
+            Settlement {
+                answers,
+                wants_relays,
+            },
+            doubtful,
+        )
+    }
+
+    /// Gives these payments our last answer, and drops them.
+    pub fn give_answers(&mut self, cx: &mut Context, answers: Vec<(Hash, Answer)>) {
+        for (id, answer) in &answers {
+            self.pending.conclude(id, *answer);
+        }
+        if !answers.is_empty() {
+            cx.emit(Effect::Answers(answers));
+        }
+    }
+
+    /// Those who wait are told to try elsewhere. We keep their payments all the same, since some clients did not wait.
+    pub fn release_clients(&mut self, cx: &mut Context, why: TryLater) {
+        self.pending.keep_all();
+        cx.emit(Effect::Answers(self.pending.answer_all(why)));
+    }
+}
+
+/// Whether `ledger` had no room for more of ours.
+fn is_crowded(view: &View, ledger: &Ledger) -> bool {
+    let is_nearly_full = |bytes: usize, ceiling: u64| (bytes + MAX_BATCH_BYTES) as u64 > ceiling;
+    let of_our_firm = ledger
+        .batches
+        .iter()
+        .filter(|batch| view.membership.is_colleague(&batch.lane()));
+    is_nearly_full(
+        ledger.batches.iter().map(Batch::size).sum(),
+        view.charter().max_ledger_bytes,
+    ) || is_nearly_full(
+        of_our_firm.map(Batch::size).sum(),
+        view.charter().max_firm_bytes,
+    )
+}

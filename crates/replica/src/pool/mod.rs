@@ -1,0 +1,253 @@
+//! The batches that are in our log, and in no ledger yet. One leaves only when a ledger closes, so whatever we have
+//! voted for stays until its slot is over.
+//!
+//! The mempool owns the pool and alone changes it. Consensus and admission control are lent it to read.
+
+mod fair_share;
+mod limits;
+mod reputation;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey, State, check_authors};
+
+use self::limits::MIN_WEIGHT_BYTES;
+use self::reputation::LaneReputation;
+use crate::LOOSE_BATCH_LEDGERS;
+
+/// What a batch counts as in budgets and shares.
+fn weight(batch: &Batch) -> u64 {
+    (batch.size() as u64).max(MIN_WEIGHT_BYTES)
+}
+
+pub(crate) struct Held {
+    pub batch: Batch,
+    /// The checks of its payments, once they are done.
+    pub checked: Option<Vec<Checked>>,
+    /// Its lane is passed over, so its payments are not checked unless a valid proposal lists it.
+    pub check_deferred: bool,
+    /// Whether its author's signature is good. `None` while only its author's link vouches for it.
+    pub authentic: Option<bool>,
+    /// Whether its author has had us forward it to our colleagues.
+    pub forwarded: bool,
+    /// The tip when it went into the log.
+    pub kept_at: u64,
+    /// When it reached us, unless we had to ask for it, or had it from our disk.
+    pub delivered_ms: Option<u64>,
+    /// Some ledger had taken it or passed it by before it came. Only a liar lists one, so it counts against nobody.
+    pub is_outdated: bool,
+}
+
+impl Held {
+    /// A batch of which nothing is known yet.
+    pub fn new(batch: Batch, kept_at: u64) -> Held {
+        Held {
+            batch,
+            checked: None,
+            check_deferred: false,
+            authentic: None,
+            forwarded: false,
+            kept_at,
+            delivered_ms: None,
+            is_outdated: false,
+        }
+    }
+
+    /// Whether a ledger after `state` could take it, and the log would still bring it back after a restart.
+    pub fn is_current(&self, state: &State) -> bool {
+        state.tip().sequence < self.kept_at + LOOSE_BATCH_LEDGERS
+            && self.batch.number() > state.lane_tip(&self.batch.lane())
+    }
+}
+
+/// A manifest's batches.
+pub(crate) struct Lookup {
+    pub held: Vec<Batch>,
+    pub missing: Vec<Hash>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pool {
+    held: BTreeMap<Hash, Held>,
+    /// The weight of each lane's batches, and of all.
+    lane_bytes: BTreeMap<PublicKey, u64>,
+    bytes: u64,
+    /// The bytes that have come from each lane since they were last asked for.
+    arrivals: BTreeMap<PublicKey, u64>,
+    reputation: LaneReputation,
+}
+
+/// What consensus reads, together with [`Pool::choose`].
+impl Pool {
+    pub fn get(&self, hash: &Hash) -> Option<&Batch> {
+        self.held.get(hash).map(|held| &held.batch)
+    }
+
+    /// In the order of their hashes.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Batch> {
+        self.held.values().map(|held| &held.batch)
+    }
+
+    pub fn look_up(&self, manifest: &[Hash]) -> Lookup {
+        let (mut held, mut missing) = (Vec::new(), Vec::new());
+        for hash in manifest {
+            match self.get(hash) {
+                Some(batch) => held.push(batch.clone()),
+                None => missing.push(*hash),
+            }
+        }
+        Lookup { held, missing }
+    }
+
+    /// `manifest`'s batches, if we hold them all and have found them authentic.
+    pub fn batches(&self, manifest: &[Hash]) -> Option<Vec<Batch>> {
+        let authentic = |hash| {
+            self.held
+                .get(hash)
+                .filter(|held| held.authentic == Some(true))
+        };
+        manifest
+            .iter()
+            .map(|hash| authentic(hash).map(|held| held.batch.clone()))
+            .collect()
+    }
+
+    /// The checks of all of `manifest`'s payments in order, once they are all done.
+    pub fn checks(&self, manifest: &[Hash]) -> Option<Vec<Checked>> {
+        let lists: Option<Vec<&[Checked]>> = manifest
+            .iter()
+            .map(|hash| self.held.get(hash)?.checked.as_deref())
+            .collect();
+        lists.map(|lists| lists.concat())
+    }
+
+    /// The batches that `ledger` left out, of good lanes, that had reached us by `since_ms`.
+    pub fn overlooked(&self, ledger: &Ledger, since_ms: u64) -> impl Iterator<Item = &Batch> {
+        let taken: BTreeSet<Hash> = ledger.proposal.manifest.iter().copied().collect();
+        let sequence = ledger.header.sequence;
+        let waiting = self.held.iter().filter(move |(hash, held)| {
+            // Only a batch's first ledger counts. Otherwise a lane that leaders rightly pass over would count against them.
+            let is_new =
+                held.kept_at + 1 == sequence && !self.reputation.has_strikes(&held.batch.lane());
+            let was_waiting =
+                !held.is_outdated && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms);
+            is_new && was_waiting && !taken.contains(hash)
+        });
+        waiting.map(|(_, held)| &held.batch)
+    }
+}
+
+/// What admission control reads.
+impl Pool {
+    pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
+        self.lane_bytes.get(lane).copied().unwrap_or(0)
+    }
+
+    /// Of the batches whose checks are under way, or waiting their turn.
+    pub fn unchecked_bytes(&self) -> u64 {
+        let unchecked = self
+            .held
+            .values()
+            .filter(|held| held.checked.is_none() && !held.check_deferred);
+        unchecked.map(|held| held.batch.size() as u64).sum()
+    }
+}
+
+/// For the mempool.
+impl Pool {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn insert(&mut self, held: Held) {
+        *self.arrivals.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
+        self.hold(held);
+    }
+
+    fn hold(&mut self, held: Held) {
+        let (lane, size) = (held.batch.lane(), weight(&held.batch));
+        if self.held.insert(held.batch.hash(), held).is_none() {
+            *self.lane_bytes.entry(lane).or_default() += size;
+            self.bytes += size;
+        }
+    }
+
+    pub fn held_mut(&mut self, hash: &Hash) -> Option<&mut Held> {
+        self.held.get_mut(hash)
+    }
+
+    pub fn record_check(&mut self, hash: &Hash, checked: Vec<Checked>) {
+        let Some(held) = self.held.get_mut(hash) else {
+            return;
+        };
+        if checked.iter().any(|payment| !payment.signed) {
+            self.reputation.found_bad_signature(held.batch.lane());
+        }
+        held.checked = Some(checked);
+    }
+
+    /// Checks the authors' signatures that were put off, all together, which costs a tenth of checking each on arrival.
+    pub fn authenticate(&mut self, network: &Hash) {
+        let unsure: Vec<&mut Held> = self
+            .held
+            .values_mut()
+            .filter(|held| held.authentic.is_none())
+            .collect();
+        let verdicts = check_authors(network, unsure.iter().map(|held| &held.batch));
+        for (held, authentic) in unsure.into_iter().zip(verdicts) {
+            held.authentic = Some(authentic);
+            if !authentic {
+                self.reputation.found_bad_signature(held.batch.lane());
+            }
+        }
+    }
+
+    /// Whether checking this batch can wait until a valid proposal lists it.
+    pub fn defers_check(&mut self, batch: &Batch) -> bool {
+        self.reputation.defers_check(batch)
+    }
+
+    /// Those of `manifest`'s batches whose checks were deferred, and must begin now.
+    pub fn take_deferred(&mut self, manifest: &[Hash]) -> Vec<Batch> {
+        let deferred = |hash| {
+            let held = self.held.get_mut(hash)?;
+            std::mem::take(&mut held.check_deferred).then(|| held.batch.clone())
+        };
+        manifest.iter().filter_map(deferred).collect()
+    }
+
+    pub fn take_arrivals(&mut self) -> BTreeMap<PublicKey, u64> {
+        std::mem::take(&mut self.arrivals)
+    }
+
+    /// Drops what the tip's ledger took or passed by, and what has waited longer than the log would remember it.
+    pub fn sweep(&mut self, state: &State) {
+        self.lane_bytes.clear();
+        self.bytes = 0;
+        for held in std::mem::take(&mut self.held).into_values() {
+            if held.is_current(state) {
+                self.hold(held);
+            }
+        }
+    }
+
+    /// The lanes of those `listed` batches that came only because we asked for them.
+    pub fn undelivered_lanes<'a>(
+        &self,
+        listed: impl Iterator<Item = &'a Hash>,
+    ) -> BTreeSet<PublicKey> {
+        let held = listed.filter_map(|hash| self.held.get(hash));
+        let undelivered = held.filter(|held| held.delivered_ms.is_none() && !held.is_outdated);
+        undelivered.map(|held| held.batch.lane()).collect()
+    }
+
+    /// Updates the lanes' reputations after a ledger.
+    pub fn judge_lanes(&mut self, withholders: BTreeSet<PublicKey>) {
+        self.reputation.judge(withholders);
+    }
+
+    /// The lanes that we leave out of our proposals.
+    pub fn passed_over(&self) -> impl Iterator<Item = &PublicKey> {
+        self.reputation.passed_over()
+    }
+}

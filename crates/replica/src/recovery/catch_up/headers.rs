@@ -1,0 +1,201 @@
+//! Getting a run of headers from one peer, and proving it by the seals on its last.
+
+use std::collections::VecDeque;
+
+use trellis_ledger::{Header, PublicKey};
+
+use super::{Beginning, UnprovedRun};
+use crate::context::{Context, View};
+use crate::history::MAX_HEADERS;
+use crate::progress::SlotProgress;
+use crate::recovery::Recovery;
+use crate::recovery::limits::{FAR_LEDGERS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
+use crate::recovery::proof::Records;
+use crate::{HistoryRequest, Message};
+
+/// Peers should be asked for their seals on the ledger of this sequence.
+pub(crate) struct SealsWanted(pub u64);
+
+impl Recovery {
+    /// Asks a peer for headers if we seem to be behind, and gives up on a run that was not proved in time.
+    pub fn step_headers(
+        &mut self,
+        cx: &mut Context,
+        slot: SlotProgress,
+        is_left_behind: bool,
+    ) -> Option<SealsWanted> {
+        let wanted = self.expire_run(cx);
+        if self.catch_up.unproved.is_none() && self.needs_headers(cx, slot, is_left_behind) {
+            self.ask_for_headers(cx);
+        }
+        wanted
+    }
+
+    /// A run has a time in which to be proved, and more for as long as it serves for lockstep.
+    fn expire_run(&mut self, cx: &mut Context) -> Option<SealsWanted> {
+        let mut run = self
+            .catch_up
+            .unproved
+            .take_if(|run| cx.is_due(run.until_ms))?;
+        match (&mut run.lockstep, run.headers.back()) {
+            (Some(lockstep), Some(last)) if lockstep.has_moved => {
+                // Those whom we need may have got there by now.
+                let wanted = SealsWanted(last.sequence);
+                lockstep.has_moved = false;
+                run.until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
+                self.catch_up.unproved = Some(run);
+                return Some(wanted);
+            }
+            (Some(_), _) => self.sources.rest(cx.now, run.peer),
+            (None, _) => self.sources.pass_over(
+                cx.now,
+                run.peer,
+                "it sent no headers that seals would prove",
+            ),
+        }
+        self.catch_up.step_back = (2 * self.catch_up.step_back).clamp(1, MAX_HEADERS);
+        None
+    }
+
+    fn needs_headers(
+        &mut self,
+        cx: &mut Context,
+        slot: SlotProgress,
+        is_left_behind: bool,
+    ) -> bool {
+        if cx.peers.highest() <= cx.tip() {
+            self.catch_up.behind_since_ms = None;
+            return false;
+        }
+        let since_ms = *self
+            .catch_up
+            .behind_since_ms
+            .get_or_insert(cx.now.steady_ms);
+        // One peer's claim is worth acting on only when our own slot is getting nowhere, since it may be a lie.
+        let is_stuck = !slot.is_decided && cx.is_due(since_ms.max(slot.due_ms) + SLOT_PATIENCE_MS);
+        is_stuck || cx.is_behind_by(FAR_LEDGERS) || is_left_behind || !cx.can_follow_slots()
+    }
+
+    fn ask_for_headers(&mut self, cx: &mut Context) {
+        let from = cx.tip() + 1;
+        let candidates = self.sources.candidates(cx.now, cx.peers, from);
+        if let Some(peer) = cx.rng.pick(&candidates) {
+            let until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
+            self.catch_up.newer_set = None;
+            self.catch_up.unproved = Some(UnprovedRun {
+                peer,
+                until_ms,
+                headers: VecDeque::new(),
+                lockstep: None,
+            });
+            cx.send(
+                peer,
+                Message::HistoryRequest(HistoryRequest::Headers { from }),
+            );
+            cx.wake_at(until_ms);
+        }
+    }
+
+    /// Returns the last header, if the run is one that we asked for and follows from our tip. Seals on it will prove it.
+    pub fn on_headers(
+        &mut self,
+        cx: &mut Context,
+        from: PublicKey,
+        mut headers: Vec<Header>,
+    ) -> Option<Header> {
+        self.catch_up
+            .unproved
+            .take_if(|run| run.peer == from && run.headers.is_empty())?;
+        let tip = cx.state.tip();
+        // The open slot may have closed since we asked.
+        headers.retain(|header| header.sequence > tip.sequence);
+        let last = headers.last()?.clone();
+        let is_linked = [tip]
+            .into_iter()
+            .chain(&headers)
+            .zip(&headers)
+            .all(|(parent, header)| {
+                header.sequence == parent.sequence + 1
+                    && header.parent == parent.hash()
+                    && parent.trust_map == tip.trust_map
+            });
+        if headers[0].parent != tip.hash() {
+            // One of us may be on a fork, which the seals on its version of our tip would prove.
+            cx.send(from, Message::WantSeals(tip.sequence));
+        }
+        if !is_linked || headers.len() > MAX_HEADERS {
+            self.sources
+                .pass_over(cx.now, from, "its headers do not follow from ours");
+            return None;
+        }
+        let until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
+        self.catch_up.unproved = Some(UnprovedRun {
+            peer: from,
+            until_ms,
+            headers: headers.into(),
+            lockstep: None,
+        });
+        Some(last)
+    }
+
+    /// Seals reach the disk after their ledger, so after a blackout the newest ledgers may never get enough. With each
+    /// run that fails, we therefore also try a header twice as far before the run's `last`, and then begin again.
+    pub fn earlier_to_prove(&mut self, view: &View, last: u64) -> Option<u64> {
+        let step_back = &mut self.catch_up.step_back;
+        if *step_back as u64 >= last.saturating_sub(view.tip()) {
+            *step_back = 0;
+        }
+        (*step_back > 0).then(|| last - *step_back as u64)
+    }
+
+    /// How many of the run's headers are proved, if any are.
+    pub fn proved_count(&self, view: &View, records: Records) -> Option<usize> {
+        let is_fallback =
+            |run: &UnprovedRun| run.lockstep.as_ref().is_some_and(|it| it.is_fallback);
+        let headers = &self
+            .catch_up
+            .unproved
+            .as_ref()
+            .filter(|run| !is_fallback(run))?
+            .headers;
+        let remembered = records.journal.closed().map(|header| &header.sequence);
+        let ends = records.seals.proving().iter().chain(remembered);
+        let counts = ends.map(|end| end.saturating_sub(view.tip()) as usize);
+        counts
+            .filter(|count| {
+                (1..=headers.len()).contains(count)
+                    && self.is_proved(view, records, headers, *count)
+            })
+            .max()
+    }
+
+    /// Begins to replay the first `count` of the run's headers.
+    pub fn begin_replay(&mut self, view: &View, count: usize) {
+        let catch_up = &mut self.catch_up;
+        let Some(UnprovedRun {
+            mut headers,
+            lockstep,
+            ..
+        }) = catch_up.unproved.take()
+        else {
+            return;
+        };
+        let (tip, is_whole) = (view.tip(), count == headers.len());
+        tracing::info!(
+            from = tip + 1,
+            to = tip + count as u64,
+            "fetching ledgers that we missed"
+        );
+        catch_up.began.get_or_insert(Beginning {
+            tip,
+            at_ms: view.now.steady_ms,
+        });
+        headers.truncate(count);
+        catch_up.proved = headers;
+        // What was fetched ahead for a longer run must not be replayed with this one.
+        catch_up.downloads = lockstep
+            .filter(|_| is_whole)
+            .map(|lockstep| lockstep.downloads)
+            .unwrap_or_default();
+    }
+}

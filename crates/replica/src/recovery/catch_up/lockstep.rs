@@ -1,0 +1,97 @@
+//! Catching up when no seals can prove history, because a node that we need is as far behind as we are.
+//!
+//! Such nodes have to agree on each slot in turn, faster than the others go on. Asking for every slot's seals and then
+//! for its body takes longer than closing a new ledger does. But whoever sealed a header has externalized every value
+//! before it, so one run of headers speaks for all its slots, and their bodies can be fetched ahead. What is left for
+//! each slot is one statement from each of those who are behind.
+//!
+//! Even that is slower than a quorum that is close together, with ledgers back to back. So those ahead slow down: see
+//! the pacing of slots in consensus.
+
+use trellis_ledger::{Hash, Ledger};
+use trellis_quorum::NodeSet;
+
+use super::UnprovedRun;
+use crate::context::{Context, View};
+use crate::recovery::Recovery;
+use crate::recovery::downloads::Downloads;
+use crate::recovery::proof::Records;
+use crate::seal_book::SealBook;
+
+/// What goes with a run of headers that we follow without a proof.
+#[derive(Default)]
+pub(super) struct Lockstep {
+    pub downloads: Downloads,
+    /// Whether our tip has moved along the run since we last looked.
+    pub has_moved: bool,
+    /// The run was proved, but its bodies did not come, so we went back to agreeing on each slot.
+    pub is_fallback: bool,
+}
+
+/// What the sealers of a run's last header have thereby said of the open slot.
+pub(crate) struct LaterSeals {
+    pub value: Hash,
+    pub sealers: NodeSet,
+}
+
+impl Recovery {
+    fn lockstep(&self) -> Option<&Lockstep> {
+        self.catch_up.unproved.as_ref()?.lockstep.as_ref()
+    }
+
+    /// Whether the open slot's seals and body come to us unasked.
+    pub fn is_in_lockstep(&self) -> bool {
+        self.lockstep().is_some()
+    }
+
+    pub fn step_lockstep(&mut self, cx: &mut Context, records: Records) {
+        let begins = !self.is_in_lockstep() && self.needs_lockstep(cx, records);
+        let Some(UnprovedRun {
+            headers, lockstep, ..
+        }) = &mut self.catch_up.unproved
+        else {
+            return;
+        };
+        if begins {
+            *lockstep = Some(Lockstep::default());
+        }
+        if let Some(lockstep) = lockstep {
+            super::request_bodies(cx, &mut lockstep.downloads, headers, &mut self.sources);
+        }
+    }
+
+    /// Whether the run is well vouched for, and all who have come that far would still not prove it.
+    fn needs_lockstep(&self, view: &View, records: Records) -> bool {
+        let last = self
+            .catch_up
+            .unproved
+            .as_ref()
+            .and_then(|run| run.headers.back());
+        let Some(last) = last.filter(|_| view.can_follow_slots()) else {
+            return false;
+        };
+        let roster = view.roster();
+        let sealers = records.seals.sealers(last, roster);
+        let able = sealers | view.peers.at_least(last.sequence) & roster.validators();
+        (view.membership.is_blocking(&sealers) || roster.holds_a_quorum(&sealers))
+            && !self.is_convinced_by(view, records.journal, &able)
+    }
+
+    /// `None` unless we are in lockstep.
+    pub fn later_seals(&self, view: &View, seals: &SealBook) -> Option<LaterSeals> {
+        let run = self
+            .catch_up
+            .unproved
+            .as_ref()
+            .filter(|run| run.lockstep.is_some())?;
+        Some(LaterSeals {
+            value: run.headers.front()?.value,
+            sealers: seals.sealers(run.headers.back()?, view.roster()),
+        })
+    }
+
+    /// In lockstep, the ledger of this sequence if it was fetched ahead.
+    pub fn lockstep_ledger(&self, sequence: u64) -> Option<&Ledger> {
+        self.lockstep()?.downloads.ready(sequence)
+    }
+}

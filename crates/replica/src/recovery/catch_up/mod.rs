@@ -1,0 +1,155 @@
+//! Catching up: first a run of headers, proved by seals on its last, and then their bodies from many peers at once.
+//!
+//! A run ends where the trust map changes, so each is proved under the map that we already trust. That is how a node
+//! that was away walks forward to the current map.
+
+mod headers;
+mod lockstep;
+mod newer_set;
+mod replay;
+
+use std::collections::VecDeque;
+
+use trellis_ledger::trust::TrustSet;
+use trellis_ledger::{Header, Ledger, PublicKey};
+
+use self::lockstep::Lockstep;
+use super::Recovery;
+use super::downloads::Downloads;
+use super::limits::FAR_LEDGERS;
+use super::sources::Sources;
+use crate::context::{Context, View};
+use crate::{CatchUpStatus, Message};
+
+pub(crate) use headers::SealsWanted;
+pub(crate) use lockstep::LaterSeals;
+pub(crate) use replay::{ReplayBudget, Replayable};
+
+/// A run of headers that seals have not proved yet, and the peer that we asked for it.
+struct UnprovedRun {
+    peer: PublicKey,
+    until_ms: u64,
+    /// They follow from our tip. There are none until the peer has answered.
+    headers: VecDeque<Header>,
+    lockstep: Option<Lockstep>,
+}
+
+/// Where and when a catching up began, for estimating how long it will take.
+#[derive(Clone, Copy)]
+struct Beginning {
+    tip: u64,
+    at_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// Since when some peer has claimed to be past our tip.
+    behind_since_ms: Option<u64>,
+    unproved: Option<UnprovedRun>,
+    /// The quorum set that our firm has chosen since our tip, by a signed edit that the run's peer has shown us.
+    newer_set: Option<TrustSet>,
+    /// How far before its last header a run is also tried. See [`Recovery::earlier_to_prove`].
+    step_back: usize,
+    /// The headers after our tip that seals have proved.
+    proved: VecDeque<Header>,
+    downloads: Downloads,
+    /// Since when the replay has been at this tip.
+    replaying_since_ms: Option<u64>,
+    began: Option<Beginning>,
+}
+
+impl CatchUp {
+    /// The headers whose bodies are being fetched, and the fetching.
+    fn active_downloads(&mut self) -> (&VecDeque<Header>, &mut Downloads) {
+        match &mut self.unproved {
+            Some(UnprovedRun {
+                headers,
+                lockstep: Some(lockstep),
+                ..
+            }) => (headers, &mut lockstep.downloads),
+            _ => (&self.proved, &mut self.downloads),
+        }
+    }
+
+    pub fn forget_requests_to(&mut self, peer: &PublicKey) {
+        self.unproved.take_if(|run| run.peer == *peer);
+        let (_, downloads) = self.active_downloads();
+        downloads.forget_requests_to(peer);
+    }
+}
+
+impl Recovery {
+    /// Whether seals have proved the ledgers after our tip, so that we apply them without taking part in their slots.
+    pub fn is_replaying(&self) -> bool {
+        !self.catch_up.proved.is_empty()
+    }
+
+    /// The tip has moved on by one ledger, by whichever way.
+    pub fn on_ledger(&mut self, tip: &Header) {
+        let catch_up = &mut self.catch_up;
+        catch_up.behind_since_ms = None;
+        catch_up.replaying_since_ms = None;
+        catch_up.step_back = 0;
+        catch_up.proved.pop_front_if(|header| header == tip);
+        catch_up.downloads.pass(tip.sequence);
+        if catch_up.proved.is_empty() {
+            catch_up.downloads.clear();
+        }
+        // Headers that were not yet proved can still be, if they go on from the new tip under the same map.
+        if let Some(run) = catch_up
+            .unproved
+            .as_mut()
+            .filter(|run| !run.headers.is_empty())
+            && (run.headers.pop_front().as_ref() != Some(tip) || run.headers.is_empty())
+        {
+            catch_up.unproved = None;
+        }
+        if let Some(lockstep) = catch_up
+            .unproved
+            .as_mut()
+            .and_then(|run| run.lockstep.as_mut())
+        {
+            lockstep.downloads.pass(tip.sequence);
+            lockstep.has_moved = true;
+        }
+    }
+
+    /// Ledgers from a peer's history.
+    pub fn on_ledgers(&mut self, view: &View, from: PublicKey, ledgers: Vec<Ledger>) {
+        let (headers, downloads) = self.catch_up.active_downloads();
+        downloads.receive(view.now, from, ledgers, headers, &mut self.sources);
+    }
+
+    pub fn catch_up_status(&self, view: &View) -> Option<CatchUpStatus> {
+        let began = self
+            .catch_up
+            .began
+            .filter(|_| self.is_replaying() || view.is_behind_by(FAR_LEDGERS))?;
+        let target = self
+            .catch_up
+            .proved
+            .back()
+            .map_or(view.tip() + FAR_LEDGERS, |header| header.sequence);
+        let left_ms = ((view.now.steady_ms - began.at_ms) * (target - view.tip()))
+            .checked_div(view.tip() - began.tip);
+        Some(CatchUpStatus {
+            from: began.tip,
+            target,
+            left_ms,
+        })
+    }
+}
+
+/// Sends the requests that are due for the bodies of `headers`.
+fn request_bodies(
+    cx: &mut Context,
+    downloads: &mut Downloads,
+    headers: &VecDeque<Header>,
+    sources: &mut Sources,
+) {
+    let (now, peers) = (cx.now, cx.peers);
+    for (peer, request) in downloads.requests(now, headers, peers, sources, cx.rng) {
+        cx.send(peer, Message::HistoryRequest(request));
+    }
+    cx.wake_at(downloads.next_timeout_ms(now));
+}

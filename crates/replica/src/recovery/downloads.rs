@@ -1,0 +1,281 @@
+//! Fetching the bodies of proved headers. Each is checked alone against its header, so a bad one names its sender.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+
+use trellis_ledger::{Batch, Header, Ledger, PublicKey};
+
+use super::fetched::Fetched;
+use super::limits::{
+    BYTES_PER_PAYMENT, OVERTAKEN_TIMEOUT_MS, OVERTAKERS, PROMPT_LEAD, PROMPT_MS, REQUEST_BYTES,
+    REST_MS, WINDOW_BYTES, WINDOW_REQUESTS,
+};
+use super::sources::Sources;
+use crate::history::MAX_LEDGERS;
+use crate::peers::Peers;
+use crate::rng::SeededRng;
+use crate::{HistoryRequest, Now};
+
+struct Request {
+    peer: PublicKey,
+    count: u64,
+    sent_ms: u64,
+    until_ms: u64,
+    overtakers: usize,
+}
+
+impl Request {
+    fn late_ms(&self) -> u64 {
+        if self.overtakers >= OVERTAKERS {
+            self.until_ms.min(self.sent_ms + OVERTAKEN_TIMEOUT_MS)
+        } else {
+            self.until_ms
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Downloads {
+    /// By their first sequence.
+    asked: BTreeMap<u64, Request>,
+    ready: BTreeMap<u64, Arc<Fetched>>,
+    /// Those up to this one have been offered for preparing.
+    offered: u64,
+    prompt_lead: usize,
+}
+
+impl Downloads {
+    /// The requests to send now: for what has timed out, and for as much more as the window allows.
+    pub fn requests(
+        &mut self,
+        now: Now,
+        proved: &VecDeque<Header>,
+        peers: &Peers,
+        sources: &mut Sources,
+        rng: &mut SeededRng,
+    ) -> Vec<(PublicKey, HistoryRequest)> {
+        for (_, late) in self
+            .asked
+            .extract_if(.., |_, request| request.late_ms() <= now.steady_ms)
+        {
+            sources.timed_out(now, late.peer);
+            self.prompt_lead = self.prompt_lead.saturating_sub(1);
+        }
+        // Guesses leave out the payments that a ledger passed over, so what has really come is bounded too.
+        let held_bytes: usize = self
+            .ready
+            .values()
+            .flat_map(|fetched| &fetched.ledger.batches)
+            .map(Batch::size)
+            .sum();
+        let width = if self.prompt_lead >= PROMPT_LEAD {
+            2
+        } else {
+            1
+        };
+        let most_spans = if held_bytes as u64 >= WINDOW_BYTES {
+            1
+        } else {
+            width * WINDOW_REQUESTS
+        };
+        let most_bytes = width as u64 * WINDOW_BYTES;
+        let (mut requests, mut window_bytes, mut spans, mut index) = (Vec::new(), 0, 0, 0);
+        while let Some(first) = proved
+            .get(index)
+            .filter(|_| window_bytes < most_bytes && spans < most_spans)
+        {
+            let from = first.sequence;
+            let (count, bytes) = self.span(proved, index);
+            let is_wanted = !self.ready.contains_key(&from) && !self.asked.contains_key(&from);
+            if is_wanted
+                && let Some(peer) = sources.quickest(
+                    now,
+                    &self.free(sources.candidates(now, peers, from + count - 1), width),
+                    rng,
+                )
+            {
+                let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, bytes));
+                self.asked.insert(
+                    from,
+                    Request {
+                        peer,
+                        count,
+                        sent_ms,
+                        until_ms,
+                        overtakers: 0,
+                    },
+                );
+                requests.push((
+                    peer,
+                    HistoryRequest::Ledgers {
+                        from,
+                        count: count as u32,
+                    },
+                ));
+            }
+            (window_bytes, spans, index) =
+                (window_bytes + bytes, spans + 1, index + count as usize);
+        }
+        requests
+    }
+
+    /// How many ledgers from `proved[index]` on belong together, as held, asked for or wanted, and their likely size.
+    fn span(&self, proved: &VecDeque<Header>, index: usize) -> (u64, u64) {
+        let from = proved[index].sequence;
+        let (asked, is_ready) = (
+            self.asked.get(&from).map(|request| request.count),
+            self.ready.contains_key(&from),
+        );
+        let (mut count, mut bytes) = (0, 0);
+        for header in proved
+            .range(index..)
+            .take(asked.unwrap_or(MAX_LEDGERS.into()) as usize)
+        {
+            let differs = self.asked.contains_key(&header.sequence)
+                || self.ready.contains_key(&header.sequence) != is_ready;
+            if count > 0 && asked.is_none() && (differs || bytes >= REQUEST_BYTES) {
+                break;
+            }
+            (count, bytes) = (
+                count + 1,
+                bytes + BYTES_PER_PAYMENT * u64::from(header.confirmed_count),
+            );
+        }
+        (count, bytes)
+    }
+
+    /// Those of `peers` that have fewer than `width` requests open, and how many they have.
+    fn free(&self, peers: Vec<PublicKey>, width: usize) -> Vec<(PublicKey, usize)> {
+        let open = |peer: PublicKey| {
+            self.asked
+                .values()
+                .filter(|request| request.peer == peer)
+                .count()
+        };
+        peers
+            .into_iter()
+            .map(|peer| (peer, open(peer)))
+            .filter(|(_, open)| *open < width)
+            .collect()
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Now,
+        from: PublicKey,
+        ledgers: Vec<Ledger>,
+        proved: &VecDeque<Header>,
+        sources: &mut Sources,
+    ) {
+        let Some(first) = proved.front().map(|header| header.sequence) else {
+            return;
+        };
+        // A peer answers in the order in which it was asked.
+        let open = self
+            .asked
+            .iter()
+            .filter(|(_, request)| request.peer == from);
+        let sent_ms = open.clone().map(|(_, request)| request.sent_ms).min();
+        let is_whole = { open }.any(|(first, request)| {
+            ledgers
+                .iter()
+                .map(|ledger| ledger.header.sequence)
+                .eq(*first..first + request.count)
+        });
+        // A late answer is as good as any, but nobody can make us hold more than we asked for.
+        let wanted_below = self
+            .asked
+            .last_key_value()
+            .map_or(first, |(from, request)| from + request.count);
+        let mut useful = false;
+        for ledger in ledgers
+            .into_iter()
+            .filter(|ledger| (first..wanted_below).contains(&ledger.header.sequence))
+        {
+            let sequence = ledger.header.sequence;
+            if proved.get((sequence - first) as usize) != Some(&ledger.header)
+                || ledger.check_body().is_err()
+            {
+                self.forget_requests_to(&from);
+                return sources.pass_over(
+                    now,
+                    from,
+                    "it sent a ledger that its seals do not prove",
+                );
+            }
+            useful |= !self.ready.contains_key(&sequence);
+            self.ready
+                .entry(sequence)
+                .or_insert_with(|| Arc::new(Fetched::new(ledger)));
+            self.asked.remove(&sequence);
+        }
+        if let Some(sent_ms) = sent_ms.filter(|_| useful) {
+            let took_ms = now.steady_ms.saturating_sub(sent_ms);
+            sources.answered(now, from, is_whole.then_some(took_ms));
+            self.prompt_lead = match took_ms {
+                ..=PROMPT_MS => (self.prompt_lead + 1).min(2 * PROMPT_LEAD),
+                _ => self.prompt_lead.saturating_sub(1),
+            };
+            self.asked
+                .values_mut()
+                .filter(|other| other.sent_ms <= sent_ms)
+                .for_each(|other| other.overtakers += 1);
+        }
+    }
+
+    pub fn ready(&self, sequence: u64) -> Option<&Ledger> {
+        self.ready.get(&sequence).map(|fetched| &fetched.ledger)
+    }
+
+    /// Those that come next after `tip`, up to about so many bytes, and were not offered before.
+    pub fn offer(&mut self, tip: u64, mut bytes: usize) -> Vec<Weak<Fetched>> {
+        let mut offers = Vec::new();
+        for sequence in tip + 1.. {
+            let Some(fetched) = self.ready.get(&sequence).filter(|_| bytes > 0) else {
+                break;
+            };
+            bytes = bytes.saturating_sub(fetched.ledger.batches.iter().map(Batch::size).sum());
+            offers.extend((sequence > self.offered).then(|| Arc::downgrade(fetched)));
+            self.offered = self.offered.max(sequence);
+        }
+        offers
+    }
+
+    /// The tip has reached this ledger, perhaps by another way.
+    pub fn pass(&mut self, sequence: u64) {
+        self.ready.remove(&sequence);
+        if let Some(request) = self
+            .asked
+            .remove(&sequence)
+            .filter(|request| request.count > 1)
+        {
+            self.asked.insert(
+                sequence + 1,
+                Request {
+                    count: request.count - 1,
+                    ..request
+                },
+            );
+        }
+    }
+
+    pub fn take(&mut self, sequence: u64) -> Option<Arc<Fetched>> {
+        self.ready.remove(&sequence)
+    }
+
+    pub fn next_timeout_ms(&self, now: Now) -> u64 {
+        self.asked
+            .values()
+            .map(Request::late_ms)
+            .fold(now.steady_ms + REST_MS, u64::min)
+    }
+
+    pub fn forget_requests_to(&mut self, peer: &PublicKey) {
+        self.asked.retain(|_, request| request.peer != *peer);
+    }
+
+    pub fn clear(&mut self) {
+        self.asked.clear();
+        self.ready.clear();
+    }
+}

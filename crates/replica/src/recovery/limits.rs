@@ -1,0 +1,104 @@
+//! The limits and timers of recovery.
+
+use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, OUTPUT_BYTES};
+
+use crate::chain::LAST_LEDGERS;
+use crate::context::OVERDUE_MS;
+
+// The start-up handshake.
+
+/// How often those who have not responded are asked again.
+pub(super) const ASK_AGAIN_MS: u64 = 1_000;
+/// Before counting peers that are starting themselves, or ourselves, we give links this long to come up...
+pub(super) const LINKS_UP_MS: u64 = 1_500;
+/// ...and linked peers this long to respond, since a liar never might.
+pub(super) const MAX_HANDSHAKE_WAIT_MS: u64 = 6_000;
+/// An override of amnesia spends a liar of the safety margin, so catching up gets this long before we suggest one.
+pub(super) const OVERRIDE_ADVICE_MS: u64 = 5 * OVERDUE_MS;
+
+// Getting headers.
+
+/// Nearer than this, peers still have the bodies in memory, and the open slot finishes by their seals.
+pub(super) const FAR_LEDGERS: u64 = LAST_LEDGERS as u64;
+/// How long the open slot gets to finish by seals, before we ask for headers.
+pub(super) const SLOT_PATIENCE_MS: u64 = 1_500;
+/// How long a peer gets to send headers, and then how long seals get to prove them.
+pub(super) const HEADERS_TIMEOUT_MS: u64 = 2_000;
+
+// Downloading ledgers.
+
+/// A header does not give its body's size, so that is guessed from how many payments it confirmed.
+pub(super) const BYTES_PER_PAYMENT: u64 = 220;
+/// A request names no further ledger once it is likely to bring this much.
+pub(super) const REQUEST_BYTES: u64 = 1 << 20;
+/// How far past the tip bodies are asked for or held, with one request at each peer. At full size that is 60 ledgers a
+/// second from another continent, half of what two cores replay. So the window doubles while answers come promptly.
+pub(super) const WINDOW_BYTES: u64 = 96 << 20;
+/// The same window, in requests.
+pub(super) const WINDOW_REQUESTS: usize = 24;
+/// A slower answer may have queued on our own link, where more requests would only run out of time.
+pub(super) const PROMPT_MS: u64 = 500;
+/// The window is doubled while prompt answers outnumber slow ones by this many. The lead counts up to twice that.
+pub(super) const PROMPT_LEAD: usize = 4;
+/// Ledgers apply in order, so one peer that answers just within its time would hold up all. A request times out after
+/// this long already...
+pub(super) const OVERTAKEN_TIMEOUT_MS: u64 = 750;
+/// ...if this many that were sent after it have been answered.
+pub(super) const OVERTAKERS: usize = WINDOW_REQUESTS / 2;
+
+// Replaying them.
+
+/// A turn replays no more than this, so that the node goes on hearing its peers.
+pub(super) const REPLAY_BYTES_PER_TURN: usize = 16 << 20;
+/// How much other cores may prepare ahead: enough for the next turn, and until the one after can offer more.
+pub(super) const PREPARED_BYTES: usize = 3 * REPLAY_BYTES_PER_TURN;
+/// How long a replay may stand still while all who could send its bodies may be lying...
+pub(super) const STARVED_MS: u64 = 3_000;
+/// ...and how long we then try agreeing on each slot instead.
+pub(super) const FALLBACK_MS: u64 = 60_000;
+
+// Choosing peers.
+
+/// A peer gets this long to answer...
+pub(super) const REQUEST_TIMEOUT_MS: u64 = 1_500;
+/// ...and a second more for every so many bytes.
+pub(super) const BYTES_PER_SECOND: u64 = 4 << 20;
+/// Each recent timeout adds a quarter to that, up to this many quarters.
+pub(super) const MAX_COUNTED_TIMEOUTS: u64 = 16;
+/// How long a peer that sent something wrong is passed over.
+pub(super) const PASS_OVER_MS: u64 = 30_000;
+/// An honest peer is slow now and then, since it serves history below its live work. So the first timeout costs it only
+/// this long, and each that follows within [`PASS_OVER_MS`] four times as long as the last.
+pub(super) const FIRST_BACKOFF_MS: u64 = 1_000;
+/// How long a peer that said it was busy is left alone.
+pub(super) const REST_MS: u64 = 500;
+/// For this long after an answer a peer's connection counts as warm, with its congestion window open.
+pub(super) const WARM_MS: u64 = 5_000;
+/// All who are this quick share the work, so that it does not fall on our two or three nearest neighbours.
+pub(super) const QUICK_ENOUGH_MS: u64 = 300;
+/// While fewer than this are warm, a peer that is slow although it is warm makes way for an untried one. So few
+/// requests are out then that none would be overtaken, and one peer could keep them all for itself.
+pub(super) const ENOUGH_WARM: usize = 12;
+
+// Repairing the store.
+
+/// How often the store is asked what it lacks. Damage is found by whoever happens to read it.
+pub(super) const SCAN_INTERVAL_MS: u64 = 1_000;
+/// How many missing pieces it is asked to list.
+pub(super) const MAX_WANTED_PIECES: usize = 8_192;
+/// The chunks asked for at once: enough to fill a long, fast link, and no more than some tens of megabytes.
+pub(super) const MAX_ASKED: usize = 48;
+/// The chunks asked of one peer at once.
+pub(super) const MAX_ASKED_OF_ONE: usize = 4;
+/// A ledger may be as large as the charter allows, so it counts as this many chunks.
+pub(super) const LEDGER_WEIGHT: usize = 12;
+/// The size of a chunk of the genesis outputs.
+pub(super) const CHUNK_BYTES: u64 = GENESIS_CHUNK_OUTPUTS * OUTPUT_BYTES as u64;
+
+// Peers are asked at least twice before we stop waiting for them.
+const _: () = assert!(ASK_AGAIN_MS < LINKS_UP_MS && LINKS_UP_MS < MAX_HANDSHAKE_WAIT_MS);
+const _: () = assert!(QUICK_ENOUGH_MS <= PROMPT_MS && PROMPT_MS < OVERTAKEN_TIMEOUT_MS);
+const _: () = assert!(OVERTAKEN_TIMEOUT_MS < REQUEST_TIMEOUT_MS);
+// With enough warm peers, a slow one can be overtaken.
+const _: () = assert!(OVERTAKERS <= ENOUGH_WARM);
+const _: () = assert!(LEDGER_WEIGHT <= MAX_ASKED && PREPARED_BYTES as u64 <= WINDOW_BYTES);

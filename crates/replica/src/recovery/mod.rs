@@ -1,0 +1,72 @@
+//! Recovery. A node cannot tell an old disk from a current one, so every start goes the same way: ask a quorum how
+//! far it has come and what it last heard from us, catch up, and only then vote and answer.
+
+mod amnesia;
+mod catch_up;
+mod downloads;
+mod fetched;
+mod handshake;
+mod limits;
+#[cfg(test)]
+#[path = "tests/no_peer_sets_the_pace.rs"]
+mod no_peer_sets_the_pace;
+mod proof;
+mod repair;
+mod sources;
+
+use trellis_ledger::PublicKey;
+
+use self::catch_up::CatchUp;
+use self::handshake::Handshake;
+use self::repair::Repair;
+use self::sources::Sources;
+use crate::context::{Context, View};
+use crate::{HistoryRequest, Now};
+
+pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted};
+pub use fetched::Fetched;
+pub(crate) use proof::Records;
+
+pub(crate) struct Recovery {
+    handshake: Handshake,
+    catch_up: CatchUp,
+    repair: Repair,
+    sources: Sources,
+    /// What [`Recovery::slot_to_override`] gave when the operator was last told.
+    advice_logged: Option<Option<u64>>,
+}
+
+impl Recovery {
+    pub fn new(cx: &mut Context) -> Recovery {
+        Recovery {
+            handshake: Handshake::new(cx.rng.next_hash(), cx.now),
+            catch_up: CatchUp::default(),
+            repair: Repair::default(),
+            sources: Sources::default(),
+            advice_logged: None,
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: &PublicKey) {
+        self.catch_up.forget_requests_to(peer);
+        self.repair.forget_requests_to(peer);
+    }
+
+    /// `from` does not hold what we asked for, or is too busy.
+    pub fn on_unavailable(&mut self, view: &View, from: PublicKey, request: HistoryRequest) {
+        if !self.repair.refused(&from, request) {
+            self.catch_up.forget_requests_to(&from);
+        }
+        self.sources.rest(view.now, from);
+    }
+
+    /// Chunks of the genesis and damaged ledgers that we are fetching.
+    pub fn missing_pieces(&self) -> u64 {
+        self.repair.pieces_left()
+    }
+
+    /// The peers that we do not ask for history for now, and why.
+    pub fn passed_over(&self, now: Now) -> impl Iterator<Item = (&PublicKey, &'static str)> {
+        self.sources.passed_over(now)
+    }
+}

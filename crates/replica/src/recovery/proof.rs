@@ -1,0 +1,138 @@
+//! When seals prove a ledger to this node.
+//!
+//! A trust map is accepted only if any two of its quorums share an honest node, whichever firms within the safety margin
+//! lie. That promises nothing about slices: all of a node's slice may be lying, as long as the others need that node. In a
+//! slot such a node is safe because it accepts only one value and checks that value itself. A replay does neither, so seals
+//! must show two things:
+//!
+//! 1. An honest validator is among the sealers: they contain a quorum, or are of more firms than may lie. Its ledger is
+//!    then every honest node's.
+//! 2. They satisfy our own quorum set. This is what protects us when more firms lie than the margin allows.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use trellis_ledger::{Hash, Header};
+use trellis_quorum::NodeSet;
+
+use super::Recovery;
+use crate::context::View;
+use crate::seal_book::SealBook;
+use crate::vote_journal::VoteJournal;
+use crate::{Fork, Halt};
+
+/// What a proof is drawn from. Other components own both, and the router lends them.
+#[derive(Clone, Copy)]
+pub(crate) struct Records<'a> {
+    pub seals: &'a SealBook,
+    pub journal: &'a VoteJournal,
+}
+
+/// Whether `sealers` cannot all be lying within the safety margin.
+fn include_an_honest_node(view: &View, sealers: &NodeSet) -> bool {
+    let roster = view.roster();
+    let firms: BTreeSet<usize> = sealers.iter().map(|node| roster.firm_index(node)).collect();
+    firms.len() > view.charter().safety_margin as usize || roster.holds_a_quorum(sealers)
+}
+
+impl Recovery {
+    /// Whether seals by `sealers` prove a ledger to us, leaving aside what we have accepted ourselves.
+    pub(super) fn is_convinced_by(
+        &self,
+        view: &View,
+        journal: &VoteJournal,
+        sealers: &NodeSet,
+    ) -> bool {
+        let (membership, roster) = (view.membership, view.roster());
+        let is_quorum = roster.holds_a_quorum(sealers);
+        // Under a map that we are not in we have no quorum set.
+        let Some(me) = membership.me else {
+            return is_quorum;
+        };
+        if !is_quorum {
+            return roster.fbas().satisfies(me, sealers) && include_an_honest_node(view, sealers);
+        }
+        // Our slices may need ourselves, and the others may have gone on without us. After a loss of memory our
+        // colleagues may be stuck too, waiting for us.
+        let own = if journal.is_complete_for(view.tip() + 1) {
+            membership.validator().into_iter().collect()
+        } else {
+            membership.colleagues
+        };
+        roster
+            .fbas()
+            .satisfies(me, &membership.joined_by(sealers, own))
+            || self.catch_up.satisfies_newer_set(roster, sealers)
+    }
+
+    /// Whether the first `count` headers of `run` may be replayed. They must be linked to our tip.
+    pub(super) fn is_proved(
+        &self,
+        view: &View,
+        records: Records,
+        run: &VecDeque<Header>,
+        count: usize,
+    ) -> bool {
+        let (journal, last) = (records.journal, &run[count - 1]);
+        let sealers = records.seals.sealers(last, view.roster());
+        // We closed this very ledger before our log was damaged.
+        if journal.closed() == Some(last) {
+            return true;
+        }
+        if run
+            .range(..count)
+            .any(|header| journal.contradicts(header.sequence, header.value))
+        {
+            return view.membership.is_quorum(&sealers);
+        }
+        // An operator who overrides amnesia from a slot has seen the network come that far. The nodes that would complete
+        // our slice may have lost their disks too.
+        let is_vouched_for = journal.has_amnesia()
+            && view
+                .config
+                .override_amnesia_from
+                .is_some_and(|slot| last.sequence < slot);
+        self.is_convinced_by(view, journal, &sealers)
+            || is_vouched_for && include_an_honest_node(view, &sealers)
+    }
+
+    /// Whether a validator that does not vote in the open slot may close it on `value`. Such a node is not held to one
+    /// value by its own statements, so it waits for seals as a replay does.
+    pub fn is_value_proved(&self, view: &View, records: Records, value: Hash) -> bool {
+        let slot = view.tip() + 1;
+        let later = self
+            .later_seals(view, records.seals)
+            .filter(|later| later.value == value);
+        let sealers = records.seals.sealers_of_value(slot, value, view.roster())
+            | later.map_or(NodeSet::EMPTY, |later| later.sealers);
+        if records.journal.contradicts(slot, value) {
+            view.membership.is_quorum(&sealers)
+        } else {
+            include_an_honest_node(view, &sealers)
+        }
+    }
+
+    /// Whether the seals that we hold at `sequence` prove a ledger of another chain. That takes more faults than the margin
+    /// allows, or a bug, and no node can tell which chain is right.
+    pub fn find_fork(
+        &self,
+        view: &View,
+        records: Records,
+        sequence: u64,
+    ) -> Result<Option<Fork>, Halt> {
+        let Records { seals, journal } = records;
+        for theirs in seals.headers(sequence) {
+            if let Some(ours) = view.chain.rival_of(theirs)?
+                && self.is_convinced_by(view, journal, &seals.sealers(theirs, view.roster()))
+            {
+                let on_theirs = seals.on(sequence).filter(|(sealed, _)| *sealed == theirs);
+                let seals = on_theirs.map(|(_, seal)| seal).collect();
+                return Ok(Some(Fork {
+                    ours,
+                    theirs: theirs.clone(),
+                    seals,
+                }));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,196 @@
+//! Which peers to ask for history. One that has failed us is named, and passed over for a while.
+//!
+//! Those that have just answered are asked again, the quickest first. TCP needs several round trips to open a
+//! connection's window, so from another continent the first ledger takes seconds, and those after it a fraction of one.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::PublicKey;
+
+use super::limits::{
+    BYTES_PER_SECOND, ENOUGH_WARM, FIRST_BACKOFF_MS, MAX_COUNTED_TIMEOUTS, PASS_OVER_MS,
+    QUICK_ENOUGH_MS, REQUEST_TIMEOUT_MS, REST_MS, WARM_MS,
+};
+use crate::Now;
+use crate::peers::Peers;
+use crate::rng::SeededRng;
+
+struct Absence {
+    since_ms: u64,
+    until_ms: u64,
+    /// `None` if it only said that it was busy.
+    why: Option<&'static str>,
+}
+
+#[derive(Clone, Copy)]
+struct Backoff {
+    /// When the peer last timed out.
+    at_ms: u64,
+    /// How long it was passed over for that.
+    for_ms: u64,
+}
+
+struct LastAnswer {
+    at_ms: u64,
+    took_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Sources {
+    /// Each peer's last answer, unless it has disappointed us since.
+    warm: BTreeMap<PublicKey, LastAnswer>,
+    absent: BTreeMap<PublicKey, Absence>,
+    /// For each peer that timed out lately.
+    slow: BTreeMap<PublicKey, Backoff>,
+    /// Rises with each timeout and falls with each answer, in case the slow link is our own.
+    timeouts: u64,
+}
+
+impl Sources {
+    /// The peers that have come as far as `sequence` and are worth asking. When all have failed us, the one that did
+    /// so longest ago gets another chance, since no particular peer may be needed.
+    pub fn candidates(&self, now: Now, peers: &Peers, sequence: u64) -> Vec<PublicKey> {
+        let absent_until =
+            |peer: &PublicKey| self.absent.get(peer).map_or(0, |absence| absence.until_ms);
+        let (mut good, absent): (Vec<_>, Vec<_>) = peers
+            .keys_at_least(sequence)
+            .partition(|peer| absent_until(peer) <= now.steady_ms);
+        let rested = |peer: &PublicKey| {
+            self.absent[peer].why.is_some() && self.absent[peer].since_ms + REST_MS <= now.steady_ms
+        };
+        if good.is_empty() {
+            good.extend(
+                absent
+                    .into_iter()
+                    .filter(rested)
+                    .min_by_key(|peer| self.absent[peer].since_ms),
+            );
+        }
+        good
+    }
+
+    /// By when a peer that is asked now must have sent this much.
+    pub fn deadline_ms(&self, now: Now, bytes: u64) -> u64 {
+        now.steady_ms
+            + (REQUEST_TIMEOUT_MS + bytes * 1_000 / BYTES_PER_SECOND) * (4 + self.timeouts) / 4
+    }
+
+    /// Whom to ask of `free`, each given with the number of our requests that it has open.
+    pub fn quickest(
+        &self,
+        now: Now,
+        free: &[(PublicKey, usize)],
+        rng: &mut SeededRng,
+    ) -> Option<PublicKey> {
+        let rank = |(peer, open): &(PublicKey, usize)| {
+            let last = self
+                .warm
+                .get(peer)
+                .filter(|answer| now.steady_ms < answer.at_ms + WARM_MS);
+            (
+                last.map_or(u64::MAX, |answer| {
+                    QUICK_ENOUGH_MS.max(answer.took_ms * (*open as u64 + 1))
+                }),
+                *open,
+            )
+        };
+        let best = free.iter().map(rank).min()?;
+        rng.pick(
+            &free
+                .iter()
+                .filter(|it| rank(it) == best)
+                .map(|(peer, _)| *peer)
+                .collect::<Vec<_>>(),
+        )
+    }
+
+    /// `took_ms` is `None` if the answer was late or only a part. Otherwise one who sent a little at a time, and
+    /// quickly, would be asked for all the rest.
+    pub fn answered(&mut self, now: Now, peer: PublicKey, took_ms: Option<u64>) {
+        self.timeouts = self.timeouts.saturating_sub(1);
+        self.warm
+            .retain(|_, answer| now.steady_ms < answer.at_ms + WARM_MS);
+        let is_on_trial = self.warm.remove(&peer).is_some() && self.warm.len() < ENOUGH_WARM;
+        let took_ms = took_ms.filter(|took_ms| !is_on_trial || *took_ms <= QUICK_ENOUGH_MS);
+        self.warm.extend(took_ms.map(|took_ms| {
+            (
+                peer,
+                LastAnswer {
+                    at_ms: now.steady_ms,
+                    took_ms,
+                },
+            )
+        }));
+    }
+
+    pub fn timed_out(&mut self, now: Now, peer: PublicKey) {
+        self.timeouts = (self.timeouts + 1).min(MAX_COUNTED_TIMEOUTS);
+        self.slow
+            .retain(|_, last| last.at_ms + last.for_ms + PASS_OVER_MS > now.steady_ms);
+        let for_ms = match self.slow.get(&peer) {
+            None => FIRST_BACKOFF_MS,
+            Some(&Backoff { at_ms, for_ms }) if now.steady_ms < at_ms + for_ms => for_ms,
+            Some(&Backoff { for_ms, .. }) => PASS_OVER_MS.min(4 * for_ms),
+        };
+        self.slow.insert(
+            peer,
+            Backoff {
+                at_ms: now.steady_ms,
+                for_ms,
+            },
+        );
+        self.keep_away(
+            now,
+            peer,
+            for_ms,
+            "it was slow to send history, or sent none",
+        );
+    }
+
+    pub fn pass_over(&mut self, now: Now, peer: PublicKey, why: &'static str) {
+        self.keep_away(now, peer, PASS_OVER_MS, why);
+    }
+
+    fn keep_away(&mut self, now: Now, peer: PublicKey, for_ms: u64, why: &'static str) {
+        self.warm.remove(&peer);
+        self.absent
+            .retain(|_, absence| absence.until_ms > now.steady_ms);
+        let until_ms = self
+            .absent
+            .get(&peer)
+            .map_or(0, |before| before.until_ms)
+            .max(now.steady_ms + for_ms);
+        let absence = Absence {
+            since_ms: now.steady_ms,
+            until_ms,
+            why: Some(why),
+        };
+        if self
+            .absent
+            .insert(peer, absence)
+            .is_none_or(|before| before.why != Some(why))
+        {
+            tracing::warn!(%peer, "passing over a peer while catching up: {why}");
+        }
+    }
+
+    /// Leaves a peer alone for a moment, and holds nothing against it.
+    pub fn rest(&mut self, now: Now, peer: PublicKey) {
+        self.warm.remove(&peer);
+        self.absent
+            .retain(|_, absence| absence.until_ms > now.steady_ms);
+        self.absent.entry(peer).or_insert(Absence {
+            since_ms: now.steady_ms,
+            until_ms: now.steady_ms + REST_MS,
+            why: None,
+        });
+    }
+
+    pub fn passed_over(&self, now: Now) -> impl Iterator<Item = (&PublicKey, &'static str)> {
+        let absent = self
+            .absent
+            .iter()
+            .filter(move |(_, absence)| absence.until_ms > now.steady_ms);
+        absent.filter_map(|(peer, absence)| Some((peer, absence.why?)))
+    }
+}

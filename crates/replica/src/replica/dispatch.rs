@@ -1,0 +1,300 @@
+//! Routing each input to the components that it concerns, once its sender's rate limit has allowed it.
+
+use trellis_ledger::{Header, Ledger, Proposal, PublicKey, Seal};
+use trellis_quorum::MAX_NODES;
+
+use super::Replica;
+use crate::admission::Submitter;
+use crate::context::{Cause, Cost};
+use crate::seals::Received;
+use crate::{
+    Effect, Envelope, Halt, HistoryReply, HistoryRequest, Input, JournalEntry, Message, Now,
+};
+
+impl Replica {
+    pub fn handle(&mut self, now: Now, input: Input) -> Result<(), Halt> {
+        self.shared.set_time(now);
+        match input {
+            Input::Message { from, message } => {
+                self.shared.peers_mut().heard_from(now, &from);
+                self.on_message(from, message)?;
+            }
+            Input::LinkUp(peer) => self.on_link_up(peer),
+            Input::LinkDown(peer) => self.on_link_down(&peer),
+            Input::SafetyChecked(result) => self.governance.on_result(&self.shared.view(), result),
+            Input::Checked { batch, checked } => self.mempool.on_checked(&batch, checked),
+        }
+        Ok(())
+    }
+
+    /// Whatever we sent while the link was down is lost, so the peer gets all that still matters.
+    fn on_link_up(&mut self, peer: PublicKey) {
+        self.shared.link_up(peer);
+        self.consensus.reconsider_leaders();
+        let cx = &mut self.shared.context();
+        self.seals.send_tip(cx, peer, self.consensus.can_lead());
+        cx.send(peer, Message::Ping(cx.now.wall_ms));
+        self.recovery.on_link_up(cx, self.consensus.journal(), peer);
+        self.consensus.repeat_to(cx, peer);
+        self.mempool.on_link_up(cx, peer);
+    }
+
+    fn on_link_down(&mut self, peer: &PublicKey) {
+        self.shared.link_down(peer);
+        self.liveness.on_link_down(peer);
+        self.consensus.reconsider_leaders();
+        self.recovery.on_link_down(peer);
+        self.mempool.on_link_down(&self.shared.view(), peer);
+    }
+
+    fn on_message(&mut self, from: PublicKey, message: Message) -> Result<(), Halt> {
+        let cause = self.cause_of(&from, &message);
+        let cx = &mut self.shared.context();
+        if !cx.charge(&from, Cost::of(&message), cause) {
+            return Ok(());
+        }
+        let Replica {
+            consensus,
+            seals,
+            mempool,
+            recovery,
+            ..
+        } = self;
+        match message {
+            Message::WantProposal(_) | Message::WantBatches(_) | Message::HistoryRequest(_)
+                if !seals.may_read(cx, &from) => {}
+
+            Message::Statement(envelope) => self.on_statement(&from, envelope),
+            Message::Proposal(proposal) => consensus.on_proposal(cx, &from, proposal),
+            Message::WantProposal(value) => consensus.serve_proposal(cx, from, &value),
+            Message::Holding { slot, batches } => consensus.on_holding(cx, &from, slot, batches),
+            Message::Equivocated(pair) => consensus.on_equivocated(cx, &pair),
+            Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,
+
+            Message::Closed {
+                header,
+                seal,
+                can_lead,
+            } => {
+                consensus.reconsider_leaders();
+                seals.compare_tips(cx, from, &header)?;
+                self.shared.peers_mut().closed(&from, &header, can_lead);
+                self.on_seals(&from, &header, seal.as_slice())?;
+            }
+            Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
+            Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
+
+            Message::Batch(batch) => {
+                mempool.on_batch(cx, &from, consensus.is_missing(&batch), batch)?
+            }
+            Message::Spread(batch) => {
+                mempool.on_spread(cx, &from, consensus.is_missing(&batch), batch)?
+            }
+            Message::WantBatches(hashes) => mempool.serve_batches(cx, from, &hashes),
+            Message::WantDirect { until } => mempool.on_want_direct(cx, from, until),
+            Message::LeavingOut => mempool.on_leaving_out(cx, &from),
+            Message::Handoff(payments) => {
+                for (id, payment) in mempool.check_handoff(cx, &from, payments) {
+                    self.admit(payment, id, Submitter::Watcher)?;
+                }
+            }
+            Message::Overload(report) => self.admission.on_report(cx, mempool.pool(), from, report),
+            Message::Edit(signed) => {
+                if cx.membership.packs_for(&from) {
+                    // The watcher sends it again if it is lost here.
+                    self.submit_edit(*signed).ok();
+                }
+            }
+
+            Message::Ping(sent_ms) => {
+                cx.send(from, Message::Pong(cx.now.wall_ms.saturating_sub(sent_ms)))
+            }
+            Message::Pong(delay_ms) => {
+                self.liveness.on_pong(cx.now, &from);
+                self.shared.peers_mut().measured(&from, delay_ms);
+            }
+
+            Message::RecoveryRequest {
+                requester,
+                nonce,
+                unreached,
+            } => recovery.on_request(cx, consensus.journal(), from, requester, nonce, &unreached),
+            Message::RecoveryResponse(response) => {
+                consensus.record(recovery.on_response(cx, consensus.journal(), &from, *response))
+            }
+            Message::HistoryRequest(request) => {
+                if let HistoryRequest::Headers { from: next } = request {
+                    recovery.send_newer_set(cx, from, next);
+                }
+                cx.emit(Effect::Serve { to: from, request });
+            }
+            Message::NewerSet(signed) => recovery.on_newer_set(cx, &from, *signed),
+            Message::HistoryReply(reply) => self.on_history(from, *reply)?,
+        }
+        Ok(())
+    }
+
+    fn cause_of(&self, from: &PublicKey, message: &Message) -> Cause {
+        let is_for_others = match message {
+            Message::RecoveryRequest { requester, .. } => requester != from,
+            Message::RecoveryResponse(response) => {
+                response.responder != *from || response.requester != self.shared.key()
+            }
+            Message::Proposal(Proposal { value, .. }) => {
+                value.proposer != *from && !self.consensus.is_fetching(value)
+            }
+            Message::Batch(batch) => batch.lane() != *from && !self.consensus.is_missing(batch),
+            Message::WantSeals(_) => true,
+            Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
+            _ => false,
+        };
+        if is_for_others {
+            Cause::ThirdParty
+        } else {
+            Cause::Sender
+        }
+    }
+
+    fn on_statement(&mut self, from: &PublicKey, envelope: Envelope) {
+        if envelope.node == self.shared.key() {
+            let cx = &mut self.shared.context();
+            if cx.charge(from, Cost::SIGNATURE, Cause::Sender) {
+                let entry = self
+                    .recovery
+                    .on_own_statement(cx, self.consensus.journal(), &envelope);
+                self.consensus.record(entry);
+            }
+            return;
+        }
+        if envelope.node == *from {
+            self.shared
+                .peers_mut()
+                .reached(from, envelope.slot.saturating_sub(1));
+        }
+        self.consensus
+            .on_statement(&mut self.shared.context(), from, envelope);
+    }
+
+    pub(super) fn on_seals(
+        &mut self,
+        from: &PublicKey,
+        header: &Header,
+        seals: &[Seal],
+    ) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
+        if !self.seals.accepts(cx, header.sequence) {
+            return Ok(());
+        }
+        let hash = header.hash();
+        for seal in seals.iter().take(MAX_NODES) {
+            match self.seals.receive(cx, from, header, hash, seal) {
+                Received::New => self.consensus.on_seal(cx, header, seal),
+                Received::Contradiction(evidence) => {
+                    self.consensus.weigh_evidence(cx, from, evidence)
+                }
+                Received::Ignored => {}
+            }
+        }
+        self.halt_if_forked(header.sequence)
+    }
+
+    /// A node that holds the proof of a fork records it and stops, until its operator gives it an empty folder.
+    fn halt_if_forked(&mut self, sequence: u64) -> Result<(), Halt> {
+        let Some(fork) = self
+            .recovery
+            .find_fork(&self.shared.view(), self.records(), sequence)?
+        else {
+            return Ok(());
+        };
+        let halt = fork.halt();
+        self.consensus
+            .record(Some(JournalEntry::Fork(Box::new(fork))));
+        self.shared.context().disk.require_sync();
+        self.sync()?;
+        Err(halt)
+    }
+
+    fn on_waiting(
+        &mut self,
+        from: PublicKey,
+        slot: u64,
+        unheard: &[PublicKey],
+    ) -> Result<(), Halt> {
+        self.shared
+            .peers_mut()
+            .reached(&from, slot.saturating_sub(1));
+        let cx = &mut self.shared.context();
+        self.seals
+            .on_waiting(cx, from, slot, self.consensus.can_lead())?;
+        let has_sealed = self
+            .seals
+            .seal_from_journal(cx, self.consensus.journal(), from, slot);
+        if !has_sealed && slot == self.consensus.sequence() {
+            self.consensus.repeat_to(cx, from);
+        }
+        if self.consensus.relay_unheard(cx, from, slot, unheard) {
+            self.seals.relay_unheard(cx, from, slot, unheard)?;
+        }
+        Ok(())
+    }
+
+    fn on_history(&mut self, from: PublicKey, reply: HistoryReply) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
+        match reply {
+            HistoryReply::Headers { headers, seals } => self.on_headers(from, headers, &seals)?,
+            HistoryReply::Ledgers(ledgers) => {
+                if let [ledger] = &ledgers[..] {
+                    self.recovery.on_old_ledger(cx, from, ledger)?;
+                    if self.consensus.is_fetching_body_of(ledger) {
+                        self.take_body(&from, ledger)?;
+                    }
+                }
+                self.recovery.on_ledgers(&self.shared.view(), from, ledgers);
+            }
+            HistoryReply::Unavailable(request) => self.recovery.on_unavailable(cx, from, request),
+            HistoryReply::GenesisChunk(index, outputs) => {
+                self.recovery.on_chunk(cx, from, index, &outputs)?
+            }
+            HistoryReply::Genesis(_) => {}
+        }
+        Ok(())
+    }
+
+    fn on_headers(
+        &mut self,
+        from: PublicKey,
+        headers: Vec<Header>,
+        seals: &[Seal],
+    ) -> Result<(), Halt> {
+        let Some(last) = self
+            .recovery
+            .on_headers(&mut self.shared.context(), from, headers)
+        else {
+            return Ok(());
+        };
+        self.seals.collect_proof_of(vec![last.sequence]);
+        self.on_seals(&from, &last, seals)?;
+        self.prove_headers();
+        if !self.recovery.is_replaying() {
+            let cx = &mut self.shared.context();
+            if let Some(earlier) = self.recovery.earlier_to_prove(cx, last.sequence) {
+                self.seals.collect_proof_of(vec![last.sequence, earlier]);
+                self.seals.request(cx, earlier);
+            }
+            self.seals.request(cx, last.sequence);
+        }
+        Ok(())
+    }
+
+    /// Gives the open slot the proposal and batches of a ledger from history. They are checked like any others.
+    pub(super) fn take_body(&mut self, from: &PublicKey, ledger: &Ledger) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
+        if self.consensus.take_proposal_of(cx, ledger) {
+            for batch in &ledger.batches {
+                self.mempool
+                    .on_batch(cx, from, self.consensus.is_missing(batch), batch.clone())?;
+            }
+        }
+        Ok(())
+    }
+}

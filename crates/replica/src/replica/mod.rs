@@ -1,0 +1,289 @@
+//! The router: the one place that knows every component, and passes what one returns to those that need it.
+//!
+//! This file has the start, and what clients and operators may ask. `dispatch` routes inputs, and `turn` runs the
+//! components in order and then syncs the disk.
+
+mod dispatch;
+mod turn;
+
+use std::sync::Arc;
+
+use trellis_ledger::trust::{Motion, Roster, SignedEdit, Verdict};
+use trellis_ledger::{Genesis, Hash, Payment, PaymentView, Seal, State};
+use trellis_scp::Paths;
+
+use crate::admission::{Admission, Health, Submitter, Try};
+use crate::chain::OutputState;
+use crate::consensus::Consensus;
+use crate::context::{Shared, View};
+use crate::governance::{EditNotTaken, Governance};
+use crate::liveness::Liveness;
+use crate::mempool::Mempool;
+use crate::progress::SlotProgress;
+use crate::recovery::{Records, Recovery};
+use crate::seals::Seals;
+use crate::vote_journal::VoteJournal;
+use crate::{
+    Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Now, Recovered, Stage, Status,
+    Storage, TryLater,
+};
+
+pub struct Replica {
+    shared: Shared,
+    consensus: Consensus,
+    seals: Seals,
+    mempool: Mempool,
+    admission: Admission,
+    liveness: Liveness,
+    recovery: Recovery,
+    governance: Governance,
+}
+
+impl Replica {
+    pub fn start(
+        config: Config,
+        storage: Box<dyn Storage>,
+        recovered: Recovered,
+        now: Now,
+    ) -> Result<Replica, Halt> {
+        let Recovered {
+            state,
+            batches,
+            proposals,
+            journal,
+        } = recovered;
+        if let Some(fork) = journal.as_ref().and_then(|journal| journal.fork.as_ref()) {
+            return Err(fork.halt());
+        }
+        let mut shared = Shared::new(config, storage, state, now)?;
+        let cx = &mut shared.context();
+        cx.emit(Effect::Roster(cx.membership.roster.clone()));
+        Ok(Replica {
+            consensus: Consensus::new(cx, VoteJournal::new(journal), proposals),
+            seals: Seals::new(cx),
+            mempool: Mempool::new(cx, batches),
+            admission: Admission::default(),
+            liveness: Liveness::default(),
+            recovery: Recovery::new(cx),
+            governance: Governance::default(),
+            shared,
+        })
+    }
+
+    /// The caller has checked that every signer signed `id`. After [`Answer::Pending`], an [`Effect::Answers`] follows.
+    pub fn submit(
+        &mut self,
+        now: Now,
+        payment: Payment,
+        id: Hash,
+        which: Try,
+    ) -> Result<Answer, Halt> {
+        self.shared.set_time(now);
+        self.admit(payment, id, Submitter::Client(which))
+    }
+
+    fn admit(&mut self, payment: Payment, id: Hash, submitter: Submitter) -> Result<Answer, Halt> {
+        let health = self.health(&self.shared.view());
+        if !health.is_serving {
+            return Ok(Answer::TryLater(TryLater::NotInSync));
+        }
+        let cx = &mut self.shared.context();
+        if let Some(answer) = self.mempool.answer_at_once(cx, &payment, &id)? {
+            return Ok(answer);
+        }
+        let refusal = self
+            .admission
+            .refusal(cx, &health, submitter)
+            .or_else(|| self.mempool.conflict(&payment));
+        self.admission
+            .record(cx, submitter, payment.bytes().len() as u64, refusal);
+        if let Some(why) = refusal {
+            return Ok(Answer::TryLater(why));
+        }
+        self.mempool.insert(cx, id, payment);
+        Ok(Answer::Pending)
+    }
+
+    fn records(&self) -> Records<'_> {
+        Records {
+            seals: self.seals.book(),
+            journal: self.consensus.journal(),
+        }
+    }
+
+    /// The value that the open slot may be closed on. A validator that does not vote in the slot needs seals for it too.
+    fn decided_value(&self) -> Option<Hash> {
+        let (value, view) = (self.consensus.externalized()?, &self.shared.view());
+        let needs_proof = view.membership.is_validator() && !self.consensus.is_voting();
+        (!needs_proof || self.recovery.is_value_proved(view, self.records(), value))
+            .then_some(value)
+    }
+
+    fn slot_progress(&self) -> SlotProgress {
+        self.consensus.progress(self.decided_value())
+    }
+
+    fn health(&self, view: &View) -> Health {
+        Health {
+            is_serving: self.recovery.is_serving(view),
+            slot: self.slot_progress(),
+            is_partitioned: self.liveness.is_partitioned(),
+            is_left_out: self.mempool.is_left_out(view),
+            lacks_packer: self.mempool.lacks_packer(view),
+            pending_bytes: self.mempool.pending_bytes(),
+            resumed_ms: self.shared.resumed_ms(view.now),
+        }
+    }
+
+    /// Why a payment's first try would be turned away now.
+    pub fn refusal(&self, now: Now) -> Option<TryLater> {
+        let view = &self.shared.view_at(now);
+        self.admission
+            .refusal(view, &self.health(view), Submitter::Client(Try::First))
+    }
+
+    /// For payments whose signatures have not been checked, one after another: why each is refused, unless it may be
+    /// worth the check and [`Replica::submit`].
+    pub fn screen(&mut self, now: Now) -> impl FnMut(PaymentView, &Hash, Try) -> Option<TryLater> {
+        let view = self.shared.view_at(now);
+        let health = self.health(&view);
+        let (mut screen, mempool) = (self.admission.screen(view, health), &self.mempool);
+        move |payment, id, which| {
+            if mempool.may_have_answer(&view, payment, id) {
+                None
+            } else {
+                screen(which, payment.bytes().len() as u64)
+            }
+        }
+    }
+
+    /// Whether payments may be refused for want of room even while [`Replica::refusal`] gives no reason.
+    pub fn is_overloaded(&self) -> bool {
+        self.admission.is_overloaded()
+    }
+
+    /// Whether clients may be shown anything. It is false until we are as far as we can ever have been before.
+    pub fn is_serving(&self) -> bool {
+        self.recovery.is_serving(&self.shared.view())
+    }
+
+    /// What we know of a payment by its id alone.
+    pub fn payment(&self, id: &Hash) -> Answer {
+        if !self.is_serving() {
+            return Answer::TryLater(TryLater::NotInSync);
+        }
+        let in_a_ledger = || self.shared.chain().look_up(id);
+        self.mempool
+            .answer(id)
+            .or_else(in_a_ledger)
+            .unwrap_or(Answer::Unknown)
+    }
+
+    pub fn output(&mut self, number: u64) -> Result<OutputState, Halt> {
+        let cx = &mut self.shared.context();
+        Ok(cx.chain.output(&mut cx.disk, number)?)
+    }
+
+    /// All the seals that we hold on one of our ledgers, archived ones apart. Those that came straight from their
+    /// signers are unchecked.
+    pub fn seals(&mut self, sequence: u64) -> Result<Vec<Seal>, Halt> {
+        self.seals.on_our_ledger(&self.shared.view(), sequence)
+    }
+
+    /// For a client whose receipt lacks seals. `roster` is the map that the ledger was agreed under. It may do
+    /// nothing, so call it again for as long as they are lacking.
+    pub fn want_seals(&mut self, now: Now, sequence: u64, roster: Arc<Roster>) -> Result<(), Halt> {
+        self.shared.set_time(now);
+        self.seals
+            .request_for_receipt(&mut self.shared.context(), sequence, roster);
+        Ok(())
+    }
+
+    /// Takes on an edit, and sends it until a ledger has it. Submitting the same one again does no harm.
+    pub fn submit_edit(&mut self, signed: SignedEdit) -> Result<(), EditNotTaken> {
+        if !self.is_serving() {
+            return Err(TryLater::NotInSync.into());
+        }
+        self.governance.submit(&self.shared.view(), signed)
+    }
+
+    /// Each firm's latest edit, with this node's own verdict if it has one.
+    pub fn edits(&self) -> Vec<(Motion, Option<Verdict>)> {
+        self.governance.edits(&self.shared.view())
+    }
+
+    pub fn state(&self) -> &State {
+        self.shared.chain().state()
+    }
+
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        self.shared.chain().genesis()
+    }
+
+    /// Whether we can be sure of not contradicting ourselves in the open slot.
+    pub fn may_vote(&self) -> bool {
+        self.recovery.has_heard_quorum() && self.consensus.may_vote(&self.shared.view())
+    }
+
+    /// The newest statement in our journal.
+    pub fn last_vote(&self) -> Option<&Envelope> {
+        self.consensus.journal().last_vote()
+    }
+
+    pub fn evidence(&self) -> impl Iterator<Item = &Evidence> {
+        self.consensus.journal().evidence().values()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.shared.counters()
+    }
+
+    /// The rarely taken branches of SCP that have run since the start.
+    pub fn paths(&self) -> Paths {
+        self.consensus.paths()
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        let view = &self.shared.view_at(now);
+        let (membership, roster) = (view.membership, view.roster());
+        let catch_up = self.recovery.catch_up_status(view);
+        let stage = match membership.validator() {
+            _ if catch_up.is_some() || !view.has_all_outputs => Stage::CatchingUp,
+            _ if !self.recovery.has_heard_quorum() => Stage::Starting,
+            None => Stage::Following,
+            Some(_) if self.may_vote() => Stage::Voting,
+            Some(_) => Stage::Amnesia,
+        };
+        let mut slot = self.consensus.slot_status(view);
+        if let Some(awaited) = self.recovery.awaited_responders(view) {
+            slot.waiting_for = roster.names(&awaited);
+        }
+        slot.override_amnesia_from =
+            self.recovery
+                .slot_to_override(view, self.consensus.journal(), self.slot_progress());
+        let passed_over = self
+            .consensus
+            .passed_over()
+            .chain(self.mempool.passed_over())
+            .chain(self.recovery.passed_over(now));
+        Status {
+            name: membership.me.map(|me| roster.node(me).name.clone()),
+            firm: membership.me.map(|me| roster.firm(me).name.clone()),
+            stage,
+            serving: self.is_serving(),
+            tip: view.state.tip().clone(),
+            supplies: view.state.supplies().to_vec(),
+            slot,
+            catch_up,
+            missing_pieces: self.recovery.missing_pieces(),
+            fence: self.consensus.journal().fence(),
+            linked: roster.names(&view.peers.linked()),
+            present: roster.names(&view.present()),
+            passed_over: passed_over
+                .map(|(key, why)| (membership.name_of(key), why.into()))
+                .collect(),
+            pending_payments: self.mempool.pending_count() as u64,
+            counters: self.counters(),
+        }
+    }
+}

@@ -1,0 +1,372 @@
+//! One turn: each component runs in a fixed order, the disk is synced, and only then do the effects leave.
+
+use trellis_ledger::{Applied, Hash, Ledger};
+
+use super::Replica;
+use crate::consensus::Decided;
+use crate::context::Context;
+use crate::liveness::Partition;
+use crate::mempool::Settlement;
+use crate::recovery::{LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted};
+use crate::{Effect, Halt, Now, TryLater};
+
+impl Replica {
+    pub fn advance(&mut self, now: Now) -> Result<Vec<Effect>, Halt> {
+        self.shared.begin_turn(now);
+        self.step_repair()?;
+        self.step_catch_up()?;
+        loop {
+            self.step_handshake()?;
+            let Some(decided) = self.step_slot()? else {
+                break;
+            };
+            self.close(decided)?;
+        }
+        self.step_admission();
+        self.step_liveness()?;
+        self.step_lane()?;
+        self.step_governance()?;
+        self.seals
+            .gather_on_map_changes(&mut self.shared.context())?;
+        self.step_reminders();
+        self.seals.save(&mut self.shared.context())?;
+        self.sync()?;
+        Ok(self.shared.take_effects())
+    }
+
+    /// The log goes first, so that the journal never holds a vote whose body or parent could still be lost.
+    pub(super) fn sync(&mut self) -> Result<(), Halt> {
+        self.shared.sync_log()?;
+        self.shared.sync_journal(&self.consensus.take_unwritten())?;
+        Ok(())
+    }
+
+    /// When `advance` must be called again, on the steady clock, if no input comes first.
+    pub fn deadline(&self) -> u64 {
+        self.shared.deadline()
+    }
+
+    fn step_repair(&mut self) -> Result<(), Halt> {
+        if self
+            .recovery
+            .scan_store_if_due(&mut self.shared.context())?
+        {
+            self.shared.reread_damaged()?;
+        }
+        self.recovery
+            .request_missing_pieces(&mut self.shared.context());
+        Ok(())
+    }
+
+    fn step_handshake(&mut self) -> Result<(), Halt> {
+        let slot = self.slot_progress();
+        let cx = &mut self.shared.context();
+        let overridden = self
+            .recovery
+            .override_amnesia(cx, self.consensus.journal(), slot);
+        self.consensus.record(overridden);
+        let fence = self.recovery.step_handshake(cx, self.consensus.journal())?;
+        self.consensus.record(fence);
+        Ok(())
+    }
+
+    fn step_catch_up(&mut self) -> Result<(), Halt> {
+        if self.replay(Recovery::next_stranded)? {
+            let cx = &mut self.shared.context();
+            cx.wake_at(cx.now.steady_ms);
+            self.announce_tip()?;
+        }
+        if !self.recovery.is_replaying() {
+            self.prove_headers();
+        }
+        if self.recovery.is_replaying() {
+            self.replay(Recovery::next_downloaded)?;
+            self.recovery.prepare_ahead(&mut self.shared.context());
+            if !self.recovery.is_replaying() {
+                self.end_replay()?;
+            }
+            self.recovery.step_downloads(&mut self.shared.context());
+        }
+        if !self.recovery.is_replaying() {
+            let slot = self.slot_progress();
+            let cx = &mut self.shared.context();
+            let is_left_behind = self.consensus.is_left_behind(cx);
+            if let Some(SealsWanted(sequence)) =
+                self.recovery.step_headers(cx, slot, is_left_behind)
+            {
+                self.seals.request(cx, sequence);
+            }
+            let records = Records {
+                seals: self.seals.book(),
+                journal: self.consensus.journal(),
+            };
+            self.recovery.step_lockstep(cx, records);
+        }
+        Ok(())
+    }
+
+    pub(super) fn prove_headers(&mut self) {
+        let view = &self.shared.view();
+        if let Some(count) = self.recovery.proved_count(view, self.records()) {
+            self.recovery.begin_replay(view, count);
+            self.consensus.stop_leading();
+        }
+    }
+
+    /// Applies ledgers that were agreed without us, for as long as `next` has one. Returns whether there were any.
+    fn replay(
+        &mut self,
+        next: fn(
+            &mut Recovery,
+            &mut Context,
+            &mut ReplayBudget,
+        ) -> Result<Option<Replayable>, Halt>,
+    ) -> Result<bool, Halt> {
+        let (mut budget, mut any) = (ReplayBudget::default(), false);
+        while let Some(Replayable { ledger, summary }) =
+            next(&mut self.recovery, &mut self.shared.context(), &mut budget)?
+        {
+            let applied = self.shared.apply_fetched(&ledger, summary)?;
+            self.append(ledger, applied, None)?;
+            any = true;
+        }
+        Ok(any)
+    }
+
+    fn end_replay(&mut self) -> Result<(), Halt> {
+        // These seals may be the only proof of a change of map that a later node will get from us.
+        let cx = &mut self.shared.context();
+        self.seals.save_on(cx, cx.state.tip())?;
+        self.announce_tip()?;
+        let cx = &mut self.shared.context();
+        if self.recovery.finish_if_level(cx) {
+            // What was said in the slot that we have reached went by while we were not listening.
+            self.consensus.remind(cx);
+        }
+        Ok(())
+    }
+
+    /// Takes the open slot as far as it can go.
+    fn step_slot(&mut self) -> Result<Option<Decided>, Halt> {
+        self.consensus.forget_missing();
+        // Once seals have proved this slot's ledger we say no more in it, since that proof may have counted on us.
+        if !self.shared.view().can_follow_slots() || self.recovery.is_replaying() {
+            return Ok(None);
+        }
+        if self.consensus.is_voting() != self.may_vote() {
+            self.restart_scp();
+        }
+        self.consensus.update_leaders(&mut self.shared.context());
+        if let Some(LaterSeals { value, sealers }) = self
+            .recovery
+            .later_seals(&self.shared.view(), self.seals.book())
+        {
+            self.consensus.count_as_externalized(sealers, value);
+        }
+        loop {
+            self.consensus.advance_scp(&self.shared.view());
+            let prefetched = self.recovery.lockstep_ledger(self.consensus.sequence());
+            if let Some(ledger) =
+                prefetched.filter(|it| self.consensus.wanted().contains(&it.header.value))
+            {
+                self.take_body(&self.shared.key(), &ledger.clone())?;
+            }
+            if !(self.gather_bodies()? || self.propose()?) {
+                break;
+            }
+        }
+        let decided = self.decided_value();
+        let cx = &mut self.shared.context();
+        Ok(self.consensus.finish_step(cx, self.mempool.pool(), decided))
+    }
+
+    fn restart_scp(&mut self) {
+        let (voting, seals) = (self.may_vote(), self.seals.book());
+        self.consensus
+            .restart_scp(&mut self.shared.context(), voting, seals);
+    }
+
+    /// Works on every body that SCP is waiting for. Returns whether one became valid.
+    fn gather_bodies(&mut self) -> Result<bool, Halt> {
+        let (in_lockstep, mut validated) = (self.recovery.is_in_lockstep(), false);
+        for value in self.consensus.wanted() {
+            let cx = &mut self.shared.context();
+            if self
+                .consensus
+                .gather_body(cx, self.mempool.pool(), value, in_lockstep)
+            {
+                validated |= self.validate(&value)?;
+            }
+        }
+        Ok(validated)
+    }
+
+    /// Returns whether the body has now been found valid.
+    fn validate(&mut self, value: &Hash) -> Result<bool, Halt> {
+        if !self.consensus.awaits_validation(value) {
+            return Ok(false);
+        }
+        let cx = &mut self.shared.context();
+        self.mempool.authenticate(cx);
+        let Some(manifest) = self.consensus.validate(cx, self.mempool.pool(), value)? else {
+            return Ok(false);
+        };
+        // The payments' signatures get checked while the votes go round.
+        self.mempool.check_now(cx, manifest);
+        Ok(true)
+    }
+
+    /// Returns whether we proposed.
+    fn propose(&mut self) -> Result<bool, Halt> {
+        let cx = &mut self.shared.context();
+        if !self.consensus.is_time_to_propose(cx) {
+            return Ok(false);
+        }
+        let proposal = match self.consensus.earlier_proposal(cx, self.mempool.pool()) {
+            Some(earlier) => earlier,
+            None => {
+                self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
+                self.mempool.authenticate(cx);
+                self.consensus.sign_proposal(cx, self.mempool.pool())
+            }
+        };
+        let value = self.consensus.adopt_own_proposal(cx, proposal);
+        self.validate(&value)?;
+        self.consensus
+            .announce_own_proposal(&mut self.shared.context());
+        Ok(true)
+    }
+
+    /// Turns the open slot's decision into the next ledger.
+    fn close(&mut self, decided: Decided) -> Result<(), Halt> {
+        let Decided {
+            proposal,
+            batches,
+            checked,
+            arrived_ms,
+        } = decided;
+        let (ledger, applied) = self.shared.apply_agreed(proposal, batches, &checked)?;
+        let cx = &mut self.shared.context();
+        self.consensus
+            .review_slot(cx, self.mempool.pool(), &ledger, arrived_ms);
+        self.mempool
+            .judge_lanes(cx, self.consensus.listed_batches());
+        self.append(ledger, applied, Some(arrived_ms))?;
+        self.announce_tip()?;
+        let cx = &mut self.shared.context();
+        if self.recovery.is_serving(cx) {
+            self.consensus.forget_forgeries(cx);
+        }
+        self.mempool.tell_lanes_left_out(cx);
+        self.consensus.update_leaders(cx);
+        Ok(())
+    }
+
+    /// Tells every component of a ledger that was just applied, agreed or fetched, and opens the next slot.
+    fn append(
+        &mut self,
+        ledger: Ledger,
+        applied: Applied,
+        proposed_ms: Option<u64>,
+    ) -> Result<(), Halt> {
+        let ledger = self.shared.append(ledger, applied)?;
+        let cx = &mut self.shared.context();
+        if cx.chain.has_just_changed_map() {
+            self.seals.on_map_change(cx);
+            self.consensus.on_map_change(cx);
+            cx.emit(Effect::Roster(cx.membership.roster.clone()));
+        }
+        self.admission.on_ledger(cx, &ledger);
+        self.liveness.on_ledger(cx, &ledger);
+        self.recovery.on_ledger(&ledger.header);
+        let Settlement {
+            answers,
+            wants_relays,
+        } = self.mempool.on_ledger(cx, &ledger)?;
+        if wants_relays {
+            self.consensus.ask_for_relays(cx);
+        }
+        self.mempool.give_answers(cx, answers);
+        cx.emit(Effect::Closed(ledger));
+        self.consensus.open_next(cx, proposed_ms);
+        self.restart_scp();
+        Ok(())
+    }
+
+    fn announce_tip(&mut self) -> Result<(), Halt> {
+        let (key, tip) = (self.shared.key(), self.state().tip().clone());
+        let own = self.seals.own_seal(&self.shared.view(), &tip);
+        self.on_seals(&key, &tip, own.as_slice())?;
+        self.seals
+            .announce_tip(&mut self.shared.context(), self.consensus.can_lead());
+        Ok(())
+    }
+
+    fn step_reminders(&mut self) {
+        if !self.recovery.is_replaying() && !self.slot_progress().is_decided {
+            let in_lockstep = self.recovery.is_in_lockstep();
+            self.consensus
+                .remind_if_overdue(&mut self.shared.context(), in_lockstep);
+        }
+    }
+
+    fn step_admission(&mut self) {
+        let slot = self.slot_progress();
+        let cx = &mut self.shared.context();
+        if self.admission.is_sample_due(cx) {
+            let arrivals = self.mempool.take_arrivals();
+            self.admission.sample(cx, self.mempool.pool(), arrivals);
+        }
+        self.admission.step(cx, self.mempool.pool(), slot);
+    }
+
+    fn step_liveness(&mut self) -> Result<(), Halt> {
+        let resumed_ms = self.shared.resumed_ms(self.shared.view().now);
+        let cx = &mut self.shared.context();
+        for event in self
+            .liveness
+            .judge(cx, self.admission.is_overloaded(), resumed_ms)
+        {
+            match event {
+                Partition::Found => self.mempool.release_clients(cx, TryLater::Stalled),
+                Partition::SeekWayAround => {
+                    self.consensus.ask_for_relays(cx);
+                    self.mempool
+                        .cut_notices(cx, Vec::new(), self.consensus.coming_leaders(cx))?;
+                }
+            }
+        }
+        self.liveness.probe(cx, self.mempool.pending_count() > 0);
+        Ok(())
+    }
+
+    fn step_lane(&mut self) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
+        if !self.mempool.is_cut_due(cx, self.consensus.next_proposal()) {
+            return Ok(());
+        }
+        if cx.membership.is_validator() {
+            self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
+        } else {
+            self.mempool.hand_off(cx, self.liveness.is_partitioned());
+        }
+        Ok(())
+    }
+
+    fn step_governance(&mut self) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
+        if !self.recovery.is_serving(cx) {
+            return Ok(());
+        }
+        for signed in self.governance.edits_to_send(cx) {
+            self.mempool
+                .carry_edit(cx, signed, self.consensus.coming_leaders(cx))?;
+        }
+        let endorsements = self.governance.review_pending(cx);
+        if !endorsements.is_empty() {
+            self.mempool
+                .cut_notices(cx, endorsements, self.consensus.coming_leaders(cx))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,167 @@
+//! Telling peers of our tip, and giving them the seals that they lack.
+
+use trellis_ledger::PublicKey;
+use trellis_quorum::{MAX_NODES, NodeSet};
+
+use super::Seals;
+use crate::context::{Context, View};
+use crate::vote_journal::VoteJournal;
+use crate::{Effect, Halt, Message};
+
+impl Seals {
+    fn tip_message(&self, view: &View, can_lead: bool) -> Message {
+        let header = view.state.tip().clone();
+        Message::Closed {
+            seal: self.own_seal(view, &header),
+            header,
+            can_lead,
+        }
+    }
+
+    pub fn send_tip(&self, cx: &mut Context, to: PublicKey, can_lead: bool) {
+        cx.send(to, self.tip_message(cx, can_lead));
+    }
+
+    /// Tells every linked peer, in our map or not.
+    pub fn announce_tip(&self, cx: &mut Context, can_lead: bool) {
+        let (to, message) = (
+            cx.peers.keys_at_least(0).collect(),
+            self.tip_message(cx, can_lead),
+        );
+        cx.emit(Effect::Send { to, message });
+    }
+
+    pub fn serve(&self, cx: &mut Context, to: PublicKey, sequence: u64) -> Result<(), Halt> {
+        if let Some(header) = cx.chain.header(sequence)? {
+            let mut seals = self.on_our_ledger(cx, sequence)?;
+            if seals.iter().all(|seal| seal.signer != cx.key) {
+                seals.push(self.sign(cx, &header));
+            }
+            cx.send(to, Message::Seals { header, seals });
+        }
+        Ok(())
+    }
+
+    /// Answers a peer whose `slot` is overdue with our tip, and with our seal on that slot's ledger if we have it.
+    pub fn on_waiting(
+        &self,
+        cx: &mut Context,
+        from: PublicKey,
+        slot: u64,
+        can_lead: bool,
+    ) -> Result<(), Halt> {
+        // Everyone who asks gets some answer, so that a node with nothing to say still shows that its link works.
+        if slot != cx.tip() {
+            self.send_tip(cx, from, can_lead);
+        }
+        if slot <= cx.tip()
+            && let Some(header) = cx.chain.header(slot)?
+        {
+            // A watcher seals it too: it may have been a validator then, and one that the peer cannot do without. If it
+            // was not, its seal counts for nothing.
+            let seal = Some(self.sign(cx, &header));
+            cx.send(
+                from,
+                Message::Closed {
+                    header,
+                    seal,
+                    can_lead,
+                },
+            );
+        }
+        Ok(())
+    }
+
+    /// Sends our seal on the ledger of `slot`, if our log has lost that ledger but our journal has its header. Peers that are
+    /// still in that slot may be unable to close it without us, and we cannot fetch the ledger until they have. Returns
+    /// whether it did.
+    pub fn seal_from_journal(
+        &self,
+        cx: &mut Context,
+        journal: &VoteJournal,
+        to: PublicKey,
+        slot: u64,
+    ) -> bool {
+        let header = journal
+            .closed()
+            .filter(|header| header.sequence == slot && slot > cx.tip());
+        if let Some(header) = header {
+            let seals = vec![self.sign(cx, header)];
+            cx.send(
+                to,
+                Message::Seals {
+                    header: header.clone(),
+                    seals,
+                },
+            );
+        }
+        header.is_some()
+    }
+
+    /// Gets a peer the seals on `slot`'s ledger of the nodes that it cannot hear.
+    pub fn relay_unheard(
+        &mut self,
+        cx: &mut Context,
+        to: PublicKey,
+        slot: u64,
+        unheard: &[PublicKey],
+    ) -> Result<(), Halt> {
+        self.serve(cx, to, slot)?;
+        if slot > cx.tip() {
+            self.pass_on_early_seals(cx, to, slot, unheard);
+            Ok(())
+        } else {
+            self.fetch_late_seals(cx, slot, unheard)
+        }
+    }
+
+    /// A node that has closed a slot that we are still in says no more in it, so its seal is all that there is to relay.
+    fn pass_on_early_seals(
+        &self,
+        cx: &mut Context,
+        to: PublicKey,
+        slot: u64,
+        unheard: &[PublicKey],
+    ) {
+        for signer in unheard.iter().take(MAX_NODES) {
+            if let Some((header, seal)) = self.book.held(slot, signer) {
+                cx.send(
+                    to,
+                    Message::Seals {
+                        header: header.clone(),
+                        seals: vec![seal],
+                    },
+                );
+            }
+        }
+    }
+
+    /// A node that closed a ledger long after us sent its seal when we no longer kept them. The peer may need just
+    /// that one, so we ask for it again, and it is relayed when it comes.
+    fn fetch_late_seals(
+        &mut self,
+        cx: &mut Context,
+        slot: u64,
+        unheard: &[PublicKey],
+    ) -> Result<(), Halt> {
+        let roster = cx.roster();
+        let sealed: NodeSet = self
+            .on_our_ledger(cx, slot)?
+            .iter()
+            .filter_map(|seal| roster.id(&seal.signer))
+            .collect();
+        let unheard: NodeSet = unheard.iter().filter_map(|key| roster.id(key)).collect();
+        let late = (unheard & cx.recently_heard()) - sealed;
+        if !late.is_empty() {
+            self.book.want(slot);
+            cx.send_to(
+                late,
+                Message::Waiting {
+                    slot,
+                    unheard: Vec::new(),
+                },
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,165 @@
+//! The vote journal in memory, with the entries that have yet to reach the disk.
+//!
+//! Consensus owns it. Recovery is lent it to read, and returns the entries that it wants recorded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_ledger::{Hash, Header, PublicKey};
+
+use crate::{Envelope, Evidence, Journal, JournalEntry, Vote};
+
+/// Evidence is worth keeping after its liar has changed keys, but only against this many such keys.
+const MAX_RETIRED_LIARS: usize = 4;
+
+pub(crate) struct VoteJournal {
+    journal: Journal,
+    /// Entries that must be on disk before this turn's effects leave.
+    unwritten: Vec<JournalEntry>,
+    /// Peers whose newest statement is not on disk. It is written with our next entry, and so costs no sync of its own.
+    heard_anew: BTreeSet<PublicKey>,
+}
+
+impl VoteJournal {
+    /// `None` is a journal that was missing or damaged.
+    pub fn new(found: Option<Journal>) -> VoteJournal {
+        let is_lost = found.is_none();
+        let mut journal = VoteJournal {
+            journal: found.unwrap_or_default(),
+            unwritten: Vec::new(),
+            heard_anew: BTreeSet::new(),
+        };
+        if is_lost {
+            tracing::warn!(
+                "the vote journal is missing or damaged; this node will not vote until it is past all it may have said"
+            );
+            journal.record(JournalEntry::Amnesia);
+        }
+        journal
+    }
+
+    /// Whether we may have signed statements that we do not remember, in slots that we cannot bound yet.
+    pub fn has_amnesia(&self) -> bool {
+        self.journal.amnesia
+    }
+
+    /// We sign nothing up to this slot.
+    pub fn fence(&self) -> u64 {
+        self.journal.fence
+    }
+
+    /// Each peer's newest statement.
+    pub fn heard(&self) -> &BTreeMap<PublicKey, Envelope> {
+        &self.journal.heard
+    }
+
+    pub fn evidence(&self) -> &BTreeMap<PublicKey, Evidence> {
+        &self.journal.evidence
+    }
+
+    pub fn last_vote(&self) -> Option<&Envelope> {
+        self.journal.vote.as_ref().map(|vote| &vote.envelope)
+    }
+
+    pub fn vote_in(&self, slot: u64) -> Option<&Vote> {
+        self.journal
+            .vote
+            .as_ref()
+            .filter(|vote| vote.envelope.slot == slot)
+    }
+
+    pub fn accepted_commit(&self, slot: u64) -> Option<trellis_scp::Value> {
+        self.vote_in(slot)?.envelope.statement.accepted_commit()
+    }
+
+    /// Our tip when we first voted in the last slot that we voted in.
+    pub fn closed(&self) -> Option<&Header> {
+        self.journal.closed.as_ref()
+    }
+
+    /// Whether we have accepted or closed another value in `slot`.
+    pub fn contradicts(&self, slot: u64, value: Hash) -> bool {
+        let closed = self.closed().filter(|header| header.sequence == slot);
+        self.accepted_commit(slot)
+            .is_some_and(|ours| ours.0 != value.0)
+            || closed.is_some_and(|ours| ours.value != value)
+    }
+
+    fn last_slot(&self) -> u64 {
+        self.last_vote().map_or(0, |vote| vote.slot)
+    }
+
+    /// Whether the journal holds all that we have said in `slot`.
+    pub fn is_complete_for(&self, slot: u64) -> bool {
+        !self.has_amnesia() && slot > self.fence() && slot >= self.last_slot()
+    }
+
+    /// The highest slot in which we have accepted a commit or applied a ledger, if we can be sure of it. The journal
+    /// can be ahead of a log that was damaged.
+    pub fn height(&self, tip: u64) -> Option<u64> {
+        let slot = self.last_slot();
+        let voted = if self.accepted_commit(slot).is_some() {
+            slot
+        } else {
+            slot.saturating_sub(1)
+        };
+        Some(tip.max(voted)).filter(|height| !self.has_amnesia() && *height >= self.fence())
+    }
+
+    pub fn record(&mut self, entry: JournalEntry) {
+        self.journal.apply(entry.clone());
+        self.unwritten.push(entry);
+    }
+
+    /// Keeps a peer's newest statement.
+    pub fn hear(&mut self, envelope: Envelope) {
+        self.heard_anew.insert(envelope.node);
+        self.journal.apply(JournalEntry::Heard(envelope));
+    }
+
+    /// Drops peers' statements for slots after `last_slot`, which can only be forgeries.
+    pub fn forget_beyond(&mut self, last_slot: u64) {
+        for (key, Envelope { slot, .. }) in self
+            .journal
+            .heard
+            .extract_if(.., |_, heard| heard.slot > last_slot)
+        {
+            tracing::warn!(%key, slot, "a peer's key signed for a slot that no ledger is near; its firm should replace it");
+            // This cannot wait for our next vote, since a watcher has none.
+            self.unwritten.push(JournalEntry::Forged(key));
+        }
+    }
+
+    /// A firm can change keys every few ledgers, and a journal that outgrows its file is written whole for every vote.
+    pub fn forget_retired(&mut self, tip: u64, is_member: impl Fn(&PublicKey) -> bool) {
+        // Behind our own journal, we have yet to reach the maps that it knows of.
+        if tip < self.last_slot() {
+            return;
+        }
+        let Journal {
+            heard, evidence, ..
+        } = &self.journal;
+        let liars = evidence
+            .keys()
+            .filter(|key| !is_member(key))
+            .skip(MAX_RETIRED_LIARS);
+        let others = heard
+            .keys()
+            .filter(|key| !is_member(key) && !evidence.contains_key(key));
+        for key in liars.chain(others).copied().collect::<Vec<_>>() {
+            self.record(JournalEntry::Retired(key));
+        }
+    }
+
+    /// The entries to write and sync now. There are none unless an effect of this turn depends on one.
+    pub fn take_unwritten(&mut self) -> Vec<JournalEntry> {
+        let mut entries = std::mem::take(&mut self.unwritten);
+        if !entries.is_empty() {
+            let newest = |node| match self.journal.heard.get(&node) {
+                Some(envelope) => JournalEntry::Heard(envelope.clone()),
+                None => JournalEntry::Forged(node),
+            };
+            entries.extend(std::mem::take(&mut self.heard_anew).into_iter().map(newest));
+        }
+        entries
+    }
+}
