@@ -3,9 +3,10 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { type Answer, type ApiError, type Outcome, outcomeOf } from "./api.js";
-import { type Node, type Nodes, Refusal, backOff, isForGood, sleep, unavailable } from "./nodes.js";
+import { Hedging } from "./hedging.js";
+import { type Node, type Nodes, Refusal, isForGood, sleep, unavailable } from "./nodes.js";
 
-/** How long one node may sit on a payment before the next gets it too: a few ledgers. */
+/** How long a node holds its reply while a payment is pending. */
 const WAIT_MS = 10_000;
 const GAP_MS = 100;
 /** Even the largest payments then fit in a request's body. */
@@ -15,12 +16,13 @@ interface Parcel {
   bytes: Uint8Array;
   resolve(outcome: Outcome): void;
   reject(error: unknown): void;
-  /** The nodes that refuse even to look at it. */
-  refusals: Map<Node, unknown>;
+  /** By URL, the nodes that refuse even to look at it. */
+  refusals: Map<string, unknown>;
 }
 
 export class Courier {
   readonly #queue: Parcel[] = [];
+  readonly #hedging = new Hedging();
   #isSending = false;
 
   constructor(private readonly nodes: Nodes) {}
@@ -44,29 +46,32 @@ export class Courier {
 
   #dispatch(parcels: Parcel[]): void {
     const open = new Set(parcels);
-    this.#seeThrough(open).catch((error) => open.forEach((parcel) => parcel.reject(error)));
+    this.nodes
+      .race(
+        this.#hedging,
+        (node, isRetry) => this.#attempt(node, open, isRetry),
+        () => false,
+      )
+      .catch((error) => open.forEach((parcel) => parcel.reject(error)));
   }
 
-  async #seeThrough(open: Set<Parcel>): Promise<void> {
-    for (let round = 0; ; round++) {
-      const nodes = this.nodes.round();
-      for (const node of nodes) {
-        const error = await this.#offer(node, open, round > 0).catch((error: unknown) => error);
-        if (error instanceof Refusal && error.code === "too_large" && open.size > 1) {
-          // A token may allow fewer payments at once.
-          const half = [...open].slice(open.size / 2);
-          half.forEach((parcel) => open.delete(parcel));
-          this.#dispatch(half);
-        } else if (isForGood(error)) {
-          open.forEach((parcel) => parcel.refusals.set(node, error));
-        }
-        for (const parcel of open) {
-          if (parcel.refusals.size === nodes.length && open.delete(parcel)) parcel.reject(unavailable(parcel.refusals));
-        }
-        if (open.size === 0) return;
-      }
-      await backOff(round);
+  /** Offers the node all that are still open, and fails unless that leaves none. */
+  async #attempt(node: Node, open: Set<Parcel>, isRetry: boolean): Promise<void> {
+    if (open.size === 0) return;
+    const error = await this.#offer(node, open, isRetry).catch((error: unknown) => error);
+    if (error instanceof Refusal && error.code === "too_large" && open.size > 1) {
+      // A token may allow fewer payments at once.
+      const half = [...open].slice(open.size / 2);
+      half.forEach((parcel) => open.delete(parcel));
+      this.#dispatch(half);
+    } else if (isForGood(error)) {
+      open.forEach((parcel) => parcel.refusals.set(node.url, error));
     }
+    const nodeCount = this.nodes.round().length;
+    for (const parcel of open) {
+      if (parcel.refusals.size === nodeCount && open.delete(parcel)) parcel.reject(unavailable(parcel.refusals));
+    }
+    if (open.size > 0) throw error ?? new Error("no final answer yet");
   }
 
   async #offer(node: Node, open: Set<Parcel>, isRetry: boolean): Promise<void> {
@@ -76,10 +81,10 @@ export class Courier {
         const { index, answer, error }: { index: number; answer?: Answer; error?: ApiError } = JSON.parse(line);
         const [parcel, outcome] = [parcels[index], answer && outcomeOf(answer)];
         if (parcel && outcome && open.delete(parcel)) {
-          this.nodes.prefer(node);
+          this.nodes.prefer(node.url);
           parcel.resolve(outcome);
         } else if (error && !error.retry) {
-          parcel?.refusals.set(node, new Refusal(error));
+          parcel?.refusals.set(node.url, new Refusal(error));
         }
       }
     };

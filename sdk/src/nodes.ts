@@ -1,7 +1,9 @@
-// Several nodes as one: a request that fails at one goes to the next.
+// Several nodes as one: a request that fails at one, or is late there, goes to the next.
 
 import type { ApiError } from "./api.js";
 import { TrellisError, check } from "./error.js";
+import { Hedging } from "./hedging.js";
+import { Race } from "./race.js";
 
 /** How long a read goes on trying, and how long one node may take over it. */
 export const PATIENCE_MS = 10_000;
@@ -26,16 +28,17 @@ export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
 
-export function backOff(round: number): Promise<void> {
-  return sleep(Math.min(50 * 2 ** round, 2_000));
-}
-
 export class Node {
   constructor(
     readonly url: string,
     private readonly token: string | undefined,
-    private readonly closed: AbortSignal,
+    private readonly ended: AbortSignal[],
   ) {}
+
+  /** The same node, with requests that also end when `signal` aborts. */
+  until(signal: AbortSignal): Node {
+    return new Node(this.url, this.token, [...this.ended, signal]);
+  }
 
   async get<T>(path: string): Promise<T> {
     return this.request(path, (reply) => reply.json());
@@ -55,7 +58,7 @@ export class Node {
     const giveUp = new AbortController();
     const timer = setTimeout(() => giveUp.abort(), PATIENCE_MS + waitMs);
     try {
-      const signal = AbortSignal.any([giveUp.signal, this.closed]);
+      const signal = AbortSignal.any([giveUp.signal, ...this.ended]);
       const reply = await fetch(this.url.replace(/\/$/, "") + path, {
         method: body ? "POST" : "GET",
         headers,
@@ -73,41 +76,55 @@ export class Node {
 
 export class Nodes {
   readonly #closing = new AbortController();
+  readonly #reads = new Hedging();
   #nodes: Node[];
 
   constructor(urls: string[], token?: string) {
     check(urls.length > 0, "malformed", "a wallet needs the URL of at least one node");
-    this.#nodes = urls.map((url) => new Node(url, token, this.#closing.signal));
+    this.#nodes = [...new Set(urls)].map((url) => new Node(url, token, [this.#closing.signal]));
   }
 
   /** Every node, beginning with the one that last answered. */
   round(): Node[] {
-    check(!this.#closing.signal.aborted, "unavailable", "the connection to the network was closed");
+    this.#checkOpen();
     return this.#nodes;
   }
 
-  prefer(node: Node): void {
-    const place = this.#nodes.indexOf(node);
+  prefer(url: string): void {
+    const place = this.#nodes.findIndex((node) => node.url === url);
     this.#nodes = [...this.#nodes.slice(place), ...this.#nodes.slice(0, place)];
   }
 
-  /** The first good reply. It gives up after some seconds, or as soon as no node's error invites a retry. */
-  async ask<T>(request: (node: Node) => Promise<T>): Promise<T> {
+  /**
+   * The first good reply. `request` may run at several nodes at once. It gives up after some seconds, or as soon as no
+   * node's error invites a retry.
+   */
+  ask<T>(request: (node: Node) => Promise<T>): Promise<T> {
     const deadline = Date.now() + PATIENCE_MS;
-    for (let round = 0; ; round++) {
-      const errors = new Map<Node, unknown>();
-      for (const node of this.round()) {
-        try {
-          const reply = await request(node);
-          this.prefer(node);
-          return reply;
-        } catch (error) {
-          errors.set(node, error);
-        }
-      }
-      if (Date.now() >= deadline || [...errors.values()].every(isForGood)) throw unavailable(errors);
-      await backOff(round);
-    }
+    return this.race(this.#reads, request, (errors) => Date.now() >= deadline || errors.every(isForGood));
+  }
+
+  /** Tries `request` until it succeeds at some node, or until each has failed and their errors are `hopeless`. */
+  async race<T>(
+    hedging: Hedging,
+    request: (node: Node, isRepeat: boolean) => Promise<T>,
+    hopeless: (errors: unknown[]) => boolean,
+  ): Promise<T> {
+    const nodes = new Map(this.round().map((node) => [node.url, node]));
+    const { url, reply } = await Race.run([...nodes.keys()], {
+      hedging,
+      attempt: async ({ url, isRepeat, over }) => request(nodes.get(url)!.until(over), isRepeat),
+      checkErrors: (errors) => {
+        this.#checkOpen();
+        if (errors.size === nodes.size && hopeless([...errors.values()])) throw unavailable(errors);
+      },
+    });
+    this.prefer(url);
+    return reply;
+  }
+
+  #checkOpen(): void {
+    check(!this.#closing.signal.aborted, "unavailable", "the connection to the network was closed");
   }
 
   close(): void {
@@ -115,7 +132,7 @@ export class Nodes {
   }
 }
 
-export function unavailable(errors: Map<Node, unknown>): TrellisError {
-  const reasons = [...errors].map(([node, error]) => `${node.url}: ${error instanceof Error ? error.message : error}`);
+export function unavailable(errors: Map<string, unknown>): TrellisError {
+  const reasons = [...errors].map(([url, error]) => `${url}: ${error instanceof Error ? error.message : error}`);
   return new TrellisError("unavailable", `no node gave a usable reply (${reasons.join("; ")})`);
 }

@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { json, text } from "node:stream/consumers";
 import { type TestContext, after, describe, test } from "node:test";
 import { build } from "esbuild";
 import { keyOf, optionsOf } from "../examples/devnet.js";
 import { FileJournal } from "../src/file-journal.js";
 import { Key, Network, type Order, Wallet, decodePayment, encodePayment } from "../src/index.js";
+import { PATIENCE_MS } from "../src/nodes.js";
 import { forward, inRepository, relay, run, serve, startDevnet, trellis } from "./live.js";
 
 const { dir, stop } = await startDevnet();
@@ -235,4 +236,27 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     assert.deepEqual([report.answers[1], report.provedIn], [report.answers[0], report.answers[0].ledger]);
     assert.equal(await network.balance(payee.address, USD), 7n);
   });
+});
+
+// It has a devnet of its own, since the other tests need their nodes.
+test("a frozen node delays neither reads nor payments until their timeout, and each is paid once", async (context) => {
+  const devnet = await startDevnet();
+  const options = optionsOf(devnet.dir);
+  const pid = Number(await readFile(`${devnet.dir}/nodes/north-1/pid`, "utf8"));
+  const [network, journal] = [await Network.connect(options), await FileJournal.open(`${devnet.dir}/journal`)];
+  context.after(() => (process.kill(pid, "SIGCONT"), network.close(), journal.close().then(devnet.stop)));
+  const [wallet, payee] = [await Wallet.open(network, keyOf(devnet.dir, "alice"), journal), Key.generate()];
+  const payMany = (round: string) =>
+    Promise.all(Array.from({ length: 50 }, (_, number) => wallet.pay(`${round} ${number}`, to(payee, 1n))));
+  await payMany("before");
+  // A slow answer may have made another node the favourite.
+  network.nodes.prefer(options.nodes[0]!);
+
+  process.kill(pid, "SIGSTOP");
+  const began = performance.now();
+  assert.ok((await payMany("frozen")).every((paid) => paid.status === "confirmed"));
+  const newcomer = await Network.connect(options);
+  context.after(() => newcomer.close());
+  assert.equal(await newcomer.balance(payee.address, USD), 100n);
+  assert.ok(performance.now() - began < PATIENCE_MS, `it took ${performance.now() - began} ms`);
 });

@@ -1,5 +1,6 @@
 //! The `trellis` program and the wallet library, used as their documents say, against real processes.
 
+mod a_frozen_node_costs_a_wallet_little;
 mod devnet_cleans_up_and_continues;
 mod dust_hides_no_money;
 mod founding_follows_the_guide;

@@ -1,7 +1,8 @@
 //! A wallet: one key, the outputs that it owns, and a record of what it has sent.
 //!
 //! [`Wallet::pay`] reserves outputs, signs, writes the payment to disk, and only then sends it, to one node after
-//! another, until it has a final answer. An idempotency key stands for one payment's bytes for ever: the wallet never
+//! another, until it has a final answer. If that is later than usual, it asks a second node without waiting for the
+//! first. An idempotency key stands for one payment's bytes for ever: the wallet never
 //! signs a second under the same key, whatever a node says, so neither a crash nor a lying node can make it pay twice.
 //!
 //! ```no_run
@@ -21,6 +22,7 @@ mod account;
 mod amount;
 mod clock;
 mod error;
+mod hedging;
 mod incoming;
 mod journal;
 mod nodes;

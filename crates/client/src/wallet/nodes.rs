@@ -1,111 +1,230 @@
-//! Several nodes as one: a request that fails at one goes to the next.
+//! Several nodes as one: a request that fails at one, or is late there, goes to the next.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 use trellis_ledger::Payment;
 
 use super::Outcome;
+use super::hedging::{Hedging, RECHECK};
+use crate::api::ErrorCode;
 use crate::{Client, ClientError};
 
 /// How long a read goes on trying.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
-/// How long one node may sit on a payment before the next gets it too: a few ledgers.
+/// How long a node holds its reply while a payment is pending.
 const WAIT: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Cheap to clone. It stays with the node that last answered.
 #[derive(Clone, Debug)]
-pub struct Nodes {
-    clients: Arc<[Client]>,
-    favourite: Arc<AtomicUsize>,
+pub struct Nodes(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    clients: Vec<Client>,
+    favourite: AtomicUsize,
+    reads: Mutex<Hedging>,
+    payments: Mutex<Hedging>,
+}
+
+/// One try of a request, at one node.
+pub(super) struct Attempt {
+    pub node: usize,
+    /// A hedge, or a second round of the nodes. That one node is down is no reason to give way at the next, so moving
+    /// on within the first round is not a repeat.
+    pub is_repeat: bool,
 }
 
 impl Nodes {
-    /// At least one of them must keep indexes, as watchers do.
+    /// At least one of them must keep indexes, as watchers do. The first final answer from any of them is believed.
     pub fn new(clients: Vec<Client>) -> Result<Nodes, ClientError> {
         if clients.is_empty() {
             return Err(ClientError::Settings(
                 "a wallet needs the URL of at least one node".into(),
             ));
         }
-        Ok(Nodes {
-            clients: clients.into(),
-            favourite: Arc::default(),
-        })
+        Ok(Nodes(Arc::new(Shared {
+            favourite: AtomicUsize::default(),
+            reads: Mutex::new(Hedging::new(clients.len())),
+            payments: Mutex::new(Hedging::new(clients.len())),
+            clients,
+        })))
     }
 
-    /// The first good reply. It gives up after some seconds, or as soon as no node's error invites a retry.
+    /// The first good reply. `request` may run at several nodes at once. It gives up after some seconds, or as soon as
+    /// no node's error invites a retry.
     pub async fn ask<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T, ClientError>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let (deadline, mut pause) = (Instant::now() + PATIENCE, FIRST_PAUSE);
-        loop {
-            let mut errors = Vec::new();
-            for place in self.round() {
-                match request(self.clients[place].clone()).await {
-                    Ok(reply) => {
-                        self.favourite.store(place, Ordering::Relaxed);
-                        return Ok(reply);
-                    }
-                    Err(error) => errors.push(error),
-                }
-            }
-            if Instant::now() >= deadline || !errors.iter().any(ClientError::may_retry) {
-                // What a node said tells more than another's silence.
-                return Err(errors.swap_remove(
-                    errors
-                        .iter()
-                        .position(|error| error.code().is_some())
-                        .unwrap_or(0),
-                ));
-            }
-            back_off(&mut pause).await;
-        }
+        let attempt = |attempt: Attempt| request(self.0.clients[attempt.node].clone());
+        self.race(Kind::Read, attempt).await
     }
 
     /// Sends the same bytes to one node after another until one gives a final answer, however long that takes. It
     /// fails only if every node refuses the request itself, as for a wrong token.
     pub async fn deliver(&self, payment: &Payment) -> Result<Outcome, ClientError> {
-        let (mut pause, mut is_retry) = (FIRST_PAUSE, false);
-        loop {
-            let mut refusals = Vec::new();
-            for place in self.round() {
-                let client = &self.clients[place];
-                let answer = if is_retry {
-                    client.submit_again(payment, WAIT).await
-                } else {
-                    client.submit(payment, WAIT).await
-                };
-                match answer.map(|answer| Outcome::of(&answer.status)) {
-                    Ok(Some(outcome)) => {
-                        self.favourite.store(place, Ordering::Relaxed);
-                        return Ok(outcome);
-                    }
-                    Err(error) if !error.may_retry() => refusals.push(error),
-                    Ok(None) | Err(_) => {}
-                }
-            }
-            if refusals.len() == self.clients.len() {
-                return Err(refusals.swap_remove(0));
-            }
-            // Only now: that one node is down is no reason to give way at the next.
-            is_retry = true;
-            back_off(&mut pause).await;
-        }
+        let attempt = |Attempt { node, is_repeat }| async move {
+            let client = &self.0.clients[node];
+            let answer = if is_repeat {
+                client.submit_again(payment, WAIT).await?
+            } else {
+                client.submit(payment, WAIT).await?
+            };
+            let not_final = || ErrorCode::NotYet.because("no final answer yet").into();
+            Outcome::of(&answer.status).ok_or_else(not_final)
+        };
+        self.race(Kind::Payment, attempt).await
     }
 
-    fn round(&self) -> impl Iterator<Item = usize> {
-        let favourite = self.favourite.load(Ordering::Relaxed);
-        (favourite..self.clients.len()).chain(0..favourite)
+    /// Makes attempts until one succeeds, and then drops those that are still open.
+    pub(super) async fn race<T, F>(
+        &self,
+        kind: Kind,
+        attempt: impl Fn(Attempt) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let (hedging, patience) = match kind {
+            Kind::Read => (&self.0.reads, PATIENCE),
+            Kind::Payment => (&self.0.payments, Duration::MAX),
+        };
+        let (began, delay) = (Instant::now(), hedging.lock().begin());
+        let favourite = self.0.favourite.load(Ordering::Relaxed);
+        let mut race = Race::new(self.0.clients.len(), favourite, delay);
+        let mut open = FuturesUnordered::new();
+        loop {
+            if race.is_due()
+                && let Some(next) = race.next_attempt(&mut hedging.lock())
+            {
+                let node = next.node;
+                open.push(attempt(next).map(move |reply| (node, reply)));
+            }
+            let (node, reply) = tokio::select! {
+                biased;
+                Some(ended) = open.next() => ended,
+                () = sleep_until(race.next_at) => continue,
+            };
+            match reply {
+                Ok(reply) => {
+                    hedging.lock().note_answer(node, began);
+                    self.0.favourite.store(node, Ordering::Relaxed);
+                    return Ok(reply);
+                }
+                Err(error) => race.note_failure(node, error),
+            }
+            if let Some(error) = race.failure(began.elapsed() >= patience) {
+                return Err(error);
+            }
+        }
     }
 }
 
-async fn back_off(pause: &mut Duration) {
-    sleep(*pause).await;
-    *pause = LONGEST_PAUSE.min(*pause * 2);
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    Read,
+    Payment,
+}
+
+/// Where one request has been sent, and when it goes to the next node.
+struct Race {
+    /// The nodes without an open attempt, the one to try next first.
+    idle: VecDeque<usize>,
+    /// Each node's latest error.
+    errors: Vec<Option<ClientError>>,
+    /// The newest attempt, while it is open. Any further one is then a hedge.
+    waiting_for: Option<Sent>,
+    next_at: Instant,
+    /// After this long an attempt is late.
+    delay: Duration,
+    /// The backoff after each round in which every node that was tried has failed.
+    pause: Duration,
+    tries_left_in_round: usize,
+}
+
+struct Sent {
+    node: usize,
+    at: Instant,
+    was_overtaken: bool,
+}
+
+impl Race {
+    fn new(nodes: usize, favourite: usize, delay: Duration) -> Race {
+        Race {
+            idle: (favourite..nodes).chain(0..favourite).collect(),
+            errors: vec![None; nodes],
+            waiting_for: None,
+            next_at: Instant::now(),
+            delay,
+            pause: FIRST_PAUSE,
+            tries_left_in_round: nodes,
+        }
+    }
+
+    fn is_due(&self) -> bool {
+        self.next_at <= Instant::now()
+    }
+
+    fn next_attempt(&mut self, hedging: &mut Hedging) -> Option<Attempt> {
+        let now = Instant::now();
+        self.next_at = now + RECHECK;
+        let node = *self.idle.front()?;
+        if let Some(sent) = &mut self.waiting_for {
+            // Overtaken twice running, since one ledger's answers reach different nodes at slightly different times.
+            let is_overtaken = hedging.is_overtaken(sent.node, sent.at);
+            let is_left_behind = is_overtaken && sent.was_overtaken;
+            sent.was_overtaken = is_overtaken;
+            if !is_left_behind && !hedging.try_spend() {
+                return None;
+            }
+        }
+        let is_repeat = self.waiting_for.is_some() || self.errors[node].is_some();
+        self.idle.pop_front();
+        self.tries_left_in_round = self.tries_left_in_round.saturating_sub(1);
+        self.waiting_for = Some(Sent {
+            node,
+            at: now,
+            was_overtaken: false,
+        });
+        self.next_at = now + self.delay;
+        Some(Attempt { node, is_repeat })
+    }
+
+    fn note_failure(&mut self, node: usize, error: ClientError) {
+        self.errors[node] = Some(error);
+        self.idle.push_back(node);
+        if self.waiting_for.take_if(|sent| sent.node == node).is_none() {
+            return;
+        }
+        self.next_at = Instant::now();
+        if self.tries_left_in_round == 0 {
+            self.tries_left_in_round = self.idle.len();
+            self.next_at += self.pause;
+            self.pause = LONGEST_PAUSE.min(self.pause * 2);
+        }
+    }
+
+    /// The error to give up with, once every node has failed, and either none invites a retry or the time is up.
+    fn failure(&self, is_out_of_time: bool) -> Option<ClientError> {
+        let errors: Vec<&ClientError> = self
+            .errors
+            .iter()
+            .map(Option::as_ref)
+            .collect::<Option<_>>()?;
+        if !is_out_of_time && errors.iter().any(|error| error.may_retry()) {
+            return None;
+        }
+        // What a node said tells more than another's silence.
+        let said = errors.iter().find(|error| error.code().is_some());
+        Some((*said.unwrap_or(&errors[0])).clone())
+    }
 }
