@@ -33,6 +33,15 @@ Each stall then needs its own source of authority, and each has one:
 advice decided the newest ledger anew, and the one intact node stopped on the fork. It now names no slot that a peer has closed, unless
 the nodes that remember the value can block any other.
 
+**Results.** Real processes, eight nodes of five firms that each need four, 100 ms ledgers, on a busy machine:
+
+| | Before | Now |
+| --- | --- | --- |
+| One firm down, a blackout, and 20 bits flipped in a needed node's log | stuck in 8 runs of 9 | 10 of 10 closed new ledgers, within 6 s |
+| A blackout, two firms' disks wiped, and the override | stuck in 5 runs of 10 | 10 of 10, within 3.1 s of the restart; the slot was named after 10 to 16 s |
+
+9,500 drawn runs of the simulator were clean.
+
 **What is left.**
 
 - With a whole quorum's disks lost, a newest ledger that lacks seals cannot be proved, and there is no safe override.

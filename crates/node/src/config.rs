@@ -92,7 +92,8 @@ const NOTES: &[(&str, &str, &str, &str)] = &[
         "",
         "override_amnesia_from",
         "Only for a network that cannot go on without this node, after it lost its vote journal: vote from this\n\
-         slot on regardless. It may contradict its earlier votes, and so counts as a liar. Remove it afterwards.",
+         slot on regardless. It may contradict its earlier votes, and so counts as a liar. Remove it afterwards.\n\
+         The node names the slot in its log and in `trellis status`.",
         "1000",
     ),
     (

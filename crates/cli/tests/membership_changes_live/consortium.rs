@@ -145,6 +145,18 @@ impl Consortium {
         process.kill().and_then(|()| process.wait()).unwrap();
     }
 
+    #[allow(dead_code, reason = "only the tests of disasters freeze a node")]
+    pub fn signal(&self, node: &str, signal: &str) {
+        let command = format!("kill -{signal} {}", self.running[node].id());
+        assert!(
+            Command::new("sh")
+                .args(["-c", &command])
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+
     pub fn status(&self, node: &str) -> Value {
         self.json(&format!("status {}", self.api(node)))
     }

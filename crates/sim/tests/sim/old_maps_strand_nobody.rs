@@ -74,6 +74,36 @@ fn a_validator_that_became_a_watcher_still_testifies_and_seals_for_those_who_nee
     }
 }
 
+/// Firm 7 relies on two firms that are gone. Another firm changes the map before it edits them out, and it later loses its disk.
+#[test]
+fn a_firms_newer_set_proves_every_map_since_it_was_stranded() {
+    let firms = |numbers: [usize; 5]| TrustSet::of_firms(4, numbers.map(|firm| format!("f{firm}")));
+    let mut sets = vec![(1, firms([0, 1, 2, 3, 4])); 7];
+    sets.push((1, firms([0, 1, 2, 5, 6])));
+    let plan = Plan::calm(0, Graph::new("tiers", sets));
+    play(plan, |world| {
+        world.begin(crash([5, 6], Aftermath::Synced));
+        world.close_ledgers(10)?;
+        let stranded_at = world.tip_of(7);
+        for (count, firm, set) in [(1, 6, [4, 3, 2, 1, 0]), (2, 7, [0, 1, 2, 3, 4])] {
+            assert_eq!(world.tip_of(7), stranded_at);
+            let edit = world.sign_edit(firm, Change::Trust(firms(set)), 600_000);
+            assert!(world.submit_edit(0, edit));
+            world.wait_for("the edit", |world| world.map_changes().len() == count)?;
+        }
+        for disk in [Aftermath::Kept, Aftermath::Empty] {
+            world.restart([7], disk);
+            world.close_ledgers(5)?;
+            world.wait_for("its vote", |world| {
+                world
+                    .replica(7)
+                    .is_some_and(|it| it.may_vote() && it.is_serving())
+            })?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn what_such_a_watcher_says_is_relayed() {
     for (seed, noticed) in [(0, true), (1, false)] {
