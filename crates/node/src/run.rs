@@ -130,7 +130,7 @@ impl Node {
         let Opened {
             store,
             recovered,
-            chores,
+            maintenance,
         } = Store::open(disk, options)?;
         let (found, wanted) = (recovered.state.network(), self.config.network);
         if found != wanted {
@@ -149,8 +149,10 @@ impl Node {
         let _replica = Thread::spawn("replica", Priority::Votes, move || {
             drop(end.send(turns.run()))
         })?;
-        let _chores = Thread::spawn("chores", Priority::Background, move || chores.run())
-            .inspect_err(|_| inbox.close())?;
+        let _maintenance = Thread::spawn("maintenance", Priority::Background, move || {
+            maintenance.run()
+        })
+        .inspect_err(|_| inbox.close())?;
         let ended = tokio::select! {
             ended = &mut ended => ended.unwrap_or(Ok(())),
             () = stopped => Ok(()),

@@ -37,7 +37,7 @@ pub enum Event {
     },
     /// The outcome of a trust edit's check.
     Found(Incarnation, Box<Input>),
-    Chore(Incarnation),
+    Maintenance(Incarnation),
     Submit(usize, Payment),
     NextPayment,
     NextEdit,

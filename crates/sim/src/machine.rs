@@ -6,7 +6,7 @@ use std::sync::Arc;
 use trellis_ledger::{Batch, Hash, Payment, PublicKey, SecretKey};
 use trellis_quorum::NodeId;
 use trellis_replica::{History, Input, Joining, Now, Replica};
-use trellis_store::Chores;
+use trellis_store::Maintenance;
 
 use super::disk::SimDisk;
 use super::fault::Aftermath;
@@ -35,7 +35,7 @@ pub struct Machine {
 pub struct Process {
     pub replica: Replica,
     pub history: Arc<dyn History>,
-    pub chores: Chores,
+    pub maintenance: Maintenance,
     pub inbox: Vec<Arrival>,
     pub unchecked: Vec<Batch>,
     /// Payments that it answered with "pending", and owes a last word on.
@@ -44,7 +44,7 @@ pub struct Process {
     pub steady_offset_ms: u64,
     pub next_turn_ms: Option<u64>,
     pub busy_until_ms: u64,
-    pub chore_scheduled: bool,
+    pub maintenance_scheduled: bool,
     /// How many turns in a row it has asked for at once, with nothing to take in.
     pub idle_turns: u32,
 }

@@ -50,7 +50,7 @@ pub struct Plan {
     pub edit_gap_ms: Option<u64>,
     /// The firms whose edits no check ever settles.
     pub hard_edits: Vec<String>,
-    /// The most that one sync, one check of signatures or one chore takes.
+    /// The most that one sync, one check of signatures or one maintenance task takes.
     pub work_ms: u64,
     /// The faults end at this height, or when it is long overdue.
     pub ledgers: u64,

@@ -29,7 +29,7 @@ pub struct Tally {
 pub enum RarePath {
     CrashInTurn,
     CrashInRecovery,
-    CrashInChore,
+    CrashInMaintenance,
     StoppedByFullDisk,
     GenesisFetched,
     JournalLost,
@@ -62,7 +62,10 @@ impl RarePath {
             RarePath::CrashInRecovery,
             "crash while recovering from a crash",
         ),
-        (RarePath::CrashInChore, "crash in the middle of a chore"),
+        (
+            RarePath::CrashInMaintenance,
+            "crash in the middle of maintenance",
+        ),
         (RarePath::StoppedByFullDisk, "stopped by a full disk"),
         (RarePath::GenesisFetched, "genesis fetched by an empty node"),
         (RarePath::JournalLost, "vote journal lost"),

@@ -183,8 +183,13 @@ fn main() {
         .collect();
     let start = Instant::now() + Duration::from_millis(100);
     let all: Vec<Waits> = std::thread::scope(|scope| {
-        let spawn = |(number, Opened { store, chores, .. }): (u32, _)| {
-            scope.spawn(move || chores.run());
+        let spawn = |(
+            number,
+            Opened {
+                store, maintenance, ..
+            },
+        ): (u32, _)| {
+            scope.spawn(move || maintenance.run());
             // Distance spreads the nodes' slots over about a tenth of a second.
             scope.spawn(move || {
                 live(

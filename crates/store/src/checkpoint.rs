@@ -5,8 +5,7 @@ use trellis_ledger::{Domain, Hash, State};
 use trellis_replica::StorageError;
 
 use crate::disk::{Files, Handle};
-use crate::library::Library;
-use crate::log::Position;
+use crate::log::{Index, Position};
 use crate::{Name, Options};
 
 /// The one before the newest is kept, so that damage to that does not mean a replay of all history.
@@ -58,10 +57,14 @@ impl Checkpoint {
     }
 
     /// The log must be synced as far as the state. `outputs` are the files written since the last checkpoint.
-    pub fn save(&self, library: &Library, outputs: &[Handle]) -> Result<(), StorageError> {
-        let files = &library.files;
+    pub fn save(
+        &self,
+        files: &Files,
+        index: &Index,
+        outputs: &[Handle],
+    ) -> Result<(), StorageError> {
         outputs.iter().try_for_each(Handle::sync)?;
-        library.index.sync()?;
+        index.sync()?;
         files.sync_names()?;
         files.save(Name::Checkpoint(self.state.tip().sequence), self)?;
         names(files)?

@@ -3,13 +3,13 @@
 //! ```text
 //! write_genesis(disk, &genesis, &outputs)?;   // or GenesisWriter, or link_genesis(from, to)
 //! Store::init(disk, owner)?;                  // once, when the network is founded: the first vote journal
-//! let Opened { store, recovered, chores } = Store::open(disk, Options::new(&key))?;
+//! let Opened { store, recovered, maintenance } = Store::open(disk, Options::new(&key))?;
 //! Replica::start(config, Box::new(store), recovered, now)
 //! ```
 //!
-//! The store starts no threads. Whatever is slow is left in [`Chores`]: a node calls `chores.run()` on a thread of
-//! its own, which returns once the store is dropped, and a simulator calls `chores.run_one()` when it likes.
-//! No chore stands between a ledger and "confirmed".
+//! The store starts no threads. Whatever is slow is left in [`Maintenance`]: a node calls `maintenance.run()` on a thread of
+//! its own, which returns once the store is dropped, and a simulator calls `maintenance.run_one()` when it likes.
+//! No maintenance task stands between a ledger and "confirmed".
 //!
 //! The log is the truth. The indexes, the checkpoints and the outputs all follow from it, are synced only by a
 //! checkpoint, and are made again from it where they turn out to be damaged. Nothing in the log is ever overwritten
@@ -20,26 +20,30 @@
 
 mod archive;
 mod checkpoint;
-mod chores;
+mod compaction;
 mod damage;
 mod disk;
+mod error;
 mod founding;
 pub mod index;
 mod journal;
-mod library;
 mod log;
+mod maintenance;
 mod name;
 mod open;
 mod options;
 mod outputs;
 mod scrub;
+mod shared_store;
 mod store;
+mod task_queue;
 
 pub use archive::{Archive, Archiving};
-pub use chores::Chores;
 pub use disk::{Disk, File, Folder};
+pub use error::OpenError;
 pub use founding::{GenesisWriter, link_genesis, link_history, read_genesis, write_genesis};
-pub use open::{OpenError, Opened, read_history};
+pub use maintenance::Maintenance;
+pub use open::{Opened, read_history};
 pub use options::Options;
 pub use outputs::CHUNKS_PER_FILE;
 pub use store::Store;

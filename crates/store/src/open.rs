@@ -3,17 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trellis_ledger::{Batch, Diverged, Genesis, Hash, Proposal, PublicKey, State};
+use trellis_ledger::{Batch, Genesis, Hash, Proposal, PublicKey, State};
 use trellis_replica::{History, Journal, LOOSE_BATCH_LEDGERS, Recovered, StorageError};
 
 use crate::checkpoint::{Checkpoint, Due};
 use crate::disk::Files;
 use crate::journal::VoteJournal;
-use crate::library::Library;
 use crate::log::{self, Found, Place, Position, Writer};
 use crate::outputs::{Created, First};
+use crate::shared_store::SharedStore;
 use crate::store::{Loose, Unsynced};
-use crate::{Chores, Disk, Name, Options, Store};
+use crate::{Disk, Maintenance, Name, OpenError, Options, Store};
 
 /// A first journal is only this large. It is brought to its full size when it is opened.
 const FIRST_JOURNAL_BYTES: u64 = 4096;
@@ -21,34 +21,11 @@ const FIRST_JOURNAL_BYTES: u64 = 4096;
 pub struct Opened {
     pub store: Store,
     pub recovered: Recovered,
-    pub chores: Chores,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum OpenError {
-    #[error(
-        "the data folder holds no readable genesis; a node that knows the network's hash fetches it from peers"
-    )]
-    NoGenesis,
-    #[error(
-        "the data folder has been used before, so it cannot be given a first vote journal; just start the node"
-    )]
-    AlreadyUsed,
-    #[error(
-        "the data folder belongs to the node with the key {found}, and this node's key is {wanted}; \
-         correct `data` or `key_file` in the configuration, or start from an empty folder"
-    )]
-    OtherNode { found: PublicKey, wanted: PublicKey },
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-    #[error(
-        "{0}, though its own log holds it; audit the data folder, and start again from an empty one"
-    )]
-    Diverged(#[from] Diverged),
+    pub maintenance: Maintenance,
 }
 
 impl Store {
-    /// Writes the first, empty vote journal: the word that this key has never voted. Only founding may say that.
+    /// Writes the first, empty vote journal: a record that this key has never voted, which is true only at founding.
     pub fn init(disk: Arc<dyn Disk>, owner: PublicKey) -> Result<(), OpenError> {
         let files = Files(disk);
         if VoteJournal::exists(&files)? {
@@ -64,39 +41,39 @@ impl Store {
         // First, so that nothing is changed in a folder that turns out to be another node's.
         let journal = VoteJournal::open(&files, options.journal_bytes, options.owner)?;
         files.remove_drafts()?;
-        let library = Arc::new(open_library(files.clone(), options)?);
+        let shared = Arc::new(open_shared_store(files.clone(), options)?);
         let Checkpoint {
             tail: from,
             mut state,
-        } = Checkpoint::load(&files, &library.genesis.hash())?.unwrap_or_else(|| Checkpoint {
+        } = Checkpoint::load(&files, &shared.genesis.hash())?.unwrap_or_else(|| Checkpoint {
             tail: Position::default(),
-            state: State::at_genesis(&library.genesis),
+            state: State::at_genesis(&shared.genesis),
         });
         let checkpointed = state.tip().sequence;
         let next_segment =
-            sync_tail(&files, from)?.max(library.index.last_segment_after(checkpointed)?) + 1;
-        let index_is_short = library.index.ledgers.extent()? <= checkpointed;
+            sync_tail(&files, from)?.max(shared.index.last_segment_after(checkpointed)?) + 1;
+        let index_is_short = shared.index.ledgers.extent()? <= checkpointed;
         let tail = Tail::scan(
-            &library,
+            &shared,
             if index_is_short {
                 Position::default()
             } else {
                 from
             },
         )?;
-        let mut created = Created::new(&library);
-        replay(&library, &mut state, &mut created)?;
+        let mut created = Created::new(&shared.files, shared.layout);
+        replay(&shared, &mut state, &mut created)?;
 
-        let (loose, batches) = tail.loose_batches(&library, state.tip().sequence)?;
-        let first = First::open(&files, &library.genesis)?;
-        library.damage.lock().chunks.extend(first.absent_chunks());
-        let log = Writer::new(files, &library.options, next_segment);
-        library.queue.note_synced(log.end())?;
-        let mut checkpoint_due = Due::after(&library.options, checkpointed, 0);
+        let (loose, batches) = tail.loose_batches(&shared, state.tip().sequence)?;
+        let first = First::open(&files, &shared.genesis)?;
+        shared.damage.lock().chunks.extend(first.absent_chunks());
+        let log = Writer::new(files, &shared.options, next_segment);
+        shared.queue.note_synced(log.end())?;
+        let mut checkpoint_due = Due::after(&shared.options, checkpointed, 0);
         checkpoint_due.appended_bytes = checkpoint_due.appended_bytes.saturating_sub(tail.bytes);
         let store = Store {
-            wanted: wanted(&library)?,
-            library: library.clone(),
+            wanted: wanted(&shared)?,
+            shared: shared.clone(),
             log,
             first,
             created,
@@ -121,25 +98,25 @@ impl Store {
                 proposals,
                 journal,
             },
-            chores: Chores::new(library),
+            maintenance: Maintenance::new(shared),
         })
     }
 }
 
 /// The ledgers in the folder of a node that is not running, without applying any. It reads the whole log.
 pub fn read_history(disk: Arc<dyn Disk>, options: Options) -> Result<Arc<dyn History>, OpenError> {
-    let library = open_library(Files(disk), options)?;
-    sync_tail(&library.files, Position::default())?;
-    Tail::scan(&library, Position::default())?;
-    library.set_tip(library.index.ledgers.extent()?.saturating_sub(1));
-    Ok(Arc::new(library))
+    let shared = open_shared_store(Files(disk), options)?;
+    sync_tail(&shared.files, Position::default())?;
+    Tail::scan(&shared, Position::default())?;
+    shared.set_tip(shared.index.ledgers.extent()?.saturating_sub(1));
+    Ok(Arc::new(shared))
 }
 
-fn open_library(files: Files, options: Options) -> Result<Library, OpenError> {
+fn open_shared_store(files: Files, options: Options) -> Result<SharedStore, OpenError> {
     let genesis = files
         .load::<Genesis>(Name::Genesis)?
         .filter(|genesis| genesis.check().is_ok());
-    Ok(Library::open(
+    Ok(SharedStore::open(
         files,
         options,
         genesis.ok_or(OpenError::NoGenesis)?,
@@ -162,14 +139,14 @@ fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
 }
 
 /// Applies the log's ledgers for as long as they can be read. Any beyond a gap stay where they are.
-fn replay(library: &Library, state: &mut State, created: &mut Created) -> Result<(), OpenError> {
-    while let Some(ledger) = library.find_ledger(state.tip().sequence + 1)? {
+fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Result<(), OpenError> {
+    while let Some(ledger) = shared.find_ledger(state.tip().sequence + 1)? {
         let first_output = state.tip().output_count;
         created.write(first_output, &state.replay(&ledger)?.created)?;
     }
     let (tip, last_found) = (
         state.tip().sequence,
-        library.index.ledgers.extent()?.saturating_sub(1),
+        shared.index.ledgers.extent()?.saturating_sub(1),
     );
     if last_found > tip {
         tracing::warn!(
@@ -177,24 +154,24 @@ fn replay(library: &Library, state: &mut State, created: &mut Created) -> Result
             tip + 1
         );
     }
-    library.set_output_count(state.tip().output_count);
-    library.set_tip(tip);
-    library.set_last_found(last_found);
+    shared.set_output_count(state.tip().output_count);
+    shared.set_tip(tip);
+    shared.set_last_found(last_found);
     Ok(())
 }
 
 /// The pieces that an earlier run could not go on without.
-fn wanted(library: &Library) -> Result<BTreeSet<Name>, StorageError> {
+fn wanted(shared: &SharedStore) -> Result<BTreeSet<Name>, StorageError> {
     let mut wanted = BTreeSet::new();
-    for name in library.files.list()? {
+    for name in shared.files.list()? {
         match name {
-            Name::WantedChunk(index) if index < library.genesis.chunks.len() as u64 => {
-                library.damage.lock().note_chunk(index);
+            Name::WantedChunk(index) if index < shared.genesis.chunks.len() as u64 => {
+                shared.damage.lock().note_chunk(index);
             }
             Name::WantedLedger(sequence)
-                if sequence <= library.tip() && library.ledger(sequence)?.is_none() => {}
+                if sequence <= shared.tip() && shared.ledger(sequence)?.is_none() => {}
             Name::WantedChunk(_) | Name::WantedLedger(_) => {
-                library.files.remove(name)?;
+                shared.files.remove(name)?;
                 continue;
             }
             _ => continue,
@@ -217,14 +194,14 @@ type LooseBatches = (BTreeMap<Hash, Loose>, Vec<(Batch, u64)>);
 
 impl Tail {
     /// Brings the index up to date on the way.
-    fn scan(library: &Library, from: Position) -> Result<Tail, StorageError> {
+    fn scan(shared: &SharedStore, from: Position) -> Result<Tail, StorageError> {
         let mut tail = Tail::default();
         log::scan(
-            &library.reader,
-            &library.options.salt,
+            &shared.reader,
+            &shared.options.salt,
             from,
             |place, found| {
-                library.index.note(place, &found)?;
+                shared.index.note(place, &found)?;
                 tail.take(place, found);
                 Ok(())
             },
@@ -256,7 +233,7 @@ impl Tail {
         }
     }
 
-    fn loose_batches(&self, library: &Library, tip: u64) -> Result<LooseBatches, StorageError> {
+    fn loose_batches(&self, shared: &SharedStore, tip: u64) -> Result<LooseBatches, StorageError> {
         let (mut places, mut batches) = (BTreeMap::new(), Vec::new());
         for (&place, &(kept_at, taken_by)) in self.batches.iter().rev() {
             let loose = Loose {
@@ -265,7 +242,7 @@ impl Tail {
             };
             if loose.outlasts(tip)
                 && taken_by.is_none_or(|sequence| sequence > tip)
-                && let Some(batch) = library.reader.batch(place)?
+                && let Some(batch) = shared.reader.batch(place)?
                 && !places.contains_key(&batch.hash())
             {
                 places.insert(batch.hash(), loose);

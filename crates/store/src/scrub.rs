@@ -4,7 +4,7 @@ use trellis_ledger::{Batch, Domain};
 use trellis_replica::{History, StorageError};
 
 use crate::Name;
-use crate::library::Library;
+use crate::shared_store::SharedStore;
 
 /// A round reads this part of what the log grows by between two checkpoints.
 const SHARE: u64 = 16;
@@ -17,39 +17,39 @@ pub(crate) struct Scrub {
 }
 
 impl Scrub {
-    pub fn new(library: &Library) -> Scrub {
-        let draw = START.hash_of(&(library.options.salt, library.tip())).0;
+    pub fn new(shared: &SharedStore) -> Scrub {
+        let draw = START.hash_of(&(shared.options.salt, shared.tip())).0;
         let [ledger, chunk] =
             [0, 1].map(|word| u64::from(u32::from_le_bytes(draw.as_chunks().0[word])));
         Scrub {
-            ledger: ledger % (library.tip() + 1),
+            ledger: ledger % (shared.tip() + 1),
             chunk,
         }
     }
 
-    /// Reading is all that it takes: the library notes what it finds damaged. The archive looks after itself.
-    pub fn round(&mut self, library: &Library) -> Result<(), StorageError> {
-        if let Some(index) = self.chunk.checked_rem(library.genesis.chunks.len() as u64) {
-            library.genesis_chunk(index)?;
+    /// Reading is all that it takes: the shared store notes what it finds damaged. The archive looks after itself.
+    pub fn round(&mut self, shared: &SharedStore) -> Result<(), StorageError> {
+        if let Some(index) = self.chunk.checked_rem(shared.genesis.chunks.len() as u64) {
+            shared.genesis_chunk(index)?;
             self.chunk = index + 1;
         }
-        let (mut bytes, tip) = (0, library.tip());
-        for _ in 0..library.options.checkpoint_ledgers.min(tip) {
+        let (mut bytes, tip) = (0, shared.tip());
+        for _ in 0..shared.options.checkpoint_ledgers.min(tip) {
             // Backward, because history grows faster than this reads, and a pass toward the tip would never end.
             self.ledger = if self.ledger > 1 {
                 self.ledger - 1
             } else {
                 tip
             };
-            if !is_archived(library, self.ledger)? {
-                let ledger = library.ledger(self.ledger)?;
+            if !is_archived(shared, self.ledger)? {
+                let ledger = shared.ledger(self.ledger)?;
                 bytes += ledger
                     .iter()
                     .flat_map(|ledger| &ledger.batches)
                     .map(Batch::size)
                     .sum::<usize>() as u64;
             }
-            if bytes >= library.options.checkpoint_bytes / SHARE {
+            if bytes >= shared.options.checkpoint_bytes / SHARE {
                 break;
             }
         }
@@ -57,27 +57,27 @@ impl Scrub {
     }
 }
 
-fn is_archived(library: &Library, sequence: u64) -> Result<bool, StorageError> {
-    let Some(entry) = library.index.ledgers.get(sequence)? else {
+fn is_archived(shared: &SharedStore, sequence: u64) -> Result<bool, StorageError> {
+    let Some(entry) = shared.index.ledgers.get(sequence)? else {
         return Ok(false);
     };
-    Ok(library
+    Ok(shared
         .files
         .open(Name::Archived(entry.place.start.segment.into()))?
         .is_some())
 }
 
 /// Damage comes in runs, as when a segment is lost. This notes the whole run that a damaged ledger is in.
-pub(crate) fn survey(library: &Library, damaged: u64) -> Result<(), StorageError> {
+pub(crate) fn survey(shared: &SharedStore, damaged: u64) -> Result<(), StorageError> {
     let note_run = |sequences: &mut dyn Iterator<Item = u64>| {
         for sequence in sequences {
-            if library.find_ledger(sequence)?.is_some()
-                || !library.damage.lock().note_ledger(sequence)
+            if shared.find_ledger(sequence)?.is_some()
+                || !shared.damage.lock().note_ledger(sequence)
             {
                 break;
             }
         }
         Ok(())
     };
-    note_run(&mut (damaged + 1..=library.tip())).and(note_run(&mut (1..damaged).rev()))
+    note_run(&mut (damaged + 1..=shared.tip())).and(note_run(&mut (1..damaged).rev()))
 }

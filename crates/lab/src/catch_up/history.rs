@@ -130,14 +130,14 @@ impl Authors<'_> {
         let Opened {
             mut store,
             recovered,
-            chores,
+            maintenance,
         } = Store::open(
             Arc::new(Folder::new(folder)?),
             Options::new(self.validator(0)),
         )?;
         let mut state = recovered.state;
         std::thread::scope(|scope| {
-            scope.spawn(|| chores.run());
+            scope.spawn(|| maintenance.run());
             let outcome = bodies
                 .into_iter()
                 .try_for_each(|body| self.append(&mut store, &mut state, body?));

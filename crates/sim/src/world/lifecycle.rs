@@ -43,7 +43,7 @@ impl World {
         let Opened {
             store,
             recovered,
-            chores,
+            maintenance,
         } = match Store::open(Arc::new(machine.disk.clone()), Options::tiny(&machine.key)) {
             Ok(opened) => opened,
             Err(OpenError::NoGenesis)
@@ -88,14 +88,14 @@ impl World {
         machine.process = Some(Process {
             replica,
             history,
-            chores,
+            maintenance,
             inbox: Vec::new(),
             unchecked: Vec::new(),
             owed: Default::default(),
             steady_offset_ms,
             next_turn_ms: None,
             busy_until_ms: 0,
-            chore_scheduled: false,
+            maintenance_scheduled: false,
             idle_turns: 0,
         });
         self.wake(self.incarnation(at), self.now_ms);

@@ -241,8 +241,9 @@ impl World {
             Event::Turn(incarnation) => {
                 return self.attributed_to(incarnation.machine, |world| world.turn(incarnation));
             }
-            Event::Chore(incarnation) => {
-                return self.attributed_to(incarnation.machine, |world| world.chore(incarnation));
+            Event::Maintenance(incarnation) => {
+                return self
+                    .attributed_to(incarnation.machine, |world| world.maintenance(incarnation));
             }
             Event::Serve {
                 incarnation,

@@ -135,7 +135,7 @@ impl World {
             .into_iter()
             .for_each(|effect| self.effect(incarnation, effect));
         if syncs > 0 {
-            self.chore_soon(incarnation);
+            self.maintenance_soon(incarnation);
         }
         let process = self.running(at);
         let deadline_ms = process.replica.deadline().saturating_sub(offset_ms);
@@ -338,26 +338,33 @@ impl World {
         Ok(())
     }
 
-    fn chore_soon(&mut self, incarnation: Incarnation) {
-        if !std::mem::replace(&mut self.running(incarnation.machine).chore_scheduled, true) {
+    fn maintenance_soon(&mut self, incarnation: Incarnation) {
+        if !std::mem::replace(
+            &mut self.running(incarnation.machine).maintenance_scheduled,
+            true,
+        ) {
             self.events.add(
                 self.now_ms + self.rng.spread(1..=1_000),
-                Event::Chore(incarnation),
+                Event::Maintenance(incarnation),
             );
         }
     }
 
-    pub(super) fn chore(&mut self, incarnation: Incarnation) -> Verdict {
+    pub(super) fn maintenance(&mut self, incarnation: Incarnation) -> Verdict {
         let Some(process) = self.process(incarnation) else {
             return Ok(());
         };
-        process.chore_scheduled = false;
-        if process.chores.run_one() {
-            self.chore_soon(incarnation);
+        process.maintenance_scheduled = false;
+        if process.maintenance.run_one() {
+            self.maintenance_soon(incarnation);
         }
         if self.machines[incarnation.machine].disk.has_blown() {
-            let crash = StorageError::Failed("the machine crashed in a chore".into());
-            return self.halted(incarnation.machine, crash.into(), RarePath::CrashInChore);
+            let crash = StorageError::Failed("the machine crashed during maintenance".into());
+            return self.halted(
+                incarnation.machine,
+                crash.into(),
+                RarePath::CrashInMaintenance,
+            );
         }
         Ok(())
     }

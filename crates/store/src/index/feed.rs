@@ -30,12 +30,12 @@ pub struct Index {
     feed: Option<JoinHandle<()>>,
 }
 
-pub(super) struct Shared {
-    pub history: Arc<dyn History>,
-    pub founders: Founders,
-    pub holdings: HoldingsCache,
+struct Shared {
+    history: Arc<dyn History>,
+    founders: Founders,
+    holdings: HoldingsCache,
     /// `None` while they are being opened or thrown away. Readers hold the lock, so nothing is deleted under them.
-    pub tables: RwLock<Option<Tables>>,
+    tables: RwLock<Option<Tables>>,
     network: Hash,
     /// The ledger to index up to, or `None` to stop.
     goal: Mutex<Option<u64>>,
@@ -92,7 +92,9 @@ impl Index {
             .filter(|tables| tables.indexed() >= as_of.sequence)
             .ok_or(IndexError::Behind)?;
         let outcome = read(&Reader {
-            shared: &self.shared,
+            history: &*self.shared.history,
+            founders: &self.shared.founders,
+            cache: &self.shared.holdings,
             tables,
             as_of: as_of.into(),
         });

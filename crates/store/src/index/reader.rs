@@ -1,15 +1,19 @@
 //! The indexes as they were just after one ledger.
 
 use trellis_ledger::{Hash, Header, PublicKey};
+use trellis_replica::History;
 
 use super::entries::Posting;
-use super::feed::Shared;
+use super::founders::Founders;
+use super::holdings::HoldingsCache;
 use super::keys::{Place, When};
 use super::tables::Tables;
 use super::{Holdings, IndexError};
 
 pub struct Reader<'a> {
-    pub(super) shared: &'a Shared,
+    pub(super) history: &'a dyn History,
+    pub(super) founders: &'a Founders,
+    pub(super) cache: &'a HoldingsCache,
     pub(super) tables: &'a Tables,
     pub(super) as_of: When,
 }
@@ -32,7 +36,7 @@ impl Reader<'_> {
         owner: &PublicKey,
         look: impl FnOnce(&Holdings) -> T,
     ) -> Result<T, IndexError> {
-        let (known, mut holdings) = match self.shared.holdings.take(owner, self.as_of.ledger) {
+        let (known, mut holdings) = match self.cache.take(owner, self.as_of.ledger) {
             Some(cached) => cached,
             None => {
                 let mut holdings = Holdings::default();
@@ -53,22 +57,19 @@ impl Reader<'_> {
             }
         }
         let seen = look(&holdings);
-        self.shared.holdings.put(*owner, self.as_of, holdings);
+        self.cache.put(*owner, self.as_of, holdings);
         Ok(seen)
     }
 
     /// What the genesis gave the owner, as if ledger 0 had one payment.
     pub(super) fn founding(&self, owner: &PublicKey) -> Result<Posting, IndexError> {
         Ok(Posting {
-            outputs: self.shared.founders.outputs_of(owner)?,
+            outputs: self.founders.outputs_of(owner)?,
             ..Posting::default()
         })
     }
 
     pub(super) fn header(&self, sequence: u64) -> Result<Header, IndexError> {
-        self.shared
-            .history
-            .header(sequence)?
-            .ok_or(IndexError::Behind)
+        self.history.header(sequence)?.ok_or(IndexError::Behind)
     }
 }

@@ -7,22 +7,14 @@ use std::marker::PhantomData;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
-use trellis_ledger::Header;
 use trellis_replica::StorageError;
 
-use super::{Found, Place};
+use super::{Found, LedgerEntry, Place};
 use crate::Name;
 use crate::disk::{Files, Handle};
 
 const PLACE_BYTES: usize = 12;
 const HEADER_BYTES: usize = 252;
-
-/// The header is a second copy. It is what a replacement for a damaged ledger is checked against.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct LedgerEntry {
-    pub header: Header,
-    pub place: Place,
-}
 
 pub(crate) struct Index {
     pub ledgers: Table<LedgerEntry>,

@@ -12,7 +12,7 @@ mod writer;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Header, Proposal, Results, Seal};
 
-pub(crate) use index::{Index, LedgerEntry};
+pub(crate) use index::Index;
 pub(crate) use reader::Reader;
 pub(crate) use scan::{Found, scan};
 pub(crate) use writer::Writer;
@@ -47,6 +47,13 @@ pub(crate) struct LedgerRecord {
     pub proposal: Proposal,
     pub results: Results,
     pub batches: Vec<Place>,
+}
+
+/// The header is a second copy. It is what a replacement for a damaged ledger is checked against.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LedgerEntry {
+    pub header: Header,
+    pub place: Place,
 }
 
 /// Seals come in over time, so a ledger's are a chain of these, of which the index names the last.

@@ -14,7 +14,7 @@ const ENTRY_BYTES: usize = 4 + RECORD_BYTES;
 const BLOCK_ENTRIES: usize = 32;
 const BLOCK_BYTES: usize = BLOCK_ENTRIES * ENTRY_BYTES;
 
-pub(super) enum Segment {
+pub(crate) enum Segment {
     Whole(Handle),
     Packed {
         file: Handle,
@@ -25,12 +25,12 @@ pub(super) enum Segment {
 }
 
 /// How many outputs a packed file of this size holds.
-pub(super) fn packed_entries(size: u64) -> u64 {
+pub(crate) fn packed_entries(size: u64) -> u64 {
     size.saturating_sub(4 * size.div_ceil(BLOCK_BYTES as u64 + 4)) / ENTRY_BYTES as u64
 }
 
 /// `outputs` are in order, with their numbers, of which the segment's first is `start`.
-pub(super) fn pack(start: u64, outputs: &[(u64, Output)]) -> Vec<u8> {
+pub(crate) fn pack(start: u64, outputs: &[(u64, Output)]) -> Vec<u8> {
     let position = |number: u64| ((number - start) as u32).to_le_bytes();
     let mut bytes = Vec::with_capacity(outputs.len() * (ENTRY_BYTES + 1));
     for (number, output) in outputs {

@@ -1,6 +1,6 @@
 //! The replica's side of a store: appending, syncing and reading outputs.
 
-mod mend;
+mod repair;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,11 +12,11 @@ use trellis_replica::{
 
 use crate::Name;
 use crate::checkpoint::{Checkpoint, Due};
-use crate::chores::Chore;
 use crate::journal::VoteJournal;
-use crate::library::Library;
 use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, SealsRecord, Writer};
 use crate::outputs::{Created, First, Recreated};
+use crate::shared_store::SharedStore;
+use crate::task_queue::Task;
 
 /// A batch in the log that no ledger has taken.
 #[derive(Clone, Copy)]
@@ -40,7 +40,7 @@ pub(crate) struct Unsynced {
 }
 
 pub struct Store {
-    pub(crate) library: Arc<Library>,
+    pub(crate) shared: Arc<SharedStore>,
     pub(crate) log: Writer,
     pub(crate) first: First,
     pub(crate) created: Created,
@@ -57,7 +57,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// The checkpoint becomes a chore only at the next sync, so that it is never ahead of the log.
+    /// The checkpoint becomes a maintenance task only at the next sync, so that it is never ahead of the log.
     fn checkpoint(&mut self, state: &State) {
         let tail = self
             .loose
@@ -69,7 +69,7 @@ impl Store {
             state: state.clone(),
         }));
         self.checkpoint_due = Due::after(
-            &self.library.options,
+            &self.shared.options,
             self.tip.sequence,
             self.log.appended_bytes(),
         );
@@ -82,7 +82,7 @@ impl Store {
         } = self.checkpoint_due;
         (self.tip.sequence >= sequence || self.log.appended_bytes() >= appended_bytes)
             && self.unsynced.checkpoint.is_none()
-            && !self.library.queue.is_checkpointing()
+            && !self.shared.queue.is_checkpointing()
     }
 
     fn write_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
@@ -117,7 +117,7 @@ impl Store {
 
 impl Storage for Store {
     fn output(&mut self, number: u64) -> Result<Output, StorageError> {
-        let is_first = number < self.library.genesis.output_count;
+        let is_first = number < self.shared.genesis.output_count;
         match if is_first {
             self.first.read(number)?
         } else {
@@ -160,15 +160,15 @@ impl Storage for Store {
             "ledgers are appended in order"
         );
         if self
-            .library
+            .shared
             .stranded_ledger(sequence)?
             .is_none_or(|held| held.header != ledger.header)
         {
             self.write_ledger(ledger)?;
         }
-        for segment in self.library.queue.take_replaced() {
+        for segment in self.shared.queue.take_replaced() {
             self.created.close(segment);
-            self.library.readers.close();
+            self.shared.readers.close();
         }
         self.created
             .write(self.tip.output_count, &applied.created)?;
@@ -186,7 +186,7 @@ impl Storage for Store {
         }
         let earlier = match self.unsynced.seals.get(&sequence) {
             Some(place) => Some(*place),
-            None => self.library.index.seals.get(sequence)?,
+            None => self.shared.index.seals.get(sequence)?,
         };
         let place = self.log.append(
             Kind::Seals,
@@ -207,18 +207,18 @@ impl Storage for Store {
             seals,
             checkpoint,
         } = std::mem::take(&mut self.unsynced);
-        let Library { index, queue, .. } = &*self.library;
+        let SharedStore { index, queue, .. } = &*self.shared;
         ledgers
             .into_iter()
             .try_for_each(|entry| index.ledgers.put(entry.header.sequence, &entry))?;
         seals
             .into_iter()
             .try_for_each(|(sequence, place)| index.seals.put(sequence, &place))?;
-        self.library.set_output_count(self.tip.output_count);
-        self.library.set_tip(self.tip.sequence);
+        self.shared.set_output_count(self.tip.output_count);
+        self.shared.set_tip(self.tip.sequence);
         queue.note_synced(self.log.end())?;
         if let Some(checkpoint) = checkpoint {
-            queue.add(Chore::Checkpoint {
+            queue.add(Task::Checkpoint {
                 checkpoint,
                 outputs: self.created.take_unsynced(),
             });
@@ -238,16 +238,16 @@ impl Storage for Store {
             .iter()
             .for_each(|entry| journal.apply(entry.clone()));
         self.journal = Some(VoteJournal::create(
-            &self.library.files,
-            self.library.options.journal_bytes,
-            self.library.options.owner,
+            &self.shared.files,
+            self.shared.options.journal_bytes,
+            self.shared.options.owner,
             journal,
         )?);
         Ok(())
     }
 
     fn history(&self) -> Arc<dyn History> {
-        self.library.clone()
+        self.shared.clone()
     }
 
     fn missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError> {
@@ -260,14 +260,14 @@ impl Storage for Store {
 
     fn mend_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
         self.first.write_chunk(index, outputs)?;
-        self.library.damage.lock().chunks.remove(&index);
+        self.shared.damage.lock().chunks.remove(&index);
         self.no_longer_want(Name::WantedChunk(index))
     }
 
     fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
         self.write_ledger(ledger)?;
         self.sync_log()?;
-        self.library
+        self.shared
             .damage
             .lock()
             .ledgers
@@ -278,6 +278,6 @@ impl Storage for Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.library.queue.close();
+        self.shared.queue.close();
     }
 }

@@ -28,7 +28,7 @@ fn recorded_run(chain: &Chain) -> (Tape, Vec<Promise>) {
                 closed: sequence - 1,
                 prepared: sequence,
             });
-            node.chores.run_one();
+            node.maintenance.run_one();
             node.close().unwrap();
             promises.push(Promise {
                 moment: tape.moment(),

@@ -45,7 +45,7 @@ fn read_all_and_repair(chain: &Chain, image: Image) -> Vec<Missing> {
                 || matches!(read, Err(StorageError::Damaged(_)))
         );
     }
-    node.finish_chores();
+    node.finish_maintenance();
     let mended = node.mend();
     node.run_to(chain.tip()).unwrap();
     node.assert_whole();

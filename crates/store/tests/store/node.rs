@@ -1,7 +1,7 @@
 //! A store, used the way that a replica uses it.
 
 use trellis_replica::{Missing, Recovered, Storage, StorageError};
-use trellis_store::{Chores, Opened, Options, Store, write_genesis};
+use trellis_store::{Maintenance, Opened, Options, Store, write_genesis};
 
 use crate::chain::{Chain, key};
 use crate::tape::Tape;
@@ -23,7 +23,7 @@ pub fn finished(chain: &Chain) -> Tape {
 pub struct Node<'a> {
     chain: &'a Chain,
     pub store: Store,
-    pub chores: Chores,
+    pub maintenance: Maintenance,
     pub recovered: Recovered,
 }
 
@@ -36,12 +36,12 @@ impl<'a> Node<'a> {
         let Opened {
             store,
             recovered,
-            chores,
+            maintenance,
         } = Store::open(tape.disk(), options).unwrap();
         Node {
             chain,
             store,
-            chores,
+            maintenance,
             recovered,
         }
     }
@@ -75,19 +75,19 @@ impl<'a> Node<'a> {
         self.store.sync_log()
     }
 
-    /// Chores lag a little, as they do on a thread of their own.
+    /// Maintenance lags a little, as it does on a thread of their own.
     pub fn run_to(&mut self, sequence: u64) -> Result<(), StorageError> {
         while self.tip() < sequence {
             self.prepare()?;
-            self.chores.run_one();
+            self.maintenance.run_one();
             self.close()?;
         }
-        self.finish_chores();
+        self.finish_maintenance();
         self.store.sync_log()
     }
 
-    pub fn finish_chores(&self) {
-        while self.chores.run_one() {}
+    pub fn finish_maintenance(&self) {
+        while self.maintenance.run_one() {}
     }
 
     /// Gives the store all that it asks for, as peers would, and returns what that was.

@@ -1,4 +1,4 @@
-//! All that is durable in a store, shared between the replica, its chores and those who read history.
+//! All that is durable in a store, shared between the replica, its maintenance and those who read history.
 //!
 //! A reader that meets damage is told that this node does not hold the thing, and the damage is noted for repair.
 
@@ -9,21 +9,23 @@ use parking_lot::Mutex;
 use trellis_ledger::{Genesis, Header, Ledger, Output, Seal, State};
 use trellis_replica::{History, StorageError};
 
-use crate::chores::{Chore, Queue};
 use crate::damage::Damage;
 use crate::disk::Files;
 use crate::log::{Index, LedgerEntry, Place, Reader};
+use crate::outputs::Layout;
+use crate::task_queue::{Task, TaskQueue};
 use crate::{Name, Options, outputs};
 
-pub(crate) struct Library {
+pub(crate) struct SharedStore {
     pub files: Files,
     pub options: Options,
     pub genesis: Arc<Genesis>,
     pub reader: Reader,
     pub index: Index,
     pub damage: Mutex<Damage>,
-    pub queue: Queue,
+    pub queue: TaskQueue,
     pub readers: outputs::Readers,
+    pub layout: Layout,
     first_header: Header,
     tip: AtomicU64,
     /// How many outputs the ledgers up to the tip have made.
@@ -32,13 +34,19 @@ pub(crate) struct Library {
     last_found: AtomicU64,
 }
 
-impl Library {
-    pub fn open(files: Files, options: Options, genesis: Genesis) -> Result<Library, StorageError> {
+impl SharedStore {
+    pub fn open(
+        files: Files,
+        options: Options,
+        genesis: Genesis,
+    ) -> Result<SharedStore, StorageError> {
         let archive = options
             .archiving
             .as_ref()
             .map(|archiving| archiving.archive.clone());
-        Ok(Library {
+        let genesis = Arc::new(genesis);
+        let layout = Layout::new(genesis.output_count, options.segment_outputs);
+        Ok(SharedStore {
             reader: Reader {
                 files: files.clone(),
                 archive,
@@ -46,12 +54,13 @@ impl Library {
             index: Index::open(&files)?,
             first_header: State::at_genesis(&genesis).tip().clone(),
             output_count: AtomicU64::new(genesis.output_count),
-            genesis: Arc::new(genesis),
-            readers: outputs::Readers::default(),
+            readers: outputs::Readers::new(files.clone(), genesis.clone(), layout),
+            genesis,
+            layout,
             files,
             options,
             damage: Mutex::default(),
-            queue: Queue::default(),
+            queue: TaskQueue::default(),
             tip: AtomicU64::new(0),
             last_found: AtomicU64::new(0),
         })
@@ -95,13 +104,13 @@ impl Library {
         }
         let entry = self.index.ledgers.get(sequence)?;
         if entry.is_none() && self.damage.lock().note_ledger(sequence) {
-            self.queue.add(Chore::Reindex);
+            self.queue.add(Task::Reindex);
         }
         Ok(entry)
     }
 }
 
-impl History for Library {
+impl History for SharedStore {
     fn genesis(&self) -> Arc<Genesis> {
         self.genesis.clone()
     }
@@ -129,7 +138,7 @@ impl History for Library {
     }
 
     fn outputs_at_hand(&self, numbers: &[u64]) -> Result<Vec<Option<Output>>, StorageError> {
-        self.readers.read(self, numbers)
+        self.readers.read(self.output_count(), numbers)
     }
 
     fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
@@ -145,7 +154,7 @@ impl History for Library {
         };
         let ledger = self.reader.ledger(&entry)?;
         if ledger.is_none() && self.damage.lock().note_ledger(sequence) {
-            self.queue.add(Chore::Survey(sequence));
+            self.queue.add(Task::Survey(sequence));
         }
         Ok(ledger)
     }

@@ -18,35 +18,35 @@ impl Store {
         }
         tracing::warn!("output {number} is damaged; making it again from the log");
         self.sync_log()?;
-        let recreated = match recreate(&*self.library, number)? {
+        let recreated = match recreate(&*self.shared, number)? {
             Ok(recreated) => recreated,
             Err(lacking) => return Err(self.want(Name::WantedLedger(lacking.0), number)?),
         };
         let packed = self.created.write(recreated.first, &recreated.outputs)?;
-        self.library.damage.lock().segments.extend(packed);
+        self.shared.damage.lock().segments.extend(packed);
         let output = self.recreated.insert(recreated).get(number);
         output.ok_or_else(|| StorageError::Damaged(format!("output {number}")))
     }
 
     pub(super) fn want_chunk_of(&mut self, number: u64) -> Result<StorageError, StorageError> {
-        self.library
+        self.shared
             .damage
             .lock()
             .note_chunk(number / GENESIS_CHUNK_OUTPUTS);
         self.want(Name::WantedChunk(number / GENESIS_CHUNK_OUTPUTS), number)
     }
 
-    /// Leaves word for the next start, so that it fetches the piece before it stumbles on the output again.
+    /// Leaves a marker file, so that the next start fetches the piece before it reads the output again.
     fn want(&mut self, marker: Name, number: u64) -> Result<StorageError, StorageError> {
-        self.library.files.open_or_create(marker)?;
-        self.library.files.sync_names()?;
+        self.shared.files.open_or_create(marker)?;
+        self.shared.files.sync_names()?;
         self.wanted.insert(marker);
         Ok(StorageError::Damaged(format!("output {number}")))
     }
 
     pub(super) fn no_longer_want(&mut self, marker: Name) -> Result<(), StorageError> {
         if self.wanted.remove(&marker) {
-            self.library.files.remove(marker)
+            self.shared.files.remove(marker)
         } else {
             Ok(())
         }
@@ -55,14 +55,14 @@ impl Store {
     pub(super) fn list_missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError> {
         for marker in self.wanted.clone() {
             if let Name::WantedLedger(sequence) = marker
-                && !self.library.damage.lock().ledgers.contains(&sequence)
-                && self.library.ledger(sequence)?.is_some()
+                && !self.shared.damage.lock().ledgers.contains(&sequence)
+                && self.shared.ledger(sequence)?.is_some()
             {
                 self.no_longer_want(marker)?;
             }
         }
         let (mut missing, ledgers): (Vec<_>, Vec<_>) = {
-            let damage = self.library.damage.lock();
+            let damage = self.shared.damage.lock();
             let chunks = damage
                 .chunks
                 .iter()
@@ -88,9 +88,9 @@ impl Store {
         if sequence == self.tip.sequence {
             return Ok(Some(self.tip.hash()));
         }
-        match self.library.header(sequence)? {
+        match self.shared.header(sequence)? {
             Some(header) => Ok(Some(header.hash())),
-            None => Ok(self.library.header(sequence + 1)?.map(|next| next.parent)),
+            None => Ok(self.shared.header(sequence + 1)?.map(|next| next.parent)),
         }
     }
 }

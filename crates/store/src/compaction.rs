@@ -1,64 +1,64 @@
-//! Letting the disk follow the unspent outputs.
+//! Compaction: dropping spent outputs from finished segments, so that their size follows what is unspent.
 
 use std::collections::BTreeSet;
 
 use trellis_ledger::State;
 use trellis_replica::StorageError;
 
-use super::segment::{self, Segment};
-use super::{Layout, Recreated, recreate};
 use crate::Name;
-use crate::library::Library;
+use crate::outputs::segment::{self, Segment};
+use crate::outputs::{Recreated, recreate};
+use crate::shared_store::SharedStore;
 
 /// A segment is packed once no more than one in this many of its outputs is unspent, so that all the packing of its
 /// life writes a third of its first size.
 const SPARSE: u64 = 4;
 
 /// Only what `state` has spent is dropped, so it must be one that the node cannot fall back from.
-pub(crate) fn compact(library: &Library, state: &State) -> Result<(), StorageError> {
-    let layout = Layout::of(library);
-    let names: BTreeSet<Name> = library.files.list()?.into_iter().collect();
+pub(crate) fn compact(shared: &SharedStore, state: &State) -> Result<(), StorageError> {
+    let layout = shared.layout;
+    let names: BTreeSet<Name> = shared.files.list()?.into_iter().collect();
     let finished = layout.segment_of(state.tip().output_count);
-    for segment in (0..finished).take_while(|_| !library.queue.is_closed()) {
+    for segment in (0..finished).take_while(|_| !shared.queue.is_closed()) {
         let (whole, packed) = (
             names.contains(&Name::Outputs(segment)),
             names.contains(&Name::Packed(segment)),
         );
-        let damaged = library.damage.lock().segments.remove(&segment);
+        let damaged = shared.damage.lock().segments.remove(&segment);
         if !(whole || packed || damaged) {
             continue;
         }
-        let held = match library.files.open(Name::Packed(segment))? {
+        let held = match shared.files.open(Name::Packed(segment))? {
             Some(file) => segment::packed_entries(file.size()?),
             None => layout.per_segment,
         };
         let unspent = state.spent().count_unspent(layout.numbers(segment));
         if unspent == 0 {
-            library.files.remove(Name::Packed(segment))?;
+            shared.files.remove(Name::Packed(segment))?;
         } else if damaged || unspent * SPARSE <= held {
-            if !pack(library, state, segment)? {
+            if !pack(shared, state, segment)? {
                 continue;
             }
         } else if !(whole && packed) {
             continue;
         }
-        library.files.remove(Name::Outputs(segment))?;
-        library.queue.note_replaced(segment);
+        shared.files.remove(Name::Outputs(segment))?;
+        shared.queue.note_replaced(segment);
     }
     Ok(())
 }
 
 /// False if an output is damaged and so is its ledger, which is then on its way from a peer.
-fn pack(library: &Library, state: &State, segment: u64) -> Result<bool, StorageError> {
-    let numbers = Layout::of(library).numbers(segment);
-    let source = Segment::open(&library.files, segment)?;
+fn pack(shared: &SharedStore, state: &State, segment: u64) -> Result<bool, StorageError> {
+    let numbers = shared.layout.numbers(segment);
+    let source = Segment::open(&shared.files, segment)?;
     let (mut outputs, mut recreated) = (Vec::new(), None::<Recreated>);
     for number in state.spent().unspent_in(numbers.clone()) {
         let mut output = source
             .read(numbers.start, number)?
             .or_else(|| recreated.as_ref()?.get(number));
         if output.is_none() {
-            recreated = recreate(library, number)?.ok();
+            recreated = recreate(shared, number)?.ok();
             output = recreated
                 .as_ref()
                 .and_then(|recreated| recreated.get(number));
@@ -68,9 +68,9 @@ fn pack(library: &Library, state: &State, segment: u64) -> Result<bool, StorageE
         };
         outputs.push((number, output));
     }
-    let draft = library.files.draft(Name::Packed(segment))?;
+    let draft = shared.files.draft(Name::Packed(segment))?;
     draft.write_through(0, &segment::pack(numbers.start, &outputs))?;
-    library.files.publish(&draft)?;
-    library.files.sync_names()?;
+    shared.files.publish(&draft)?;
+    shared.files.sync_names()?;
     Ok(true)
 }
