@@ -49,3 +49,27 @@ client first asks.
   such a firm: others cannot keep pace with it when ledgers come back to back, and a relay passes on only its newest statement,
   which is no use to a node that is cut off from it in an older slot.
 - A test expected "2 of 7" to be unsafe with one liar on `small.toml`. It is safe: the second member is honest, and needs five.
+
+## Dropping a firm
+
+Owing the whole margin to a firm that picks a quorum set was wrong. With five firms that need four and one dead, a survivor's margin
+depends on the other three, who still need all four. So each of the 80 flat sets was refused for whoever went first. The firm that
+picks is now owed what it had, like every other, which also removed a special case.
+
+An expulsion was refused too, since four of four has less margin than four of five. We weighed three ways out:
+
+| | Why not |
+| --- | --- |
+| Lower each threshold that named the leaver | It changes others' sets without their keys, and 2 of 3 is unsafe, so four firms still could not expel one |
+| One edit that carries every firm's new set | A new kind of edit that all must sign, and again no answer for four firms |
+| Let an expulsion spend liveness margin, and say so | Chosen. A quorum of admins signs it, safety is checked as ever, and no firm may lose the quorum that it has |
+
+That needed one more change: three firms that each need all could never have admitted a fourth, because a newcomer was owed the whole
+margin. It is owed what the worst-off member has.
+
+## Many edits
+
+One firm made 4,096 changes in 6.8 hours of 3 s ledgers, and faster ledgers make that minutes. Proofs no longer carry every change
+(see [receipts-and-old-keys.md](receipts-and-old-keys.md)), but a new node or wallet goes through them all. Each firm now has a token
+bucket in close time: 16 changes, which is two for each node that it may have, and then one a minute. It is a rule of apply rather
+than of endorsing, because an endorser keeps nothing across a restart.

@@ -41,6 +41,7 @@ type Motion struct {
 	Stage           Stage
 	Signers         []Key
 	Endorsers       []uint16
+	BucketFull      uint64
 }
 
 // Motions holds each firm's latest edit.
@@ -82,7 +83,7 @@ func (motions Motions) advance(network Hash, m *TrustMap, ledger *Ledger) *Trust
 	}
 	motions.takeEdits(network, m, ledger)
 	motions.takeEndorsements(m, ledger)
-	return motions.enact(m, ledger.Value.Sequence)
+	return motions.enact(m, ledger.Value.Sequence, ledger.Value.CloseTime)
 }
 
 func (motions Motions) takeEdits(network Hash, m *TrustMap, ledger *Ledger) {
@@ -92,9 +93,9 @@ func (motions Motions) takeEdits(network Hash, m *TrustMap, ledger *Ledger) {
 			if notice.Edit == nil {
 				continue
 			}
-			edit, serial := notice.Edit.Edit, uint64(0)
+			edit, serial, bucketFull := notice.Edit.Edit, uint64(0), uint64(0)
 			if last := motions[edit.Firm]; last != nil {
-				serial = last.Edit.Serial
+				serial, bucketFull = last.Edit.Serial, last.BucketFull
 			}
 			if edit.Network != network || edit.Serial <= serial || edit.Expiry < now {
 				continue
@@ -102,7 +103,7 @@ func (motions Motions) takeEdits(network Hash, m *TrustMap, ledger *Ledger) {
 			lookedAt[batch.Lane]++
 			if signers := m.authorizers(notice.Edit); signers != nil && lookedAt[batch.Lane] <= 2 && len(Encode(edit)) <= 49152 {
 				motions[edit.Firm] = &Motion{H("trust-edit", edit), edit, ledger.Value.Sequence, min(edit.Expiry, now+600_000),
-					Stage{Pending: &struct{}{}}, signers, nil}
+					Stage{Pending: &struct{}{}}, signers, nil, bucketFull}
 			}
 		}
 	}
@@ -123,14 +124,14 @@ func (motions Motions) takeEndorsements(m *TrustMap, ledger *Ledger) {
 	}
 }
 
-func (motions Motions) enact(m *TrustMap, sequence uint64) *TrustMap {
+func (motions Motions) enact(m *TrustMap, sequence, now uint64) *TrustMap {
 	nodes := m.Nodes()
 	for _, chosen := range motions.pending() {
 		endorsers := Keys{}
 		for _, number := range chosen.Endorsers {
 			endorsers[nodes[number].Key] = true
 		}
-		if len(m.LargestQuorum(endorsers)) == 0 {
+		if len(m.LargestQuorum(endorsers)) == 0 || chosen.BucketFull > now+900_000 {
 			continue
 		}
 		next := m.Changed(chosen.Edit)
@@ -142,6 +143,7 @@ func (motions Motions) enact(m *TrustMap, sequence uint64) *TrustMap {
 		if next.Hash() == m.Hash() {
 			return m
 		}
+		chosen.BucketFull = max(chosen.BucketFull, now) + 60_000
 		for _, other := range motions.pending() {
 			if other.Endorsers = nil; !next.hasNeededKeys(other.Edit, other.Signers) {
 				other.end(lapsed)

@@ -172,7 +172,7 @@ fn an_edit_that_leans_on_an_absent_validator_waits_until_it_is_back() {
     let signed = propose(&mut world, 7, 7, 3, &[0, 1, 5, 6]);
     run_ledgers(&mut world, 6);
     assert!(
-        matches!(refusal(&world, &signed), Some(Refusal::Stranded { absent, .. }) if absent == ["f6-1"])
+        matches!(refusal(&world, &signed), Some(Refusal::Stranded { absent, .. }) if absent == ["f6"])
     );
     world.end(outage);
     assert!(

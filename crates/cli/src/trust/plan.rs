@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::json;
-use trellis_ledger::trust::{Edit, Gate, Refusal, Verdict};
+use trellis_ledger::trust::{Edit, Gate, Refusal, Roster, Verdict};
 
 use super::Remote;
 use super::draft::{Draft, Situation, describe};
@@ -48,6 +48,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
             "accepted": (verdict != Verdict::Unknown).then_some(refusal.is_none()),
             "refusal": refusal,
             "reason": refusal.map(Refusal::to_string),
+            "liveness_shortfall": (verdict == Verdict::Endorse).then(|| situation.shortfall(&signed.edit)),
             "nearest_threshold": refusal.and_then(|_| situation.nearest_threshold(&signed.edit)),
         });
         println!("{report:#}");
@@ -84,17 +85,34 @@ impl Situation {
             .flatten()
     }
 
+    /// Why the map that `edit` leaves lacks the charter's liveness margin, if it does.
+    fn shortfall(&self, edit: &Edit) -> Option<String> {
+        let after = Roster::new(edit.applied_to(self.roster.map()).ok()?);
+        match self.at_the_gate(|gate| gate.judge_liveness(&after)) {
+            Verdict::Endorse => None,
+            Verdict::Refuse(refusal) => Some(refusal.to_string()),
+            Verdict::Unknown => Some("the margin could not be shown in time".into()),
+        }
+    }
+
+    fn explain_pass(&self, edit: &Edit) -> String {
+        let charter = &self.network.charter;
+        let (liars, down) = (charter.safety_margin, charter.liveness_margin);
+        match self.shortfall(edit) {
+            None => format!(
+                "It passes: the network keeps its margins of {liars} for lying firms and {down} for failed ones."
+            ),
+            Some(why) => format!(
+                "It passes, and the network keeps its margin of {liars} for lying firms.\n\
+                 But it leaves the network short of its liveness margin of {down}: {why}.\n\
+                 To win that back, firms lower their thresholds with --rely-on, or admit another firm."
+            ),
+        }
+    }
+
     pub fn explain(&self, edit: &Edit, verdict: &Verdict) -> String {
-        let (liars, down) = (
-            self.network.charter.safety_margin,
-            self.network.charter.liveness_margin,
-        );
         match verdict {
-            Verdict::Endorse => {
-                format!(
-                    "It passes: the network keeps its margins of {liars} for lying firms and {down} for failed ones."
-                )
-            }
+            Verdict::Endorse => self.explain_pass(edit),
             Verdict::Unknown => {
                 "Unknown: it could not be shown to be safe in time, so nobody would endorse it."
                     .into()

@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long)]
     unchecked: bool,
     /// How long to wait for the outcome
-    #[arg(long, value_name = "N", default_value_t = 60)]
+    #[arg(long, value_name = "N", default_value_t = 90)]
     wait_s: u64,
     #[command(flatten)]
     remote: Remote,
@@ -44,14 +44,13 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     println!("{}", describe(edit));
     // Running the command again only follows an edit that a ledger has taken, whatever the gate would say by now.
     if node.edits().await?.find(&edit.id()).is_none() {
-        let verdict = if args.unchecked {
-            Verdict::Endorse
-        } else {
-            situation.judge(edit)
-        };
-        if verdict != Verdict::Endorse {
-            println!("{}\nNothing was sent.", situation.explain(edit, &verdict));
-            return Ok(ExitCode::FAILURE);
+        if !args.unchecked {
+            let verdict = situation.judge(edit);
+            println!("{}", situation.explain(edit, &verdict));
+            if verdict != Verdict::Endorse {
+                println!("Nothing was sent.");
+                return Ok(ExitCode::FAILURE);
+            }
         }
         println!("Sent as {}.", node.submit_edit(&signed).await?.id);
     }

@@ -46,6 +46,7 @@ pub fn standing(
         enacted_in,
         endorsers,
         reason,
+        rate_limited,
         ..
     }: &EditInfo,
 ) -> String {
@@ -58,6 +59,9 @@ pub fn standing(
         (EditState::Lapsed, _, Some(reason)) => format!("lapsed, having been refused: {reason}"),
         (EditState::Lapsed, _, None) => "lapsed".into(),
         (_, _, Some(reason)) => format!("{pending}; this node refuses it: {reason}"),
+        (EditState::Endorsed, ..) if *rate_limited => {
+            format!("{pending}; its firm has made many edits lately, so it waits up to a minute")
+        }
         (EditState::Endorsed, ..) => format!("{pending}; it passed this node's check"),
         (EditState::Undecided, ..) => {
             format!("{pending}; this node could not show in time that it is safe")

@@ -40,19 +40,25 @@ pub struct Consortium {
 impl Consortium {
     /// Four firms of one validator that each need three. Firm `a` has a watcher too, which is not started.
     pub fn found() -> Consortium {
+        Consortium::found_with(&["a", "b", "c", "d"], 3, 0)
+    }
+
+    /// The same for any firms. The charter's safety margin is 1.
+    pub fn found_with(firms: &[&str], need: usize, liveness_margin: u32) -> Consortium {
         let mut it = Consortium {
             folder: tempfile::tempdir().unwrap(),
             network: String::new(),
             running: BTreeMap::new(),
         };
-        for firm in ["a", "b", "c", "d"] {
-            let watcher = if firm == "a" {
+        let all = firms.join(",");
+        for firm in firms {
+            let watcher = if *firm == "a" {
                 format!("--watcher {}", free_address())
             } else {
                 String::new()
             };
             it.ok(&format!(
-                "firm {firm} --dir {firm} --trust a,b,c,d --need 3 --validator {} {watcher}",
+                "firm {firm} --dir {firm} --trust {all} --need {need} --validator {} {watcher}",
                 free_address()
             ));
         }
@@ -62,18 +68,20 @@ impl Consortium {
             .parse::<PublicKey>()
             .unwrap()
             .address();
-        let charter = "charter = { ledger_ms = 200, safety_margin = 1, liveness_margin = 0 }";
+        let charter = format!(
+            "charter = {{ ledger_ms = 200, safety_margin = 1, liveness_margin = {liveness_margin} }}"
+        );
         let asset = format!("asset = [{{ code = 'USD', decimals = 2, issuer = '{issuer}' }}]");
         std::fs::write(
             it.path("terms.toml"),
             format!("name = 'test'\n{charter}\n{asset}\n"),
         )
         .unwrap();
-        let report =
-            it.ok("genesis terms.toml a/a.firm.json b/b.firm.json c/c.firm.json d/d.firm.json");
+        let files = Vec::from_iter(firms.iter().map(|firm| format!("{firm}/{firm}.firm.json")));
+        let report = it.ok(&format!("genesis terms.toml {}", files.join(" ")));
         it.network = report.lines().last().unwrap().into();
-        let validators = ["a/a-1", "b/b-1", "c/c-1", "d/d-1"];
-        for node in validators.iter().chain(&["a/a-w1"]) {
+        let validators = Vec::from_iter(firms.iter().map(|firm| format!("{firm}/{firm}-1")));
+        for node in validators.iter().map(String::as_str).chain(["a/a-w1"]) {
             it.ok(&format!("init {node} --api {}", free_address()));
         }
         validators.iter().for_each(|node| it.start(node));

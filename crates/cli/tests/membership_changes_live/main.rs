@@ -1,6 +1,7 @@
 //! Membership changes on a running network of real processes, none of which is restarted for another's sake.
 
 mod consortium;
+mod firms_leave;
 mod proofs_cross_changes;
 
 use consortium::{Consortium, free_address};

@@ -42,6 +42,8 @@ pub struct EditInfo {
     pub taken_in: u64,
     /// The close time after which it lapses, unless it is in force by then.
     pub lapses_ms: u64,
+    /// It is pending, and its firm has changed the map so often lately that it must wait, for a minute at most.
+    pub rate_limited: bool,
     /// The ledger that left the map it asked for.
     pub enacted_in: Option<u64>,
     /// The validators that have endorsed it for the map in force.

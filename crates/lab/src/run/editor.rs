@@ -160,10 +160,17 @@ fn holds(refusal: &Refusal, edit: &Edit, map: &TrustMap, charter: &Charter) -> b
     };
     match refusal {
         Refusal::Unusable { .. } => false,
-        Refusal::Split { liars, sides } => {
+        Refusal::Split {
+            liars,
+            sides,
+            watcher,
+        } => {
+            let [left, right] = sides
+                .each_ref()
+                .map(|side| named(side) & roster.validators());
             let split = Split {
                 liars: named(liars),
-                sides: sides.each_ref().map(|side| named(side)),
+                sides: [left, right | named(watcher.as_slice())],
             };
             liars.len() <= charter.safety_margin as usize && split.holds_in(fbas)
         }

@@ -3,6 +3,8 @@
 //! Every validator asks before it endorses, and `trellis trust plan` asks beforehand. The answer depends on nothing
 //! but the arguments, and running out of time is never a yes.
 
+use std::collections::BTreeMap;
+
 use trellis_quorum::analysis::{self, KeepGoing, OutOfTime};
 use trellis_quorum::{NodeId, NodeSet};
 
@@ -40,12 +42,16 @@ pub struct Gate<'a> {
 impl Gate<'_> {
     /// Judges a network's first map, in which every firm must have the full liveness margin.
     pub fn judge_genesis(&self, roster: &Roster) -> Verdict {
+        self.check_safety(roster)
+            .err()
+            .unwrap_or_else(|| self.judge_liveness(roster))
+    }
+
+    /// Whether every firm has the full liveness margin when all validators are present. An expulsion may end that.
+    pub fn judge_liveness(&self, roster: &Roster) -> Verdict {
         let margin = self.charter.liveness_margin as usize;
-        let checks = || {
-            self.check_safety(roster)?;
-            self.check_liveness(roster, &roster.validators(), margin, |_| margin + 1)
-        };
-        checks().err().unwrap_or(Verdict::Endorse)
+        let checked = self.check_liveness(roster, &roster.validators(), margin, |_| margin + 1);
+        checked.err().unwrap_or(Verdict::Endorse)
     }
 
     /// Judges `edit` under the map of `before`, whose nodes in `present` are taking part now.
@@ -103,12 +109,7 @@ impl Gate<'_> {
     fn check_safety(&self, roster: &Roster) -> Passed {
         let (firms, margin) = (roster.parties(), self.charter.safety_margin as usize);
         if let Some(split) = analysis::find_split(roster.fbas(), &firms, margin, self.keep_going)? {
-            let sides = split.sides.map(|side| roster.names(&side));
-            return Err(Refusal::Split {
-                liars: roster.firm_names(&split.liars),
-                sides,
-            }
-            .into());
+            return Err(Refusal::split(roster, &split).into());
         }
         self.quorum_within(roster, margin)?
             .map_or(Ok(()), |firms| Err(Refusal::Capture { firms }.into()))
@@ -137,8 +138,11 @@ impl Gate<'_> {
         Ok(quorum.map(|quorum| roster.firm_names(&quorum)))
     }
 
-    /// Every firm keeps what it had of the liveness margin, and one that picks a quorum set gets all of it. Asking
-    /// for no more than that lets a firm replace a dead validator while the network is short of its margin.
+    /// Every firm keeps what it had of the liveness margin. Asking for no more than that lets a network that is short
+    /// of its margin win it back, by edits of which only the last may bring any gain.
+    ///
+    /// An expulsion need only leave each firm the quorum that it has. A quorum of admins has chosen it, and the others
+    /// may be unable to keep both margins without the firm that goes. Safety is never traded.
     fn check_nobody_is_worse_off(
         &self,
         before: &Roster,
@@ -146,7 +150,10 @@ impl Gate<'_> {
         edit: &Edit,
         present: &NodeSet,
     ) -> Passed {
-        let margin = self.charter.liveness_margin as usize;
+        let margin = match edit.change {
+            Change::Expel(_) => 0,
+            _ => self.charter.liveness_margin as usize,
+        };
         let carried_over = |same: fn(&Node, &Node) -> bool| -> NodeSet {
             let was_present = |node: &NodeId| {
                 present
@@ -155,37 +162,51 @@ impl Gate<'_> {
             };
             after.validators().iter().filter(was_present).collect()
         };
-        // As the map is meant to run; as it runs today; and while a node restarts with its new key or address.
-        let views = [
-            (before.validators(), after.validators(), margin, margin + 1),
-            (
-                *present,
-                carried_over(|old, new| old.name == new.name),
-                margin,
-                0,
-            ),
-            (
-                *present,
-                carried_over(|old, new| (old.key, &old.address) == (new.key, &new.address)),
-                0,
-                0,
-            ),
-        ];
-        for (present_before, present_after, margin, owed_to_newcomer) in views {
-            let (fbas, firms) = (before.fbas(), before.parties());
-            let outages =
-                analysis::halting_outages(fbas, &firms, &present_before, margin, self.keep_going)?;
-            let owed =
-                |name: &str| match before.map().firms.iter().position(|firm| firm.name == name) {
-                    Some(_) if name == edit.firm && matches!(edit.change, Change::Trust(_)) => {
-                        margin + 1
-                    }
-                    Some(firm) => outages[firm].map_or(margin + 1, |down| firms.among(&down).len()),
-                    None => owed_to_newcomer,
-                };
-            self.check_liveness(after, &present_after, margin, owed)?;
-        }
-        Ok(())
+
+        // With every validator present. A newcomer must stand as many failures as the worst-off member does.
+        let had = self.failures_to_strand(before, &before.validators(), margin)?;
+        let least = had.values().copied().min().unwrap_or(0);
+        self.check_liveness(after, &after.validators(), margin, |firm| {
+            had.get(firm).copied().unwrap_or(least)
+        })?;
+
+        // With those that are present today.
+        let had = self.failures_to_strand(before, present, margin)?;
+        let owed = |firm: &str| had.get(firm).copied().unwrap_or(0);
+        self.check_liveness(
+            after,
+            &carried_over(|old, new| old.name == new.name),
+            margin,
+            owed,
+        )?;
+
+        // While a node restarts with its new key or address, with no further failure.
+        let undisturbed =
+            carried_over(|old, new| (old.key, &old.address) == (new.key, &new.address));
+        self.check_liveness(after, &undisturbed, 0, owed)
+    }
+
+    /// For each firm, how many other firms must fail to leave it without a quorum. Any number over `margin` is
+    /// given as `margin + 1`.
+    fn failures_to_strand<'a>(
+        &self,
+        roster: &'a Roster,
+        present: &NodeSet,
+        margin: usize,
+    ) -> Result<BTreeMap<&'a str, usize>, OutOfTime> {
+        let firms = roster.parties();
+        let outages =
+            analysis::halting_outages(roster.fbas(), &firms, present, margin, self.keep_going)?;
+        let sizes = outages
+            .iter()
+            .map(|outage| outage.map_or(margin + 1, |down| firms.among(&down).len()));
+        Ok(roster
+            .map()
+            .firms
+            .iter()
+            .map(|firm| firm.name.as_str())
+            .zip(sizes)
+            .collect())
     }
 
     /// `owed` says how many other firms' failures it must take, at the least, to strand each firm.
@@ -203,10 +224,15 @@ impl Gate<'_> {
             margin,
             self.keep_going,
         )?;
-        for (firm, outage) in roster.map().firms.iter().zip(outages) {
+        for (index, (firm, outage)) in roster.map().firms.iter().zip(outages).enumerate() {
             let down = outage.map(|down| roster.firm_names(&down));
             if let Some(down) = down.filter(|down| down.len() < owed(&firm.name)) {
-                let absent = roster.names(&(roster.validators() - *present));
+                let relied_on = roster
+                    .nodes_of(index)
+                    .iter()
+                    .next()
+                    .map(|node| roster.fbas().closure(node));
+                let absent = roster.short_names(&(relied_on.unwrap_or(NodeSet::EMPTY) - *present));
                 return Err(Refusal::Stranded {
                     firm: firm.name.clone(),
                     down,

@@ -19,6 +19,10 @@ use crate::{Batch, Domain, Hash, PublicKey};
 pub const MAX_PENDING_MS: u64 = 10 * 60 * 1000;
 /// How many edits from one lane a ledger looks at. Their signatures are checked at apply, so a liar's must be few.
 pub const MAX_LANE_EDITS: usize = 2;
+/// Each firm's changes of the map are limited by a token bucket that holds this many, and gains one for each
+/// [`CHANGE_INTERVAL_MS`] of close time. Every new node and wallet must go through all changes there have ever been.
+const CHANGE_BURST: u64 = 16;
+const CHANGE_INTERVAL_MS: u64 = 60_000;
 
 const MOTIONS: Domain = Domain::new("trellis/trust-motions");
 
@@ -45,6 +49,8 @@ pub struct Motion {
     signers: BTreeSet<PublicKey>,
     /// By their numbers under the map in force.
     endorsers: BTreeSet<u16>,
+    /// The close time at which the firm's token bucket is full again. It passes from each motion to the firm's next.
+    bucket_full_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,6 +68,19 @@ impl Motion {
     /// The validators that have endorsed it for the map in force.
     pub fn endorsers(&self) -> NodeSet {
         self.endorsers.iter().copied().map(NodeId).collect()
+    }
+
+    /// Whether it is pending, but its firm has no token left for a ledger that closes at `close_time_ms`.
+    pub fn is_rate_limited(&self, close_time_ms: u64) -> bool {
+        let refill_ms = self.bucket_full_ms.saturating_sub(close_time_ms);
+        self.stage == Stage::Pending && refill_ms > (CHANGE_BURST - 1) * CHANGE_INTERVAL_MS
+    }
+
+    fn take_token(&mut self, close_time_ms: u64) {
+        self.bucket_full_ms = self
+            .bucket_full_ms
+            .max(close_time_ms)
+            .saturating_add(CHANGE_INTERVAL_MS);
     }
 
     fn end(&mut self, stage: Stage) {
@@ -169,7 +188,7 @@ impl Governance {
         self.lapse(|motion| motion.lapses_ms < close_time_ms);
         self.take_edits(network, sequence, close_time_ms, batches);
         self.count_endorsements(batches);
-        self.enact_oldest_endorsed(sequence);
+        self.enact_oldest_endorsed(sequence, close_time_ms);
     }
 
     fn lapse(&mut self, is_over: impl Fn(&Motion) -> bool) {
@@ -209,6 +228,10 @@ impl Governance {
                 stage: Stage::Pending,
                 signers,
                 endorsers: BTreeSet::new(),
+                bucket_full_ms: self
+                    .motions
+                    .get(&signed.edit.firm)
+                    .map_or(0, |last| last.bucket_full_ms),
             };
             self.motions.insert(signed.edit.firm.clone(), motion);
             self.approvals
@@ -235,12 +258,14 @@ impl Governance {
         }
     }
 
-    fn enact_oldest_endorsed(&mut self, sequence: u64) {
+    fn enact_oldest_endorsed(&mut self, sequence: u64, close_time_ms: u64) {
         let pending = self
             .motions
             .values_mut()
             .filter(|motion| motion.stage == Stage::Pending);
-        let endorsed = pending.filter(|motion| self.roster.holds_a_quorum(&motion.endorsers()));
+        let endorsed = pending
+            .filter(|motion| !motion.is_rate_limited(close_time_ms))
+            .filter(|motion| self.roster.holds_a_quorum(&motion.endorsers()));
         let Some(motion) = endorsed.min_by_key(|motion| motion.taken_in) else {
             return;
         };
@@ -266,6 +291,7 @@ impl Governance {
         if map == *self.roster.map() {
             return;
         }
+        motion.take_token(close_time_ms);
         let roster = Arc::new(Roster::new(map));
         self.motions
             .values_mut()

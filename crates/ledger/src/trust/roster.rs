@@ -126,6 +126,19 @@ impl Roster {
         nodes.iter().map(|id| self.node(id).name.clone()).collect()
     }
 
+    /// Names for the validators in `nodes`: a firm's name if all its validators are there, and otherwise their own.
+    pub fn short_names(&self, nodes: &NodeSet) -> Vec<String> {
+        let of_firm = |index: usize| {
+            let validators = self.nodes_of(index) & self.validators;
+            if validators.is_subset(nodes) {
+                vec![self.map.firms[index].name.clone()]
+            } else {
+                self.names(&(validators & *nodes))
+            }
+        };
+        (0..self.map.firms.len()).flat_map(of_firm).collect()
+    }
+
     /// The firms with a node in `nodes`.
     pub fn firm_names(&self, nodes: &NodeSet) -> Vec<String> {
         self.parties()

@@ -33,7 +33,7 @@ impl Split {
     }
 
     /// Drops every liar and every member that the split can do without, so that a person can read it.
-    fn trimmed(mut self, fbas: &Fbas, parties: &Parties) -> Split {
+    pub fn trimmed(mut self, fbas: &Fbas, parties: &Parties) -> Split {
         let standing = |side: NodeSet, liars: NodeSet| {
             Some(fbas.greatest_quorum(&(side | liars), &liars) - liars)
                 .filter(|side| !side.is_empty())

@@ -115,13 +115,18 @@ impl Maps {
                 "after {edit:?}, the nodes {liars:b} can split {split:?} off"
             );
         }
+        // An expulsion may spend the liveness margin. A newcomer is owed it if every member has it.
+        let margin = match edit.change {
+            Change::Expel(_) => 0,
+            _ => self.charter.liveness_margin,
+        };
         for (index, firm) in new.map.firms.iter().enumerate() {
-            let chose = firm.name == edit.firm && matches!(edit.change, Change::Trust(_));
-            let before = old.map.firms.iter().position(|old| old.name == firm.name);
-            let owed = chose
-                || before.is_none_or(|index| old.is_live(index, self.charter.liveness_margin));
+            let owed = match old.map.firms.iter().position(|old| old.name == firm.name) {
+                Some(before) => old.is_live(before, margin),
+                None => (0..old.nodes.len()).all(|member| old.is_live(member, margin)),
+            };
             ensure!(
-                !owed || new.is_live(index, self.charter.liveness_margin),
+                !owed || new.is_live(index, margin),
                 Trust,
                 "{edit:?} strands {}",
                 firm.name

@@ -18,11 +18,11 @@ fn a_firm_may_trust_whom_it_likes_while_the_network_stays_safe() {
 #[test]
 fn an_edit_that_lets_one_liar_fork_a_firm_is_refused_with_that_liar() {
     let verdict = Small::new().judge("m10", trust(2, &["m10", "m04", "m09"]), &[]);
-    let Verdict::Refuse(Refusal::Split { liars, sides }) = verdict else {
+    let Verdict::Refuse(Refusal::Split { liars, sides, .. }) = verdict else {
         panic!("{verdict:?}")
     };
     assert_eq!(liars.len(), 1);
-    assert!(sides.iter().any(|side| side.contains(&"m10-1".into())));
+    assert!(sides.iter().any(|side| side.contains(&"m10".into())));
 }
 
 #[test]
@@ -59,10 +59,120 @@ fn absent_validators_count_against_the_liveness_margin() {
 #[test]
 fn an_edit_may_not_strand_another_firm() {
     let mut small = Small::new();
-    small.enact(&edit("m10", 1, trust(3, &["m01", "m02", "m03", "m09"])));
+    let mut set = TrustSet::of_firms(3, ["m01", "m03", "m04"]);
+    set.members.push(Member::Validator("m02-1".into()));
+    small.enact(&edit("m10", 1, Change::Trust(set)));
     assert_eq!(
-        stranded(small.judge("m01", Change::Expel("m09".into()), &[])).0,
+        stranded(small.judge("m02", Change::RetireNode("m02-1".into()), &[])).0,
         "m10"
+    );
+}
+
+#[test]
+fn an_expulsion_may_cost_a_firm_its_margin_but_not_the_quorum_that_it_has() {
+    let mut small = Small::new();
+    small.enact(&edit("m10", 1, trust(3, &["m01", "m03", "m04", "m09"])));
+    let expel = |absent| small.judge("m01", Change::Expel("m09".into()), absent);
+    assert_eq!(expel(&[]), Verdict::Endorse);
+    assert_eq!(stranded(expel(&["m03-1"])), ("m10".into(), Vec::new()));
+}
+
+#[test]
+fn no_expulsion_may_cost_safety() {
+    let mut small = Small::new();
+    small.enact(&edit("m10", 1, trust(2, &["m03", "m09"])));
+    let verdict = small.judge("m01", Change::Expel("m09".into()), &[]);
+    assert!(
+        matches!(verdict, Verdict::Refuse(Refusal::Split { .. })),
+        "{verdict:?}"
+    );
+}
+
+#[test]
+fn a_firm_may_stop_relying_on_dead_firms_while_the_margin_is_used_up() {
+    let survivors = ["m01", "m02", "m05", "m06", "m07"];
+    assert_eq!(
+        Small::new().judge("m01", trust(4, &survivors), &["m03-1", "m04-1"]),
+        Verdict::Endorse
+    );
+}
+
+#[test]
+fn a_refusal_names_firms_and_counts_no_watcher_in_a_group() {
+    let file = NetworkFile::parse(include_str!("../../../../../networks/meridian.toml")).unwrap();
+    let roster = Roster::new(file.to_map(key, |_| "localhost:1".into()).unwrap());
+    let gate = Gate {
+        charter: &file.charter,
+        keep_going: &|| true,
+    };
+    let firms = &roster.map().firms;
+    let is_firm = |name: &String| roster.map().firm(name).is_some();
+    for firm in firms.iter().step_by(7) {
+        let lax = edit(&firm.name, 1, trust(1, &[&firms[1].name, &firms[2].name])).edit;
+        let verdict = gate.judge(&roster, &lax, &roster.validators());
+        let Verdict::Refuse(Refusal::Split {
+            sides,
+            watcher: None,
+            ..
+        }) = &verdict
+        else {
+            panic!("{verdict:?}")
+        };
+        assert!(
+            sides
+                .iter()
+                .all(|side| !side.is_empty() && side.iter().all(is_firm)),
+            "{verdict:?}"
+        );
+    }
+
+    // Of the many that are absent, only the one that the firm would rely on is named.
+    let top = Vec::from_iter(firms[..13].iter().map(|firm| firm.name.as_str()));
+    let present = roster
+        .fbas()
+        .closure(roster.nodes_of(1).iter().next().unwrap())
+        - roster.nodes_of(0);
+    assert!(roster.firm_names(&(roster.validators() - present)).len() > 1);
+    let verdict = gate.judge(&roster, &edit(top[1], 1, trust(12, &top)).edit, &present);
+    assert!(
+        matches!(&verdict, Verdict::Refuse(Refusal::Stranded { absent, .. }) if *absent == top[..1]),
+        "{verdict:?}"
+    );
+}
+
+/// Every quorum needs the validator of m04, so only its watcher can be misled.
+#[test]
+fn a_watcher_that_one_liar_could_mislead_is_named_apart() {
+    let small = Small::new();
+    let mut map = small.roster().map().clone();
+    map.firms
+        .iter_mut()
+        .for_each(|firm| firm.trusts = TrustSet::of_firms(7, TOP));
+    map.firms[3].trusts = TrustSet::of_firms(1, ["m03"]);
+    map.firms[3].nodes.push(Node::new(
+        "m04",
+        "m04-w9",
+        Role::Watcher,
+        "x:1",
+        &key("m04-w9"),
+    ));
+    let verdict = small.gate().judge_genesis(&Roster::new(map));
+    let Verdict::Refuse(
+        refusal @ Refusal::Split {
+            sides,
+            watcher: Some(watcher),
+            ..
+        },
+    ) = &verdict
+    else {
+        panic!("{verdict:?}")
+    };
+    assert!(
+        watcher.starts_with("m04-w") && sides[0].contains(&"m04".into()) && sides[1].is_empty()
+    );
+    assert!(
+        refusal.to_string().contains("the watcher m04-w"),
+        "{refusal}"
     );
 }
 

@@ -241,3 +241,25 @@ fn a_checkpoint_keeps_edits_halfway_through() {
     small.close(small.endorsements(&signed, &TOP[4..]));
     assert_eq!(small.stage(&signed), Some(Stage::Enacted { ledger: 3 }));
 }
+
+#[test]
+fn a_firm_that_keeps_changing_the_map_gets_one_change_a_minute_and_holds_up_no_other() {
+    let mut small = Small::new();
+    let flip = |serial: u64| edit("m10", serial, trust(5 + serial as u32 % 2, &TOP));
+    (1..=16).for_each(|serial| small.enact(&flip(serial)));
+    for serial in 17..=18 {
+        small.submit(&flip(serial));
+        small.enact(&edit("m09", serial, trust(5 + serial as u32 % 2, &TOP)));
+        small.now_ms += 59_999;
+        small.close(small.endorsements(&flip(serial), &TOP));
+        assert_eq!(small.stage(&flip(serial)), Some(Stage::Pending));
+        small.now_ms += 1;
+        small.close([]);
+        assert_eq!(
+            small.stage(&flip(serial)),
+            Some(Stage::Enacted {
+                ledger: small.sequence
+            })
+        );
+    }
+}

@@ -114,17 +114,29 @@ impl From<EditNotTaken> for Failure {
 #[utoipa::path(get, path = "/v1/trust/edits", tag = "trust",
     responses((status = 200, description = "The edits", body = EditList)))]
 pub(super) async fn edits(api: Context) -> Result<Response, Failure> {
-    let (as_of, (edits, roster)) = api
-        .ask(|replica, _| Ok((replica.edits(), replica.state().roster().clone())))
+    let (as_of, (edits, roster, close_time_ms)) = api
+        .ask(|replica, _| {
+            let state = replica.state();
+            Ok((
+                replica.edits(),
+                state.roster().clone(),
+                state.tip().close_time_ms,
+            ))
+        })
         .await?;
     let edits = edits
         .into_iter()
-        .map(|(motion, verdict)| describe(&motion, verdict, &roster))
+        .map(|(motion, verdict)| describe(&motion, verdict, &roster, close_time_ms))
         .collect();
     api.download_json(as_of, &EditList { as_of, edits })
 }
 
-fn describe(motion: &Motion, verdict: Option<Verdict>, roster: &Roster) -> EditInfo {
+fn describe(
+    motion: &Motion,
+    verdict: Option<Verdict>,
+    roster: &Roster,
+    close_time_ms: u64,
+) -> EditInfo {
     let (state, enacted_in) = match (motion.stage, &verdict) {
         (Stage::Enacted { ledger }, _) => (EditState::Enacted, Some(ledger)),
         (Stage::Lapsed, _) => (EditState::Lapsed, None),
@@ -144,6 +156,7 @@ fn describe(motion: &Motion, verdict: Option<Verdict>, roster: &Roster) -> EditI
         state,
         taken_in: motion.taken_in,
         lapses_ms: motion.lapses_ms,
+        rate_limited: motion.is_rate_limited(close_time_ms),
         enacted_in,
         endorsers: roster.names(&motion.endorsers()),
         reason: refusal.as_ref().map(ToString::to_string),
