@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde::Serialize;
 use trellis_client::Client;
+use trellis_client::api::Stage;
 use trellis_client::api::{Margin, Margins, NodeStatus};
 use trellis_ledger::trust::Firm;
-use trellis_replica::Stage;
 
 use crate::remote::{Access, block_on};
 

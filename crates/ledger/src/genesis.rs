@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::analysis::KeepGoing;
-use utoipa::ToSchema;
 
 use crate::trust::{Gate, MapError, Refusal, Roster, TrustMap, Verdict};
 use crate::{AssetId, Domain, Hash, MAX_BATCH_BYTES, OUTPUT_BYTES, Output, PublicKey};
@@ -19,9 +18,8 @@ const GENESIS: Domain = Domain::new("trellis/genesis");
 pub(crate) const OUTPUTS: Domain = Domain::new("trellis/outputs");
 
 /// The network's fixed rules.
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
 pub struct Charter {
     /// The time between ledgers; 0 for back to back.

@@ -2,16 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{Domain, Hash, PublicKey, SecretKey, Signature};
 
 const HEADER: Domain = Domain::new("trellis/header");
 const SEAL: Domain = Domain::new("trellis/seal");
 
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Header {
     pub sequence: u64,
     /// The hash of the header before; for ledger 0, the hash of the genesis.
@@ -48,17 +46,9 @@ impl Header {
 
 /// A validator's word that it has applied a ledger and has it on disk.
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    ToSchema,
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Seal {
     pub signer: PublicKey,
     pub signature: Signature,

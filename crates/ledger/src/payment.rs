@@ -181,8 +181,9 @@ impl<'a> PaymentView<'a> {
 }
 
 /// Bytes that are known to be exactly one payment. In JSON they are base64.
-#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, utoipa::ToSchema)]
-#[schema(value_type = String, format = Byte)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "openapi", schema(value_type = String, format = Byte))]
 pub struct Payment(Bytes);
 
 impl Payment {

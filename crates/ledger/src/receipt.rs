@@ -1,12 +1,12 @@
 //! Proof, checkable offline, that a payment is in a ledger.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::trust::Roster;
 use crate::{Confirmation, Hash, Header, Ledger, Payment, Seal, merkle};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Receipt {
     pub payment: Payment,
     pub first_output: u64,

@@ -1,12 +1,12 @@
 //! Whether a ledger can take a payment. Admission and apply both ask here, so they cannot disagree.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{AssetId, Genesis, Output, PaymentView, State};
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub enum Rejection {
     #[error("the payment spends nothing; give it at least one input")]

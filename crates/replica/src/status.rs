@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_ledger::Header;
-use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// It has not yet heard from a quorum since it started.
@@ -46,7 +45,7 @@ pub struct Status {
 }
 
 /// The slot after the tip.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotStatus {
     pub phase: String,
     pub round: u32,
@@ -61,7 +60,7 @@ pub struct SlotStatus {
     pub override_amnesia_from: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatchUpStatus {
     pub from: u64,
     pub target: u64,
@@ -69,7 +68,7 @@ pub struct CatchUpStatus {
 }
 
 /// Since this start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     /// Ledgers that it saw agreed, and applied with every signature checked.
     pub ledgers_agreed: u64,

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_ledger::{Hash, Payment, Rejection};
-use trellis_replica::TryLater;
 use utoipa::ToSchema;
 
 use super::ApiError;
@@ -95,26 +94,6 @@ impl PaymentStatus {
                 | PaymentStatus::Rejected { .. }
                 | PaymentStatus::Expired
         )
-    }
-}
-
-impl From<TryLater> for PaymentStatus {
-    fn from(why: TryLater) -> PaymentStatus {
-        let reason = match why {
-            TryLater::NotInSync => Delay::NotInSync,
-            TryLater::Overloaded => Delay::Overloaded,
-            TryLater::Stalled => Delay::Stalled,
-            TryLater::NoValidator => Delay::NoValidator,
-            TryLater::LeftOut => Delay::LeftOut,
-            TryLater::InputPending { .. } => Delay::InputPending,
-            TryLater::NotYet(Rejection::UnknownInput { .. }) => Delay::UnknownInput,
-            TryLater::NotYet(Rejection::TooEarly) => Delay::TooEarly,
-            TryLater::NotYet(_) => Delay::NotYet,
-        };
-        PaymentStatus::TryLater {
-            reason,
-            message: why.to_string(),
-        }
     }
 }
 

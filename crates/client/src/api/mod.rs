@@ -24,7 +24,8 @@ pub use ledger::{
 };
 pub use margins::{FirmMargin, Margin, Margins};
 pub use node::{
-    AssetInfo, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus, Network, NodeStatus, Wait,
+    AssetInfo, CatchUpStatus, Counters, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus,
+    Network, NodeStatus, SlotStatus, Stage, Wait,
 };
 pub use text::{Address, Amount};
 pub use trust::{EditInfo, EditList, EditState, EditSubmitted, MapChangePage, TrustMapReply};

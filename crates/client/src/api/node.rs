@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_ledger::{AssetId, Charter, Hash, Header, PublicKey};
-use trellis_replica::{CatchUpStatus, Counters, SlotStatus, Stage};
 use utoipa::ToSchema;
 
 use super::{Address, Amount};
@@ -65,6 +64,58 @@ pub struct NodeStatus {
     pub counters: Counters,
     /// Missing if it keeps no indexes.
     pub index: Option<IndexStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It has not yet heard from a quorum since it started.
+    Starting,
+    CatchingUp,
+    /// It is a validator that may have forgotten its own votes, so it follows in silence until it is past them.
+    Amnesia,
+    Voting,
+    /// It is a watcher, or is not in the trust map.
+    Following,
+}
+
+/// The slot after the tip.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SlotStatus {
+    pub phase: String,
+    pub round: u32,
+    pub ballot_counter: u32,
+    pub leader: Option<String>,
+    /// How long ago its proposal was due.
+    pub open_ms: u64,
+    /// Whose statement it lacks for its next step; while starting, whose recovery response.
+    pub waiting_for: Vec<String>,
+    /// Set while the slot is stuck and the node is silent in it because it lost its vote journal. If no other validator
+    /// can be brought back, this is the value to give the setting of the same name.
+    pub override_amnesia_from: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CatchUpStatus {
+    pub from: u64,
+    pub target: u64,
+    pub left_ms: Option<u64>,
+}
+
+/// Since this start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Counters {
+    /// Ledgers that it saw agreed, and applied with every signature checked.
+    pub ledgers_agreed: u64,
+    /// Those of them that took one ballot.
+    pub first_ballot_ledgers: u64,
+    /// Ledgers that it fetched as history, and replayed on the strength of their seals.
+    pub ledgers_fetched: u64,
+    pub payments_confirmed: u64,
+    pub statements_signed: u64,
+    pub batches_cut: u64,
+    /// Batches that it had to ask for.
+    pub batches_fetched: u64,
 }
 
 /// How long the latest payments that a node took on waited for "confirmed".

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_client::Client;
-use trellis_replica::Stage;
+use trellis_client::api::Stage;
 
 use super::{Behind, COMPLETE_BOUND_S, Latecomer, VOTING_BOUND_S};
 use crate::check::Findings;

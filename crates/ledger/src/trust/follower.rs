@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use super::{Edit, Roster, TrustMap};
 use crate::{Genesis, Hash, Header, Receipt, ReceiptError, Seal};
 
 /// The header of a ledger that changed the trust map, the edit that did it, and seals under the map before.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct MapChange {
     pub header: Header,
     pub edit: Edit,

@@ -6,7 +6,6 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::MAX_NODES;
-use utoipa::ToSchema;
 
 use crate::{Domain, Hash, PublicKey, SecretKey, Signature};
 
@@ -18,16 +17,14 @@ const MAX_ADDRESS_BYTES: usize = 255;
 const MAP: Domain = Domain::new("trellis/trust-map");
 const POSSESSION: Domain = Domain::new("trellis/key-possession");
 
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TrustMap {
     pub firms: Vec<Firm>,
 }
 
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Firm {
     pub name: String,
     /// Signs the firm's edits to this entry.
@@ -38,17 +35,9 @@ pub struct Firm {
 }
 
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    ToSchema,
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Validator,
@@ -56,9 +45,8 @@ pub enum Role {
     Watcher,
 }
 
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Node {
     pub name: String,
     pub role: Role,
@@ -70,20 +58,22 @@ pub struct Node {
 }
 
 /// A quorum set by name: `need` of the `members` must agree.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TrustSet {
     pub need: u32,
     pub members: Vec<Member>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Member {
     /// A strict majority of the firm's validators, whichever those are at the time.
     Firm(String),
     /// One validator, by its name, which outlasts its key.
     Validator(String),
-    #[schema(no_recursion)]
+    #[cfg_attr(feature = "openapi", schema(no_recursion))]
     Group(TrustSet),
 }
 

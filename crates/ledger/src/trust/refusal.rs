@@ -5,12 +5,12 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use trellis_quorum::NodeSet;
 use trellis_quorum::analysis::Split;
-use utoipa::ToSchema;
 
 use super::Roster;
 
 /// In `sides` and `absent`, a firm's name stands for all its validators.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Refusal {
     /// The edit leaves no well-formed map.

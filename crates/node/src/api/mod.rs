@@ -19,6 +19,7 @@ mod console;
 mod context;
 mod failure;
 mod frames;
+mod from_replica;
 mod indexes;
 mod nap;
 mod payments;

@@ -14,6 +14,7 @@ use super::{Asker, Item, Word};
 use crate::View;
 use crate::api::context::{Api, Context};
 use crate::api::failure::Failure;
+use crate::api::from_replica;
 use crate::api::indexes::watchers;
 use crate::api::retry_classifier::Habits;
 
@@ -243,7 +244,7 @@ impl Inquiry {
                     );
                     continue;
                 }
-                (_, None, _) => TryLater::NotInSync.into(),
+                (_, None, _) => from_replica::try_later(TryLater::NotInSync),
                 (Word::Answer(Answer::Unknown) | Word::TooOld { .. }, Some(view), searched) => {
                     match searched {
                         Ok(true) => PaymentStatus::Unknown {
@@ -378,6 +379,6 @@ fn status(answer: Answer) -> PaymentStatus {
         Answer::Unknown => PaymentStatus::Unknown {
             watchers: Vec::new(),
         },
-        Answer::TryLater(why) => why.into(),
+        Answer::TryLater(why) => from_replica::try_later(why),
     }
 }

@@ -5,15 +5,16 @@
 use std::io::Write;
 use std::sync::LazyLock;
 
-use trellis_client::api::{Answer, AnswerLine, ApiError, PaymentStatus};
+use trellis_client::api::{Answer, AnswerLine, ApiError};
 use trellis_ledger::Hash;
 use trellis_replica::TryLater;
 
 use crate::api::body::push_line;
+use crate::api::from_replica;
 
 /// The fields of that status, with the braces that enclose them.
 static OVERLOADED: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    serde_json::to_vec(&PaymentStatus::from(TryLater::Overloaded))
+    serde_json::to_vec(&from_replica::try_later(TryLater::Overloaded))
         .expect("a status has only strings for keys")
 });
 
@@ -31,7 +32,7 @@ impl Reply {
             Reply::Overloaded { id, as_of } => Ok(Answer {
                 id,
                 as_of: Some(as_of),
-                status: TryLater::Overloaded.into(),
+                status: from_replica::try_later(TryLater::Overloaded),
             }),
         }
     }

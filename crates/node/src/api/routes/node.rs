@@ -10,6 +10,7 @@ use trellis_replica::{Evidence, TryLater};
 
 use crate::api::context::Context;
 use crate::api::failure::Failure;
+use crate::api::from_replica;
 
 /// The node's status
 ///
@@ -27,12 +28,12 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         version: env!("CARGO_PKG_VERSION").into(),
         name: status.name,
         firm: status.firm,
-        stage: status.stage,
+        stage: from_replica::stage(status.stage),
         serving: status.serving,
         tip: status.serving.then_some(status.tip),
         applied,
-        slot: status.slot,
-        catch_up: status.catch_up,
+        slot: from_replica::slot(status.slot),
+        catch_up: status.catch_up.map(from_replica::catch_up),
         missing_pieces: status.missing_pieces,
         fence: status.fence,
         linked: status.linked,
@@ -40,7 +41,7 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         passed_over: status.passed_over,
         pending_payments: status.pending_payments,
         wait: api.desk.wait(),
-        counters: status.counters,
+        counters: from_replica::counters(status.counters),
         index: api.indexes.status(applied),
     }))
 }

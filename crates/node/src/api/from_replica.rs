@@ -1,0 +1,65 @@
+//! The replica's answers and status in the API's own types, which are kept apart so that a wallet needs no replica.
+
+use trellis_client::api::{CatchUpStatus, Counters, Delay, PaymentStatus, SlotStatus, Stage};
+use trellis_ledger::Rejection;
+use trellis_replica::{self as replica, TryLater};
+
+pub(super) fn try_later(why: TryLater) -> PaymentStatus {
+    let reason = match why {
+        TryLater::NotInSync => Delay::NotInSync,
+        TryLater::Overloaded => Delay::Overloaded,
+        TryLater::Stalled => Delay::Stalled,
+        TryLater::NoValidator => Delay::NoValidator,
+        TryLater::LeftOut => Delay::LeftOut,
+        TryLater::InputPending { .. } => Delay::InputPending,
+        TryLater::NotYet(Rejection::UnknownInput { .. }) => Delay::UnknownInput,
+        TryLater::NotYet(Rejection::TooEarly) => Delay::TooEarly,
+        TryLater::NotYet(_) => Delay::NotYet,
+    };
+    PaymentStatus::TryLater {
+        reason,
+        message: why.to_string(),
+    }
+}
+
+pub(super) fn stage(stage: replica::Stage) -> Stage {
+    match stage {
+        replica::Stage::Starting => Stage::Starting,
+        replica::Stage::CatchingUp => Stage::CatchingUp,
+        replica::Stage::Amnesia => Stage::Amnesia,
+        replica::Stage::Voting => Stage::Voting,
+        replica::Stage::Following => Stage::Following,
+    }
+}
+
+pub(super) fn slot(slot: replica::SlotStatus) -> SlotStatus {
+    SlotStatus {
+        phase: slot.phase,
+        round: slot.round,
+        ballot_counter: slot.ballot_counter,
+        leader: slot.leader,
+        open_ms: slot.open_ms,
+        waiting_for: slot.waiting_for,
+        override_amnesia_from: slot.override_amnesia_from,
+    }
+}
+
+pub(super) fn catch_up(catch_up: replica::CatchUpStatus) -> CatchUpStatus {
+    CatchUpStatus {
+        from: catch_up.from,
+        target: catch_up.target,
+        left_ms: catch_up.left_ms,
+    }
+}
+
+pub(super) fn counters(counters: replica::Counters) -> Counters {
+    Counters {
+        ledgers_agreed: counters.ledgers_agreed,
+        first_ballot_ledgers: counters.first_ballot_ledgers,
+        ledgers_fetched: counters.ledgers_fetched,
+        payments_confirmed: counters.payments_confirmed,
+        statements_signed: counters.statements_signed,
+        batches_cut: counters.batches_cut,
+        batches_fetched: counters.batches_fetched,
+    }
+}
