@@ -36,8 +36,13 @@ func (s specimen) rewrite(which func(*exchange) bool, old, new string) {
 	}
 }
 
+// neverSaysStalled also rewrites the answers to requests that waited during the cut and ended just after it, since those count.
 func neverSaysStalled(kind string) func(specimen) {
-	return func(s specimen) { s.rewrite(during(s.attended(kind)), stalled, `"reason":"overloaded"`) }
+	return func(s specimen) {
+		f := s.attended(kind)
+		overlaps := func(e *exchange) bool { return e.Node == f.Nodes[0] && f.From < e.Ended && e.Began < f.Until }
+		s.rewrite(overlaps, stalled, `"reason":"overloaded"`)
+	}
 }
 
 // atWatcher picks the replies of a watcher that is cut off alone.
