@@ -6,7 +6,7 @@ import (
 )
 
 type Change struct {
-	Trust       *TrustSet
+	Trust       *QuorumSet
 	PutNode     *Node   `json:"put_node"`
 	RetireNode  *string `json:"retire_node"`
 	RotateAdmin *Key    `json:"rotate_admin"`
@@ -60,7 +60,7 @@ func (m *TrustMap) Changed(edit Edit) *TrustMap {
 	return next
 }
 
-func (set *TrustSet) strike(names map[string]bool) {
+func (set *QuorumSet) strike(names map[string]bool) {
 	set.Members = slices.DeleteFunc(set.Members, func(member Member) bool {
 		if member.Group != nil {
 			member.Group.strike(names)
@@ -91,7 +91,7 @@ func (m *TrustMap) wellFormed() bool {
 	return sound
 }
 
-func (m *TrustMap) usable(set TrustSet, level int, counted Keys) bool {
+func (m *TrustMap) usable(set QuorumSet, level int, counted Keys) bool {
 	sound := level <= 4 && set.Need >= 1 && int(set.Need) <= len(set.Members)
 	for _, member := range set.Members {
 		if member.Group != nil {

@@ -7,7 +7,7 @@ type TrustMap struct{ Firms []Firm }
 type Firm struct {
 	Name   string
 	Admin  Key
-	Trusts TrustSet
+	Trusts QuorumSet
 	Nodes  []Node
 }
 
@@ -31,14 +31,14 @@ type Node struct {
 	Possession Signature
 }
 
-type TrustSet struct {
+type QuorumSet struct {
 	Need    uint32
 	Members []Member
 }
 
 type Member struct {
 	Firm, Validator *string
-	Group           *TrustSet
+	Group           *QuorumSet
 }
 
 func (Member) isChoice() {}
@@ -108,7 +108,7 @@ func (m *TrustMap) named(member Member) Keys {
 	return nil
 }
 
-func (m *TrustMap) Satisfies(keys Keys, set TrustSet) bool {
+func (m *TrustMap) Satisfies(keys Keys, set QuorumSet) bool {
 	met := uint32(0)
 	for _, member := range set.Members {
 		if member.Group != nil && m.Satisfies(keys, *member.Group) || member.Group == nil && most(m.named(member), keys) {

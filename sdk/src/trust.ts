@@ -16,18 +16,18 @@ import {
   u8,
 } from "./codec.js";
 
-export interface TrustSet {
+export interface QuorumSet {
   need: number;
   members: Member[];
 }
-export type Member = { firm: string } | { validator: string } | { group: TrustSet };
+export type Member = { firm: string } | { validator: string } | { group: QuorumSet };
 export type TrustMap = Value<typeof trustMap>;
 export type Firm = Value<typeof firm>;
 
 export interface Edit {
   firm: string;
   change: {
-    trust?: TrustSet;
+    trust?: QuorumSet;
     put_node?: Value<typeof node>;
     retire_node?: string;
     rotate_admin?: Hex;
@@ -39,7 +39,7 @@ export interface Edit {
 const member: Codec<Member> = {
   write(value, out) {
     out.push("firm" in value ? 0 : "validator" in value ? 1 : 2);
-    if ("group" in value) trustSet.write(value.group, out);
+    if ("group" in value) quorumSet.write(value.group, out);
     else text.write("firm" in value ? value.firm : value.validator, out);
   },
   read(take) {
@@ -48,17 +48,17 @@ const member: Codec<Member> = {
       ? { firm: text.read(take) }
       : kind === 1
         ? { validator: text.read(take) }
-        : { group: trustSet.read(take) };
+        : { group: quorumSet.read(take) };
   },
 };
-const trustSet: Codec<TrustSet> = struct({ need: u32, members: list(member) });
+const quorumSet: Codec<QuorumSet> = struct({ need: u32, members: list(member) });
 const role = adapt(
   u8,
   (kind) => (kind === 0 ? "validator" : "watcher"),
   (name) => (name === "validator" ? 0 : 1),
 );
 const node = struct({ name: text, role, key: hex32, address: text, possession: hex64 });
-const firm = struct({ name: text, admin: hex32, trusts: trustSet, nodes: list(node) });
+const firm = struct({ name: text, admin: hex32, trusts: quorumSet, nodes: list(node) });
 export const trustMap = struct({ firms: list(firm) });
 
 export function mapHash(map: TrustMap): Hex {
@@ -70,7 +70,7 @@ export function validatorsOf(firms: Firm[]): Firm["nodes"] {
 }
 
 /** `names` are validators'. */
-export function satisfies(map: TrustMap, names: Set<string>, set: TrustSet): boolean {
+export function satisfies(map: TrustMap, names: Set<string>, set: QuorumSet): boolean {
   const satisfied = set.members.filter((member) => {
     if ("group" in member) return satisfies(map, names, member.group);
     if ("validator" in member) return names.has(member.validator);
@@ -122,7 +122,7 @@ export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap 
   return { firms: change.admit ? [...firms, change.admit] : firms };
 }
 
-function without(set: TrustSet, leavers: (string | undefined)[]): TrustSet {
+function without(set: QuorumSet, leavers: (string | undefined)[]): QuorumSet {
   const members = set.members.flatMap((member): Member[] => {
     if (!("group" in member))
       return leavers.includes("firm" in member ? member.firm : member.validator) ? [] : [member];

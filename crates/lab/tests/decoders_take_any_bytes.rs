@@ -9,7 +9,7 @@ use proptest::sample::Index;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use trellis_lab::fuzz::{Decoder, plan};
-use trellis_ledger::trust::{Change, MapChange, TrustSet};
+use trellis_ledger::trust::{Change, MapChange, NamedQuorumSet};
 use trellis_ledger::{Receipt, encode};
 use trellis_replica::{Evidence, HistoryReply, Journal, JournalEntry, Message};
 use trellis_sim::mutate;
@@ -27,7 +27,7 @@ fn samples() -> Vec<(Decoder, Vec<u8>)> {
     world.run_for(4_000).unwrap();
     let edit = world.sign_edit(
         0,
-        Change::Trust(TrustSet::of_firms(4, ["f0", "f1", "f2", "f3"])),
+        Change::Trust(NamedQuorumSet::of_firms(4, ["f0", "f1", "f2", "f3"])),
         60_000,
     );
     world.begin(Fault::Crash {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::analysis::KeepGoing;
 
-use crate::trust::{Gate, MapError, Refusal, Roster, TrustMap, Verdict};
+use crate::trust::{EditSafety, MapError, Refusal, Roster, TrustMap, Verdict};
 use crate::{AssetId, Domain, Hash, MAX_BATCH_BYTES, OUTPUT_BYTES, Output, PublicKey};
 
 /// The first outputs are listed by the hashes of chunks of this many, so that each can be fetched and checked alone.
@@ -138,10 +138,10 @@ impl Genesis {
             .and_then(|position| position.try_into().ok())
     }
 
-    /// Whether the document is well formed, and its trust map passes the gate that every edit must.
-    pub fn check_with_gate(&self, keep_going: KeepGoing<'_>) -> Result<(), GenesisError> {
+    /// Whether the document is well formed, and its trust map passes the safety check that every edit must.
+    pub fn check_including_safety(&self, keep_going: KeepGoing<'_>) -> Result<(), GenesisError> {
         self.check()?;
-        match (Gate {
+        match (EditSafety {
             charter: &self.charter,
             keep_going,
         })

@@ -20,7 +20,7 @@ use trellis_store::{Disk, Folder, OpenError, Store, link_genesis, read_genesis};
 /// Changes whenever the layout of the folder or of any file in it does.
 const FORMAT: u32 = 3;
 const LABEL: &str = "label";
-const GENESIS_GATE_LIMIT: Duration = Duration::from_secs(60);
+const GENESIS_CHECK_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the data folder {} {problem}", path.display())]
@@ -108,7 +108,7 @@ impl DataFolder {
             let written = written.filter(|written| written.hash() == network);
             let written = written.ok_or_else(|| FolderProblem::Genesis(genesis.into(), network))?;
             let began = Instant::now();
-            written.check_with_gate(&|| began.elapsed() < GENESIS_GATE_LIMIT)?;
+            written.check_including_safety(&|| began.elapsed() < GENESIS_CHECK_LIMIT)?;
             link_genesis(genesis, &DataFolder::store_in(path))?;
             Store::init(folder.disk()?, owner)?;
             folder.check_label(network)

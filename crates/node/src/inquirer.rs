@@ -1,4 +1,4 @@
-//! Runs the gate on trust edits: one thread for each desk, below live work in priority.
+//! Runs the safety check on trust edits: one thread for each desk, below live work in priority.
 
 use std::io;
 use std::sync::Arc;
@@ -27,8 +27,8 @@ impl Inquirer {
         };
         Ok(Inquirer {
             desks: [
-                desk("gate-quick", Priority::Checks)?,
-                desk("gate-thorough", Priority::Background)?,
+                desk("edit-quick", Priority::Checks)?,
+                desk("edit-thorough", Priority::Background)?,
             ],
         })
     }

@@ -1,6 +1,6 @@
 //! Trust graphs, drawn or read from a network file, with the distances between their firms.
 
-use trellis_ledger::trust::{Firm, Member, Node, Role, TrustMap, TrustSet};
+use trellis_ledger::trust::{Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
 
 use super::rng::SeededRng;
 use crate::network::{Network, test_key};
@@ -17,8 +17,8 @@ fn firm_name(firm: usize) -> String {
     format!("f{firm}")
 }
 
-fn of_firms(need: usize, firms: impl IntoIterator<Item = usize>) -> TrustSet {
-    TrustSet::of_firms(need as u32, firms.into_iter().map(firm_name))
+fn of_firms(need: usize, firms: impl IntoIterator<Item = usize>) -> NamedQuorumSet {
+    NamedQuorumSet::of_firms(need as u32, firms.into_iter().map(firm_name))
 }
 
 fn two_thirds(count: usize) -> usize {
@@ -26,8 +26,11 @@ fn two_thirds(count: usize) -> usize {
 }
 
 impl Graph {
-    /// Firms `f0`, `f1` and so on, each with that many validators and that trust set, all 10 ms apart.
-    pub fn new(shape: &'static str, firms: impl IntoIterator<Item = (usize, TrustSet)>) -> Graph {
+    /// Firms `f0`, `f1` and so on, each with that many validators and that quorum set, all 10 ms apart.
+    pub fn new(
+        shape: &'static str,
+        firms: impl IntoIterator<Item = (usize, NamedQuorumSet)>,
+    ) -> Graph {
         let firm = |(index, (validators, trusts))| {
             let name = firm_name(index);
             let mut firm = Firm {
@@ -214,7 +217,7 @@ fn ring(rng: &mut SeededRng) -> Graph {
 
 fn nested(rng: &mut SeededRng) -> Graph {
     let group = |need, firms: std::ops::Range<usize>| Member::Group(of_firms(need, firms));
-    let inner = TrustSet {
+    let inner = NamedQuorumSet {
         need: 2,
         members: vec![group(1, 3..5), Member::Firm(firm_name(5)), group(1, 6..7)],
     };
@@ -225,7 +228,7 @@ fn nested(rng: &mut SeededRng) -> Graph {
         Member::Group(inner),
         named,
     ];
-    let trusts = [TrustSet { need: 3, members }, of_firms(6, 0..8)];
+    let trusts = [NamedQuorumSet { need: 3, members }, of_firms(6, 0..8)];
     Graph::new(
         "nested",
         (0..8).map(|_| (1, trusts[usize::from(rng.percent(20))].clone())),
@@ -235,15 +238,15 @@ fn nested(rng: &mut SeededRng) -> Graph {
 /// One firm that everybody needs, one that needs everybody, and one that believes a single other.
 pub(super) fn lopsided(rng: &mut SeededRng) -> Graph {
     let members = vec![Member::Firm(firm_name(0)), Member::Group(of_firms(2, 1..4))];
-    let mut firms = vec![(1, TrustSet { need: 2, members }); 4];
+    let mut firms = vec![(1, NamedQuorumSet { need: 2, members }); 4];
     firms[0].0 = rng.one_of([1, 3]);
     firms.push((1, of_firms(5, 0..5)));
     firms.push((1, of_firms(1, [rng.count(0..=4)])));
     Graph::new("lopsided", firms)
 }
 
-fn firm_and(firm: usize, group: TrustSet) -> TrustSet {
-    TrustSet {
+fn firm_and(firm: usize, group: NamedQuorumSet) -> NamedQuorumSet {
+    NamedQuorumSet {
         need: 2,
         members: vec![Member::Firm(firm_name(firm)), Member::Group(group)],
     }

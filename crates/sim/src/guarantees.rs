@@ -1,6 +1,6 @@
-//! To whom the promises are owed, by the same definitions as the gate that judges trust maps.
+//! To whom the promises are owed, by the same definitions as the safety check that judges trust maps.
 //!
-//! The gate passes a map if no `safety_margin` firms can split the honest nodes or form a quorum, and if every node has a
+//! The safety check passes a map if no `safety_margin` firms can split the honest nodes or form a quorum, and if every node has a
 //! quorum with any `liveness_margin` other firms down. Here those tests are put to the nodes that are in fact faulty. So
 //! within the margins every node gets every promise, and beyond them each node that the tests still vouch for.
 

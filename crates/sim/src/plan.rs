@@ -3,7 +3,7 @@
 use std::fmt;
 
 use trellis_ledger::Charter;
-use trellis_ledger::trust::{Gate, Roster, TrustMap, Verdict};
+use trellis_ledger::trust::{EditSafety, Roster, TrustMap, Verdict};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Tuning;
 use trellis_scp::Timing;
@@ -148,7 +148,7 @@ impl Plan {
         self.newcomers.push(self.graph.add_firm());
     }
 
-    /// Mostly the highest that the gate accepts of the genesis. Lower ones let more edits through.
+    /// Mostly the highest that the safety check accepts of the genesis. Lower ones let more edits through.
     fn draw_margins(&mut self, rng: &mut SeededRng) {
         let roster = Roster::new(self.genesis_map());
         let highest = |charter: &dyn Fn(u32) -> Charter| {
@@ -213,11 +213,11 @@ impl Plan {
 }
 
 fn gate_accepts(charter: &Charter, roster: &Roster) -> bool {
-    let gate = Gate {
+    let safety = EditSafety {
         charter,
         keep_going: &|| true,
     };
-    gate.judge_genesis(roster) == Verdict::Endorse
+    safety.judge_genesis(roster) == Verdict::Endorse
 }
 
 /// Any that a network could be founded on.

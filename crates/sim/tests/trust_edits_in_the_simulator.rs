@@ -1,6 +1,8 @@
 //! Trust edits among seven firms that each need five, with margins of one. Machine `n` is the validator of firm `fn`.
 
-use trellis_ledger::trust::{Change, Node, Refusal, Role, SignedEdit, Stage, TrustSet, Verdict};
+use trellis_ledger::trust::{
+    Change, NamedQuorumSet, Node, Refusal, Role, SignedEdit, Stage, Verdict,
+};
 use trellis_quorum::NodeId;
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Conduct, Fault, Graph, Plan, Promise, World};
@@ -32,7 +34,7 @@ fn run_ledgers(world: &mut World, ledgers: u64) {
 
 /// Submits at machine `via` that `firm` should need `need` of `firms`.
 fn propose(world: &mut World, via: usize, firm: usize, need: u32, firms: &[usize]) -> SignedEdit {
-    let trusts = TrustSet::of_firms(need, firms.iter().map(|firm| format!("f{firm}")));
+    let trusts = NamedQuorumSet::of_firms(need, firms.iter().map(|firm| format!("f{firm}")));
     let signed = world.sign_edit(firm, Change::Trust(trusts), 10 * LONG_MS);
     assert!(world.submit_edit(via, signed.clone()));
     signed
@@ -79,7 +81,7 @@ fn with_an_outer_firm() -> Graph {
         vec![
             (
                 1,
-                TrustSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")))
+                NamedQuorumSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")))
             );
             8
         ],
@@ -240,7 +242,7 @@ fn a_node_that_was_away_follows_every_edit_with_its_disk_or_without() {
 }
 
 #[test]
-fn the_brute_force_check_catches_a_gate_that_is_too_lax() {
+fn the_brute_force_check_catches_a_safety_check_that_is_too_lax() {
     for (need, firms) in [(1, &[0, 1, 2][..]), (4, &[0, 1, 2, 3])] {
         let mut world = started(Plan::calm(1, with_an_outer_firm()));
         world.hold_maps_to(plan(with_an_outer_firm()).charter);

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use trellis_ledger::trust::{Firm, Member, Node, Role, TrustMap, TrustSet};
+use trellis_ledger::trust::{Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
 use trellis_ledger::{PublicKey, SecretKey};
 use trellis_node::key_file;
 
@@ -37,7 +37,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<ExitCode> {
     // A trial with throw-away keys, so that a mistake in the arguments leaves no files.
     let trial = args.entry(|_| Ok(key_file::generate()))?;
-    let own_name_only = TrustSet {
+    let own_name_only = NamedQuorumSet {
         need: 1,
         members: vec![Member::Firm(args.name.clone())],
     };
@@ -95,7 +95,7 @@ impl Args {
         Ok(Firm {
             name: self.name.clone(),
             admin,
-            trusts: TrustSet::of_firms(self.need, &self.trust),
+            trusts: NamedQuorumSet::of_firms(self.need, &self.trust),
             nodes,
         })
     }

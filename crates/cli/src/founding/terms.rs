@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use trellis_client::api::{Address, OutputInfo};
 use trellis_client::wallet::parse_amount;
-use trellis_ledger::trust::{Firm, Gate, Roster, TrustMap, Verdict};
+use trellis_ledger::trust::{EditSafety, Firm, Roster, TrustMap, Verdict};
 use trellis_ledger::{Asset, Charter, Genesis, Output};
 
 use crate::files;
@@ -139,11 +139,11 @@ impl GenesisFile {
     /// Why the network must not be founded, if the check that every later trust edit must pass finds a reason.
     pub fn objection(&self, limit: Duration) -> Option<String> {
         let began = Instant::now();
-        let gate = Gate {
+        let safety = EditSafety {
             charter: &self.genesis.charter,
             keep_going: &|| began.elapsed() < limit,
         };
-        match gate.judge_genesis(&Roster::new(self.genesis.map.clone())) {
+        match safety.judge_genesis(&Roster::new(self.genesis.map.clone())) {
             Verdict::Endorse => None,
             Verdict::Refuse(why) => Some(format!(
                 "{why}; change whom the firms trust, or the charter's margins"

@@ -1,13 +1,13 @@
-//! Trust sets as people write them, and as `trust show` prints them: `2 of (m01, m02-1, 1 of (m03, m04))`.
+//! Quorum sets as people write them, and as `trust show` prints them: `2 of (m01, m02-1, 1 of (m03, m04))`.
 
 use anyhow::{Context, Result, bail, ensure};
-use trellis_ledger::trust::{Member, TrustMap, TrustSet};
+use trellis_ledger::trust::{Member, NamedQuorumSet, TrustMap};
 
 /// Far beyond what a map allows, and far short of the stack's end.
 const MAX_PARENTHESES: usize = 1024;
 
 /// A name is a validator's if `map` has a node of that name, and otherwise a firm's.
-pub fn parse(text: &str, map: &TrustMap) -> Result<TrustSet> {
+pub fn parse(text: &str, map: &TrustMap) -> Result<NamedQuorumSet> {
     let spaced = text
         .replace('(', " ( ")
         .replace(')', " ) ")
@@ -41,7 +41,7 @@ fn member<'a>(words: &'a [&'a str], map: &TrustMap) -> Result<(Member, &'a [&'a 
                 match after {
                     [",", more @ ..] => rest = more,
                     [")", after @ ..] => {
-                        return Ok((Member::Group(TrustSet { need, members }), after));
+                        return Ok((Member::Group(NamedQuorumSet { need, members }), after));
                     }
                     _ => bail!("a comma or a closing parenthesis is missing"),
                 }

@@ -1,4 +1,4 @@
-//! `trellis trust plan`: the gate that validators run, run here first.
+//! `trellis trust plan`: the safety check that validators run, run here first.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::json;
-use trellis_ledger::trust::{Edit, Gate, Refusal, Roster, Verdict};
+use trellis_ledger::trust::{Edit, EditSafety, Refusal, Roster, Verdict};
 
 use super::Remote;
 use super::draft::{Draft, Situation, describe};
@@ -67,20 +67,20 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
 }
 
 impl Situation {
-    fn at_the_gate<T>(&self, ask: impl FnOnce(Gate<'_>) -> T) -> T {
+    fn with_edit_safety<T>(&self, ask: impl FnOnce(EditSafety<'_>) -> T) -> T {
         let began = Instant::now();
-        ask(Gate {
+        ask(EditSafety {
             charter: &self.network.charter,
             keep_going: &|| began.elapsed() < CHECK_TIME,
         })
     }
 
     pub fn judge(&self, edit: &Edit) -> Verdict {
-        self.at_the_gate(|gate| gate.judge(&self.roster, edit, &self.present))
+        self.with_edit_safety(|safety| safety.judge(&self.roster, edit, &self.present))
     }
 
     fn nearest_threshold(&self, edit: &Edit) -> Option<u32> {
-        self.at_the_gate(|gate| gate.nearest_threshold(&self.roster, edit, &self.present))
+        self.with_edit_safety(|safety| safety.nearest_threshold(&self.roster, edit, &self.present))
             .ok()
             .flatten()
     }
@@ -88,7 +88,7 @@ impl Situation {
     /// Why the map that `edit` leaves lacks the charter's liveness margin, if it does.
     fn shortfall(&self, edit: &Edit) -> Option<String> {
         let after = Roster::new(edit.applied_to(self.roster.map()).ok()?);
-        match self.at_the_gate(|gate| gate.judge_liveness(&after)) {
+        match self.with_edit_safety(|safety| safety.judge_liveness(&after)) {
             Verdict::Endorse => None,
             Verdict::Refuse(refusal) => Some(refusal.to_string()),
             Verdict::Unknown => Some("the margin could not be shown in time".into()),

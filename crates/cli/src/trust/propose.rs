@@ -42,7 +42,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     }
     let edit = &signed.edit;
     println!("{}", describe(edit));
-    // Running the command again only follows an edit that a ledger has taken, whatever the gate would say by now.
+    // Running the command again only follows an edit that a ledger has taken, whatever the safety check would say by now.
     if node.edits().await?.find(&edit.id()).is_none() {
         if !args.unchecked {
             let verdict = situation.judge(edit);

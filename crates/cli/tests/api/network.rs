@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpSocket;
 use trellis_client::api::{Answer, PaymentStatus};
 use trellis_client::{Client, ClientOptions};
-use trellis_ledger::trust::{Firm, Node, Role, TrustMap, TrustSet};
+use trellis_ledger::trust::{Firm, NamedQuorumSet, Node, Role, TrustMap};
 use trellis_ledger::{Asset, Charter, Genesis, Hash, Output, Payment, PaymentBuilder, SecretKey};
 use trellis_node::api::ApiConfig;
 use trellis_node::{DataFolder, LinksConfig, NodeConfig, key_file};
@@ -81,7 +81,7 @@ impl Network {
         let firm = |name: &str, nodes| {
             let (admin, trusts) = (
                 key_file::generate().public(),
-                TrustSet::of_firms(2, ["a", "b"]),
+                NamedQuorumSet::of_firms(2, ["a", "b"]),
             );
             Firm {
                 name: name.into(),

@@ -1,6 +1,6 @@
 //! What a `trust` fault asks for.
 
-use trellis_ledger::trust::{Change, Edit, TrustSet};
+use trellis_ledger::trust::{Change, Edit, NamedQuorumSet};
 use trellis_ledger::{Hash, SecretKey};
 
 use crate::workload::Expected;
@@ -12,7 +12,7 @@ pub struct TrustRequest {
     pub at_s: f64,
     /// In the order in which edits of one ledger take effect.
     pub firms: Vec<String>,
-    pub trusts: TrustSet,
+    pub trusts: NamedQuorumSet,
     /// Rises from one request to the next.
     pub serial: u64,
     pub expected: Expected,
@@ -20,14 +20,14 @@ pub struct TrustRequest {
 
 impl TrustRequest {
     /// The share `need` of `firms`, rounded up.
-    pub(super) fn trust_set(
+    pub(super) fn quorum_set(
         network: &Network,
         need: f64,
         firms: impl ExactSizeIterator<Item = usize>,
-    ) -> TrustSet {
+    ) -> NamedQuorumSet {
         // In binary, 0.7 times 10 is a little over 7.
         let need = (need * firms.len() as f64 - 1e-9).ceil() as u32;
-        TrustSet::of_firms(need, firms.map(|firm| &network.file.firms[firm].name))
+        NamedQuorumSet::of_firms(need, firms.map(|firm| &network.file.firms[firm].name))
     }
 
     /// Each firm's edit, with the admin key that signs it.

@@ -152,7 +152,7 @@ impl Schedule {
         Ok(Some(TrustRequest {
             at_s: episode.from_s,
             firms: firms.into_iter().cloned().collect(),
-            trusts: TrustRequest::trust_set(
+            trusts: TrustRequest::quorum_set(
                 network,
                 *need,
                 trusts.firms(network, rng)?.into_iter(),

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Edit, Gate, Roster, Verdict};
+use trellis_ledger::trust::{Edit, EditSafety, Roster, Verdict};
 use trellis_ledger::{Charter, Hash};
 use trellis_quorum::analysis::{Parties, find_split, for_steps};
 use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
@@ -12,8 +12,8 @@ use super::{Episode, TrustRequest};
 use crate::workload::{Action, DiskFate, FULL_FIRMS};
 use trellis_sim::network::{Network, test_key};
 
-/// What the gate's search may take here. An edit that needs more is taken not to pass.
-const GATE_STEPS: u64 = 200_000;
+/// What the safety check's search may take here. An edit that needs more is taken not to pass.
+const SAFETY_CHECK_STEPS: u64 = 200_000;
 
 #[derive(Clone)]
 pub(super) struct Tolerance {
@@ -51,11 +51,11 @@ impl Tolerance {
     /// each coming first, for all coming in order, and for none having come yet.
     pub fn after(&self, request: &TrustRequest) -> Tolerance {
         let edited = |roster: &Roster, edit: &Edit| {
-            let gate = Gate {
+            let safety = EditSafety {
                 charter: &self.charter,
-                keep_going: &for_steps(GATE_STEPS),
+                keep_going: &for_steps(SAFETY_CHECK_STEPS),
             };
-            let passes = gate.judge(roster, edit, &roster.validators()) == Verdict::Endorse;
+            let passes = safety.judge(roster, edit, &roster.validators()) == Verdict::Endorse;
             edit.applied_to(roster.map())
                 .ok()
                 .filter(|_| passes)

@@ -11,7 +11,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 use trellis_ledger::Hash;
-use trellis_ledger::trust::{Roster, TrustSet};
+use trellis_ledger::trust::{NamedQuorumSet, Roster};
 
 use super::EditOutcome;
 use super::ward::Troubles;
@@ -47,7 +47,7 @@ pub struct ClientSummary {
     /// By sequence, from 0.
     pub ledgers: Vec<LedgerDigest>,
     /// Whom each firm trusts, by the sequence of each ledger that changed it.
-    pub trusts: BTreeMap<u64, Vec<TrustSet>>,
+    pub trusts: BTreeMap<u64, Vec<NamedQuorumSet>>,
     pub sightings: BTreeMap<usize, Vec<Sighting>>,
     pub tally: Tally,
     /// Of the whole process, while the load ran.

@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Edit, EditError, Firm, Member, Node, Role, TrustMap, TrustSet};
+use super::{Edit, EditError, Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
 use crate::PublicKey;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ use crate::PublicKey;
 #[serde(rename_all = "snake_case")]
 pub enum Change {
     /// The firm's new quorum set.
-    Trust(TrustSet),
+    Trust(NamedQuorumSet),
     /// Adds a node, or gives the firm's node of that name a new address, key or role.
     PutNode(Node),
     RetireNode(String),
@@ -39,7 +39,7 @@ impl Change {
 }
 
 impl Edit {
-    /// The well-formed map that this edit makes of `map`. Whether that one is safe is for the gate to say.
+    /// The well-formed map that this edit makes of `map`. Whether that one is safe is for the safety check to say.
     pub fn applied_to(&self, map: &TrustMap) -> Result<TrustMap, EditError> {
         let position = |name: &String| {
             map.firms
@@ -90,7 +90,7 @@ impl Edit {
     }
 }
 
-impl TrustSet {
+impl NamedQuorumSet {
     /// Strikes out a firm or validator that is leaving. Thresholds stay as high as they can, since lowering one would
     /// count the leaver as agreeing to everything.
     fn forget(&mut self, leaver: &str) {
@@ -106,7 +106,7 @@ impl TrustSet {
 }
 
 /// As in `2 of (m01, m02-1, 1 of (m03, m04))`.
-impl fmt::Display for TrustSet {
+impl fmt::Display for NamedQuorumSet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let member = |member: &Member| match member {
             Member::Firm(name) | Member::Validator(name) => name.clone(),

@@ -9,7 +9,7 @@ use trellis_quorum::NodeSet;
 use super::{Change, MapError, Roster};
 use crate::{Domain, Hash, PublicKey, SecretKey, Signature, encode};
 
-/// Room for a trust set that names every firm of the largest network.
+/// Room for a quorum set that names every firm of the largest network.
 pub const MAX_EDIT_BYTES: usize = 48 * 1024;
 
 const EDIT: Domain = Domain::new("trellis/trust-edit");

@@ -1,6 +1,6 @@
 //! The trust map in force, and the edits on their way to changing it, as part of the ledger's state.
 //!
-//! A ledger takes a signed edit as *pending*. Each validator runs the gate on it, off the ledger's path, and endorses
+//! A ledger takes a signed edit as *pending*. Each validator runs the safety check on it, off the ledger's path, and endorses
 //! it for the map that it checked. Here endorsements are only counted, so no ledger depends on a solver. The edit
 //! takes effect once its endorsers contain a quorum, and every other endorsement lapses with the old map.
 

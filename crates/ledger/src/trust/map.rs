@@ -10,7 +10,7 @@ use trellis_quorum::MAX_NODES;
 use crate::{Domain, Hash, PublicKey, SecretKey, Signature};
 
 pub const MAX_FIRM_NODES: usize = 8;
-/// Levels of groups in a trust set, its root included. A firm's own majority is one more.
+/// Levels of groups in a quorum set, its root included. A firm's own majority is one more.
 const MAX_DEPTH: usize = 4;
 const MAX_ADDRESS_BYTES: usize = 255;
 
@@ -30,7 +30,7 @@ pub struct Firm {
     /// Signs the firm's edits to this entry.
     pub admin: PublicKey,
     /// The quorum set of all the firm's nodes.
-    pub trusts: TrustSet,
+    pub trusts: NamedQuorumSet,
     pub nodes: Vec<Node>,
 }
 
@@ -57,10 +57,11 @@ pub struct Node {
     pub possession: Signature,
 }
 
-/// A quorum set by name: `need` of the `members` must agree.
+/// A quorum set as the map writes it, by name: `need` of the `members` must agree. A [`super::Roster`] turns it into
+/// a [`trellis_quorum::QuorumSet`] of node numbers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct TrustSet {
+pub struct NamedQuorumSet {
     pub need: u32,
     pub members: Vec<Member>,
 }
@@ -74,7 +75,7 @@ pub enum Member {
     /// One validator, by its name, which outlasts its key.
     Validator(String),
     #[cfg_attr(feature = "openapi", schema(no_recursion))]
-    Group(TrustSet),
+    Group(NamedQuorumSet),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -98,14 +99,14 @@ pub enum MapError {
     #[error("firm {firm} trusts {name:?}, which is no firm or validator of this network")]
     UnknownMember { firm: String, name: String },
     #[error(
-        "the trust set of firm {firm} counts {name} twice; name each validator once, directly or by its firm"
+        "the quorum set of firm {firm} counts {name} twice; name each validator once, directly or by its firm"
     )]
     RepeatedMember { firm: String, name: String },
     #[error(
-        "the trust set of firm {0} needs a threshold from 1 to its number of members, at every level"
+        "the quorum set of firm {0} needs a threshold from 1 to its number of members, at every level"
     )]
     Threshold(String),
-    #[error("the trust set of firm {0} is nested more than {MAX_DEPTH} deep; flatten it")]
+    #[error("the quorum set of firm {0} is nested more than {MAX_DEPTH} deep; flatten it")]
     Depth(String),
 }
 
@@ -135,10 +136,13 @@ impl Firm {
     }
 }
 
-impl TrustSet {
+impl NamedQuorumSet {
     /// `need` of the named firms.
-    pub fn of_firms<S: AsRef<str>>(need: u32, firms: impl IntoIterator<Item = S>) -> TrustSet {
-        TrustSet {
+    pub fn of_firms<S: AsRef<str>>(
+        need: u32,
+        firms: impl IntoIterator<Item = S>,
+    ) -> NamedQuorumSet {
+        NamedQuorumSet {
             need,
             members: firms
                 .into_iter()
@@ -148,26 +152,26 @@ impl TrustSet {
     }
 
     /// Decoding counts levels as it goes, since a derived decoder would let a peer overflow the stack.
-    fn decode<R: io::Read>(reader: &mut R, depth: usize) -> io::Result<TrustSet> {
+    fn decode<R: io::Read>(reader: &mut R, depth: usize) -> io::Result<NamedQuorumSet> {
         let (need, count) = <(u32, u32)>::deserialize_reader(reader)?;
         let member = |_| match u8::deserialize_reader(reader)? {
             0 => String::deserialize_reader(reader).map(Member::Firm),
             1 => String::deserialize_reader(reader).map(Member::Validator),
-            2 if depth < MAX_DEPTH => TrustSet::decode(reader, depth + 1).map(Member::Group),
+            2 if depth < MAX_DEPTH => NamedQuorumSet::decode(reader, depth + 1).map(Member::Group),
             _ => Err(io::Error::other(
-                "a trust set has an unknown kind of member, or is nested too deep",
+                "a quorum set has an unknown kind of member, or is nested too deep",
             )),
         };
-        Ok(TrustSet {
+        Ok(NamedQuorumSet {
             need,
             members: (0..count).map(member).collect::<io::Result<_>>()?,
         })
     }
 }
 
-impl BorshDeserialize for TrustSet {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<TrustSet> {
-        TrustSet::decode(reader, 1)
+impl BorshDeserialize for NamedQuorumSet {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<NamedQuorumSet> {
+        NamedQuorumSet::decode(reader, 1)
     }
 }
 
@@ -214,15 +218,15 @@ impl TrustMap {
             {
                 check_nodes(firm)?;
             }
-            self.check_trust_set(&firm.name, &firm.trusts, 1, &mut BTreeSet::new())?;
+            self.check_quorum_set(&firm.name, &firm.trusts, 1, &mut BTreeSet::new())?;
         }
         Ok(())
     }
 
-    fn check_trust_set<'a>(
+    fn check_quorum_set<'a>(
         &'a self,
         firm: &str,
-        set: &TrustSet,
+        set: &NamedQuorumSet,
         depth: usize,
         counted: &mut BTreeSet<&'a str>,
     ) -> Result<(), MapError> {
@@ -235,7 +239,7 @@ impl TrustMap {
         for member in &set.members {
             let (name, validators): (&String, Vec<&Node>) = match member {
                 Member::Group(group) => {
-                    self.check_trust_set(firm, group, depth + 1, counted)?;
+                    self.check_quorum_set(firm, group, depth + 1, counted)?;
                     continue;
                 }
                 Member::Firm(name) => (

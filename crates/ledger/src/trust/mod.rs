@@ -5,8 +5,8 @@
 
 mod change;
 mod edit;
+mod edit_safety;
 mod follower;
-mod gate;
 mod governance;
 mod map;
 mod network_file;
@@ -17,12 +17,12 @@ mod tests;
 
 pub use change::Change;
 pub use edit::{Approval, Edit, EditError, MAX_EDIT_BYTES, SignedEdit};
+pub use edit_safety::{EditSafety, Verdict};
 pub use follower::{FollowError, Follower, MapChange, SealedMap};
-pub use gate::{Gate, Verdict};
 pub use governance::{
     ChosenSet, Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Notice, Stage,
 };
-pub use map::{Firm, MAX_FIRM_NODES, MapError, Member, Node, Role, TrustMap, TrustSet};
+pub use map::{Firm, MAX_FIRM_NODES, MapError, Member, NamedQuorumSet, Node, Role, TrustMap};
 pub use network_file::{FirmEntry, NetworkFile, NetworkFileError, NodeEntry};
 pub use refusal::Refusal;
 pub use roster::Roster;

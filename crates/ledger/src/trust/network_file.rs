@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use super::{Firm, MAX_FIRM_NODES, MapError, Node, Role, TrustMap, TrustSet};
+use super::{Firm, MAX_FIRM_NODES, MapError, NamedQuorumSet, Node, Role, TrustMap};
 use crate::{Charter, SecretKey};
 
 #[derive(Clone, Debug, Deserialize)]
@@ -128,7 +128,7 @@ impl NetworkFile {
         let firm = |entry: &FirmEntry| Firm {
             name: entry.name.clone(),
             admin: key(&entry.name).public(),
-            trusts: TrustSet::of_firms(entry.need, &entry.trusts),
+            trusts: NamedQuorumSet::of_firms(entry.need, &entry.trusts),
             nodes: Vec::new(),
         };
         let mut firms: Vec<Firm> = self.firms.iter().map(firm).collect();

@@ -1,4 +1,4 @@
-//! Why the gate refuses a map, with a witness that anyone can check.
+//! Why the safety check refuses a map, with a witness that anyone can check.
 
 use std::fmt;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use trellis_quorum::analysis::Parties;
 use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
 
-use super::{Firm, Member, Node, Role, TrustMap, TrustSet};
+use super::{Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
 use crate::{Hash, Header, PublicKey, Seal};
 
 /// Nodes are numbered in the map's order, so a [`NodeId`] means nothing under another map.
@@ -194,7 +194,7 @@ impl Roster {
 }
 
 /// `named` gives the validators that each firm's name, and each validator's name, stands for.
-fn quorum_set(set: &TrustSet, named: &BTreeMap<&str, NodeSet>) -> QuorumSet {
+fn quorum_set(set: &NamedQuorumSet, named: &BTreeMap<&str, NodeSet>) -> QuorumSet {
     let mut numbered = QuorumSet::nested(set.need as usize, Vec::new());
     for member in &set.members {
         match member {

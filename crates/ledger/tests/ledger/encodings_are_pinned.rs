@@ -3,7 +3,7 @@
 //! `docs/protocol.md` and the SDK.
 
 use serde_json::{Value, json};
-use trellis_ledger::trust::{Change, Edit, Firm, Node, Notice, Role, TrustSet};
+use trellis_ledger::trust::{Change, Edit, Firm, NamedQuorumSet, Node, Notice, Role};
 use trellis_ledger::*;
 
 use crate::batch_checks_agree_with_single::edge_cases;
@@ -95,7 +95,10 @@ fn ledgers() -> Vec<Value> {
     ]));
     ledgers.push(world.close_batches(Vec::new()));
 
-    let change = Change::Trust(TrustSet::of_firms(3, ["north", "east", "south", "west"]));
+    let change = Change::Trust(NamedQuorumSet::of_firms(
+        3,
+        ["north", "east", "south", "west"],
+    ));
     let edit = Edit {
         network: world.network,
         firm: "west".into(),
@@ -145,7 +148,7 @@ fn edits() -> Vec<Value> {
             &key(key_name),
         )
     };
-    let trusts = TrustSet::of_firms(2, ["north", "south"]);
+    let trusts = NamedQuorumSet::of_firms(2, ["north", "south"]);
     let nodes = vec![node("inland", "inland-1", "inland-1")];
     let changes = [
         ("east", Change::Trust(trusts.clone())),

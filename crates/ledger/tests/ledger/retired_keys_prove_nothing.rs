@@ -1,7 +1,7 @@
 //! Receipts across changes of the trust map.
 
 use trellis_ledger::trust::{
-    Change, Edit, Firm, MapChange, Node, Role, SealedMap, TrustMap, TrustSet,
+    Change, Edit, Firm, MapChange, NamedQuorumSet, Node, Role, SealedMap, TrustMap,
 };
 use trellis_ledger::*;
 
@@ -125,7 +125,7 @@ pub fn cases() -> Vec<Case> {
     let late = Firm {
         name: "late".into(),
         admin: key("late").public(),
-        trusts: TrustSet::of_firms(1, ["east"]),
+        trusts: NamedQuorumSet::of_firms(1, ["east"]),
         nodes: vec![now.new_node("late")],
     };
     let mut admitted = first.clone();

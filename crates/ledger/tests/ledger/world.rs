@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use trellis_ledger::trust::{Firm, Member, Node, Notice, Role, TrustMap, TrustSet};
+use trellis_ledger::trust::{Firm, Member, NamedQuorumSet, Node, Notice, Role, TrustMap};
 use trellis_ledger::*;
 
 pub const USD: AssetId = 0;
@@ -53,7 +53,7 @@ pub fn damaged(payment: &Payment) -> Payment {
     Payment::parse(bytes).unwrap()
 }
 
-fn firm(name: &str, trusts: TrustSet, nodes: &[&str]) -> Firm {
+fn firm(name: &str, trusts: NamedQuorumSet, nodes: &[&str]) -> Firm {
     let role = |node| {
         if VALIDATORS.contains(&node) {
             Role::Validator
@@ -79,9 +79,9 @@ fn firm(name: &str, trusts: TrustSet, nodes: &[&str]) -> Firm {
 }
 
 fn map() -> TrustMap {
-    let three_of_four = || TrustSet::of_firms(3, ["north", "east", "south", "west"]);
-    let others = Member::Group(TrustSet::of_firms(2, ["east", "south", "west"]));
-    let nested = TrustSet {
+    let three_of_four = || NamedQuorumSet::of_firms(3, ["north", "east", "south", "west"]);
+    let others = Member::Group(NamedQuorumSet::of_firms(2, ["east", "south", "west"]));
+    let nested = NamedQuorumSet {
         need: 2,
         members: vec![Member::Validator("north-1".into()), others],
     };

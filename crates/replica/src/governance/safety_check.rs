@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Edit, Gate, Roster, Verdict};
+use trellis_ledger::trust::{Edit, EditSafety, Roster, Verdict};
 use trellis_ledger::{Charter, Hash};
 use trellis_quorum::NodeSet;
 use trellis_quorum::analysis::KeepGoing;
@@ -43,7 +43,7 @@ impl SafetyCheck {
     }
 
     pub fn run(&self, keep_going: KeepGoing<'_>) -> SafetyResult {
-        let verdict = Gate {
+        let verdict = EditSafety {
             charter: &self.charter,
             keep_going,
         }

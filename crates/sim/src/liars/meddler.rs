@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::seq::IteratorRandom;
 use trellis_ledger::PublicKey;
-use trellis_ledger::trust::{Change, Edit, Notice, SignedEdit, TrustSet};
+use trellis_ledger::trust::{Change, Edit, NamedQuorumSet, Notice, SignedEdit};
 use trellis_replica::Message;
 
 use super::voice::remember;
@@ -39,7 +39,7 @@ impl Liar for Meddler {
             && std::mem::replace(&mut self.meddled_after, header.sequence) < header.sequence
             && let Some(old) = self.overheard.iter().choose(&mut voice.rng)
         {
-            let change = Change::Trust(TrustSet::of_firms(1, [&old.edit.firm]));
+            let change = Change::Trust(NamedQuorumSet::of_firms(1, [&old.edit.firm]));
             let forged = SignedEdit {
                 edit: Edit {
                     serial: u64::MAX,

@@ -1,8 +1,10 @@
-//! Every trust map that came into force, checked by trying every set of nodes. It shares nothing with the gate.
+//! Every trust map that came into force, checked by trying every set of nodes. It shares nothing with the safety check.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::trust::{Change, Edit, Firm, Member, Notice, Role, Stage, TrustMap, TrustSet};
+use trellis_ledger::trust::{
+    Change, Edit, Firm, Member, NamedQuorumSet, Notice, Role, Stage, TrustMap,
+};
 use trellis_ledger::{Charter, Genesis, Hash, Ledger, PublicKey, State};
 
 use super::{Broken, Verdict, ensure};
@@ -228,7 +230,7 @@ impl<'a> Sets<'a> {
 }
 
 /// `named` gives the validators that a name stands for, of which a majority must be in `set`.
-fn satisfies(set: usize, trusts: &TrustSet, named: &BTreeMap<&str, usize>) -> bool {
+fn satisfies(set: usize, trusts: &NamedQuorumSet, named: &BTreeMap<&str, usize>) -> bool {
     let agreeing = trusts.members.iter().filter(|member| match member {
         Member::Group(group) => satisfies(set, group, named),
         Member::Firm(name) | Member::Validator(name) => {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use trellis_ledger::trust::{
-    Change, Edit, Firm, Node, Role, SignedEdit, Stage, TrustSet, Verdict as GateVerdict,
+    Change, Edit, Firm, NamedQuorumSet, Node, Role, SignedEdit, Stage, Verdict as GateVerdict,
 };
 use trellis_ledger::{Charter, Ledger, SecretKey};
 
@@ -140,7 +140,7 @@ impl World {
                 let size = rng.count(firms.len().div_ceil(2)..=firms.len());
                 let (anything, two_thirds) = (rng.count(1..=size), 2 * size / 3 + 1);
                 let need = rng.one_of([anything, two_thirds]) as u32;
-                Change::Trust(TrustSet::of_firms(
+                Change::Trust(NamedQuorumSet::of_firms(
                     need,
                     rng.some_of(firms.iter().map(|firm| &firm.name), size),
                 ))

@@ -26,7 +26,7 @@ impl World {
         self.roster.fbas().nodes()
     }
 
-    /// The liars, and any nodes that they could mislead because they are more than the gate allows for.
+    /// The liars, and any nodes that they could mislead because they are more than the safety check allows for.
     pub(super) fn unprotected(&self) -> NodeSet {
         self.all_nodes() - self.intertwined
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Change, Firm, Member, Node, Role, Roster, TrustMap, TrustSet};
+use trellis_ledger::trust::{Change, Firm, Member, NamedQuorumSet, Node, Role, Roster, TrustMap};
 use trellis_replica::MapHistory;
 
 use super::World;
@@ -79,7 +79,7 @@ impl World {
     }
 
     /// Where `set` names a validator, it comes to name the machine that holds that validator's key now.
-    fn name_machines(&self, set: &mut TrustSet) {
+    fn name_machines(&self, set: &mut NamedQuorumSet) {
         for member in &mut set.members {
             match member {
                 Member::Group(group) => self.name_machines(group),

@@ -1,6 +1,6 @@
-//! The gate's promise is about quorums. One liar that happens to be a node's whole slice must not get past it.
+//! The safety check's promise is about quorums. One liar that happens to be a node's whole slice must not get past it.
 
-use trellis_ledger::trust::{Member, TrustSet};
+use trellis_ledger::trust::{Member, NamedQuorumSet};
 use trellis_ledger::{Header, Ledger, Proposal, Results, Seal};
 use trellis_replica::{HistoryReply, Message};
 use trellis_sim::liars::Lie;
@@ -9,20 +9,23 @@ use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World, genesis_o
 
 use crate::stage::{Scene, apart, play, with_liars};
 
-fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> TrustSet {
-    TrustSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
+fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> NamedQuorumSet {
+    NamedQuorumSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
 }
 
-fn both(firm: &str, group: TrustSet) -> TrustSet {
-    TrustSet {
+fn both(firm: &str, group: NamedQuorumSet) -> NamedQuorumSet {
+    NamedQuorumSet {
         need: 2,
         members: vec![Member::Firm(firm.into()), Member::Group(group)],
     }
 }
 
-fn accepted_by_the_gate(mut plan: Plan) -> Plan {
+fn passing_the_safety_check(mut plan: Plan) -> Plan {
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 0);
-    genesis_of(&plan).0.check_with_gate(&|| true).unwrap();
+    genesis_of(&plan)
+        .0
+        .check_including_safety(&|| true)
+        .unwrap();
     Plan {
         payment_gap_ms: None,
         ..plan
@@ -33,7 +36,7 @@ fn accepted_by_the_gate(mut plan: Plan) -> Plan {
 fn hub() -> Plan {
     let mut sets = vec![(1, both("f0", firms(3, 1..5))); 5];
     sets[0].1 = firms(1, [1]);
-    accepted_by_the_gate(with_liars(
+    passing_the_safety_check(with_liars(
         0,
         Graph::new("hub", sets),
         &[(1, Lie::BadHistory)],
@@ -141,7 +144,7 @@ fn a_firm_that_needs_all_its_own_validators_comes_back_from_lost_disks() {
         let mut sets = vec![(1, firms(4, 0..5)); 5];
         sets.push((2, both("f5", firms(4, 0..5))));
         play(
-            accepted_by_the_gate(Plan::calm(0, Graph::new("tiers", sets))),
+            passing_the_safety_check(Plan::calm(0, Graph::new("tiers", sets))),
             |world| {
                 world.restart(wiped, Aftermath::Empty);
                 world.close_ledgers(10)?;

@@ -1,6 +1,6 @@
 //! After a blackout, the nodes that a quorum needs catch up from intact peers, whatever became of their own disks.
 
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
 use crate::stage::{Scene, crash, play};
@@ -9,7 +9,7 @@ const SEEDS: std::ops::Range<u64> = 0..6;
 
 /// Five firms that each need four, with this many validators each.
 fn five_firms(seed: u64, validators: [usize; 5]) -> Plan {
-    let set = TrustSet::of_firms(4, (0..5).map(|firm| format!("f{firm}")));
+    let set = NamedQuorumSet::of_firms(4, (0..5).map(|firm| format!("f{firm}")));
     let graph = Graph::new("flat", validators.map(|count| (count, set.clone())));
     let mut plan = Plan::calm(seed, graph);
     (plan.charter.ledger_ms, plan.charter.safety_margin) = (100, 1);

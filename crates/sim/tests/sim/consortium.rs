@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::trust::{Change, Firm, Node, Role, TrustMap, TrustSet};
+use trellis_ledger::trust::{Change, Firm, NamedQuorumSet, Node, Role, TrustMap};
 use trellis_quorum::NodeId;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, FaultId, Graph, Plan, World};
@@ -35,7 +35,7 @@ pub fn play_among(
     with_spares: &[usize],
     scenario: impl FnOnce(&mut Consortium) -> Result<(), Broken>,
 ) {
-    let trusts = TrustSet::of_firms(need, (0..core).map(|firm| format!("f{firm}")));
+    let trusts = NamedQuorumSet::of_firms(need, (0..core).map(|firm| format!("f{firm}")));
     let graph = with_spares.iter().copied().fold(
         Graph::new("tiers", vec![(1, trusts); core + 1]),
         Graph::with_watcher,

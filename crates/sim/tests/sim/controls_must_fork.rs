@@ -1,7 +1,7 @@
 //! Where the promises do not reach, the shipped code must break them and the oracles must see it. Otherwise a clean
 //! campaign would prove nothing.
 
-use trellis_ledger::trust::{Roster, TrustSet};
+use trellis_ledger::trust::{NamedQuorumSet, Roster};
 use trellis_quorum::NodeId;
 use trellis_sim::liars::Lie;
 use trellis_sim::{
@@ -97,8 +97,8 @@ fn the_promises_are_owed_to_the_right_nodes() {
     assert_eq!(intertwined(&four_of_five, nodes([0, 1, 2])), nodes([]));
 
     let (top, follower) = (
-        TrustSet::of_firms(3, ["f0", "f1", "f2", "f3"]),
-        TrustSet::of_firms(1, ["f0"]),
+        NamedQuorumSet::of_firms(3, ["f0", "f1", "f2", "f3"]),
+        NamedQuorumSet::of_firms(1, ["f0"]),
     );
     let tiers = fbas(Graph::new(
         "tiers",

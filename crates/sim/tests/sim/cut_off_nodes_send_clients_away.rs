@@ -3,7 +3,7 @@
 //! Each of seven firms needs five, so any three block. The first has two validators and a watcher.
 
 use trellis_ledger::Payment;
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::{Answer, TryLater};
 use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
@@ -15,7 +15,7 @@ const STALLED: Option<Answer> = Some(Answer::TryLater(TryLater::Stalled));
 const STEP_MS: u64 = 250;
 
 fn plan() -> Plan {
-    let trusts = TrustSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")));
+    let trusts = NamedQuorumSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")));
     let graph = Graph::new(
         "firms",
         [2, 1, 1, 1, 1, 1, 1].map(|validators| (validators, trusts.clone())),

@@ -1,7 +1,7 @@
 //! Six firms of three, in which every batch is spread. Machines 0 to 2 are the first firm.
 
 use trellis_ledger::Batch;
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Message;
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
@@ -10,7 +10,7 @@ use trellis_sim::{Broken, Graph, Plan, World};
 use crate::stage::{Scene, play, with_liars};
 
 fn spreading(liars: &[(u16, Lie)]) -> Plan {
-    let trusts = TrustSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
+    let trusts = NamedQuorumSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
     let mut plan = with_liars(0, Graph::new("firms", vec![(3, trusts); 6]), liars);
     (plan.tuning.spread_from_bytes_per_s, plan.payment_gap_ms) = (0, Some(20));
     plan

@@ -1,6 +1,6 @@
 //! A node that has fallen behind gets level again, whatever it lacks a link to and however fast the others go on.
 
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Answer;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
@@ -126,8 +126,8 @@ fn a_watcher_does_not_give_up_on_its_only_validator_for_being_far_away() {
 #[test]
 fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
     let (top, all) = (
-        TrustSet::of_firms(2, ["f0", "f1"]),
-        TrustSet::of_firms(4, ["f0", "f1", "f2", "f3"]),
+        NamedQuorumSet::of_firms(2, ["f0", "f1"]),
+        NamedQuorumSet::of_firms(4, ["f0", "f1", "f2", "f3"]),
     );
     let graph = Graph::new("dependent", [vec![(1, top); 2], vec![(1, all); 2]].concat());
     let mut plan = Plan {
@@ -179,7 +179,7 @@ fn a_watcher_hands_a_lost_payment_to_its_only_validator_again() {
 
 #[test]
 fn a_node_in_lockstep_still_asks_for_relays() {
-    let of = |need, firms: &[&str]| (1, TrustSet::of_firms(need, firms.iter().copied()));
+    let of = |need, firms: &[&str]| (1, NamedQuorumSet::of_firms(need, firms.iter().copied()));
     let mut firms = vec![of(3, &["f0", "f1", "f2"]); 4];
     firms.extend([
         of(5, &["f0", "f1", "f2", "f3", "f4", "f5", "f6"]),
@@ -211,8 +211,8 @@ fn a_node_in_lockstep_still_asks_for_relays() {
 /// Firm 0 is its own quorum, with ledgers back to back. The other two need it and each other, and are far apart.
 fn outrun(safety_margin: u32) -> Plan {
     let (alone, all) = (
-        TrustSet::of_firms(1, ["f0"]),
-        TrustSet::of_firms(3, ["f0", "f1", "f2"]),
+        NamedQuorumSet::of_firms(1, ["f0"]),
+        NamedQuorumSet::of_firms(3, ["f0", "f1", "f2"]),
     );
     let mut plan = Plan::calm(
         0,
@@ -253,8 +253,8 @@ fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
 #[test]
 fn a_node_keeps_up_through_a_relay_that_needs_it() {
     let (top, follows) = (
-        TrustSet::of_firms(2, ["f0", "f1"]),
-        TrustSet::of_firms(1, ["f2"]),
+        NamedQuorumSet::of_firms(2, ["f0", "f1"]),
+        NamedQuorumSet::of_firms(1, ["f2"]),
     );
     let graph = Graph::new(
         "dependent",
@@ -317,8 +317,8 @@ fn a_watcher_makes_do_with_a_validator_that_trails_it_by_a_few_short_ledgers() {
 #[test]
 fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_could_send() {
     let (top, follows) = (
-        TrustSet::of_firms(2, ["f0", "f1"]),
-        TrustSet::of_firms(1, ["f2"]),
+        NamedQuorumSet::of_firms(2, ["f0", "f1"]),
+        NamedQuorumSet::of_firms(1, ["f2"]),
     );
     let graph = Graph::new(
         "dependent",

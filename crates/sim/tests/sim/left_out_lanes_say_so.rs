@@ -2,7 +2,7 @@
 //!
 //! Each of six firms needs five, so any two block. The first has three validators and a watcher.
 
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Batch, Payment};
 use trellis_replica::{Answer, Message, TryLater};
 use trellis_sim::network::test_key;
@@ -19,7 +19,7 @@ const ANOTHER_FIRM: usize = 4;
 const LEFT_OUT: Option<Answer> = Some(Answer::TryLater(TryLater::LeftOut));
 
 fn plan() -> Plan {
-    let trusts = TrustSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
+    let trusts = NamedQuorumSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
     let graph = Graph::new(
         "firms",
         [3, 1, 1, 1, 1, 3].map(|validators| (validators, trusts.clone())),

@@ -1,6 +1,6 @@
 //! One firm lies by hand, with all three of its validators, to use up the credit, the memory or the good name of the rest.
 
-use trellis_ledger::trust::{Change, Node, Role, TrustSet};
+use trellis_ledger::trust::{Change, NamedQuorumSet, Node, Role};
 use trellis_ledger::{
     Batch, Hash, Output, PaymentBuilder, Proposal, PublicKey, SecretKey, Signature,
 };
@@ -17,7 +17,7 @@ const LIARS: [usize; 3] = [5, 6, 7];
 
 /// The liars' replicas behave, since nobody here asks for history.
 fn plan(ledger_ms: u64) -> Plan {
-    let trusts = TrustSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
+    let trusts = NamedQuorumSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
     let graph = Graph::new(
         "flat",
         [1, 1, 1, 1, 1, 3].map(|validators| (validators, trusts.clone())),

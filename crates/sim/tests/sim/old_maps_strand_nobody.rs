@@ -1,6 +1,6 @@
 //! A node that is behind must get past every old trust map, though some of that map's validators have since become watchers.
 
-use trellis_ledger::trust::{Change, Node, Role, TrustSet};
+use trellis_ledger::trust::{Change, NamedQuorumSet, Node, Role};
 use trellis_quorum::NodeId;
 use trellis_sim::{Aftermath, Broken, Graph, Plan, World};
 
@@ -9,9 +9,12 @@ use crate::stage::{Scene, apart, crash, nodes, play};
 /// Machines 0 to 3 are firms that need three of themselves. Machines 4 and 5 are a firm that follows them. Those
 /// after them are a firm that needs itself whole, and both of 4 and 5.
 fn plan(seed: u64, last_firm: usize) -> Plan {
-    let top = TrustSet::of_firms(3, ["f0", "f1", "f2", "f3"]);
+    let top = NamedQuorumSet::of_firms(3, ["f0", "f1", "f2", "f3"]);
     let mut firms = vec![(1, top.clone()); 4];
-    firms.extend([(2, top), (last_firm, TrustSet::of_firms(2, ["f4", "f5"]))]);
+    firms.extend([
+        (2, top),
+        (last_firm, NamedQuorumSet::of_firms(2, ["f4", "f5"])),
+    ]);
     let mut plan = Plan::calm(seed, Graph::new("dependent", firms));
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (0, 0);
     plan
@@ -77,7 +80,8 @@ fn a_validator_that_became_a_watcher_still_testifies_and_seals_for_those_who_nee
 /// Firm 7 relies on two firms that are gone. Another firm changes the map before it edits them out, and it later loses its disk.
 #[test]
 fn a_firms_newer_set_proves_every_map_since_it_was_stranded() {
-    let firms = |numbers: [usize; 5]| TrustSet::of_firms(4, numbers.map(|firm| format!("f{firm}")));
+    let firms =
+        |numbers: [usize; 5]| NamedQuorumSet::of_firms(4, numbers.map(|firm| format!("f{firm}")));
     let mut sets = vec![(1, firms([0, 1, 2, 3, 4])); 7];
     sets.push((1, firms([0, 1, 2, 5, 6])));
     let plan = Plan::calm(0, Graph::new("tiers", sets));

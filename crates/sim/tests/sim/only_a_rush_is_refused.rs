@@ -1,6 +1,6 @@
 //! Ledgers of 1 MiB hold 39 of these wide payments a second. Four firms take them in turn.
 
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Batch, Output, Payment, PaymentBuilder};
 use trellis_replica::{Answer, Message, OverloadReport, TryLater};
 use trellis_sim::liars::Lie;
@@ -17,7 +17,7 @@ const FOUNDING_AMOUNT: u64 = 1 << 40;
 const STEP_MS: u64 = 200;
 
 fn plan() -> Plan {
-    let trusts = TrustSet::of_firms(3, (0..FIRMS).map(|firm| format!("f{firm}")));
+    let trusts = NamedQuorumSet::of_firms(3, (0..FIRMS).map(|firm| format!("f{firm}")));
     let graph = Graph::new(
         "firms",
         [1; FIRMS].map(|validators| (validators, trusts.clone())),

@@ -1,4 +1,4 @@
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Answer;
 use trellis_replica::Message;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
@@ -73,14 +73,14 @@ fn the_lane_of_a_validator_with_one_link_left_reaches_the_next_few_ledgers() {
 /// Three firms that need only each other, and three that need everyone.
 fn dependent_firms() -> Graph {
     let (top, outer) = (
-        TrustSet::of_firms(3, ["f0", "f1", "f2"]),
+        NamedQuorumSet::of_firms(3, ["f0", "f1", "f2"]),
         ["f0", "f1", "f2", "f3", "f4", "f5"],
     );
     Graph::new(
         "dependent",
         [
             vec![(1, top); 3],
-            vec![(1, TrustSet::of_firms(6, outer)); 3],
+            vec![(1, NamedQuorumSet::of_firms(6, outer)); 3],
         ]
         .concat(),
     )
@@ -101,7 +101,7 @@ fn nodes_that_need_each_other_catch_up_together_also_through_relays() {
 
 #[test]
 fn a_node_that_those_ahead_cannot_block_does_not_hold_back_one_that_needs_it() {
-    let of = |need, firms: &[&str]| (1, TrustSet::of_firms(need, firms.iter().copied()));
+    let of = |need, firms: &[&str]| (1, NamedQuorumSet::of_firms(need, firms.iter().copied()));
     let mut firms = vec![of(3, &["f0", "f1", "f2"]); 3];
     firms.extend([
         of(5, &["f0", "f1", "f2", "f3", "f4"]),

@@ -1,6 +1,6 @@
 //! Found by review. Each test states what should hold, and fails today.
 
-use trellis_ledger::trust::{Change, Member, TrustSet};
+use trellis_ledger::trust::{Change, Member, NamedQuorumSet};
 use trellis_ledger::{Header, Ledger, Proposal, Results, Seal};
 use trellis_replica::{HistoryReply, Message};
 use trellis_sim::liars::Lie;
@@ -9,16 +9,16 @@ use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, genesis_of};
 
 use crate::stage::{Scene, apart, crash, play, with_liars};
 
-fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> TrustSet {
-    TrustSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
+fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> NamedQuorumSet {
+    NamedQuorumSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
 }
 
 fn with_margins(mut plan: Plan, safety: u32, liveness: u32) -> Plan {
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (safety, liveness);
     genesis_of(&plan)
         .0
-        .check_with_gate(&|| true)
-        .expect("the gate takes this genesis");
+        .check_including_safety(&|| true)
+        .expect("the safety check takes this genesis");
     plan
 }
 
@@ -83,10 +83,10 @@ fn the_network_goes_on_once_wrong_clocks_are_mended() {
     );
 }
 
-/// Everyone needs f0, and f0 relies on f1 alone. The gate finds that safe against one liar.
+/// Everyone needs f0, and f0 relies on f1 alone. The safety check finds that safe against one liar.
 #[test]
-fn one_liar_cannot_fork_a_map_that_the_gate_holds_safe_against_one() {
-    let rest = TrustSet {
+fn one_liar_cannot_fork_a_map_thwith_edit_safety_holds_safe_against_one() {
+    let rest = NamedQuorumSet {
         need: 2,
         members: vec![Member::Firm("f0".into()), Member::Group(firms(3, 1..5))],
     };
@@ -165,13 +165,13 @@ fn one_liar_cannot_fork_a_map_that_the_gate_holds_safe_against_one() {
     );
 }
 
-/// f5 relies on itself and on the top tier. Nobody needs it, and the gate finds that it has the whole liveness margin.
+/// f5 relies on itself and on the top tier. Nobody needs it, and the safety check finds that it has the whole liveness margin.
 #[test]
 fn a_validator_whose_set_names_itself_comes_back_from_a_lost_disk() {
     let mut sets = vec![(1, firms(4, 0..5)); 5];
     sets.push((
         1,
-        TrustSet {
+        NamedQuorumSet {
             need: 2,
             members: vec![Member::Firm("f5".into()), Member::Group(firms(4, 0..5))],
         },

@@ -1,6 +1,6 @@
 //! A receipt cannot be forged by fewer firms than a quorum, and one firm cannot make receipts grow.
 
-use trellis_ledger::trust::{Change, Edit, Firm, Node, Role, SealedMap, TrustSet};
+use trellis_ledger::trust::{Change, Edit, Firm, NamedQuorumSet, Node, Role, SealedMap};
 use trellis_ledger::{
     Domain, Genesis, Header, Output, PaymentBuilder, Proof, Receipt, Seal, State,
 };
@@ -9,8 +9,8 @@ use trellis_sim::{Graph, Plan, genesis_of};
 
 use crate::stage::{Scene, play};
 
-fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> TrustSet {
-    TrustSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
+fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> NamedQuorumSet {
+    NamedQuorumSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
 }
 
 /// A receipt for a payment that no ledger took, sealed with the keys of these names.
@@ -57,7 +57,7 @@ fn one_liar_cannot_forge_a_receipt_for_a_firm_whose_quorum_set_it_satisfies() {
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 0);
     let genesis = genesis_of(&plan).0;
     genesis
-        .check_with_gate(&|| true)
+        .check_including_safety(&|| true)
         .expect("the map is safe against one liar");
     let proof = |sealers| Proof {
         receipt: forged_receipt(&genesis, sealers),
@@ -80,8 +80,8 @@ fn a_forger_cannot_choose_whom_a_later_firm_relies_on() {
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 1);
     let genesis = genesis_of(&plan).0;
     genesis
-        .check_with_gate(&|| true)
-        .expect("the gate takes this genesis");
+        .check_including_safety(&|| true)
+        .expect("the safety check takes this genesis");
     let (network, first) = (genesis.hash(), State::at_genesis(&genesis).tip().clone());
     let sealed = |header: &Header| {
         ["f5-1", "f6-1"]

@@ -1,6 +1,6 @@
 //! Nodes judge leaders by what each has seen, and a fault shows each something else. That must not outlast it.
 
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Message;
 use trellis_sim::network::Network;
 use trellis_sim::{Fault, FaultKind, Graph, Plan, SeededRng, Topic, World};
@@ -41,7 +41,7 @@ fn once_the_faults_are_over_ledgers_come_on_time_again() {
 /// Relays would carry their batches twice more for many ledgers, just when the network may be short of time.
 #[test]
 fn one_slow_slot_gets_no_relays_for_nodes_that_merely_had_nothing_to_say() {
-    let top = TrustSet::of_firms(3, (0..4).map(|firm| format!("f{firm}")));
+    let top = NamedQuorumSet::of_firms(3, (0..4).map(|firm| format!("f{firm}")));
     let mut plan = Plan {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::new("tiers", vec![(1, top); 8]))

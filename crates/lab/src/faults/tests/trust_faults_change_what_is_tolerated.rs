@@ -1,5 +1,5 @@
 use trellis_ledger::Hash;
-use trellis_ledger::trust::{Edit, Gate, Roster, Verdict};
+use trellis_ledger::trust::{Edit, EditSafety, Roster, Verdict};
 
 use crate::faults::Schedule;
 use crate::workload::{Scale, Workload};
@@ -39,7 +39,7 @@ fn the_full_size_edits_are_what_their_workload_says() {
         panic!("{edits:?}")
     };
     let after = |roster: &Roster, edit: &Edit| {
-        let verdict = Gate {
+        let verdict = EditSafety {
             charter: &file.charter,
             keep_going: &|| true,
         }

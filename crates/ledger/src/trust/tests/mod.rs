@@ -1,7 +1,7 @@
 //! A small network whose governance the tests drive by hand, one ledger at a time.
 
 mod follower_verifies_each_change;
-mod gate_refuses_harm;
+mod harmful_edits_are_refused;
 mod only_endorsed_edits_take_effect;
 
 use trellis_quorum::NodeSet;
@@ -21,10 +21,10 @@ fn validator(firm: &str, name: &str, key_name: &str) -> Node {
 }
 
 fn trust(need: u32, firms: &[&str]) -> Change {
-    Change::Trust(TrustSet::of_firms(need, firms))
+    Change::Trust(NamedQuorumSet::of_firms(need, firms))
 }
 
-fn admit(name: &str, trusts: TrustSet) -> Change {
+fn admit(name: &str, trusts: NamedQuorumSet) -> Change {
     let node = format!("{name}-1");
     Change::Admit(Firm {
         name: name.into(),
@@ -124,8 +124,8 @@ impl Small {
         self.governance.check_edit(&NETWORK, self.now_ms, signed)
     }
 
-    fn gate(&self) -> Gate<'_> {
-        Gate {
+    fn safety(&self) -> EditSafety<'_> {
+        EditSafety {
             charter: &self.charter,
             keep_going: &|| true,
         }
@@ -140,7 +140,7 @@ impl Small {
     }
 
     fn judge(&self, firm: &str, change: Change, absent: &[&str]) -> Verdict {
-        self.gate().judge(
+        self.safety().judge(
             self.roster(),
             &edit(firm, 1, change).edit,
             &self.without(absent),

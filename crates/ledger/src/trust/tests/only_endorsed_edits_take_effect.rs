@@ -18,7 +18,7 @@ fn an_edit_waits_for_endorsers_that_contain_a_quorum() {
     assert_eq!(small.stage(&signed), Some(Stage::Enacted { ledger: 3 }));
     assert_eq!(
         small.roster().map().firm("m10").unwrap().trusts,
-        TrustSet::of_firms(6, TOP)
+        NamedQuorumSet::of_firms(6, TOP)
     );
 }
 
@@ -140,7 +140,7 @@ fn no_ledger_takes_an_edit_that_its_firm_did_not_sign_for_here_and_now() {
 
 #[test]
 fn an_edit_that_peers_could_not_decode_is_not_taken_on() {
-    let nest = |set, _| TrustSet {
+    let nest = |set, _| NamedQuorumSet {
         need: 1,
         members: vec![Member::Group(set)],
     };
@@ -148,7 +148,7 @@ fn an_edit_that_peers_could_not_decode_is_not_taken_on() {
         edit(
             "m10",
             1,
-            Change::Trust((1..levels).fold(TrustSet::of_firms(5, TOP), nest)),
+            Change::Trust((1..levels).fold(NamedQuorumSet::of_firms(5, TOP), nest)),
         )
     };
     assert_eq!(
@@ -210,7 +210,7 @@ fn approved(signed: SignedEdit, admins: &[&str]) -> SignedEdit {
 fn admitting_and_expelling_need_the_admins_of_a_quorum() {
     let mut small = Small::new();
     let admission = approved(
-        edit("m01", 1, admit("m11", TrustSet::of_firms(5, TOP))),
+        edit("m01", 1, admit("m11", NamedQuorumSet::of_firms(5, TOP))),
         &["m11"],
     );
     assert_eq!(
@@ -227,7 +227,7 @@ fn admitting_and_expelling_need_the_admins_of_a_quorum() {
     small.enact(&approved(expulsion, &TOP));
     assert_eq!(
         small.roster().map().firm("m03").unwrap().trusts,
-        TrustSet::of_firms(6, TOP)
+        NamedQuorumSet::of_firms(6, TOP)
     );
     assert_eq!(small.stage(&by_the_expelled), Some(Stage::Lapsed));
 }

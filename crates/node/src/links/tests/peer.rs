@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use trellis_ledger::trust::{Firm, Node, Role, Roster, TrustMap, TrustSet};
+use trellis_ledger::trust::{Firm, NamedQuorumSet, Node, Role, Roster, TrustMap};
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 use trellis_replica::{Input, Message};
 
@@ -51,7 +51,7 @@ pub fn roster(nodes: &[(u8, &str)]) -> Arc<Roster> {
     };
     let (nodes, trusts) = (
         nodes.iter().map(node).collect(),
-        TrustSet::of_firms(1, ["firm"]),
+        NamedQuorumSet::of_firms(1, ["firm"]),
     );
     Arc::new(Roster::new(TrustMap {
         firms: vec![Firm {

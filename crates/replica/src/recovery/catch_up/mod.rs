@@ -10,7 +10,7 @@ mod replay;
 
 use std::collections::VecDeque;
 
-use trellis_ledger::trust::TrustSet;
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Header, Ledger, PublicKey};
 
 use self::lockstep::Lockstep;
@@ -47,7 +47,7 @@ pub(super) struct CatchUp {
     behind_since_ms: Option<u64>,
     unproved: Option<UnprovedRun>,
     /// The quorum set that our firm has chosen since our tip, by a signed edit that the run's peer has shown us.
-    newer_set: Option<TrustSet>,
+    newer_set: Option<NamedQuorumSet>,
     /// How far before its last header a run is also tried. See [`Recovery::earlier_to_prove`].
     step_back: usize,
     /// The headers after our tip that seals have proved.

@@ -5,7 +5,7 @@
 //! set therefore prove the older ledgers too.
 
 use trellis_ledger::PublicKey;
-use trellis_ledger::trust::{Change, Member, Roster, SignedEdit, TrustSet};
+use trellis_ledger::trust::{Change, Member, NamedQuorumSet, Roster, SignedEdit};
 use trellis_quorum::NodeSet;
 
 use super::CatchUp;
@@ -24,7 +24,7 @@ impl CatchUp {
 }
 
 /// A member that `roster` does not have yet could seal none of its ledgers, so it is not waited for.
-fn is_satisfied(set: &TrustSet, roster: &Roster, sealers: &NodeSet) -> bool {
+fn is_satisfied(set: &NamedQuorumSet, roster: &Roster, sealers: &NodeSet) -> bool {
     let agrees = |member: &&Member| {
         let name = match member {
             Member::Group(group) => return is_satisfied(group, roster, sealers),

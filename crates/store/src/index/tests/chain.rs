@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use trellis_ledger::trust::{Firm, Node, Role, TrustMap, TrustSet};
+use trellis_ledger::trust::{Firm, NamedQuorumSet, Node, Role, TrustMap};
 use trellis_ledger::{
     Asset, AssetId, Batch, Charter, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, Header, Ledger,
     OUTPUT_BYTES, Output, PaymentBuilder, Proposal, PublicKey, Seal, SecretKey, Signature, State,
@@ -122,7 +122,7 @@ impl Chain {
         let firm = Firm {
             name: "a".into(),
             admin: owner(99),
-            trusts: TrustSet::of_firms(1, ["a"]),
+            trusts: NamedQuorumSet::of_firms(1, ["a"]),
             nodes,
         };
         let mut genesis = Genesis {

@@ -29,7 +29,7 @@ fn an_edit_that_lets_one_liar_fork_a_firm_is_refused_with_that_liar() {
 fn the_nearest_acceptable_threshold_is_found_on_either_side() {
     let small = Small::new();
     let nearest = |change| {
-        small.gate().nearest_threshold(
+        small.safety().nearest_threshold(
             small.roster(),
             &edit("m10", 1, change).edit,
             &small.without(&[]),
@@ -59,7 +59,7 @@ fn absent_validators_count_against_the_liveness_margin() {
 #[test]
 fn an_edit_may_not_strand_another_firm() {
     let mut small = Small::new();
-    let mut set = TrustSet::of_firms(3, ["m01", "m03", "m04"]);
+    let mut set = NamedQuorumSet::of_firms(3, ["m01", "m03", "m04"]);
     set.members.push(Member::Validator("m02-1".into()));
     small.enact(&edit("m10", 1, Change::Trust(set)));
     assert_eq!(
@@ -101,7 +101,7 @@ fn a_firm_may_stop_relying_on_dead_firms_while_the_margin_is_used_up() {
 fn a_refusal_names_firms_and_counts_no_watcher_in_a_group() {
     let file = NetworkFile::parse(include_str!("../../../../../networks/meridian.toml")).unwrap();
     let roster = Roster::new(file.to_map(key, |_| "localhost:1".into()).unwrap());
-    let gate = Gate {
+    let safety = EditSafety {
         charter: &file.charter,
         keep_going: &|| true,
     };
@@ -109,7 +109,7 @@ fn a_refusal_names_firms_and_counts_no_watcher_in_a_group() {
     let is_firm = |name: &String| roster.map().firm(name).is_some();
     for firm in firms.iter().step_by(7) {
         let lax = edit(&firm.name, 1, trust(1, &[&firms[1].name, &firms[2].name])).edit;
-        let verdict = gate.judge(&roster, &lax, &roster.validators());
+        let verdict = safety.judge(&roster, &lax, &roster.validators());
         let Verdict::Refuse(Refusal::Split {
             sides,
             watcher: None,
@@ -133,7 +133,7 @@ fn a_refusal_names_firms_and_counts_no_watcher_in_a_group() {
         .closure(roster.nodes_of(1).iter().next().unwrap())
         - roster.nodes_of(0);
     assert!(roster.firm_names(&(roster.validators() - present)).len() > 1);
-    let verdict = gate.judge(&roster, &edit(top[1], 1, trust(12, &top)).edit, &present);
+    let verdict = safety.judge(&roster, &edit(top[1], 1, trust(12, &top)).edit, &present);
     assert!(
         matches!(&verdict, Verdict::Refuse(Refusal::Stranded { absent, .. }) if *absent == top[..1]),
         "{verdict:?}"
@@ -147,8 +147,8 @@ fn a_watcher_that_one_liar_could_mislead_is_named_apart() {
     let mut map = small.roster().map().clone();
     map.firms
         .iter_mut()
-        .for_each(|firm| firm.trusts = TrustSet::of_firms(7, TOP));
-    map.firms[3].trusts = TrustSet::of_firms(1, ["m03"]);
+        .for_each(|firm| firm.trusts = NamedQuorumSet::of_firms(7, TOP));
+    map.firms[3].trusts = NamedQuorumSet::of_firms(1, ["m03"]);
     map.firms[3].nodes.push(Node::new(
         "m04",
         "m04-w9",
@@ -156,7 +156,7 @@ fn a_watcher_that_one_liar_could_mislead_is_named_apart() {
         "x:1",
         &key("m04-w9"),
     ));
-    let verdict = small.gate().judge_genesis(&Roster::new(map));
+    let verdict = small.safety().judge_genesis(&Roster::new(map));
     let Verdict::Refuse(
         refusal @ Refusal::Split {
             sides,
@@ -198,7 +198,13 @@ fn a_key_is_not_rotated_while_the_network_cannot_do_without_it() {
 
 #[test]
 fn a_newcomer_is_held_to_both_margins() {
-    let judge = |need| Small::new().judge("m01", admit("m11", TrustSet::of_firms(need, TOP)), &[]);
+    let judge = |need| {
+        Small::new().judge(
+            "m01",
+            admit("m11", NamedQuorumSet::of_firms(need, TOP)),
+            &[],
+        )
+    };
     assert!(matches!(judge(1), Verdict::Refuse(Refusal::Split { .. })));
     assert_eq!(judge(5), Verdict::Endorse);
     assert_eq!(stranded(judge(7)).0, "m11");
@@ -215,24 +221,24 @@ fn a_firm_cannot_take_over_another_firms_key_or_name() {
     }
 }
 
-fn genesis_verdict(trusts: impl Fn(&str) -> TrustSet) -> Verdict {
+fn genesis_verdict(trusts: impl Fn(&str) -> NamedQuorumSet) -> Verdict {
     let mut small = Small::new();
     small.charter.liveness_margin = 0;
     let mut map = small.roster().map().clone();
     map.firms
         .iter_mut()
         .for_each(|firm| firm.trusts = trusts(&firm.name));
-    small.gate().judge_genesis(&Roster::new(map))
+    small.safety().judge_genesis(&Roster::new(map))
 }
 
 #[test]
 fn an_unsafe_genesis_is_refused() {
     assert_eq!(
-        genesis_verdict(|_| TrustSet::of_firms(5, TOP)),
+        genesis_verdict(|_| NamedQuorumSet::of_firms(5, TOP)),
         Verdict::Endorse
     );
     assert!(matches!(
-        genesis_verdict(|_| TrustSet::of_firms(4, TOP)),
+        genesis_verdict(|_| NamedQuorumSet::of_firms(4, TOP)),
         Verdict::Refuse(Refusal::Split { .. })
     ));
 }
@@ -241,9 +247,9 @@ fn an_unsafe_genesis_is_refused() {
 fn no_firm_that_might_lie_can_be_a_quorum_alone() {
     let verdict = genesis_verdict(|firm| {
         if firm == "m04" {
-            TrustSet::of_firms(1, [firm])
+            NamedQuorumSet::of_firms(1, [firm])
         } else {
-            TrustSet::of_firms(7, TOP)
+            NamedQuorumSet::of_firms(7, TOP)
         }
     });
     assert_eq!(
@@ -263,7 +269,7 @@ fn a_firm_that_everyone_needs_cannot_make_itself_a_quorum_even_with_no_margins()
     let mut map = small.roster().map().clone();
     map.firms
         .iter_mut()
-        .for_each(|firm| firm.trusts = TrustSet::of_firms(7, TOP));
+        .for_each(|firm| firm.trusts = NamedQuorumSet::of_firms(7, TOP));
     small.governance = Governance::new(map);
     assert_eq!(
         small.judge("m04", trust(2, &["m04", "m05"]), &[]),
@@ -281,12 +287,12 @@ fn a_firm_that_everyone_needs_cannot_make_itself_a_quorum_even_with_no_margins()
 #[test]
 fn no_answer_in_time_is_no_endorsement() {
     let small = Small::new();
-    let gate = Gate {
+    let safety = EditSafety {
         keep_going: &|| false,
-        ..small.gate()
+        ..small.safety()
     };
     assert_eq!(
-        gate.judge(
+        safety.judge(
             small.roster(),
             &edit("m10", 1, trust(5, &TOP)).edit,
             &small.without(&[])
@@ -296,7 +302,7 @@ fn no_answer_in_time_is_no_endorsement() {
 }
 
 #[test]
-fn every_example_network_passes_the_gate() {
+fn every_example_network_passes_the_safety_check() {
     let texts = [
         include_str!("../../../../../networks/small.toml"),
         include_str!("../../../../../networks/meridian.toml"),
@@ -305,7 +311,7 @@ fn every_example_network_passes_the_gate() {
     for file in texts.map(|text| NetworkFile::parse(text).unwrap()) {
         let roster = Roster::new(file.to_map(key, |_| "localhost:1".into()).unwrap());
         assert_eq!(
-            Gate {
+            EditSafety {
                 charter: &file.charter,
                 keep_going: &|| true
             }

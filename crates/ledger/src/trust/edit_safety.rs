@@ -1,4 +1,4 @@
-//! The gate: may this edit take effect?
+//! The safety check of trust edits: does the map that an edit would leave keep the charter's margins?
 //!
 //! Every validator asks before it endorses, and `trellis trust plan` asks beforehand. The answer depends on nothing
 //! but the arguments, and running out of time is never a yes.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use trellis_quorum::analysis::{self, KeepGoing, OutOfTime};
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::{Change, Edit, Node, Refusal, Roster, TrustSet};
+use super::{Change, Edit, NamedQuorumSet, Node, Refusal, Roster};
 use crate::Charter;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,13 +33,14 @@ impl From<OutOfTime> for Verdict {
 /// Any verdict but an endorsement ends the checks.
 type Passed = Result<(), Verdict>;
 
+/// Judges maps and edits against `charter`, for as long as `keep_going` allows.
 #[derive(Clone, Copy)]
-pub struct Gate<'a> {
+pub struct EditSafety<'a> {
     pub charter: &'a Charter,
     pub keep_going: KeepGoing<'a>,
 }
 
-impl Gate<'_> {
+impl EditSafety<'_> {
     /// Judges a network's first map, in which every firm must have the full liveness margin.
     pub fn judge_genesis(&self, roster: &Roster) -> Verdict {
         self.check_safety(roster)
@@ -86,7 +87,7 @@ impl Gate<'_> {
         let mut thresholds: Vec<u32> = (1..=asked.members.len() as u32).rev().collect();
         thresholds.sort_by_key(|need| need.abs_diff(asked.need));
         for need in thresholds {
-            let change = Change::Trust(TrustSet {
+            let change = Change::Trust(NamedQuorumSet {
                 need,
                 ..asked.clone()
             });
