@@ -89,3 +89,12 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TrellisPassingOverPeers", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_wrong_clocks{job="trellis", instance="ailing"}', values: 1x30 }
+      - { series: 'trellis_wrong_clocks{job="trellis", instance="well"}', values: 0x24 1x4 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisWrongClock", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]

@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "A link cannot keep up. Check this node's bandwidth."
 
+      - alert: TrellisWrongClock
+        expr: trellis_wrong_clocks > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A node's clock is wrong. `trellis status` says whose, and by how much."
+
       - alert: TrellisPassingOverPeers
         expr: trellis_passed_over_peers > 0
         for: 15m

@@ -42,4 +42,5 @@ Seven firms that need five, 100 ms apart, two of them lying; 800 slots for each 
 | six led ballots | 773, 1,100 | 1,397, 2,567 | 958, 1,409 | 1,062, 2,214 |
 | rotation | 885, 1,816 | 1,505, 2,439 | 957, 1,513 | 960, 1,618 |
 
-Equivocation costs more than it did, because a leader now sometimes waits. The slowest slots under `withhold` are spent asking liars for a batch.
+Equivocation costs more than it did, because a leader now sometimes waits. The slowest slots under `withhold` were spent asking a liar for a batch, and
+now and then broke the test's 2,000 ms, with either design. A small request now goes to two peers, which took that column to 1,288 and 1,612.

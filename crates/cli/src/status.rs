@@ -1,18 +1,20 @@
 //! `trellis status`: one screen on one node. It exits with 0 only if the node serves clients and ledgers are closing.
 
 use std::process::ExitCode;
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use serde::Serialize;
 use trellis_client::Client;
-use trellis_client::api::Stage;
-use trellis_client::api::{Margin, Margins, NodeStatus};
+use trellis_client::api::{Margin, Margins, NodeStatus, Stage, WrongClock};
 use trellis_ledger::trust::Firm;
 
 use crate::remote::{Access, block_on};
 
 /// A ledger this long overdue is a stall. A leader that misses its turn costs much less.
 const STALL_MS: u64 = 5_000;
+/// Honest clocks keep close times nearer to the truth than this.
+const CLOCK_TOLERANCE_MS: u64 = 2_000;
 /// Longer lists of those who are well are only counted.
 const MAX_NAMES: usize = 16;
 
@@ -31,6 +33,8 @@ pub struct Args {
 struct Report {
     healthy: bool,
     stalled: bool,
+    /// How far the last close time is ahead of this machine's clock.
+    ledger_time_ahead_ms: u64,
     #[serde(flatten)]
     status: NodeStatus,
     /// Missing while the node does not show its trust map.
@@ -67,7 +71,10 @@ impl Report {
         let status = client.node_status().await?;
         let peers = Peers::fetch(&client, &status).await;
         let stalled = status.serving && status.slot.open_ms > STALL_MS;
+        let close_time_ms = status.tip.as_ref().map_or(0, |tip| tip.close_time_ms);
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         Ok(Report {
+            ledger_time_ahead_ms: close_time_ms.saturating_sub(now_ms),
             healthy: status.serving && !stalled,
             stalled,
             status,
@@ -173,6 +180,8 @@ impl Report {
                 .iter()
                 .map(|(peer, why)| ("passes over", format!("{peer}: {why}"))),
         );
+        let clocks = clock_warnings(&self.status.wrong_clocks, self.ledger_time_ahead_ms);
+        lines.extend(clocks.into_iter().map(|warning| ("clock", warning)));
         if self.status.missing_pieces > 0 {
             lines.push((
                 "fetching",
@@ -268,9 +277,52 @@ fn describe(margin: &Margin, what: &str, harm: &str, none: &str) -> String {
     }
 }
 
+/// When most clocks are wrong together, the median is wrong too. This machine's clock is then the only outside check.
+fn clock_warnings(wrong_clocks: &[WrongClock], ledger_time_ahead_ms: u64) -> Vec<String> {
+    let named = wrong_clocks.iter().map(|WrongClock { node, ahead_ms }| {
+        let side = if *ahead_ms > 0 { "ahead of" } else { "behind" };
+        let by = roughly(ahead_ms.unsigned_abs());
+        format!("{node} is {by} {side} most validators; check its NTP, and theirs")
+    });
+    let ledger_time = (ledger_time_ahead_ms > CLOCK_TOLERANCE_MS).then(|| {
+        format!(
+            "close times are {} ahead of this machine; if its clock is right, a quorum's are or were wrong",
+            roughly(ledger_time_ahead_ms)
+        )
+    });
+    named.chain(ledger_time).collect()
+}
+
+fn roughly(ms: u64) -> String {
+    match ms.saturating_add(500) / 1_000 {
+        seconds @ 0..120 => format!("{seconds} s"),
+        seconds @ 120..7_200 => format!("{} min", (seconds + 30) / 60),
+        seconds => format!("{} h", (seconds + 1_800) / 3_600),
+    }
+}
+
 fn counted(names: &[String]) -> String {
     let listed = (1..=MAX_NAMES)
         .contains(&names.len())
         .then(|| format!(": {}", names.join(", ")));
     format!("{}{}", names.len(), listed.unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_clock_is_named_and_so_is_ledger_time_that_is_ahead() {
+        assert_eq!(clock_warnings(&[], 1_000), [""; 0]);
+        let wrong = WrongClock {
+            node: "west-1".into(),
+            ahead_ms: -4_900,
+        };
+        let [named, ledger_time] = &clock_warnings(&[wrong], 86_399_000)[..] else {
+            panic!("there are two things to warn of");
+        };
+        assert!(named.starts_with("west-1 is 5 s behind most validators"));
+        assert!(ledger_time.starts_with("close times are 24 h ahead"));
+    }
 }

@@ -157,6 +157,11 @@ fn of_status(status: &Status) -> Registry {
             status.passed_over.len() as f64,
         ),
         (
+            "wrong_clocks",
+            "Nodes whose clocks are over two seconds from the validators' median",
+            status.wrong_clocks.len() as f64,
+        ),
+        (
             "missing_pieces",
             "Chunks of the genesis and damaged ledgers being fetched",
             status.missing_pieces as f64,

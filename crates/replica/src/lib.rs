@@ -13,7 +13,7 @@
 //!
 //! | Component | Owns |
 //! | --- | --- |
-//! | `chain` | the ledger state, the membership, the last few ledgers, recent confirmations |
+//! | `chain` | the ledger state, the membership, the last few ledgers, recent confirmations, ledger time |
 //! | `consensus` | the open slot, its leaders, the vote journal |
 //! | `seals` | validators' signatures on ledger headers |
 //! | `mempool` | the pool of batches, our own lane, the payments that we have taken on |
@@ -21,6 +21,7 @@
 //! | `liveness` | the partition detector |
 //! | `recovery` | the start-up handshake, catching up, repairing the store |
 //! | `governance` | trust edits on their way to a ledger, and our checks of them |
+//! | `clock_monitor` | what peers' clocks read, for the status |
 //!
 //! A component has private fields and never calls another. It reads a `View` (the time, the chain, the peers), and
 //! queues messages, writes and timers on a `Context`. What another component must hear of, it returns to the router
@@ -37,6 +38,7 @@ mod replica;
 // The components.
 mod admission;
 mod chain;
+mod clock_monitor;
 mod consensus;
 mod governance;
 mod liveness;
@@ -90,5 +92,5 @@ pub use message::{Channel, Message, OverloadReport, Undecodable, WIRE_VERSION};
 pub use recovery::Fetched;
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
-pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status};
+pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status, WrongClock};
 pub use storage::{History, LOOSE_BATCH_LEDGERS, Missing, Recovered, Storage, StorageError};

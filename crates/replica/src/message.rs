@@ -9,7 +9,7 @@ use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Va
 use crate::{Envelope, HistoryReply, HistoryRequest, RecoveryResponse};
 
 /// Changes whenever the encoding or the meaning of a message does.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
 pub(crate) const MAX_WANTED_BATCHES: usize = 32;
@@ -99,6 +99,8 @@ pub enum Message {
     Overload(OverloadReport),
     /// For a node that asks for headers: the edit by which its own firm has since chosen another quorum set.
     NewerSet(Box<SignedEdit>),
+    /// The sender's wall clock, every few seconds, so that a wrong one can be named.
+    Clock(u64),
 }
 
 /// The sender has just detected an overload, or is refusing more than it takes on.

@@ -39,9 +39,18 @@ pub struct Status {
     pub present: Vec<String>,
     /// Peers that it passes over for now, and why.
     pub passed_over: Vec<(String, String)>,
+    pub wrong_clocks: Vec<WrongClock>,
     /// Payments that it has taken on and not yet answered for good.
     pub pending_payments: u64,
     pub counters: Counters,
+}
+
+/// A node whose clock is more than two seconds from the median of the validators'.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrongClock {
+    pub node: String,
+    /// Negative if it is behind.
+    pub ahead_ms: i64,
 }
 
 /// The slot after the tip.

@@ -266,6 +266,12 @@ impl Slot {
         self.accepted_commit().filter(|_| self.is_over())
     }
 
+    /// Whether we have externalized `value`, or it is that of the highest ballot that we have confirmed as prepared.
+    pub fn is_backed_by_quorum(&self, value: Value) -> bool {
+        let prepared = self.balloting.confirmed_prepared().map(|high| high.value);
+        self.externalized().or(prepared) == Some(value)
+    }
+
     pub fn accepted_commit(&self) -> Option<Value> {
         self.balloting.own()?.accepted_commit()
     }

@@ -5,6 +5,8 @@ use trellis_scp::BallotStatement;
 
 use super::rng::SeededRng;
 
+const YEAR_MS: u64 = 365 * 86_400_000;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// With a fuse, each machine dies by itself, in the middle of that many-th write from now.
@@ -25,6 +27,11 @@ pub enum Fault {
     Pause(usize),
     Skew {
         machine: usize,
+        ahead_ms: i64,
+    },
+    /// The same for machines that share a bad source of time.
+    WrongClocks {
+        machines: Vec<usize>,
         ahead_ms: i64,
     },
     /// Nothing gets from the first of a pair to the second. If that is `noticed`, both see their link go down.
@@ -128,6 +135,7 @@ pub enum FaultKind {
     Rot,
     Pause,
     Skew,
+    WrongClocks,
     Partition,
     OneWayPartition,
     PartialPartition,
@@ -137,7 +145,7 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    pub const ALL: [FaultKind; 19] = {
+    pub const ALL: [FaultKind; 20] = {
         use FaultKind::*;
         [
             Kill,
@@ -153,6 +161,7 @@ impl FaultKind {
             Rot,
             Pause,
             Skew,
+            WrongClocks,
             Partition,
             OneWayPartition,
             PartialPartition,
@@ -218,6 +227,10 @@ impl FaultKind {
             FaultKind::Skew => Fault::Skew {
                 machine,
                 ahead_ms: rng.spread(50..=20_000) as i64 * rng.one_of([-1, 1]),
+            },
+            FaultKind::WrongClocks => Fault::WrongClocks {
+                machines: rng.one_of([some, all.collect()]),
+                ahead_ms: rng.spread(1_000..=YEAR_MS) as i64 * rng.one_of([-1, 1, 1]),
             },
             FaultKind::Partition => Fault::partition(&some, machine_count, noticed),
             FaultKind::OneWayPartition => {

@@ -57,6 +57,8 @@ pub struct NodeStatus {
     /// Peers that it passes over for now, and why.
     #[schema(value_type = Vec<Vec<String>>)]
     pub passed_over: Vec<(String, String)>,
+    /// Among itself and the peers that it hears.
+    pub wrong_clocks: Vec<WrongClock>,
     /// Payments that it has taken on and not yet answered for good.
     pub pending_payments: u64,
     /// Missing until one of them is confirmed.
@@ -116,6 +118,14 @@ pub struct Counters {
     pub batches_cut: u64,
     /// Batches that it had to ask for.
     pub batches_fetched: u64,
+}
+
+/// A node whose clock is more than two seconds from the median of the validators'.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WrongClock {
+    pub node: String,
+    /// Negative if it is behind.
+    pub ahead_ms: i64,
 }
 
 /// How long the latest payments that a node took on waited for "confirmed".

@@ -1,6 +1,8 @@
 //! The replica's answers and status in the API's own types, which are kept apart so that a wallet needs no replica.
 
-use trellis_client::api::{CatchUpStatus, Counters, Delay, PaymentStatus, SlotStatus, Stage};
+use trellis_client::api::{
+    CatchUpStatus, Counters, Delay, PaymentStatus, SlotStatus, Stage, WrongClock,
+};
 use trellis_ledger::Rejection;
 use trellis_replica::{self as replica, TryLater};
 
@@ -41,6 +43,13 @@ pub(super) fn slot(slot: replica::SlotStatus) -> SlotStatus {
         open_ms: slot.open_ms,
         waiting_for: slot.waiting_for,
         override_amnesia_from: slot.override_amnesia_from,
+    }
+}
+
+pub(super) fn wrong_clock(clock: replica::WrongClock) -> WrongClock {
+    WrongClock {
+        node: clock.node,
+        ahead_ms: clock.ahead_ms,
     }
 }
 

@@ -181,7 +181,8 @@ impl Admission {
 impl Health {
     /// Why no payment would get from here into a ledger soon.
     fn unfitness(&self, view: &View, submitter: Submitter) -> Option<TryLater> {
-        let tip_is_old = view.now.wall_ms.abs_diff(view.state.tip().close_time_ms) > TOO_OLD_MS;
+        let ledger_time_ms = view.chain.clock().now_ms(view.now);
+        let tip_is_old = ledger_time_ms.saturating_sub(view.state.tip().close_time_ms) > TOO_OLD_MS;
         if !self.is_serving || tip_is_old && view.is_behind_by(TOO_FAR_BEHIND_LEDGERS) {
             Some(TryLater::NotInSync)
         } else if view.now.steady_ms >= self.slot.due_ms + STALLED_MS

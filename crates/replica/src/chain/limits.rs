@@ -14,3 +14,8 @@ pub(super) const REMEMBERED_MS: u64 = 20_000;
 /// ...and for how many ledgers after that. These are for the clients of a stalled network, whose next close time
 /// leaps ahead.
 pub(super) const REMEMBERED_LEDGERS: usize = 8;
+
+/// How far a close time may be ahead of our wall clock, if it does not follow from the tip's.
+pub(super) const MAX_CLOSE_TIME_LEAD_MS: u64 = 1_000;
+/// While ledger time is ahead of the wall clock, it loses one millisecond in this many.
+pub(super) const SLEW_DIVISOR: u64 = 8;

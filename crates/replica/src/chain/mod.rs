@@ -2,6 +2,7 @@
 //!
 //! Every other component reads this one through its view. Only the router changes it.
 
+mod clock;
 mod confirmations;
 mod limits;
 mod membership;
@@ -15,6 +16,7 @@ use trellis_ledger::{
     Proposal, PublicKey, Rejection, State, Summary,
 };
 
+use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
 use self::limits::SLOT_MARGIN;
 use crate::disk::Disk;
@@ -43,6 +45,7 @@ pub(crate) struct Chain {
     /// Newest first.
     last_ledgers: VecDeque<Arc<Ledger>>,
     confirmations: RecentConfirmations,
+    clock: LedgerClock,
 }
 
 impl Chain {
@@ -52,6 +55,7 @@ impl Chain {
         state: State,
         history: Arc<dyn History>,
         salt: u64,
+        now: Now,
     ) -> Result<Chain, StorageError> {
         Ok(Chain {
             key,
@@ -61,6 +65,7 @@ impl Chain {
             tip_roster: state.roster().clone(),
             last_ledgers: VecDeque::new(),
             confirmations: RecentConfirmations::load(&*history, &state, salt)?,
+            clock: LedgerClock::new(state.tip().close_time_ms, now),
             history,
             state,
         })
@@ -88,11 +93,14 @@ impl Chain {
     }
 
     /// Records the ledger that was just applied. Until then the membership is still that of its slot.
+    /// `proposed_ms` is when its proposal reached us, unless we fetched the ledger.
     pub fn append(
         &mut self,
         disk: &mut Disk,
         ledger: Ledger,
         applied: Applied,
+        proposed_ms: Option<u64>,
+        now: Now,
     ) -> Result<Arc<Ledger>, StorageError> {
         disk.append_ledger(&ledger, &applied, &self.state)?;
         self.tip_roster = self.membership.roster.clone();
@@ -101,6 +109,8 @@ impl Chain {
         }
         self.confirmations
             .push(&ledger.header, applied.confirmations, &self.genesis.charter);
+        self.clock
+            .on_ledger(ledger.header.close_time_ms, proposed_ms, now);
         let ledger = Arc::new(ledger);
         self.last_ledgers.push_front(ledger.clone());
         self.last_ledgers.truncate(LAST_LEDGERS);
@@ -121,6 +131,10 @@ impl Chain {
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    pub fn clock(&self) -> &LedgerClock {
+        &self.clock
     }
 
     pub fn membership(&self) -> &Membership {
@@ -174,7 +188,7 @@ impl Chain {
         let tip = self.state.tip();
         tip.sequence
             + SLOT_MARGIN
-            + now.wall_ms.saturating_sub(tip.close_time_ms) / SHORTEST_LEDGER_MS
+            + self.clock.now_ms(now).saturating_sub(tip.close_time_ms) / SHORTEST_LEDGER_MS
     }
 
     pub fn output(&self, disk: &mut Disk, number: u64) -> Result<OutputState, StorageError> {
@@ -221,7 +235,7 @@ impl Chain {
         // Expiry is judged by close times alone. Our clock only spares a payment from being called too early.
         let opens_ms = expiry_ms
             .saturating_sub(charter.max_lifetime_ms)
-            .min(now.wall_ms);
+            .min(self.clock.now_ms(now));
         let soonest_ms = self
             .state
             .tip()

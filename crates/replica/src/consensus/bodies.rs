@@ -6,7 +6,7 @@
 use trellis_ledger::{Hash, Ledger, Proposal, PublicKey};
 
 use super::Consensus;
-use super::limits::{MAX_CLOSE_TIME_LEAD_MS, MAX_PROPOSALS_PER_PROPOSER};
+use super::limits::MAX_PROPOSALS_PER_PROPOSER;
 use super::open_slot::OpenSlot;
 use crate::context::{Context, View};
 use crate::pool::{Lookup, Pool};
@@ -139,8 +139,11 @@ impl Consensus {
             .proposal
             .value
             .close_time_ms
-            .saturating_sub(cx.now.wall_ms + MAX_CLOSE_TIME_LEAD_MS);
-        self.open.scp.externalized() == Some(trellis_scp::Value(value.0))
+            .saturating_sub(cx.chain.clock().latest_acceptable_ms(cx.now));
+        // If a quorum's clocks have passed it, it may be the only value that the slot can still decide.
+        self.open
+            .scp
+            .is_backed_by_quorum(trellis_scp::Value(value.0))
             || cx.is_due(cx.now.steady_ms.saturating_add(too_early_ms))
     }
 

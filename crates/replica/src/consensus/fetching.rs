@@ -3,7 +3,7 @@
 use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
 
 use super::Consensus;
-use super::limits::{FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS};
+use super::limits::{FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS, MAX_HEDGED_BATCHES};
 use crate::chain::LAST_LEDGERS;
 use crate::context::{Context, View};
 use crate::message::MAX_WANTED_BATCHES;
@@ -106,12 +106,21 @@ impl Consensus {
             .map(|hashes| Message::WantBatches(hashes.to_vec()))
             .collect();
         if requests.is_empty() {
-            // A proposal is small, so asking two makes up for a silent one cheaply.
-            requests = vec![Message::WantProposal(value); 2];
+            requests.push(Message::WantProposal(value));
         }
+        // Where little is missing, asking two peers makes up for a silent one cheaply.
+        let copies = if missing.len() <= MAX_HEDGED_BATCHES {
+            2
+        } else {
+            1
+        };
         for request in requests {
-            if let Some(holder) = cx.rng.pick(&holders) {
-                cx.send(holder, request);
+            let mut unasked = holders.clone();
+            for _ in 0..copies {
+                if let Some(holder) = cx.rng.pick(&unasked) {
+                    unasked.retain(|other| *other != holder);
+                    cx.send(holder, request.clone());
+                }
             }
         }
     }

@@ -7,8 +7,6 @@ use crate::context::OVERDUE_MS;
 
 // Proposals and their bodies.
 
-/// We wait to vote for a close time that is further ahead of our clock than this.
-pub(super) const MAX_CLOSE_TIME_LEAD_MS: u64 = 1_000;
 /// How many proposals of one proposer we keep in a slot. A second is enough to show that it equivocates.
 pub(super) const MAX_PROPOSALS_PER_PROPOSER: usize = 2;
 /// What a body lacks is usually on its way already, so the first request for it waits this long.
@@ -17,6 +15,8 @@ pub(super) const FETCH_DELAY_MS: u64 = 120;
 pub(super) const FETCH_BACKOFF_MS: u64 = 400;
 /// ...up to this.
 pub(super) const MAX_FETCH_BACKOFF_MS: u64 = 2_000;
+/// A request for no more batches than this goes to two peers at once.
+pub(super) const MAX_HEDGED_BATCHES: usize = 4;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
 /// How many coming leaders it tells. A round that is cut short leaves no time to tell the next, hence two.

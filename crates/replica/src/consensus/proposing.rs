@@ -39,7 +39,7 @@ impl Consensus {
         let (stops, tie_break) = (self.open.first_scarce_batches(cx, pool), cx.rng.next_u64());
         let manifest = pool.choose(cx.state, cx.charter(), &stops, tie_break);
         let tip = cx.state.tip();
-        let close_time_ms = cx.now.wall_ms.max(tip.close_time_ms.saturating_add(1));
+        let close_time_ms = cx.chain.clock().now_ms(cx.now);
         Proposal::sign(&cx.config.key, tip, close_time_ms, manifest)
     }
 

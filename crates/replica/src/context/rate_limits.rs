@@ -38,6 +38,7 @@ impl Cost {
             Message::Batch(_)
             | Message::Handoff(_)
             | Message::Ping(_)
+            | Message::Clock(_)
             | Message::HistoryRequest(_)
             | Message::Spread(_)
             | Message::WantDirect { .. }

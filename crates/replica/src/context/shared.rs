@@ -40,7 +40,7 @@ impl Shared {
     ) -> Result<Shared, StorageError> {
         let (key, mut rng) = (config.key.public(), SeededRng::new(config.seed));
         Ok(Shared {
-            chain: Chain::load(key, state, storage.history(), rng.next_u64())?,
+            chain: Chain::load(key, state, storage.history(), rng.next_u64(), now)?,
             peers: Peers::default(),
             disk_state: DiskState::of(&*storage),
             outbox: Outbox {
@@ -148,10 +148,13 @@ impl Shared {
         &mut self,
         ledger: Ledger,
         applied: Applied,
+        proposed_ms: Option<u64>,
     ) -> Result<Arc<Ledger>, StorageError> {
         self.counters.payments_confirmed += applied.confirmations.len() as u64;
         let disk = &mut Disk::new(&mut *self.storage, &mut self.disk_state);
-        let ledger = self.chain.append(disk, ledger, applied)?;
+        let ledger = self
+            .chain
+            .append(disk, ledger, applied, proposed_ms, self.now)?;
         if self.chain.has_just_changed_map() {
             self.peers.renumber(&self.chain.membership().roster);
         }

@@ -109,6 +109,7 @@ impl Replica {
             Message::Ping(sent_ms) => {
                 cx.send(from, Message::Pong(cx.now.wall_ms.saturating_sub(sent_ms)))
             }
+            Message::Clock(wall_ms) => self.clock_monitor.on_report(cx, from, wall_ms),
             Message::Pong(delay_ms) => {
                 self.liveness.on_pong(cx.now, &from);
                 self.shared.peers_mut().measured(&from, delay_ms);

@@ -14,6 +14,7 @@ use trellis_scp::Paths;
 
 use crate::admission::{Admission, Health, Submitter, Try};
 use crate::chain::OutputState;
+use crate::clock_monitor::ClockMonitor;
 use crate::consensus::Consensus;
 use crate::context::{Shared, View};
 use crate::governance::{EditNotTaken, Governance};
@@ -37,6 +38,7 @@ pub struct Replica {
     liveness: Liveness,
     recovery: Recovery,
     governance: Governance,
+    clock_monitor: ClockMonitor,
 }
 
 impl Replica {
@@ -66,6 +68,7 @@ impl Replica {
             liveness: Liveness::default(),
             recovery: Recovery::new(cx),
             governance: Governance::default(),
+            clock_monitor: ClockMonitor::default(),
             shared,
         })
     }
@@ -282,6 +285,7 @@ impl Replica {
             passed_over: passed_over
                 .map(|(key, why)| (membership.name_of(key), why.into()))
                 .collect(),
+            wrong_clocks: self.clock_monitor.wrong_clocks(view),
             pending_payments: self.mempool.pending_count() as u64,
             counters: self.counters(),
         }

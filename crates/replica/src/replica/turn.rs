@@ -29,6 +29,7 @@ impl Replica {
         self.seals
             .gather_on_map_changes(&mut self.shared.context())?;
         self.step_reminders();
+        self.clock_monitor.step(&mut self.shared.context());
         self.seals.save(&mut self.shared.context())?;
         self.sync()?;
         Ok(self.shared.take_effects())
@@ -269,7 +270,7 @@ impl Replica {
         applied: Applied,
         proposed_ms: Option<u64>,
     ) -> Result<(), Halt> {
-        let ledger = self.shared.append(ledger, applied)?;
+        let ledger = self.shared.append(ledger, applied, proposed_ms)?;
         let cx = &mut self.shared.context();
         if cx.chain.has_just_changed_map() {
             self.seals.on_map_change(cx);

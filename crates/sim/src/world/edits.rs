@@ -14,7 +14,6 @@ use trellis_replica::{CheckTier, Input, SafetyCheck};
 
 use super::World;
 use crate::event::{Event, Incarnation};
-use crate::machine::EPOCH_MS;
 use crate::network::test_key;
 use crate::oracle::Verdict;
 use crate::plan::MOST_UNRUN;
@@ -48,7 +47,7 @@ impl World {
             Change::Admit(newcomer) => signers.push(admin_keys(newcomer).0),
             _ => {}
         }
-        let expiry_ms = EPOCH_MS + self.now_ms + lifetime_ms;
+        let expiry_ms = self.ledger_time_ms() + lifetime_ms;
         let edit = Edit {
             network: self.chain.network,
             firm: firm.name.clone(),

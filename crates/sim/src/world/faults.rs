@@ -96,6 +96,9 @@ impl World {
             Fault::Skew { machine, ahead_ms } => {
                 self.machines[*machine].fault_state.ahead_ms += ahead_ms
             }
+            Fault::WrongClocks { machines, ahead_ms } => machines
+                .iter()
+                .for_each(|at| self.machines[*at].fault_state.ahead_ms += ahead_ms),
             Fault::Cut { pairs, noticed } => pairs.iter().for_each(|(from, to)| {
                 self.links.cut(*from, *to, *noticed);
                 if *noticed && from < to {
@@ -146,6 +149,9 @@ impl World {
             Fault::Skew { machine, ahead_ms } => {
                 self.machines[machine].fault_state.ahead_ms -= ahead_ms
             }
+            Fault::WrongClocks { machines, ahead_ms } => machines
+                .into_iter()
+                .for_each(|at| self.machines[at].fault_state.ahead_ms -= ahead_ms),
             Fault::Cut { pairs, noticed } => pairs.into_iter().for_each(|(from, to)| {
                 self.links.mend(from, to, noticed);
                 if noticed && from < to {

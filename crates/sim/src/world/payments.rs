@@ -12,7 +12,7 @@ impl World {
         let Some(gap_ms) = self.plan.payment_gap_ms.filter(|_| !self.healing) else {
             return;
         };
-        let (wall_ms, lifetime_ms) = (EPOCH_MS + self.now_ms, self.plan.charter.max_lifetime_ms);
+        let (wall_ms, lifetime_ms) = (self.ledger_time_ms(), self.plan.charter.max_lifetime_ms);
         for payment in self
             .clients
             .draw(&mut self.rng, &self.chain, wall_ms, lifetime_ms)
@@ -30,10 +30,14 @@ impl World {
         self.events.add(self.now_ms + gap_ms, Event::NextPayment);
     }
 
+    /// What clients reckon expiries from: the true time, or the last close time if wrong clocks have put that ahead.
+    pub(super) fn ledger_time_ms(&self) -> u64 {
+        self.chain.tip().close_time_ms.max(EPOCH_MS + self.now_ms)
+    }
+
     /// One that a ledger can take from now on, for as long as the charter allows, unless a rival comes first.
     pub fn sound_payment(&mut self) -> Payment {
-        let wall_ms = self.chain.tip().close_time_ms.max(EPOCH_MS + self.now_ms);
-        let expiry_ms = wall_ms + self.plan.charter.max_lifetime_ms;
+        let expiry_ms = self.ledger_time_ms() + self.plan.charter.max_lifetime_ms;
         self.clients
             .sound_payment(&mut self.rng, &self.chain, expiry_ms)
     }

@@ -29,3 +29,4 @@ mod review_receipts;
 mod speed_returns;
 mod spent_credit_hides_no_old_disk;
 mod stage;
+mod wrong_clocks_only_cost_time;

@@ -73,10 +73,10 @@ fn the_network_goes_on_once_wrong_clocks_are_mended() {
             world.run_for(5_000)?;
             let height = world.height();
             world.restart(0..4, Aftermath::Kept);
-            world.run_for(3_600_000)?;
+            world.run_for(30_000)?;
             assert!(
                 world.height() > height,
-                "no ledger in an hour, with every node up and every clock right"
+                "no ledger in 30 s, with every node up and every clock right"
             );
             Ok(())
         },

@@ -39,6 +39,11 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         linked: status.linked,
         present: status.present,
         passed_over: status.passed_over,
+        wrong_clocks: status
+            .wrong_clocks
+            .into_iter()
+            .map(from_replica::wrong_clock)
+            .collect(),
         pending_payments: status.pending_payments,
         wait: api.desk.wait(),
         counters: from_replica::counters(status.counters),

@@ -35,6 +35,7 @@ export function show({ status }) {
   const peers = facts(
     [`Linked (${status.linked.length})`, list(status.linked)],
     ["Passed over", list(status.passed_over.map(([name, why]) => `${name} (${why})`))],
+    ["Wrong clocks", list(status.wrong_clocks.map(({ node, ahead_ms }) => `${node} (${Math.round(ahead_ms / 1000)} s)`))],
   );
   return [
     heading(`Node ${status.name ?? ""}`, !status.serving && note("It shows nothing about the ledger until it has caught up with its quorum.")),

@@ -1,0 +1,123 @@
+//! Four firms that each need three, of which some take their time from one bad source.
+
+use trellis_replica::{Answer, WrongClock};
+use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
+
+use crate::stage::{Scene, play};
+
+const DAY_MS: i64 = 86_400_000;
+
+fn plan(seed: u64) -> Plan {
+    Plan::calm(seed, Graph::flat(3, 4))
+}
+
+fn set_clocks(world: &mut World, machines: &[usize], ahead_ms: i64) -> FaultId {
+    let machines = machines.to_vec();
+    world.begin(Fault::WrongClocks { machines, ahead_ms })
+}
+
+fn close_time_ms(world: &World) -> u64 {
+    world.status(0).unwrap().tip.close_time_ms
+}
+
+/// Leaves every clock right, and ledger time a day ahead.
+fn jump_ahead_and_back(world: &mut World) -> Result<(), Broken> {
+    let (true_ms, wrong) = (close_time_ms(world), set_clocks(world, &[0, 1, 2], DAY_MS));
+    world.wait_for("a wrong close time", |world| {
+        close_time_ms(world) > true_ms + 3_600_000
+    })?;
+    world.end(wrong);
+    Ok(())
+}
+
+/// The oracles check each answer on the way.
+fn every_node_confirms_a_payment_within_30_s(world: &mut World) -> Result<(), Broken> {
+    let began_ms = world.now_ms();
+    assert!(world.demand_progress(crate::stage::nodes(0..4))?);
+    let took_ms = world.now_ms() - began_ms;
+    assert!(took_ms < 30_000, "{}it took {took_ms} ms", world.account());
+    Ok(())
+}
+
+#[test]
+fn payments_confirm_within_30_s_of_the_clocks_being_mended() {
+    for (seed, ahead_ms) in (0..).zip([5_000, DAY_MS, 3_650 * DAY_MS, -DAY_MS]) {
+        for (machines, restarted) in [
+            (&[0, 1, 2][..], 0..0),
+            (&[0, 1, 2, 3], 0..4),
+            (&[1, 2], 1..2),
+        ] {
+            play(plan(seed), |world| {
+                let wrong = set_clocks(world, machines, ahead_ms);
+                world.run_for(4_000)?;
+                world.end(wrong);
+                world.restart(restarted, Aftermath::Synced);
+                every_node_confirms_a_payment_within_30_s(world)
+            });
+        }
+    }
+}
+
+#[test]
+fn a_ballot_that_wrong_clocks_left_half_done_is_finished_after_they_are_mended() {
+    for topic in [Topic::CommitVotes, Topic::AcceptedCommits] {
+        play(plan(0), |world| {
+            world.close_ledgers(1)?;
+            let wrong = set_clocks(world, &[0, 1, 2, 3], DAY_MS);
+            let deaf = world.begin(Fault::Deaf {
+                machines: (0..4).collect(),
+                to: topic,
+            });
+            world.run_for(3_000)?;
+            world.end(wrong);
+            world.restart(0..4, Aftermath::Synced);
+            world.end(deaf);
+            every_node_confirms_a_payment_within_30_s(world)
+        });
+    }
+}
+
+#[test]
+fn payments_still_expire_on_time_while_ledger_time_is_ahead() {
+    play(plan(0), |world| {
+        jump_ahead_and_back(world)?;
+        world.run_for(2_000)?;
+        let (before_ms, lifetime_ms) = (close_time_ms(world), 150_000);
+        let unsent = world.sound_payment();
+        world.run_for(lifetime_ms * 6 / 5)?;
+        let passed_ms = close_time_ms(world) - before_ms;
+        assert!(passed_ms < lifetime_ms * 11 / 10, "it is not slowed");
+        world.submit(0, unsent.clone());
+        world.run_for(100)?;
+        assert_eq!(world.last_answer(0, &unsent), Some(Answer::Expired));
+        Ok(())
+    });
+}
+
+#[test]
+fn every_node_names_a_wrong_clock_until_it_is_mended() {
+    for ahead_ms in [5_000, -DAY_MS] {
+        play(plan(0), |world| {
+            let wrong = set_clocks(world, &[2], ahead_ms);
+            world.run_for(7_000)?;
+            for machine in 0..4 {
+                let named = world.status(machine).unwrap().wrong_clocks;
+                let [
+                    WrongClock {
+                        node,
+                        ahead_ms: by_ms,
+                    },
+                ] = &named[..]
+                else {
+                    panic!("node {machine} names {named:?}");
+                };
+                assert_eq!(node, "f2-1");
+                assert!(by_ms.abs_diff(ahead_ms) < 500, "{named:?}");
+            }
+            world.end(wrong);
+            world.run_for(7_000)?;
+            (0..4).for_each(|at| assert_eq!(world.status(at).unwrap().wrong_clocks, []));
+            Ok(())
+        });
+    }
+}
