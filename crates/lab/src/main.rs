@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use trellis_lab::{catch_up, hosts, node, report, run};
+use trellis_lab::{catch_up, hosts, local, node, report};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -19,11 +19,11 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run a workload on a network of processes on this machine, check the record, and write DIR/report.json
-    Run(run::Arguments),
+    Run(local::Arguments),
     /// Likewise, after a long history that one validator lacks, and time how it catches up
     CatchUp {
         #[command(flatten)]
-        run: run::Arguments,
+        run: local::Arguments,
         #[command(flatten)]
         behind: catch_up::Behind,
     },
@@ -37,8 +37,8 @@ enum Command {
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     match cli.command {
-        Command::Run(arguments) => run::run(arguments, None),
-        Command::CatchUp { run, behind } => run::run(run, Some(behind)),
+        Command::Run(arguments) => local::run(arguments, None),
+        Command::CatchUp { run, behind } => local::run(run, Some(behind)),
         Command::Hosts(command) => hosts::run(command),
         Command::Node(arguments) => node::run(arguments),
         Command::Sim(args) => trellis_lab::sim::run(args),

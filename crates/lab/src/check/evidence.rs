@@ -1,6 +1,7 @@
 //! Reading the ledgers back from the nodes after a run: every node's headers, and each body once.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,9 @@ use crate::wallets::Wallets;
 /// A node that came back with an empty disk may serve before it has all its history again.
 const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_EVERY: Duration = Duration::from_millis(250);
-const BODIES_AT_ONCE: usize = 8;
+/// Bodies are read about this many payments ahead, so that many small ledgers take no longer than a few large ones.
+const PAYMENTS_AT_ONCE: usize = 150_000;
+const BODIES_AT_ONCE: RangeInclusive<usize> = 8..=64;
 
 pub struct Evidence {
     /// Of the longest chain that any node has.
@@ -108,7 +111,13 @@ async fn replay(
             tokio::task::spawn_blocking(move || Examined::new(ledger, &network, &wallets)).await?,
         )
     });
-    let (mut bodies, mut replay) = (bodies.buffered(BODIES_AT_ONCE), Replay::new(genesis));
+    let largest = chain
+        .iter()
+        .map(|header| header.confirmed_count)
+        .fold(1, u32::max);
+    let at_once =
+        (PAYMENTS_AT_ONCE / largest as usize).clamp(*BODIES_AT_ONCE.start(), *BODIES_AT_ONCE.end());
+    let (mut bodies, mut replay) = (bodies.buffered(at_once), Replay::new(genesis));
     while let Some(examined) = bodies.next().await {
         replay.apply(examined?);
     }

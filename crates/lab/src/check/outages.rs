@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use trellis_ledger::trust::Roster;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::{Findings, Promise};
+use crate::columns::Row;
 use crate::faults::Episode;
 use crate::record::Poll;
 use crate::workload::Action;
@@ -20,7 +21,7 @@ const SKEW_S: f64 = 0.5;
 pub const CAUGHT_UP_S: f64 = 3.0;
 
 /// When a node was first seen to serve a ledger, in milliseconds into the run, and that ledger's sequence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sighting(pub u64, pub u64);
 
 /// For each node, the polls that showed something other than the one before.
@@ -43,6 +44,18 @@ pub fn sightings(polls: &[Poll]) -> BTreeMap<usize, Vec<Sighting>> {
             .extend(sighting);
     }
     sightings
+}
+
+impl Row<2> for Sighting {
+    const IS_RISING: [bool; 2] = [true, true];
+
+    fn to_numbers(&self) -> [u64; 2] {
+        [self.0, self.1]
+    }
+
+    fn from_numbers([at_ms, sequence]: [u64; 2]) -> Sighting {
+        Sighting(at_ms, sequence)
+    }
 }
 
 impl Sighting {

@@ -19,7 +19,7 @@ use crate::wallets::{Coin, Wallet};
 use crate::workload::{Flaw, Shape};
 
 /// Sleeping less would cost more in wake-ups than it gains in punctuality.
-const SHORTEST_SLEEP: Duration = Duration::from_micros(500);
+const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 
 pub struct Dispatcher<'a> {

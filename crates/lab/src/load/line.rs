@@ -16,8 +16,10 @@ use crate::clock::Clock;
 use crate::record::{Ask, Exchange, Record, Word};
 use crate::workload::Flaw;
 
-/// Requests to one node are at least this far apart, and payments that fall due in between share one.
+/// Requests to one node are limited by a token bucket: one each `REQUEST_GAP` on average, and `REQUEST_BURST` at once.
+/// Only above that rate do payments wait, and share a request.
 const REQUEST_GAP: Duration = Duration::from_millis(2);
+const REQUEST_BURST: u32 = 32;
 /// A client that has turned elsewhere still listens to its earlier tries for this long.
 const WAIT: Duration = Duration::from_secs(30);
 const LOG_PAGE: usize = 4_096;
@@ -119,16 +121,18 @@ async fn gather(end: Arc<End>, mut queue: mpsc::UnboundedReceiver<Question>) {
     // The connection is made before the run starts, so that the first payments do not wait for it.
     let client = end.client.clone();
     tokio::spawn(async move { client.latest_ledger().await });
-    let mut next_request = Instant::now();
+    let mut bucket_full_at = Instant::now();
     while let Some(first) = queue.recv().await {
-        if next_request > Instant::now() {
-            sleep_until(next_request).await;
+        let burst = REQUEST_GAP * REQUEST_BURST;
+        if bucket_full_at > Instant::now() + burst {
+            sleep_until(bucket_full_at - burst).await;
         }
         let mut bytes = first.signed.bytes.len();
         let mut questions = vec![first];
         while questions.len() < MAX_SUBMIT_PAYMENTS && bytes + MAX_PAYMENT_BYTES <= MAX_BODY_BYTES {
             let Ok(question) = queue.try_recv() else {
-                next_request = Instant::now() + REQUEST_GAP;
+                // A request that is full takes no token, so that the bucket never limits the rate of payments.
+                bucket_full_at = bucket_full_at.max(Instant::now()) + REQUEST_GAP;
                 break;
             };
             bytes += question.signed.bytes.len();

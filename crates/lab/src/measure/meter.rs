@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use trellis_client::Client;
@@ -20,6 +22,9 @@ pub struct Usage {
     /// The ledger that it had applied at the first reading, and at the last.
     pub ledgers: Option<(u64, u64)>,
     pub peak_sent_bytes_per_s: f64,
+    /// What its folder took on the disk at the start, and at the end.
+    pub first_disk_mb: f64,
+    pub last_disk_mb: f64,
 }
 
 #[derive(Default)]
@@ -42,6 +47,15 @@ impl Usage {
         self.grown
             .iter()
             .filter_map(|(name, cpu_s)| Some((name.strip_prefix(THREAD)?, *cpu_s)))
+    }
+
+    /// The mean of each of the node's histograms of time, by its name without `trellis_` and `_seconds`.
+    pub fn mean_times_s(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.grown.iter().filter_map(|(key, sum)| {
+            let name = key.strip_prefix("trellis_")?.strip_suffix("_seconds_sum")?;
+            let count = self.grown.get(&format!("trellis_{name}_seconds_count"))?;
+            (*count > 0.0).then(|| (name, sum / count))
+        })
     }
 
     /// One of the node's counters, by its name without `trellis_` and `_total`, summed over its labels.
@@ -85,7 +99,11 @@ impl Meter {
         {
             self.usage.ledgers.get_or_insert((applied, applied)).1 = applied;
         }
-        metrics.retain(|name, _| name.contains("_total"));
+        metrics.retain(|name, _| {
+            name.contains("_total")
+                || name.ends_with("_seconds_sum")
+                || name.ends_with("_seconds_count")
+        });
         self.note(metrics, is_first);
         let sent = self.usage.counted("sent_bytes");
         if let Some((before_s, before)) = self
@@ -152,6 +170,18 @@ fn parse_stat(stat: &str) -> Option<(&str, f64)> {
         name,
         ticks? / rustix::param::clock_ticks_per_second() as f64,
     ))
+}
+
+/// The space that a folder takes. Files that it shares with others through hard links count in full.
+pub fn disk_mb(folder: &Path) -> f64 {
+    // The node is running, so a file may be gone by the time that it is looked at.
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let size_mb = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => disk_mb(&entry.path()),
+        Ok(metadata) => metadata.blocks() as f64 * 512.0 / 1e6,
+        Err(_) => 0.0,
+    };
+    entries.map(size_mb).sum()
 }
 
 fn anonymous_mb(pid: u32) -> Option<f64> {

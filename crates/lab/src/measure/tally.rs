@@ -7,6 +7,7 @@ use trellis_client::api::Delay;
 
 use super::Latencies;
 use crate::clock::{Micros, SECOND, micros};
+use crate::columns::{self, Row};
 use crate::load::GIVE_UP_AFTER;
 use crate::record::{Ask, Errand, Exchange, Record, Word};
 use crate::workload::Workload;
@@ -21,6 +22,7 @@ pub struct Tally {
     pub phases: Vec<PhaseTally>,
     pub ticks: Vec<Tick>,
     /// By ledger: when clients heard that it had confirmed their payments, on each host.
+    #[serde(with = "columns::by_key")]
     pub heard: BTreeMap<u64, Vec<Heard>>,
     /// By what was asked, then by what was answered.
     pub answers: BTreeMap<String, BTreeMap<String, u64>>,
@@ -41,6 +43,9 @@ pub struct PhaseTally {
     pub confirmations: u64,
     /// By the firm whose nodes were asked during the phase, whenever the payments were due.
     pub served: BTreeMap<u16, Served>,
+    /// The waits of confirmed payments, split at the close time of their ledger, which is when it was proposed.
+    pub before_proposal: Latencies,
+    pub after_proposal: Latencies,
 }
 
 /// Tries of valid payments.
@@ -61,7 +66,7 @@ pub struct Tick {
     pub try_later: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Heard {
     pub count: u64,
     pub first_ms: u64,
@@ -119,6 +124,22 @@ impl Tally {
         }
         tally.count_answers(record);
         tally
+    }
+
+    /// `proposed` gives a ledger's close time, as a time of the run.
+    pub fn split_waits(&mut self, errands: &[Errand], proposed: impl Fn(u64) -> Option<Micros>) {
+        for errand in errands {
+            let Some(proposed) = errand.ledger.and_then(&proposed) else {
+                continue;
+            };
+            // The proposer's clock may differ a little from ours.
+            let proposed = proposed.min(errand.ended).max(errand.timed_from);
+            let phase = &mut self.phases[usize::from(errand.phase)];
+            phase.before_proposal.record(proposed - errand.timed_from);
+            phase
+                .after_proposal
+                .record(errand.ended.saturating_sub(proposed));
+        }
     }
 
     pub fn add(&mut self, other: Tally) {
@@ -236,6 +257,8 @@ impl PhaseTally {
             .for_each(|(slice, waits)| self.slices.entry(slice).or_default().add(&waits));
         self.rivals_unrejected += other.rivals_unrejected;
         self.confirmations += other.confirmations;
+        self.before_proposal.add(&other.before_proposal);
+        self.after_proposal.add(&other.after_proposal);
         other
             .served
             .into_iter()
@@ -275,6 +298,23 @@ impl Tick {
         self.confirmed += other.confirmed;
         self.failed += other.failed;
         self.try_later += other.try_later;
+    }
+}
+
+impl Row<4> for Heard {
+    const IS_RISING: [bool; 4] = [false, true, true, true];
+
+    fn to_numbers(&self) -> [u64; 4] {
+        [self.count, self.first_ms, self.median_ms, self.last_ms]
+    }
+
+    fn from_numbers([count, first_ms, median_ms, last_ms]: [u64; 4]) -> Heard {
+        Heard {
+            count,
+            first_ms,
+            median_ms,
+            last_ms,
+        }
     }
 }
 

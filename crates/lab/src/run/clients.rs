@@ -138,6 +138,10 @@ pub async fn carry(
             .findings
             .miss(format!("the record was not checked: {error:#}")),
     }
+    summary.tally.split_waits(&record.errands, |sequence| {
+        let close_time_ms = summary.ledgers.get(sequence as usize)?.close_time_ms;
+        Some(close_time_ms.saturating_sub(clock.start_unix_ms) * 1_000)
+    });
     Ok((summary, record))
 }
 

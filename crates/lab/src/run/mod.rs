@@ -1,7 +1,7 @@
-//! `trellis-lab run`: a network of real processes on this machine, under a workload, checked and measured.
+//! One host's part of a run of real processes, whether the run has one host or many.
 //!
-//! It is the one-host case of what [`crate::hosts`] does on many. A host prepares its [`Site`], keeps its nodes in a
-//! [`Ward`], may [`carry`] a share of the load, and hands back a [`Summary`] for the [`crate::verdict`].
+//! A host prepares its [`Site`], keeps its nodes in a [`Ward`], may [`carry`] a share of the load, and hands back a
+//! [`Summary`], from which the verdict is drawn.
 
 mod clients;
 mod editor;
@@ -12,14 +12,9 @@ mod summary;
 mod ward;
 mod watch;
 
-use std::path::PathBuf;
-use std::process::ExitCode;
-use std::time::Duration;
-
-use anyhow::{Context, bail};
+use anyhow::bail;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::Instant;
 
 pub use clients::{carry, load_of};
 pub use editor::EditOutcome;
@@ -29,102 +24,9 @@ pub use site::{Site, remove_folder};
 pub use summary::{ClientSummary, LedgerDigest, Summary};
 pub use ward::Ward;
 
-use crate::catch_up::{Behind, await_arrival};
-use crate::clock::{Clock, unix_ms};
-use crate::measure::signature_floor_us;
+use crate::catch_up::await_arrival;
+use crate::clock::Clock;
 use crate::record::Record;
-use crate::report::BadInput;
-use crate::verdict;
-
-const START_WITHIN: Duration = Duration::from_secs(120);
-/// For the clients to connect, between when the nodes are ready and the first payment.
-const LEAD_MS: u64 = 500;
-
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    options: Options,
-    /// Where the report and the nodes' logs and data go
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
-    /// Use the ports from this one up, two for each node, rather than any that are free
-    #[arg(long, value_name = "PORT")]
-    base_port: Option<u16>,
-    /// Keep the nodes' data after a pass too, and write out the whole record
-    #[arg(long)]
-    keep: bool,
-}
-
-pub fn run(
-    Arguments {
-        options,
-        out,
-        base_port,
-        keep,
-    }: Arguments,
-    behind: Option<Behind>,
-) -> anyhow::Result<ExitCode> {
-    let mut setting = Setting::new(Plan {
-        behind,
-        ..Plan::new(options)?
-    })?;
-    let (nodes, firms) = (
-        setting.network.nodes.len(),
-        setting.network.file.firms.len(),
-    );
-    let ports = Ports::claim(nodes, base_port).context(BadInput)?;
-    setting.plan.base_port = ports.base;
-    setting.plan.hosts = vec![Host {
-        name: "127.0.0.1".into(),
-        nodes: (0..nodes).collect(),
-        firms: (0..firms).collect(),
-    }];
-    std::fs::create_dir_all(&out)
-        .with_context(|| format!("cannot make {}", out.display()))
-        .context(BadInput)?;
-    // A run that is cut short must not leave an earlier run's verdict standing.
-    _ = std::fs::remove_file(out.join("report.json"));
-    let logs = out.join("logs");
-    (0..nodes).for_each(|node| {
-        _ = std::fs::remove_file(logs.join(format!("{}.log", setting.network.name(node))))
-    });
-
-    let mut summary = Summary {
-        plan: setting.digest(),
-        signature_floor_us: signature_floor_us(),
-        ..Summary::default()
-    };
-    eprintln!("making the genesis of {} wallets", setting.wallets.count);
-    let site = Site::prepare(&setting, 0, &out)?;
-    let record = interruptible(async {
-        eprintln!("starting {nodes} nodes");
-        let ward = Ward::open(&setting, 0, &site, &logs)?;
-        if let Err(error) = ward.warm_up(&setting, Instant::now() + START_WITHIN).await {
-            summary.misses.push(format!("{error:#}"));
-            return Ok(None);
-        }
-        eprintln!("running for {:.0} s", setting.workload.duration_s());
-        let record = play(
-            &setting,
-            &site,
-            &ward,
-            Clock::starting_at(unix_ms() + LEAD_MS),
-            &mut summary,
-        )
-        .await?;
-        summary.troubles.extend(ward.close().await);
-        Ok(record)
-    })?;
-
-    let report = verdict::judge(&setting, vec![summary], &[])?;
-    if keep {
-        record.map(|record| record.write(&out)).transpose()?;
-    } else if report.passed {
-        remove_folder(&site.folder)?;
-    }
-    verdict::print(&report);
-    report.write(&out)
-}
 
 /// One host's part of the run: its nodes' faults and meters, and its share of the load, if it has one.
 pub async fn play(

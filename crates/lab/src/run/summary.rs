@@ -17,6 +17,7 @@ use super::EditOutcome;
 use super::ward::Troubles;
 use crate::catch_up::Arrival;
 use crate::check::{Closed, Findings, Sighting};
+use crate::columns::{self, Row};
 use crate::measure::{Tally, Usage};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,16 +46,18 @@ pub struct ClientSummary {
     /// Watched nodes whose ledgers could not be read at the end, and why.
     pub unread: Troubles,
     /// By sequence, from 0.
+    #[serde(with = "columns")]
     pub ledgers: Vec<LedgerDigest>,
     /// Whom each firm trusts, by the sequence of each ledger that changed it.
     pub trusts: BTreeMap<u64, Vec<NamedQuorumSet>>,
+    #[serde(with = "columns::by_key")]
     pub sightings: BTreeMap<usize, Vec<Sighting>>,
     pub tally: Tally,
     /// Of the whole process, while the load ran.
     pub cpu_s: f64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LedgerDigest {
     /// The first bytes of its header's hash.
     pub hash: u64,
@@ -77,6 +80,42 @@ impl LedgerDigest {
             batches: closed.batches,
             payments: closed.header.confirmed_count.into(),
             payment_bytes: closed.payment_bytes,
+        }
+    }
+}
+
+impl Row<6> for LedgerDigest {
+    const IS_RISING: [bool; 6] = [false, true, false, false, false, false];
+
+    fn to_numbers(&self) -> [u64; 6] {
+        let proposer = self.proposer.map_or(0, |node| node as u64 + 1);
+        [
+            self.hash,
+            self.close_time_ms,
+            proposer,
+            self.batches as u64,
+            self.payments,
+            self.payment_bytes,
+        ]
+    }
+
+    fn from_numbers(
+        [
+            hash,
+            close_time_ms,
+            proposer,
+            batches,
+            payments,
+            payment_bytes,
+        ]: [u64; 6],
+    ) -> LedgerDigest {
+        LedgerDigest {
+            hash,
+            close_time_ms,
+            proposer: (proposer as usize).checked_sub(1),
+            batches: batches as usize,
+            payments,
+            payment_bytes,
         }
     }
 }

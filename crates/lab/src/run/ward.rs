@@ -1,7 +1,7 @@
 //! One host's nodes, from their start to their stop: their faults carried out, and their use measured.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,16 +11,19 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use trellis_client::Client;
+use trellis_client::api::NodeStatus;
 
 use super::watch::impatient_client;
 use super::{Setting, Site};
 use crate::clock::{Clock, SECOND, micros, seconds};
 use crate::faults::Patient;
-use crate::measure::{Meter, Usage};
+use crate::measure::{Meter, Usage, disk_mb};
 
 const READ_EVERY: u64 = 2 * SECOND;
 /// The first ledger may be agreed by a bare quorum, before the other links are up.
 const WARM_LEDGERS: u64 = 2;
+/// Where ledgers are quick, they can be many before the last links are up. A run waits this long for those.
+const LINKS_WITHIN: Duration = Duration::from_secs(10);
 
 /// Dropping it kills the nodes.
 pub struct Ward {
@@ -29,6 +32,7 @@ pub struct Ward {
 
 struct Bed {
     node: usize,
+    folder: PathBuf,
     client: Client,
     patient: Arc<Mutex<Patient>>,
 }
@@ -47,6 +51,7 @@ impl Ward {
             )?;
             Ok(Bed {
                 node,
+                folder: site.folder.join(setting.network.name(node)),
                 client: impatient_client(&setting.url(node))?,
                 patient: Arc::new(Mutex::new(patient)),
             })
@@ -60,7 +65,7 @@ impl Ward {
         })
     }
 
-    /// Waits until every node serves ledgers that were agreed.
+    /// Waits until every node serves ledgers that were agreed, and then a little for their links.
     pub async fn warm_up(&self, setting: &Setting, deadline: Instant) -> anyhow::Result<()> {
         let warm = WARM_LEDGERS
             + setting
@@ -93,7 +98,21 @@ impl Ward {
                 sleep(Duration::from_millis(100)).await;
             }
         }
+        self.await_links(setting, deadline.min(Instant::now() + LINKS_WITHIN))
+            .await;
         Ok(())
+    }
+
+    async fn await_links(&self, setting: &Setting, deadline: Instant) {
+        let is_present = |node: &usize| !setting.schedule.is_latecomer(*node);
+        let peers = (0..setting.network.nodes.len()).filter(is_present).count() - 1;
+        for bed in self.beds.iter().filter(|bed| is_present(&bed.node)) {
+            let is_linked = |status: NodeStatus| status.linked.len() >= peers;
+            while Instant::now() < deadline && !bed.client.node_status().await.is_ok_and(is_linked)
+            {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
     }
 
     pub fn client(&self, node: usize) -> Option<&Client> {
@@ -167,8 +186,17 @@ impl Bed {
         Ok(())
     }
 
+    async fn disk_mb(&self) -> f64 {
+        let folder = self.folder.clone();
+        spawn_blocking(move || disk_mb(&folder))
+            .await
+            .unwrap_or_default()
+    }
+
     async fn measure(&self, clock: Clock, until: u64) -> Usage {
         let (mut meter, mut at) = (Meter::default(), 0);
+        clock.until(0).await;
+        meter.usage.first_disk_mb = self.disk_mb().await;
         loop {
             clock.until(at).await;
             let (now, pid) = (
@@ -181,6 +209,7 @@ impl Bed {
                 meter.read(pid, &self.client, seconds(now)).await;
             }
             if now >= until {
+                meter.usage.last_disk_mb = self.disk_mb().await;
                 return meter.usage;
             }
             // Each node has its own offset, so that a machine's nodes are not all asked at the same instant.

@@ -8,13 +8,18 @@ use crate::measure::Usage;
 use crate::run::{LedgerDigest, Summary};
 use trellis_sim::network::Network;
 
-/// The first four are each the median over validators.
+/// The first seven are each the median over validators.
 #[derive(Clone, Debug, Serialize)]
 pub struct Costs {
     pub cpu_us_per_payment: f64,
     pub received_bytes_per_payment: f64,
     pub messages_per_ledger: f64,
     pub anonymous_rss_mb: f64,
+    pub disk_mb: f64,
+    pub disk_growth_mb: f64,
+    pub node_mean_s: BTreeMap<String, f64>,
+    /// The most of any node.
+    pub busiest_upload_bytes_per_payment: f64,
     pub first_ballot_share: f64,
     pub mean_payment_bytes: f64,
     pub signature_floor_us: f64,
@@ -38,6 +43,10 @@ pub struct NodeCosts {
     pub peak_upload_mbit_s: f64,
     pub messages_per_ledger: f64,
     pub anonymous_rss_mb: f64,
+    pub disk_mb: f64,
+    pub disk_growth_mb: f64,
+    /// The mean of each time that the node measures itself.
+    pub node_mean_s: BTreeMap<String, f64>,
     /// How much each of its Prometheus counters grew, where it did.
     pub counters: BTreeMap<String, f64>,
 }
@@ -48,7 +57,7 @@ impl Costs {
         let nodes: Vec<(usize, NodeCosts)> = usages()
             .map(|(node, usage)| (*node, NodeCosts::new(usage, ledgers)))
             .collect();
-        let ranked = |validators_only: bool, cost: fn(&NodeCosts) -> f64| {
+        let ranked = |validators_only: bool, cost: &dyn Fn(&NodeCosts) -> f64| {
             let chosen = nodes
                 .iter()
                 .filter(|(node, _)| !validators_only || network.is_validator(*node));
@@ -58,7 +67,9 @@ impl Costs {
             ranked.sort_by(|one, other| one.0.total_cmp(&other.0));
             ranked
         };
-        let median = |cost| middle(&ranked(true, cost)).map_or(0.0, |(cost, _)| *cost);
+        let median = |cost: fn(&NodeCosts) -> f64| {
+            middle(&ranked(true, &cost)).map_or(0.0, |(cost, _)| *cost)
+        };
         let counted = |name: &str| -> f64 {
             usages()
                 .filter(|(node, _)| network.is_validator(**node))
@@ -71,14 +82,22 @@ impl Costs {
             .collect();
         floors.sort_by(f64::total_cmp);
         let (by_cpu, (payments, bytes)) = (
-            ranked(true, |costs| costs.cpu_us_per_payment),
+            ranked(true, &|costs| costs.cpu_us_per_payment),
             totals(ledgers),
         );
+        let busiest_uploader = ranked(false, &|costs| costs.sent_bytes_per_payment).pop();
+        let validators = nodes.iter().filter(|(node, _)| network.is_validator(*node));
         Costs {
             cpu_us_per_payment: median(|costs| costs.cpu_us_per_payment),
             received_bytes_per_payment: median(|costs| costs.received_bytes_per_payment),
             messages_per_ledger: median(|costs| costs.messages_per_ledger),
             anonymous_rss_mb: median(|costs| costs.anonymous_rss_mb),
+            disk_mb: median(|costs| costs.disk_mb),
+            disk_growth_mb: median(|costs| costs.disk_growth_mb),
+            node_mean_s: medians(validators.flat_map(|(_, costs)| &costs.node_mean_s)),
+            busiest_upload_bytes_per_payment: busiest_uploader
+                .as_ref()
+                .map_or(0.0, |(bytes, _)| *bytes),
             first_ballot_share: counted("first_ballot_ledgers")
                 / counted("ledgers_agreed").max(1.0),
             mean_payment_bytes: bytes / payments,
@@ -86,9 +105,7 @@ impl Costs {
             ledgers_fetched: counted("ledgers_fetched") as u64,
             median_validator: middle(&by_cpu).map(|(_, name)| name.clone()),
             busiest_validator: by_cpu.last().map(|(_, name)| name.clone()),
-            busiest_uploader: ranked(false, |costs| costs.sent_bytes_per_payment)
-                .pop()
-                .map(|(_, name)| name),
+            busiest_uploader: busiest_uploader.map(|(_, name)| name),
             by_node: nodes
                 .iter()
                 .map(|(node, costs)| (network.name(*node).into(), costs.clone()))
@@ -117,6 +134,12 @@ impl NodeCosts {
             peak_upload_mbit_s: usage.peak_sent_bytes_per_s * 8.0 / 1e6,
             messages_per_ledger: usage.counted("received_messages") / applied.len().max(1) as f64,
             anonymous_rss_mb: usage.peak_anonymous_mb,
+            disk_mb: usage.last_disk_mb,
+            disk_growth_mb: usage.last_disk_mb - usage.first_disk_mb,
+            node_mean_s: usage
+                .mean_times_s()
+                .map(|(name, mean_s)| (name.into(), mean_s))
+                .collect(),
             counters: counters
                 .filter_map(|(name, grown)| Some((name.strip_prefix("trellis_")?.into(), *grown)))
                 .collect(),
@@ -131,6 +154,17 @@ fn totals(ledgers: &[LedgerDigest]) -> (f64, f64) {
         sum(|ledger| ledger.payments).max(1.0),
         sum(|ledger| ledger.payment_bytes),
     )
+}
+
+/// For each name, the median of its values.
+fn medians<'a>(named: impl Iterator<Item = (&'a String, &'a f64)>) -> BTreeMap<String, f64> {
+    let mut by_name = BTreeMap::<&String, Vec<f64>>::new();
+    named.for_each(|(name, value)| by_name.entry(name).or_default().push(*value));
+    let median = |(name, mut values): (&String, Vec<f64>)| {
+        values.sort_by(f64::total_cmp);
+        Some((name.clone(), *middle(&values)?))
+    };
+    by_name.into_iter().filter_map(median).collect()
 }
 
 /// Of an even number, the worse of the two in the middle.

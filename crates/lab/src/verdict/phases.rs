@@ -22,9 +22,13 @@ pub struct PhaseFigures {
     pub confirmed: u64,
     pub p50_s: f64,
     pub p99_s: f64,
+    pub p999_s: f64,
     pub max_s: f64,
     pub worst_firm_p99_s: f64,
     pub worst_30s_p99_s: f64,
+    /// The two parts of a wait: until the ledger that took the payment was proposed, and from then on.
+    pub before_proposal: Quantiles,
+    pub after_proposal: Quantiles,
     /// Confirmations heard during the phase, whenever they were due.
     pub confirmed_per_s: f64,
     /// First tries that a node turned away for reasons of its own.
@@ -40,6 +44,21 @@ pub struct FirmFigures {
     pub confirmed_share: f64,
     pub p50_s: f64,
     pub p99_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Quantiles {
+    pub p50_s: f64,
+    pub p99_s: f64,
+}
+
+impl Quantiles {
+    fn of(waits: &Latencies) -> Quantiles {
+        Quantiles {
+            p50_s: waits.quantile_s(0.5),
+            p99_s: waits.quantile_s(0.99),
+        }
+    }
 }
 
 pub fn figures(setting: &Setting, tally: &Tally, findings: &mut Findings) -> Vec<PhaseFigures> {
@@ -93,11 +112,14 @@ impl PhaseFigures {
             confirmed: tally.firms.values().map(|(_, confirmed)| confirmed).sum(),
             p50_s: all.quantile_s(0.5),
             p99_s: all.quantile_s(0.99),
+            p999_s: all.quantile_s(0.999),
             max_s: all.quantile_s(1.0),
             worst_firm_p99_s: firms.values().map(|firm| firm.p99_s).fold(0.0, f64::max),
             worst_30s_p99_s: (0..=slices.saturating_sub(width))
                 .map(|first| window(first).quantile_s(0.99))
                 .fold(0.0, f64::max),
+            before_proposal: Quantiles::of(&tally.before_proposal),
+            after_proposal: Quantiles::of(&tally.after_proposal),
             confirmed_per_s: tally.confirmations as f64 / phase.duration_s,
             refused: tally.served.values().map(|served| served.refused).sum(),
             fair_shares: names

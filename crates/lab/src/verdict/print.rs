@@ -38,6 +38,7 @@ pub fn print(
     );
     println!("{validators} validators, {wallets} wallets, {ledgers} ledgers of {ledger_ms} ms\n");
     print_phases(fields);
+    print_parts_of_waits(fields);
     print_costs(&fields.costs);
     println!(
         "the load: {:.0} µs of CPU a payment; late by {:.3} s at p99, {:.3} s at most",
@@ -102,7 +103,7 @@ fn print_edit(
 
 fn print_phases(fields: &Fields) {
     println!(
-        "{:<20}      due confirmed  a second   p50 s   p99 s   max s  worst firm  worst 30 s  refused  least share",
+        "{:<20}      due confirmed  a second   p50 s   p99 s p99.9 s   max s  worst firm  worst 30 s  refused  least share",
         "phase"
     );
     for phase in &fields.phases {
@@ -111,8 +112,8 @@ fn print_phases(fields: &Fields) {
             phase.name, phase.due, phase.confirmed, phase.confirmed_per_s
         );
         print!(
-            "{:>8.2}{:>8.2}{:>8.2}",
-            phase.p50_s, phase.p99_s, phase.max_s
+            "{:>8.2}{:>8.2}{:>8.2}{:>8.2}",
+            phase.p50_s, phase.p99_s, phase.p999_s, phase.max_s
         );
         print!(
             "{:>12.2}{:>12.2}",
@@ -126,16 +127,35 @@ fn print_phases(fields: &Fields) {
     }
 }
 
+fn print_parts_of_waits(fields: &Fields) {
+    println!(
+        "\n{:<20}  until proposed, p50 and p99 s   from then on",
+        "phase"
+    );
+    for phase in &fields.phases {
+        let (before, after) = (phase.before_proposal, phase.after_proposal);
+        println!(
+            "{:<20}{:>23.3}{:>8.3}{:>9.3}{:>8.3}",
+            phase.name, before.p50_s, before.p99_s, after.p50_s, after.p99_s
+        );
+    }
+    let means = fields.costs.node_mean_s.iter();
+    let means = Vec::from_iter(means.map(|(name, mean_s)| format!("{name} {:.1}", mean_s * 1e3)));
+    println!("validators' own mean times, ms: {}", means.join(", "));
+}
+
 fn print_costs(costs: &Costs) {
     println!(
         "\nthe median validator: {:.1} µs a payment (a signature is {:.1}), {:.0} bytes received a payment (of {:.0}), \
-         {:.0} messages a ledger, {:.0} MB",
+         {:.0} messages a ledger, {:.0} MB of memory, {:.0} MB of disk ({:+.1} in the run)",
         costs.cpu_us_per_payment,
         costs.signature_floor_us,
         costs.received_bytes_per_payment,
         costs.mean_payment_bytes,
         costs.messages_per_ledger,
-        costs.anonymous_rss_mb
+        costs.anonymous_rss_mb,
+        costs.disk_mb,
+        costs.disk_growth_mb
     );
     for (which, name) in [
         ("median", &costs.median_validator),

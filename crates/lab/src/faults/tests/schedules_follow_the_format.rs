@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use crate::faults::Schedule;
 use crate::node::Cut;
 use crate::workload::{Scale, Workload};
@@ -7,6 +9,7 @@ const SMALL: &str = include_str!("../../../../../networks/small.toml");
 const MERIDIAN: &str = include_str!("../../../../../networks/meridian.toml");
 const SMOKE: &str = include_str!("../../../../../workloads/smoke.toml");
 const PEAK_FAULTS: &str = include_str!("../../../../../workloads/peak-faults.toml");
+const PEAK_TAILS: &str = include_str!("../../../../../workloads/peak-tails.toml");
 
 fn schedule(network: &str, workload: &str) -> Schedule {
     Schedule::new(
@@ -33,6 +36,19 @@ fn the_peak_faults_fit_both_networks_and_come_out_the_same_on_every_host() {
         assert_eq!(planned.episodes[0].targets.len(), killed_first);
         assert_eq!(planned, schedule(network, PEAK_FAULTS));
     }
+}
+
+#[test]
+fn the_peak_tails_skip_nothing_on_the_full_network_and_have_four_different_firms_lie() {
+    let planned = schedule(MERIDIAN, PEAK_TAILS);
+    assert_eq!((planned.episodes.len(), planned.skipped.len()), (6, 0));
+    let network = Network::parse(MERIDIAN).unwrap();
+    let liars = planned.episodes[4..].iter().flat_map(|lie| &lie.targets);
+    let firms = BTreeSet::from_iter(liars.map(|node| network.nodes[*node].firm));
+    assert!(
+        firms.len() == 4 && firms.iter().all(|firm| *firm < 13),
+        "{firms:?}"
+    );
 }
 
 #[test]
