@@ -1,7 +1,7 @@
 //! Checks the signatures and reads the inputs of each batch, off the replica's thread and below it in priority.
 //!
-//! A signature costs a quarter as much in a group of a thousand as in one of thirty, so batches wait for company until
-//! a ledger needs them. The replica's byte budgets bound how many can wait.
+//! A signature costs a quarter as much in a group of a thousand as in one of thirty, so batches are held back to form
+//! large groups, until a ledger needs them. The replica's byte budgets bound how many can wait.
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use trellis_ledger::{Batch, Hash, check_batches};
 use trellis_replica::{History, Input, mark_funded};
 
-use crate::inbox::{Haste, Inbox, Item};
+use crate::inbox::{Inbox, Item, Urgency};
 use crate::threads::{Priority, Thread};
 
 const GROUP_PAYMENTS: usize = 1_536;
@@ -36,7 +36,7 @@ struct Queue {
     payments: usize,
     /// When the first of `batches` will have waited long enough.
     due: Option<Instant>,
-    /// Until the queue is next empty, nothing waits for company.
+    /// Until the queue is next empty, groups are checked however small they are.
     hurried: bool,
     stopped: bool,
 }
@@ -46,7 +46,7 @@ impl Queue {
         self.payments >= GROUP_PAYMENTS || (self.hurried && !self.batches.is_empty())
     }
 
-    /// A group, which is never so long that it keeps work from another core, and leaves no remnant in a hurry.
+    /// Takes about one group's worth, so that other cores get the rest, or everything if less than a group would be left.
     fn take_group(&mut self) -> Vec<Batch> {
         let wanted = if self.payments < 2 * GROUP_PAYMENTS {
             usize::MAX
@@ -121,16 +121,16 @@ impl Shared {
         while let Some(group) = self.next_group() {
             for (batch, mut checked) in group.iter().zip(check_batches(network, &group)) {
                 mark_funded(history, batch, &mut checked);
-                inbox.push_quietly(
+                inbox.push_without_waking(
                     Item::Input(Input::Checked {
                         batch: batch.hash(),
                         checked,
                     }),
                     None,
-                    Haste::Now,
+                    Urgency::Now,
                 );
             }
-            inbox.nudge();
+            inbox.wake_if_ready();
         }
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::Hash;
 
 use crate::ArchiveConfig;
-use crate::api::ApiConfig;
+use crate::api_config::ApiConfig;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -6,7 +6,7 @@ use trellis_replica::{Halt, StorageError};
 use trellis_store::OpenError;
 
 use crate::FolderError;
-use crate::api::ApiConfigError;
+use crate::api_config::ApiConfigError;
 use crate::key_file::KeyFileError;
 
 #[derive(Debug, thiserror::Error)]

@@ -1,77 +1,86 @@
 //! How the API reaches the replica, which lives on a thread of its own.
+//!
+//! This is also the one place that decides which ledger a client may see. The replica serves only once it is as far as it
+//! ever was before a restart. Each read then reflects the replica's tip at some moment during the request, whether it
+//! comes from the replica, the log or the indexes. So no read that begins after another has ended can reflect an
+//! earlier ledger.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Semaphore, oneshot, watch};
-use trellis_ledger::trust::Roster;
-use trellis_ledger::{Genesis, Hash, Header};
-use trellis_replica::{Answer, Halt, History, Now, Replica, TryLater};
+use trellis_ledger::trust::{Motion, Roster, SignedEdit, Verdict};
+use trellis_ledger::{Genesis, Hash, Header, Seal};
+use trellis_replica::{
+    Answer, EditNotTaken, Evidence, History, Now, OutputState, Replica, Status, TryLater,
+};
 
+use crate::answer_queue::Subscriber;
 use crate::clock::Clock;
-use crate::inbox::{Haste, Inbox, Item};
+use crate::command::{AsOf, Command, QueuePlaces, QueuedPayment, Reply, Screened};
+use crate::inbox::{Inbox, Item, Urgency};
 use crate::metrics::Metrics;
 
-/// Calls that may wait for the replica at once. It also bounds how long clients can hold up a turn.
-const MAX_CALLS: usize = 256;
+/// Commands that may wait for the replica at once. It also bounds how long clients can hold up a turn.
+const MAX_COMMANDS: usize = 256;
 
-/// What the replica last said of itself. Reading it costs the replica nothing.
+/// The replica's state at the end of its last turn. Reading it costs the replica nothing.
 #[derive(Clone, Debug)]
-pub struct View {
+pub(crate) struct View {
     /// While this is false, nothing about the ledger may be shown to clients.
     pub serving: bool,
     /// Durable, and readable through [`Handle::history`].
     pub tip: Header,
     pub roster: Arc<Roster>,
-    /// Why new payments would be refused now.
+    /// Why all new payments would be refused now.
     pub refusal: Option<TryLater>,
-    /// Whether some may be refused for want of room all the same.
-    pub rationing: bool,
+    /// Whether admission control is shedding load, so that some new payments may be refused.
+    pub overloaded: bool,
 }
 
 impl View {
-    pub(crate) fn of(replica: &Replica, now: Now) -> View {
-        let (tip, roster) = (
-            replica.state().tip().clone(),
-            replica.state().roster().clone(),
-        );
+    pub fn of(replica: &Replica, now: Now) -> View {
         View {
             serving: replica.is_serving(),
-            tip,
-            roster,
+            tip: replica.state().tip().clone(),
+            roster: replica.state().roster().clone(),
             refusal: replica.refusal(now),
-            rationing: replica.is_overloaded(),
+            overloaded: replica.is_overloaded(),
         }
     }
 
-    pub(crate) fn differs(&self, other: &View) -> bool {
+    /// Whether the change is worth waking those who watch the view.
+    pub fn differs(&self, other: &View) -> bool {
         (self.serving, self.tip.sequence, self.refusal)
             != (other.serving, other.tip.sequence, other.refusal)
     }
 }
 
-/// Told of the replica's effects on the replica's own thread, so it must not block. [`View`] is already up to date.
-pub trait Observer: Send {
-    /// The last word on payments that were answered with [`Answer::Pending`]. It may overtake that answer.
-    fn answers(&mut self, answers: Vec<(Hash, Answer)>);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Unavailable {
+    #[error("this node is stopping; try another")]
+    Stopped,
+    #[error("{}", TryLater::NotInSync)]
+    NotServing,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this node is stopping; try another")]
-pub struct Stopped;
+type Served<T> = Result<AsOf<T>, Unavailable>;
 
-/// Cheap to clone.
+/// Cheap to clone. On a busy node a command may wait some milliseconds, so that many share one wake-up of the replica.
 #[derive(Clone)]
-pub struct Handle {
+pub(crate) struct Handle {
     inbox: Arc<Inbox>,
-    calls: Arc<Semaphore>,
+    commands: Arc<Semaphore>,
     view: watch::Receiver<View>,
+    /// The latest ledger that the replica has shown to anyone. The [`View`] follows at the end of the same turn.
+    shown: Arc<AtomicU64>,
     history: Arc<dyn History>,
     metrics: Arc<Metrics>,
     clock: Clock,
 }
 
 impl Handle {
-    pub(crate) fn new(
+    pub fn new(
         inbox: Arc<Inbox>,
         view: watch::Receiver<View>,
         history: Arc<dyn History>,
@@ -80,39 +89,32 @@ impl Handle {
     ) -> Handle {
         Handle {
             inbox,
-            calls: Arc::new(Semaphore::new(MAX_CALLS)),
+            commands: Arc::new(Semaphore::new(MAX_COMMANDS)),
             view,
+            shown: Arc::default(),
             history,
             metrics,
             clock,
         }
     }
 
-    /// Runs `work` on the replica's thread, which on a busy node may take some milliseconds to begin, so that many
-    /// calls share one waking. Votes wait while it runs, so it must be short. A [`Halt`] stops the node.
-    pub async fn call<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&mut Replica, Now) -> Result<T, Halt> + Send + 'static,
-    ) -> Result<T, Stopped> {
-        let (reply, replied) = oneshot::channel();
-        self.post(move |replica, now| work(replica, now).map(|outcome| drop(reply.send(outcome))))
-            .await;
-        replied.await.map_err(|_| Stopped)
-    }
-
-    /// Like [`Handle::call`], but the caller is not woken afterwards. If the replica stops first, `work` is dropped.
-    pub async fn post(
-        &self,
-        work: impl FnOnce(&mut Replica, Now) -> Result<(), Halt> + Send + 'static,
-    ) {
-        let place = self.calls.clone().acquire_owned().await.ok();
-        self.inbox
-            .push(Item::Call(Box::new(work)), place, Haste::Soon);
-    }
-
     /// Changes after each turn that changed it, and closes when the replica stops.
     pub fn view(&self) -> &watch::Receiver<View> {
         &self.view
+    }
+
+    /// The ledger that a read which begins now must reflect.
+    pub async fn served(&self) -> Result<View, Unavailable> {
+        let (shown, mut views) = (self.shown.load(Ordering::Relaxed), self.view.clone());
+        match views.wait_for(|view| view.tip.sequence >= shown).await {
+            Ok(view) if view.serving => Ok(view.clone()),
+            _ => Err(Unavailable::NotServing),
+        }
+    }
+
+    /// Notes that a client is about to see the replica's state after this ledger.
+    pub fn note_shown(&self, sequence: u64) {
+        self.shown.fetch_max(sequence, Ordering::Relaxed);
     }
 
     /// Reads the disk, so it blocks.
@@ -133,9 +135,101 @@ impl Handle {
         &self.metrics
     }
 
-    /// The body of `/metrics`, in the OpenMetrics text format.
-    pub async fn metrics_text(&self) -> Result<String, Stopped> {
-        let status = self.call(|replica, now| Ok(replica.status(now))).await?;
-        Ok(self.metrics.text(status))
+    pub async fn ping(&self) -> Result<(), Unavailable> {
+        self.request(Command::Ping).await
+    }
+
+    pub async fn status(&self) -> Result<Status, Unavailable> {
+        let status = self.request(Command::Status).await?;
+        self.note_shown(status.tip.sequence);
+        Ok(status)
+    }
+
+    pub async fn screen(&self, payments: Vec<QueuedPayment>) -> Result<Screened, Unavailable> {
+        self.request(|reply| Command::Screen { payments, reply })
+            .await
+    }
+
+    /// If the replica has stopped, the payments' subscribers are dropped.
+    pub async fn submit(&self, payments: Vec<QueuedPayment>, places: QueuePlaces) {
+        self.send(Command::Submit { payments, places }).await;
+    }
+
+    /// If the replica has stopped, the subscriber is dropped.
+    pub async fn subscribe(&self, id: Hash, subscriber: Subscriber) {
+        let command = |reply| Command::Subscribe {
+            id,
+            subscriber,
+            reply,
+        };
+        if let Ok(sequence) = self.request(command).await {
+            self.note_shown(sequence);
+        }
+    }
+
+    pub async fn payments(&self, ids: Vec<Hash>) -> Served<Vec<Answer>> {
+        self.query(|reply| Command::Payments(ids, reply)).await
+    }
+
+    pub async fn output(&self, number: u64) -> Served<OutputState> {
+        self.query(|reply| Command::Output(number, reply)).await
+    }
+
+    pub async fn supplies(&self) -> Served<Vec<u64>> {
+        self.query(Command::Supplies).await
+    }
+
+    pub async fn seals(&self, sequence: u64) -> Served<Vec<Seal>> {
+        self.query(|reply| Command::Seals(sequence, reply)).await
+    }
+
+    pub async fn request_seals(&self, sequence: u64, roster: Arc<Roster>) -> Served<()> {
+        self.query(|reply| Command::RequestSeals {
+            sequence,
+            roster,
+            reply,
+        })
+        .await
+    }
+
+    pub async fn present_validators(&self) -> Served<Vec<String>> {
+        self.query(Command::PresentValidators).await
+    }
+
+    pub async fn evidence(&self) -> Served<Vec<Evidence>> {
+        self.query(Command::Evidence).await
+    }
+
+    pub async fn edits(&self) -> Served<Vec<(Motion, Option<Verdict>)>> {
+        self.query(Command::Edits).await
+    }
+
+    pub async fn submit_edit(&self, signed: SignedEdit) -> Served<Result<(), EditNotTaken>> {
+        self.query(|reply| Command::SubmitEdit(Box::new(signed), reply))
+            .await
+    }
+
+    async fn query<T>(&self, command: impl FnOnce(Reply<T>) -> Command) -> Served<T> {
+        let served = self
+            .request(command)
+            .await?
+            .ok_or(Unavailable::NotServing)?;
+        self.note_shown(served.sequence);
+        Ok(served)
+    }
+
+    async fn request<T>(
+        &self,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Result<T, Unavailable> {
+        let (reply, replied) = oneshot::channel();
+        self.send(command(reply)).await;
+        replied.await.map_err(|_| Unavailable::Stopped)
+    }
+
+    async fn send(&self, command: Command) {
+        let place = self.commands.clone().acquire_owned().await.ok();
+        self.inbox
+            .push(Item::Command(command), place, Urgency::Soon);
     }
 }

@@ -1,4 +1,4 @@
-//! Serves history to peers that are behind: below live work in priority, and within a ration.
+//! Serves history to peers that are behind: below live work in priority, and at a limited rate.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,12 +9,12 @@ use parking_lot::{Condvar, Mutex};
 use trellis_ledger::PublicKey;
 use trellis_replica::{History, HistoryReply, HistoryRequest, Message, serve};
 
-use crate::links::Switchboard;
+use crate::links::LinkTable;
 use crate::threads::{Priority, Thread};
 
 /// Requests of one peer that may wait. It bounds the queue too, since only peers with a link can ask.
 const MAX_PEER_REQUESTS: usize = 16;
-const RATION_BYTES_PER_S: f64 = 64e6;
+const MAX_BYTES_PER_S: f64 = 64e6;
 /// How soon to look again when every peer that is asking has yet to take its earlier replies.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(10);
 
@@ -24,19 +24,16 @@ pub(crate) struct HistoryServer {
 }
 
 struct Shared {
-    switchboard: Arc<Switchboard>,
+    links: Arc<LinkTable>,
     /// `None` once it is to stop.
     requests: Mutex<Option<VecDeque<(PublicKey, HistoryRequest)>>>,
     woken: Condvar,
 }
 
 impl HistoryServer {
-    pub fn start(
-        history: Arc<dyn History>,
-        switchboard: Arc<Switchboard>,
-    ) -> io::Result<HistoryServer> {
+    pub fn start(history: Arc<dyn History>, links: Arc<LinkTable>) -> io::Result<HistoryServer> {
         let shared = Arc::new(Shared {
-            switchboard,
+            links,
             requests: Mutex::new(Some(VecDeque::new())),
             woken: Condvar::new(),
         });
@@ -75,7 +72,7 @@ impl Shared {
             });
             let bytes = borsh::object_length(&reply).unwrap_or_default();
             self.reply(to, reply);
-            let share = Duration::from_secs_f64(bytes as f64 / RATION_BYTES_PER_S);
+            let share = Duration::from_secs_f64(bytes as f64 / MAX_BYTES_PER_S);
             std::thread::sleep(share.saturating_sub(began.elapsed()));
         }
     }
@@ -88,7 +85,7 @@ impl Shared {
             let waiting = requests.as_mut()?;
             match waiting
                 .iter()
-                .position(|(peer, _)| self.switchboard.has_room_for_history(peer))
+                .position(|(peer, _)| self.links.has_room_for_history(peer))
             {
                 Some(place) => {
                     let (served, request) = waiting.remove(place)?;
@@ -104,7 +101,7 @@ impl Shared {
     }
 
     fn reply(&self, to: PublicKey, reply: HistoryReply) {
-        self.switchboard
+        self.links
             .send(vec![to], Message::HistoryReply(Box::new(reply)));
     }
 }

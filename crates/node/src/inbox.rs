@@ -1,42 +1,50 @@
 //! Everything that waits for the replica's thread.
 //!
-//! Waking that thread costs more than handling most messages. So only votes wake it at once; while other things keep
-//! coming, it naps, and collects them afterwards. The inbox has no bound of its own: whatever a peer or a client
-//! sends comes with a place in that sender's budget, and keeps it until it has been handled.
+//! Waking that thread costs more than handling most messages, so wake-ups are coalesced. Urgent items, such as votes,
+//! wake it at once. Others do too after a quiet spell, but while they keep coming they are collected at intervals.
+//!
+//! The inbox has no bound of its own: whatever a peer or a client sends comes with a place in that sender's budget, and
+//! keeps it until it has been handled.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::OwnedSemaphorePermit;
-use trellis_replica::{Channel, Halt, Input, Now, Replica};
+use trellis_replica::{Channel, Input};
 
-const NAP: Duration = Duration::from_millis(10);
-/// This many items are worth a waking, however patient they are.
-const CROWD: usize = 64;
+use crate::command::Command;
 
-pub(crate) type Call = Box<dyn FnOnce(&mut Replica, Now) -> Result<(), Halt> + Send>;
-pub(crate) type Entry = (Item, Option<OwnedSemaphorePermit>);
+/// After items that were not urgent have been collected, further ones wait this long.
+const COALESCING_INTERVAL: Duration = Duration::from_millis(10);
+/// This many items wake the thread, urgent or not.
+const MAX_COALESCED: usize = 64;
+
+pub(crate) struct Entry {
+    pub item: Item,
+    /// Its place in its sender's budget.
+    pub _place: Option<OwnedSemaphorePermit>,
+}
 
 // Nearly every item is an input, so a box would only add an allocation to each.
 #[allow(clippy::large_enum_variant)]
 pub(crate) enum Item {
     Input(Input),
-    Call(Call),
+    Command(Command),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Haste {
+pub(crate) enum Urgency {
     Now,
-    /// It can wait for the end of a nap.
+    /// It can wait for the end of the [`COALESCING_INTERVAL`].
     Soon,
 }
 
-impl Haste {
-    pub fn of(channel: Channel) -> Haste {
+impl Urgency {
+    pub fn of(channel: Channel) -> Urgency {
         if channel == Channel::Lanes {
-            Haste::Soon
+            Urgency::Soon
         } else {
-            Haste::Now
+            Urgency::Now
         }
     }
 }
@@ -49,69 +57,78 @@ pub(crate) struct Inbox {
 
 #[derive(Default)]
 struct State {
-    hasty: Vec<Entry>,
-    patient: Vec<Entry>,
-    nap_until: Option<Instant>,
+    urgent: Vec<Entry>,
+    deferred: Vec<Entry>,
+    defer_until: Option<Instant>,
     closed: bool,
 }
 
 impl State {
-    fn is_crowded(&self) -> bool {
-        self.hasty.len() + self.patient.len() >= CROWD
+    fn is_full(&self) -> bool {
+        self.urgent.len() + self.deferred.len() >= MAX_COALESCED
     }
 
     fn is_ready(&self) -> bool {
-        !self.hasty.is_empty()
-            || self.is_crowded()
-            || (!self.patient.is_empty() && self.nap_until.is_none())
+        !self.urgent.is_empty()
+            || self.is_full()
+            || (!self.deferred.is_empty() && self.defer_until.is_none())
     }
 }
 
 impl Inbox {
-    pub fn push(&self, item: Item, place: Option<OwnedSemaphorePermit>, haste: Haste) {
-        self.push_quietly(item, place, haste);
-        self.nudge();
+    pub fn push(&self, item: Item, place: Option<OwnedSemaphorePermit>, urgency: Urgency) {
+        self.push_without_waking(item, place, urgency);
+        self.wake_if_ready();
     }
 
-    /// For a thread that may have more to bring. It must `nudge` before it rests.
-    pub fn push_quietly(&self, item: Item, place: Option<OwnedSemaphorePermit>, haste: Haste) {
+    /// For a thread that may have more to add. It must call [`Inbox::wake_if_ready`] before it waits.
+    pub fn push_without_waking(
+        &self,
+        item: Item,
+        place: Option<OwnedSemaphorePermit>,
+        urgency: Urgency,
+    ) {
+        let entry = Entry {
+            item,
+            _place: place,
+        };
         let mut state = self.state.lock();
-        match haste {
+        match urgency {
             _ if state.closed => {}
-            Haste::Now => state.hasty.push((item, place)),
-            Haste::Soon => state.patient.push((item, place)),
+            Urgency::Now => state.urgent.push(entry),
+            Urgency::Soon => state.deferred.push(entry),
         }
-        if state.is_crowded() {
+        if state.is_full() {
             self.woken.notify_one();
         }
     }
 
-    pub fn nudge(&self) {
+    pub fn wake_if_ready(&self) {
         if self.state.lock().is_ready() {
             self.woken.notify_one();
         }
     }
 
-    /// Waits until there is work or until `deadline`, and moves all that waits into `entries`, the hasty first.
+    /// Waits until there is work or until `deadline`, and moves all that waits into `entries`, the urgent first.
     /// It is false once the inbox is closed.
     pub fn take(&self, deadline: Instant, entries: &mut Vec<Entry>) -> bool {
         let mut state = self.state.lock();
         let now = loop {
             let now = Instant::now();
-            state.nap_until.take_if(|until| *until <= now);
+            state.defer_until.take_if(|until| *until <= now);
             if state.closed || state.is_ready() || now >= deadline {
                 break now;
             }
             let until = state
-                .nap_until
+                .defer_until
                 .map_or(deadline, |until| until.min(deadline));
             self.woken.wait_until(&mut state, until);
         };
-        if !state.patient.is_empty() {
-            state.nap_until = Some(now + NAP);
+        if !state.deferred.is_empty() {
+            state.defer_until = Some(now + COALESCING_INTERVAL);
         }
-        entries.append(&mut state.hasty);
-        entries.append(&mut state.patient);
+        entries.append(&mut state.urgent);
+        entries.append(&mut state.deferred);
         !state.closed
     }
 

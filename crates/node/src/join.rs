@@ -10,28 +10,25 @@ use crate::clock::Clock;
 use crate::inbox::{Inbox, Item};
 use crate::links::Links;
 
-const COMPLAINT_GAP: Duration = Duration::from_secs(10);
+const WARNING_GAP: Duration = Duration::from_secs(10);
 
 /// `None` if the inbox is closed first.
 pub(crate) fn fetch_genesis(network: Hash, links: Links, inbox: Arc<Inbox>) -> Option<Genesis> {
     let (mut joining, clock, mut entries) = (Joining::new(network), Clock::start(), Vec::new());
-    let mut complain_at = Instant::now() + COMPLAINT_GAP;
-    while inbox.take(
-        clock.instant(joining.deadline()).min(complain_at),
-        &mut entries,
-    ) {
-        for (item, _place) in entries.drain(..) {
-            if let Item::Input(input) = item
+    let mut warn_at = Instant::now() + WARNING_GAP;
+    while inbox.take(clock.instant(joining.deadline()).min(warn_at), &mut entries) {
+        for entry in entries.drain(..) {
+            if let Item::Input(input) = entry.item
                 && let Some(genesis) = joining.handle(input)
             {
                 return Some(genesis);
             }
         }
         if let Some(Effect::Send { to, message }) = joining.advance(clock.now()) {
-            links.switchboard.send(to, message);
+            links.table.send(to, message);
         }
-        if complain_at <= Instant::now() {
-            complain_at += COMPLAINT_GAP;
+        if warn_at <= Instant::now() {
+            warn_at += WARNING_GAP;
             tracing::warn!(
                 "no seed has sent the genesis yet; check that one is up, and has this key in its trust map"
             );

@@ -1,17 +1,21 @@
 //! A running node: the threads, links and files around a [`trellis_replica::Replica`], and its HTTP API.
 //!
 //! ```text
-//!  peers ─► votes, lanes, history ─► inbox ─► replica ─► switchboard ─► votes, lanes, history ─► peers
-//!                                    ▲   ▲     │ │ └───► history server ─┘
-//!  clients ─► API ─► Handle ─────────┘   └ checker ◄┘
+//!  peers ─► links ─► inbox ─► replica ─┬─► links ─► peers
+//!                     ▲ ▲              ├─► history server ─► links
+//!  clients ─► API ────┘ │              ├─► answer queue ─► API ─► clients
+//!          (commands)   └── checkers ◄─┘
 //! ```
 //!
 //! [`DataFolder::init`] founds a node, once. [`run`] runs it.
 
+mod answer_queue;
 pub mod api;
+mod api_config;
 mod archive;
 mod checker;
 mod clock;
+mod command;
 mod config;
 mod error;
 mod folder;
@@ -19,7 +23,6 @@ mod handle;
 mod history_server;
 mod hooks;
 mod inbox;
-mod inquirer;
 mod join;
 pub mod key_file;
 mod links;
@@ -28,6 +31,7 @@ mod metrics;
 mod open_files;
 mod preparer;
 mod run;
+mod safety_checker;
 mod threads;
 mod token_bucket;
 mod turns;
@@ -36,9 +40,8 @@ pub use archive::ArchiveConfig;
 pub use config::{ConfigError, LinksConfig, LogConfig, LogLevel, NodeConfig};
 pub use error::NodeError;
 pub use folder::{DataFolder, FolderError, FolderProblem};
-pub use handle::{Handle, Observer, Stopped, View};
 pub use hooks::{Hooks, Interceptor, Sender};
-pub use metrics::Metrics;
+use metrics::Metrics;
 pub use run::run;
 
 #[cfg(test)]

@@ -37,7 +37,7 @@ impl ByChannel {
     }
 }
 
-pub struct Metrics {
+pub(crate) struct Metrics {
     registry: Mutex<Registry>,
     pub(crate) received_bytes: ByChannel,
     pub(crate) received_messages: ByChannel,
@@ -77,12 +77,12 @@ impl Metrics {
         );
         metrics.register(
             "links_refused",
-            "Inbound connections that became no link",
+            "Inbound peer connections that failed their handshake or were over the rate of new links",
             metrics.links_refused.clone(),
         );
         metrics.register(
             "turn_seconds",
-            "How long the replica's turns take, syncs included",
+            "Time for one pass of the replica's main loop, disk syncs included",
             metrics.turn_seconds.clone(),
         );
         metrics
@@ -128,7 +128,7 @@ fn of_status(status: &Status) -> Registry {
         ),
         (
             "ledger_close_time_seconds",
-            "That ledger's close time",
+            "The close time of the last ledger applied",
             tip.close_time_ms as f64 / 1e3,
         ),
         (
@@ -153,7 +153,7 @@ fn of_status(status: &Status) -> Registry {
         ),
         (
             "passed_over_peers",
-            "Peers that it passes over for now",
+            "Peers that this node skips for now, because they failed or misbehaved",
             status.passed_over.len() as f64,
         ),
         (
@@ -163,12 +163,12 @@ fn of_status(status: &Status) -> Registry {
         ),
         (
             "missing_pieces",
-            "Chunks of the genesis and damaged ledgers being fetched",
+            "Chunks of the genesis, and damaged ledgers, that are being fetched from peers",
             status.missing_pieces as f64,
         ),
         (
             "pending_payments",
-            "Payments taken on and not yet answered for good",
+            "Payments that this node has accepted and that have no final status yet",
             status.pending_payments as f64,
         ),
     ] {
@@ -177,7 +177,7 @@ fn of_status(status: &Status) -> Registry {
     for (name, help, value) in [
         (
             "ledgers_agreed",
-            "Ledgers that it saw agreed",
+            "Ledgers that this node closed by following the voting",
             counters.ledgers_agreed,
         ),
         (
@@ -187,7 +187,7 @@ fn of_status(status: &Status) -> Registry {
         ),
         (
             "ledgers_fetched",
-            "Ledgers fetched as history",
+            "Ledgers that it fetched from peers while catching up",
             counters.ledgers_fetched,
         ),
         (
@@ -202,12 +202,12 @@ fn of_status(status: &Status) -> Registry {
         ),
         (
             "batches_cut",
-            "Batches of its own lane",
+            "Batches that this validator made of its clients' payments",
             counters.batches_cut,
         ),
         (
             "batches_fetched",
-            "Batches that it had to ask for",
+            "Batches that it had to request, because they had not arrived by themselves",
             counters.batches_fetched,
         ),
     ] {

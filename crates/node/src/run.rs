@@ -12,20 +12,22 @@ use trellis_ledger::{Genesis, SecretKey};
 use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
 use trellis_store::{Opened, Options, Store, read_genesis, write_genesis};
 
-use crate::api::Tokens;
+use crate::answer_queue::AnswerQueue;
+use crate::api_config::Tokens;
 use crate::checker::Checker;
 use crate::clock::Clock;
+use crate::handle::{Handle, View};
 use crate::history_server::HistoryServer;
 use crate::inbox::Inbox;
-use crate::inquirer::Inquirer;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::preparer::Preparer;
+use crate::safety_checker::SafetyChecker;
 use crate::threads::{Priority, TaskThread, Thread};
 use crate::turns::Turns;
 use crate::{
-    DataFolder, FolderError, FolderProblem, Handle, Hooks, NodeConfig, NodeError, View, api, join,
-    key_file, logging, open_files,
+    DataFolder, FolderError, FolderProblem, Hooks, NodeConfig, NodeError, api, join, key_file,
+    logging, open_files,
 };
 
 /// Damage that reopening does not cure must not become a busy loop.
@@ -59,7 +61,7 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
         let began = Instant::now();
         // Dropping the runtime ends the API's tasks, which hold on to the store and the port.
         let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.on_thread_park(api::nap_if_called_for);
+        runtime.on_thread_park(api::sleep_if_coalescing);
         let runtime = runtime
             .enable_all()
             .thread_name("api-work")
@@ -225,17 +227,19 @@ impl Node {
         )?;
         let checker = Checker::start(config.network, &history, &inbox)?;
         let preparer = Preparer::start(config.network)?;
-        let inquirer = Inquirer::start(&inbox)?;
-        let history_server = HistoryServer::start(history.clone(), links.switchboard.clone())?;
+        let safety_checker = SafetyChecker::start(&inbox)?;
+        let history_server = HistoryServer::start(history.clone(), links.table.clone())?;
         let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
         let handle = Handle::new(inbox.clone(), viewed, history, metrics.clone(), clock);
-        // Binds its port, spawns its tasks on the current runtime, and returns.
-        let observer: Box<dyn crate::Observer> = api::start(
+        let answers = Arc::new(AnswerQueue::default());
+        let (tokens, indexes) = (tokens.subscribe(), folder.index());
+        api::start(
             &config.api,
-            tokens.subscribe(),
-            &folder.index(),
+            tokens,
+            &indexes,
             key.public(),
             handle,
+            answers.clone(),
         )?;
         Ok(Turns {
             replica,
@@ -244,9 +248,9 @@ impl Node {
             links,
             checker,
             preparer,
-            inquirer,
+            safety_checker,
             history_server,
-            observer,
+            answers,
             view,
             metrics,
         })

@@ -7,15 +7,16 @@ use tokio::sync::watch;
 use trellis_ledger::Ledger;
 use trellis_replica::{Effect, Halt, Now, Replica, Stage};
 
+use crate::answer_queue::AnswerQueue;
 use crate::checker::Checker;
 use crate::clock::Clock;
-use crate::handle::{Observer, View};
+use crate::handle::View;
 use crate::history_server::HistoryServer;
 use crate::inbox::{Entry, Inbox, Item};
-use crate::inquirer::Inquirer;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::preparer::Preparer;
+use crate::safety_checker::SafetyChecker;
 
 /// A node that is catching up reports its progress this often.
 const PROGRESS_GAP_MS: u64 = 2_000;
@@ -28,9 +29,9 @@ pub(crate) struct Turns {
     pub links: Links,
     pub checker: Checker,
     pub preparer: Preparer,
-    pub inquirer: Inquirer,
+    pub safety_checker: SafetyChecker,
     pub history_server: HistoryServer,
-    pub observer: Box<dyn Observer>,
+    pub answers: Arc<AnswerQueue>,
     pub view: watch::Sender<View>,
     pub metrics: Arc<Metrics>,
 }
@@ -75,9 +76,9 @@ impl Turns {
 
     fn take_in(&mut self, entries: &mut Vec<Entry>) -> Result<(), Halt> {
         let now = self.clock.now();
-        entries.drain(..).try_for_each(|(item, _place)| match item {
+        entries.drain(..).try_for_each(|entry| match entry.item {
             Item::Input(input) => self.replica.handle(now, input),
-            Item::Call(call) => call(&mut self.replica, now),
+            Item::Command(command) => command.execute(&mut self.replica, now, &self.answers),
         })
     }
 
@@ -89,13 +90,13 @@ impl Turns {
         let mut closed = None;
         for effect in effects {
             match effect {
-                Effect::Send { to, message } => self.links.switchboard.send(to, message),
+                Effect::Send { to, message } => self.links.table.send(to, message),
                 Effect::Check(batch) => self.checker.check(batch),
                 Effect::HurryChecks => self.checker.hurry(),
                 Effect::Prepare(fetched) => self.preparer.prepare(fetched),
-                Effect::CheckSafety(inquiry) => self.inquirer.inquire(inquiry),
+                Effect::CheckSafety(check) => self.safety_checker.check(check),
                 Effect::Serve { to, request } => self.history_server.serve(to, request),
-                Effect::Answers(answers) => self.observer.answers(answers),
+                Effect::Answers(answers) => self.answers.push_resolved(answers),
                 Effect::Closed(ledger) => closed = Some(ledger),
                 Effect::Roster(roster) => self.links.follow(roster),
             }

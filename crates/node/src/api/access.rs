@@ -18,12 +18,12 @@ use trellis_client::api::ErrorCode;
 use super::browsers::{self, BrowserPolicy};
 use super::budget::{MAX_REQUESTS, holding};
 use super::clients::{Client, Clients};
-use super::config::ApiConfig;
 use super::connection::{Connection, Sender};
 use super::failure::Failure;
 use super::read_limit::{MIN_BYTES_PER_S, ReadLimit};
-use super::retry_classifier::Habits;
+use super::retry_classifier::RetryClassifier;
 use crate::Metrics;
+use crate::api_config::ApiConfig;
 
 /// HTTP/1 has the same bound, by the HTTP library's default.
 const MAX_HEADER_FIELDS: usize = 100;
@@ -208,7 +208,7 @@ impl Permit {
     }
 
     /// The retry classifier of the request's connection.
-    pub fn habits(&self) -> MutexGuard<'_, Habits> {
+    pub fn retry_classifier(&self) -> MutexGuard<'_, RetryClassifier> {
         self.0.connection.retries.lock()
     }
 

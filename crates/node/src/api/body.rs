@@ -1,4 +1,4 @@
-//! Bodies in and out, within bounds of size, time and memory.
+//! Reading a request's body, within bounds of size, time and memory.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +15,7 @@ use super::budget::Budget;
 use super::clients::Client;
 use super::context::Api;
 use super::failure::Failure;
-
-pub(crate) const JSON: &str = "application/json";
-pub(crate) const BYTES: &str = "application/octet-stream";
-pub(crate) const LINES: &str = "application/x-ndjson";
+use super::media::{BYTES, JSON};
 
 const BODY_TIME: Duration = Duration::from_secs(10);
 
@@ -115,10 +112,4 @@ async fn read(
 fn unsupported() -> Failure {
     let message = format!("set Content-Type to {JSON}, or to {BYTES} where the route takes that");
     Failure::new(ErrorCode::UnsupportedMediaType, message)
-}
-
-/// Adds `item` as one line of JSON.
-pub(crate) fn push_line(lines: &mut Vec<u8>, item: &impl serde::Serialize) {
-    serde_json::to_writer(&mut *lines, item).expect("the API's types have only strings for keys");
-    lines.push(b'\n');
 }

@@ -8,8 +8,8 @@ use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 
-use super::config::ApiConfig;
 use super::failure::Failure;
+use crate::api_config::ApiConfig;
 
 pub(super) struct BrowserPolicy {
     origins: Vec<String>,

@@ -18,10 +18,10 @@ use trellis_client::api::ErrorCode;
 use trellis_ledger::Hash;
 
 use super::budget::{Budget, DOWNLOAD_BYTES, MAX_REQUESTS, MAX_WORKERS, UPLOAD_BYTES};
-use super::config::{ApiClient, Tokens};
 use super::failure::Failure;
 use super::read_limit::ReadLimit;
 use crate::Metrics;
+use crate::api_config::{ApiClient, Tokens};
 use crate::token_bucket::TokenBucket;
 
 /// Processor time on a worker thread that costs one unit.

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::frames::FrameScanner;
 use super::read_limit::{ReadLimit, Reservation};
-use super::retry_classifier::Habits;
+use super::retry_classifier::RetryClassifier;
 
 /// Requests on one connection that hold no place among all clients' requests: strangers', and those being refused.
 const MAX_UNADMITTED_REQUESTS: usize = 64;
@@ -32,7 +32,7 @@ pub(super) struct Connection {
     in_use: AtomicBool,
     bytes_this_turn: AtomicUsize,
     pub unadmitted_requests: Arc<Semaphore>,
-    pub retries: Mutex<Habits>,
+    pub retries: Mutex<RetryClassifier>,
 }
 
 /// Whom a connection's bytes are counted against.

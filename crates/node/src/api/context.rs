@@ -1,14 +1,10 @@
-//! What every route works from, and the one place that decides which ledger a client may see.
-//!
-//! The replica serves only once it is as far as it ever was before a restart. Each read then reflects the replica's
-//! tip at some moment during the request, whether it comes from the replica, the log or the indexes. So no read that
-//! begins after another has ended can reflect an earlier ledger.
+//! What every route works from: the state that all requests share, and one request's use of it.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
@@ -21,107 +17,78 @@ use tokio::sync::Semaphore;
 use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Genesis, Hash, Header, Ledger, PublicKey, Seal};
-use trellis_replica::{Halt, History, MapHistory, Now, Replica, TryLater};
+use trellis_replica::{History, MapHistory};
+use trellis_store::index::{IndexError, Reader};
 
 use super::access::Permit;
-use super::body::JSON;
 use super::budget::{Budget, DOWNLOAD_BYTES, MAX_WORKERS, UPLOAD_BYTES};
+use super::caches::{CachedMargins, VerifiedSeals};
 use super::clients::Client;
 use super::failure::Failure;
-use super::indexes::Indexes;
-use super::payments::Desk;
-use super::routes::LastMargins;
-use super::seals::VerifiedSeals;
-use crate::{Handle, View};
+use super::indexes::{Indexes, watchers};
+use super::media::JSON;
+use super::pending::{self, ConfirmationTimes};
+use super::submit_queue::SubmitQueue;
+use crate::answer_queue::AnswerQueue;
+use crate::handle::{Handle, View};
 
 /// How long a request waits for a worker thread.
 const WORKER_WAIT: Duration = Duration::from_secs(5);
-const PULSE_GAP: Duration = Duration::from_secs(1);
+/// A health check that succeeded stands for this long.
+const HEALTH_CHECK_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Api {
     pub handle: Handle,
     pub key: PublicKey,
     pub genesis: Arc<Genesis>,
     pub network: Hash,
-    pub desk: Desk,
+    pub submit_queue: SubmitQueue,
+    pub answers: Arc<AnswerQueue>,
+    pub confirmation_times: Arc<ConfirmationTimes>,
     pub indexes: Indexes,
     pub maps: Mutex<MapHistory>,
-    pub margins: LastMargins,
+    pub margins: tokio::sync::Mutex<Option<CachedMargins>>,
     pub verified_seals: VerifiedSeals,
     pub uploads: Budget,
     downloads: Budget,
     workers: Arc<Semaphore>,
-    /// The latest ledger that the replica has shown to anyone. Its [`View`] follows at the end of the same turn.
-    shown: AtomicU64,
     /// When the replica last answered a health check.
-    pulse: tokio::sync::Mutex<Option<Instant>>,
+    last_healthy: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Api {
-    pub fn new(handle: Handle, key: PublicKey, desk: Desk) -> Api {
+    pub fn new(handle: Handle, key: PublicKey, answers: Arc<AnswerQueue>) -> Api {
         let genesis = handle.genesis();
         Api {
             key,
             network: genesis.hash(),
             genesis,
-            desk,
+            submit_queue: SubmitQueue::new(handle.clone()),
+            confirmation_times: pending::start(handle.metrics(), answers.clone()),
+            answers,
             indexes: Indexes::default(),
             maps: Mutex::new(MapHistory::new(handle.history().clone())),
-            margins: LastMargins::default(),
+            margins: Default::default(),
             verified_seals: VerifiedSeals::default(),
             uploads: Budget::new(UPLOAD_BYTES),
             downloads: Budget::new(DOWNLOAD_BYTES),
             workers: Arc::new(Semaphore::new(MAX_WORKERS)),
-            shown: AtomicU64::new(0),
-            pulse: Default::default(),
+            last_healthy: Default::default(),
             handle,
         }
     }
 
     /// The ledger that a read which begins now must reflect.
-    pub async fn served(&self) -> Result<View, TryLater> {
-        let (shown, mut views) = (
-            self.shown.load(Ordering::Relaxed),
-            self.handle.view().clone(),
-        );
-        let view = views
-            .wait_for(|view| view.tip.sequence >= shown)
-            .await
-            .map_err(|_| TryLater::NotInSync)?;
-        if view.serving {
-            Ok(view.clone())
-        } else {
-            Err(TryLater::NotInSync)
-        }
+    pub async fn served(&self) -> Result<View, Failure> {
+        Ok(self.handle.served().await?)
     }
 
-    /// Notes that a client is about to see the replica's state after this ledger.
-    pub fn show(&self, sequence: u64) -> u64 {
-        self.shown.fetch_max(sequence, Ordering::Relaxed);
-        sequence
-    }
-
-    /// Asks the replica, if it is serving, and gives the ledger that its answer reflects too. `ask` must be quick.
-    pub async fn ask<T: Send + 'static>(
-        &self,
-        ask: impl FnOnce(&mut Replica, Now) -> Result<T, Halt> + Send + 'static,
-    ) -> Result<(u64, T), Failure> {
-        let asked = self.handle.call(|replica, now| {
-            replica
-                .is_serving()
-                .then(|| Ok((replica.state().tip().sequence, ask(replica, now)?)))
-                .transpose()
-        });
-        let (as_of, answer) = asked.await?.ok_or(TryLater::NotInSync)?;
-        Ok((self.show(as_of), answer))
-    }
-
-    /// Whether the replica takes turns. Strangers may ask, so they get one call at a time, and share its outcome.
-    pub async fn check_pulse(&self) -> Result<(), Failure> {
+    /// Whether the replica's thread responds. Strangers may ask, so one ping is sent at a time, and they share its outcome.
+    pub async fn check_health(&self) -> Result<(), Failure> {
         let check = async {
-            let mut last = self.pulse.lock().await;
-            if last.is_none_or(|last| last.elapsed() >= PULSE_GAP) {
-                self.handle.call(|_, _| Ok(())).await?;
+            let mut last = self.last_healthy.lock().await;
+            if last.is_none_or(|last| last.elapsed() >= HEALTH_CHECK_GAP) {
+                self.handle.ping().await?;
                 *last = Some(Instant::now());
             }
             Ok(())
@@ -277,18 +244,36 @@ impl Context {
         done.await.map_err(|_| Failure::busy())?
     }
 
-    /// The replica's seals on a ledger and those in the archive, which it never waits for. Unchecked.
+    /// Runs `read` on the indexes as they were just after `as_of`, which the node must have served.
+    pub async fn read_index<T: Send + 'static>(
+        &self,
+        as_of: Header,
+        read: impl FnOnce(&Api, &Reader) -> Result<T, IndexError> + Send + 'static,
+    ) -> Result<T, Failure> {
+        if self.indexes.are_off() {
+            let watchers = watchers(&self.handle.view().borrow().roster).join(", ");
+            let message = format!(
+                "this node keeps no indexes; ask one that does, such as a watcher ({watchers})"
+            );
+            return Err(Failure::new(ErrorCode::NoIndex, message));
+        }
+        self.indexes.wait_for(as_of.sequence).await;
+        self.work(move |api| Ok(api.indexes.read(&as_of, |reader| read(api, reader))?))
+            .await
+    }
+
+    /// The ledger that the reply reflects, and the unchecked seals on `sequence`: the replica's, and any in the archive.
     pub async fn seals(&self, sequence: u64) -> Result<(u64, Vec<Seal>), Failure> {
-        let (as_of, at_hand) = self.ask(move |replica, _| replica.seals(sequence)).await?;
+        let at_hand = self.handle.seals(sequence).await?;
         let stored = self
             .work(move |api| Ok(api.history().seals(sequence).unwrap_or_default()))
             .await?;
         let by_signer: BTreeMap<_, _> = stored
             .into_iter()
-            .chain(at_hand)
+            .chain(at_hand.value)
             .map(|seal| (seal.signer, seal))
             .collect();
-        Ok((as_of, by_signer.into_values().collect()))
+        Ok((at_hand.sequence, by_signer.into_values().collect()))
     }
 }
 

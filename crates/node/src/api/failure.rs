@@ -10,7 +10,7 @@ use trellis_client::api::{ApiError, ErrorCode};
 use trellis_replica::{StorageError, TryLater};
 use trellis_store::index::IndexError;
 
-use crate::Stopped;
+use crate::handle::Unavailable;
 
 #[derive(Debug)]
 pub(crate) struct Failure(pub ApiError);
@@ -28,9 +28,9 @@ impl Failure {
     }
 }
 
-impl From<Stopped> for Failure {
-    fn from(stopped: Stopped) -> Failure {
-        Failure::new(ErrorCode::TryLater, stopped)
+impl From<Unavailable> for Failure {
+    fn from(why: Unavailable) -> Failure {
+        Failure::new(ErrorCode::TryLater, why)
     }
 }
 

@@ -1,17 +1,16 @@
 //! The indexes as the API uses them: a read waits until they have the served ledger, and so is never stale.
 
-use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use trellis_client::api::{ErrorCode, IndexStatus};
-use trellis_ledger::Header;
+use trellis_client::api::IndexStatus;
 use trellis_ledger::trust::Roster;
+use trellis_ledger::{Header, PublicKey};
 use trellis_store::index::{Index, IndexError, Reader};
 
-use super::context::{Api, Context};
-use super::failure::Failure;
+use crate::handle::Handle;
 
 /// How long a read waits for the indexes to reach its ledger.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(3);
@@ -20,7 +19,7 @@ const FAR_BEHIND: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Indexes {
-    /// Settled when the node first serves, since only then does it know its role.
+    /// Set when the node first serves, since only then does it know its role.
     index: OnceLock<Option<Index>>,
     indexed: watch::Sender<Option<u64>>,
 }
@@ -38,76 +37,55 @@ impl Indexes {
             serving,
         })
     }
-}
 
-/// Keeps the indexes up with the served ledgers, if this node is to have any.
-pub(super) async fn keep(api: Arc<Api>, wanted: Option<bool>, folder: PathBuf) {
-    let mut views = api.handle.view().clone();
-    let Ok(is_validator) = views
-        .wait_for(|view| view.serving)
-        .await
-        .map(|view| view.roster.validator(&api.key).is_some())
-    else {
-        return;
-    };
-    let indexed = api.indexes.indexed.clone();
-    let start = || {
-        Index::start(&folder, api.handle.history().clone(), move |last| {
-            _ = indexed.send_replace(last)
-        })
-    };
-    let started = wanted.unwrap_or(!is_validator).then(start);
-    let started = started.and_then(|index| {
-        index
-            .inspect_err(|error| tracing::error!(%error, "no indexes"))
-            .ok()
-    });
-    let Some(index) = api.indexes.index.get_or_init(|| started) else {
-        return;
-    };
-    loop {
-        index.extend_to(views.borrow_and_update().tip.sequence);
-        if views.changed().await.is_err() {
+    /// Keeps the indexes up with the served ledgers, if the node with this `key` is to have any.
+    pub async fn follow(
+        &self,
+        handle: &Handle,
+        key: PublicKey,
+        wanted: Option<bool>,
+        folder: &Path,
+    ) {
+        let mut views = handle.view().clone();
+        let serving = views.wait_for(|view| view.serving).await;
+        let Ok(is_validator) = serving.map(|view| view.roster.validator(&key).is_some()) else {
             return;
+        };
+        let indexed = self.indexed.clone();
+        let report = move |last| _ = indexed.send_replace(last);
+        let start = || {
+            Index::start(folder, handle.history().clone(), report)
+                .inspect_err(|error| tracing::error!(%error, "the indexes cannot be started"))
+                .ok()
+        };
+        let started = wanted.unwrap_or(!is_validator).then(start).flatten();
+        let Some(index) = self.index.get_or_init(|| started) else {
+            return;
+        };
+        loop {
+            index.extend_to(views.borrow_and_update().tip.sequence);
+            if views.changed().await.is_err() {
+                return;
+            }
         }
     }
-}
 
-impl Context {
-    /// Runs `read` on the indexes as they were just after `as_of`, which the node must have served.
-    pub async fn read_index<T: Send + 'static>(
-        &self,
-        as_of: Header,
-        read: impl FnOnce(&Api, &Reader) -> Result<T, IndexError> + Send + 'static,
-    ) -> Result<T, Failure> {
-        if self.indexes.are_off() {
-            let watchers = watchers(&self.handle.view().borrow().roster).join(", ");
-            let message = format!(
-                "this node keeps no indexes; ask one that does, such as a watcher ({watchers})"
-            );
-            return Err(Failure::new(ErrorCode::NoIndex, message));
-        }
-        let settled = |indexed: &Option<u64>| {
-            indexed.is_some_and(|indexed| {
-                indexed >= as_of.sequence || indexed + FAR_BEHIND <= as_of.sequence
-            })
+    /// Gives the indexes a little time to reach this ledger. If they do not, [`Indexes::read`] says so.
+    pub async fn wait_for(&self, sequence: u64) {
+        let is_over = |indexed: &Option<u64>| {
+            indexed.is_some_and(|indexed| indexed >= sequence || indexed + FAR_BEHIND <= sequence)
         };
-        // If the wait is in vain, the read says so.
-        _ = tokio::time::timeout(
-            CATCH_UP_WAIT,
-            self.indexes.indexed.subscribe().wait_for(settled),
-        )
-        .await;
-        self.work(move |api| {
-            let index = api
-                .indexes
-                .index
-                .get()
-                .and_then(Option::as_ref)
-                .ok_or(IndexError::Behind)?;
-            Ok(index.read(&as_of, |reader| read(api, reader))?)
-        })
-        .await
+        _ = tokio::time::timeout(CATCH_UP_WAIT, self.indexed.subscribe().wait_for(is_over)).await;
+    }
+
+    /// Blocks on the disk.
+    pub fn read<T>(
+        &self,
+        as_of: &Header,
+        read: impl FnOnce(&Reader) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        let index = self.index.get().and_then(Option::as_ref);
+        index.ok_or(IndexError::Behind)?.read(as_of, read)
     }
 }
 

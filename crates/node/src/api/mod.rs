@@ -1,19 +1,26 @@
 //! The HTTP API, and the console that is built on it.
 //!
 //! ```text
-//!  server ─► access ─► routes ─► context: the served ledger, the replica, the disk, the indexes
-//!                         └────► payments: admission ─► replica ─► waiting room ─► reply
+//!  server ─► connection ─► access ─► routes ─► context ─► the replica's handle, the disk, the indexes
 //! ```
 //!
-//! It has a thread of its own, which no link uses. Whatever takes long runs on a few more of low priority, and every
-//! queue on the way has a bound beyond which clients hear "try later". So no client can starve agreement.
+//! A submitted payment goes this way:
+//!
+//! 1. Its route makes a [`payment_request`], which puts it in the [`submit_queue`].
+//! 2. [`signature_checks`] checks it together with whatever else has arrived, and hands it to the replica.
+//! 3. The replica's initial status for it, and later its final one, come back through the answer queue to [`pending`].
+//! 4. That passes each to the request, which turns it into a [`reply`].
+//!
+//! The API has a thread of its own, which no link uses. Whatever takes long runs on a few more of low priority, and every
+//! queue on the way has a bound beyond which clients are told "try later". So no client can starve agreement.
 
 mod access;
 mod body;
 mod browsers;
 mod budget;
+mod caches;
 mod clients;
-mod config;
+mod coalescing;
 mod connection;
 mod console;
 mod context;
@@ -21,20 +28,24 @@ mod failure;
 mod frames;
 mod from_replica;
 mod indexes;
-mod nap;
-mod payments;
+mod media;
+mod payment_request;
+mod pending;
 mod read_limit;
+mod reply;
 mod retry_classifier;
 mod routes;
 mod seals;
 mod server;
+mod signature_checks;
+mod submit_queue;
+#[cfg(test)]
+mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
 
-pub(crate) use config::Tokens;
-pub use config::{ApiClient, ApiConfig, ApiConfigError};
-pub(crate) use nap::nap_if_called_for;
+pub(crate) use coalescing::sleep_if_coalescing;
 pub use routes::openapi;
 use tokio::sync::watch;
 use trellis_ledger::PublicKey;
@@ -43,7 +54,11 @@ use self::access::AccessControl;
 use self::clients::Clients;
 use self::context::Api;
 use self::server::Server;
-use crate::{Handle, NodeError, Observer};
+use crate::NodeError;
+use crate::answer_queue::AnswerQueue;
+use crate::api_config::Tokens;
+pub use crate::api_config::{ApiClient, ApiConfig, ApiConfigError};
+use crate::handle::Handle;
 
 /// Binds the port, and serves on the current runtime for as long as that lives.
 pub(crate) fn start(
@@ -52,10 +67,10 @@ pub(crate) fn start(
     index_folder: &Path,
     key: PublicKey,
     handle: Handle,
-) -> Result<Box<dyn Observer>, NodeError> {
+    answers: Arc<AnswerQueue>,
+) -> Result<(), NodeError> {
     config.check()?;
     let server = Server::bind(config)?;
-    let (desk, observer) = payments::open(&handle);
     let clients = Arc::new(Clients::new(&tokens.borrow_and_update(), handle.metrics()));
     let access = AccessControl::new(config, clients.clone(), handle.metrics());
     tokio::spawn(async move {
@@ -63,12 +78,12 @@ pub(crate) fn start(
             clients.replace(&tokens.borrow_and_update());
         }
     });
-    let api = Arc::new(Api::new(handle, key, desk));
-    tokio::spawn(indexes::keep(
-        api.clone(),
-        config.indexes,
-        index_folder.into(),
-    ));
+    let api = Arc::new(Api::new(handle, key, answers));
+    let (indexed, wanted, folder) = (api.clone(), config.indexes, index_folder.to_owned());
+    tokio::spawn(async move {
+        let indexes = &indexed.indexes;
+        indexes.follow(&indexed.handle, key, wanted, &folder).await
+    });
     tokio::spawn(server.run(access, routes::router(api)));
-    Ok(Box::new(observer))
+    Ok(())
 }

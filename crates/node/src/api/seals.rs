@@ -1,10 +1,8 @@
 //! Seals that prove a ledger to a reader: verified here, and gathered from peers where the node holds too few.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use trellis_client::api::ErrorCode;
 use trellis_ledger::trust::Roster;
@@ -16,31 +14,6 @@ use super::failure::Failure;
 /// How long a request waits for seals that the node has to ask its peers for.
 const SEALS_WAIT: Duration = Duration::from_secs(5);
 const SEALS_GAP: Duration = Duration::from_millis(200);
-/// With 130 validators, that is 3 MB.
-const MOST_VERIFIED_LEDGERS: usize = 256;
-
-/// The seals that have been found valid, on the ledgers that were asked about last. Every reader who follows the trust
-/// map asks about the same ones.
-#[derive(Default)]
-pub(crate) struct VerifiedSeals(Mutex<VecDeque<(u64, Vec<Seal>)>>);
-
-impl VerifiedSeals {
-    fn on(&self, sequence: u64) -> Vec<Seal> {
-        self.0
-            .lock()
-            .iter()
-            .find(|(held, _)| *held == sequence)
-            .map(|(_, seals)| seals.clone())
-            .unwrap_or_default()
-    }
-
-    fn keep(&self, sequence: u64, seals: Vec<Seal>) {
-        let mut ledgers = self.0.lock();
-        ledgers.retain(|(held, _)| *held != sequence);
-        ledgers.push_front((sequence, seals));
-        ledgers.truncate(MOST_VERIFIED_LEDGERS);
-    }
-}
 
 /// The name of this node's firm. A node that is not in the map has none, and is convinced by any quorum.
 pub(super) fn own_firm(api: &Api, current: &Roster) -> String {
@@ -87,9 +60,7 @@ pub(super) async fn enough_seals(
             );
             return Err(Failure::new(ErrorCode::TryLater, message));
         }
-        let roster = roster.clone();
-        api.ask(move |replica, now| replica.want_seals(now, sequence, roster))
-            .await?;
+        api.handle.request_seals(sequence, roster.clone()).await?;
         sleep(SEALS_GAP).await;
     }
 }

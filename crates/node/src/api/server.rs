@@ -22,8 +22,8 @@ use trellis_client::api::MAX_WAIT_MS;
 
 use super::access::{AccessControl, Overrun};
 use super::budget::MAX_REQUESTS;
-use super::config::{ApiConfig, ApiConfigError};
 use super::connection::{Connection, MeteredStream};
+use crate::api_config::{ApiConfig, ApiConfigError};
 use crate::{NodeError, open_files};
 
 /// From one address other than loopback. [`open_files`] bounds them in all.

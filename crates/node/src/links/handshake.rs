@@ -56,7 +56,7 @@ impl LinkError {
     }
 }
 
-/// Each side's first words, after two bytes of wire version. The side that dialled speaks first.
+/// Each side's first message, after two bytes of wire version. The side that dialled speaks first.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Hello {
     network: Hash,
@@ -104,7 +104,7 @@ impl Handshaker {
         if peer == self.me {
             return Err(LinkError::Itself);
         }
-        say(
+        send_hello(
             &mut stream,
             Hello {
                 network: self.network,
@@ -114,7 +114,7 @@ impl Handshaker {
             },
         )
         .await?;
-        if !self.hear(&mut stream).await?.welcome {
+        if !self.receive_hello(&mut stream).await?.welcome {
             return Err(LinkError::Unwelcome);
         }
         Ok(Connection {
@@ -133,8 +133,8 @@ impl Handshaker {
         let mut stream = Stream::from(self.acceptor.accept(prepare(socket)?).await?);
         let peer = proven_key(&stream)?;
         // Even a peer that will be refused gets a hello, from which it can tell its operator why.
-        let (heard, welcome) = (self.hear(&mut stream).await, is_welcome(&peer));
-        say(
+        let (received, welcome) = (self.receive_hello(&mut stream).await, is_welcome(&peer));
+        send_hello(
             &mut stream,
             Hello {
                 network: self.network,
@@ -146,7 +146,7 @@ impl Handshaker {
         .await?;
         let Hello {
             link_id, channel, ..
-        } = heard?;
+        } = received?;
         let channel = *Channel::ALL
             .get(usize::from(channel))
             .ok_or(LinkError::Protocol("an unknown channel"))?;
@@ -162,7 +162,7 @@ impl Handshaker {
         }
     }
 
-    async fn hear(&self, stream: &mut Stream) -> Result<Hello, LinkError> {
+    async fn receive_hello(&self, stream: &mut Stream) -> Result<Hello, LinkError> {
         let version = stream.read_u16_le().await?;
         if version != WIRE_VERSION {
             return Err(LinkError::Version(version));
@@ -180,10 +180,10 @@ impl Handshaker {
 
 impl Connection {
     /// Moves the socket to the thread that calls this, and fits it to its channel.
-    pub fn settle(mut self) -> io::Result<Stream> {
+    pub fn move_to_this_thread(mut self) -> io::Result<Stream> {
         let reader = self.stream.get_mut().0;
         let socket = SockRef::from(reader.get_ref()).try_clone()?;
-        // A link's connections end together, so one of them can keep watch for all.
+        // A link's connections end together, so one of them can detect a dead peer for all.
         if self.channel == Channel::Votes {
             socket.set_tcp_keepalive(
                 &TcpKeepalive::new()
@@ -201,7 +201,7 @@ impl Connection {
     }
 }
 
-/// Every read bypasses a buffer of one byte, so nothing is lost when the connection settles and gets its real one.
+/// Every read bypasses a buffer of one byte, so nothing is lost when [`Connection::move_to_this_thread`] replaces it with the real one.
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     // Lanes send in bursts. The usual CUBIC closes its window between them, and after each loss, so that a batch needs
@@ -215,7 +215,7 @@ fn proven_key(stream: &Stream) -> Result<PublicKey, LinkError> {
     tls::peer_key(stream.get_ref().1).ok_or(LinkError::Protocol("a key that is not Ed25519"))
 }
 
-async fn say(stream: &mut Stream, hello: Hello) -> io::Result<()> {
+async fn send_hello(stream: &mut Stream, hello: Hello) -> io::Result<()> {
     stream.write_all(&encode(&(WIRE_VERSION, hello))).await?;
     stream.flush().await
 }

@@ -13,17 +13,17 @@ use tokio::time::{Instant, sleep, timeout};
 use trellis_ledger::PublicKey;
 
 use super::handshake::{Connection, HANDSHAKE_TIMEOUT, LinkError};
-use super::keeper::Keeper;
-use super::switchboard::Origin;
+use super::manager::{LinkManager, address_of};
+use super::table::Origin;
 use crate::open_files;
 use crate::token_bucket::TokenBucket;
 
 /// Connections that the kernel holds until they are accepted. They take no file descriptor meanwhile.
 const BACKLOG: i32 = 1_024;
-/// Strangers must not be able to fill the log either.
-const COMPLAINT_GAP: Duration = Duration::from_secs(10);
+/// Warnings are this far apart at least, so that strangers cannot fill the log.
+const WARNING_GAP: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_secs(1);
-/// A new link comes with fresh rations, and is sent our whole lane again. So a member cannot have one at will.
+/// A new link resets its peer's quotas, and is sent our whole lane again. So each member may open links only at this rate.
 const LINKS_PER_S: f64 = 1.0;
 const LINKS_BURST: Duration = Duration::from_secs(10);
 
@@ -42,17 +42,17 @@ pub(super) fn bind(address: &str) -> io::Result<std::net::TcpListener> {
 
 /// Listens at whichever address the trust map gives this node. `bound` is the first such address, if it was usable.
 pub(super) async fn listen_as_mapped(
-    keeper: Arc<Keeper>,
+    manager: Arc<LinkManager>,
     mut bound: Option<std::net::TcpListener>,
 ) {
-    let (me, mut rosters) = (keeper.switchboard.me, keeper.rosters.clone());
-    let mapped = |roster: &Option<_>| super::address_of(&me, roster);
+    let (me, mut rosters) = (manager.table.me, manager.rosters.clone());
+    let mapped = |roster: &Option<_>| address_of(&me, roster);
     loop {
         let address = mapped(&rosters.borrow());
         let listening = async {
             match (bound.take(), &address) {
-                (Some(listener), _) => listen(&keeper, listener).await,
-                (None, Some(address)) => listen(&keeper, bind_in_the_end(address).await).await,
+                (Some(listener), _) => listen(&manager, listener).await,
+                (None, Some(address)) => listen(&manager, bind_with_retries(address).await).await,
                 (None, None) => std::future::pending().await,
             }
         };
@@ -63,7 +63,7 @@ pub(super) async fn listen_as_mapped(
     }
 }
 
-async fn bind_in_the_end(address: &str) -> std::net::TcpListener {
+async fn bind_with_retries(address: &str) -> std::net::TcpListener {
     loop {
         match bind(address) {
             Ok(listener) => return listener,
@@ -72,21 +72,21 @@ async fn bind_in_the_end(address: &str) -> std::net::TcpListener {
                 "peers cannot dial this node: {error}; set `listen` under [links]"
             ),
         }
-        sleep(COMPLAINT_GAP).await;
+        sleep(WARNING_GAP).await;
     }
 }
 
-pub(super) async fn listen(keeper: &Arc<Keeper>, listener: std::net::TcpListener) {
+pub(super) async fn listen(manager: &Arc<LinkManager>, listener: std::net::TcpListener) {
     let listener = match TcpListener::from_std(listener) {
         Ok(listener) => listener,
         Err(error) => return tracing::error!("peers cannot dial this node: {error}"),
     };
-    let mut porch = Porch {
-        keeper,
+    let mut pending = PendingConnections {
+        manager,
         tasks: JoinSet::new(),
         max_handshakes: open_files::max_handshakes(),
         oldest: VecDeque::new(),
-        met: HashMap::new(),
+        partial_links: HashMap::new(),
         link_rates: HashMap::new(),
         quiet_until: Instant::now(),
     };
@@ -94,7 +94,7 @@ pub(super) async fn listen(keeper: &Arc<Keeper>, listener: std::net::TcpListener
         tokio::select! {
             accepted = listener.accept() => match accepted {
                 Ok((socket, address)) => {
-                    porch.greet(socket, address);
+                    pending.start_handshake(socket, address);
                     // A handshake that was pushed out closes its socket only when its task next runs.
                     tokio::task::yield_now().await;
                 }
@@ -103,9 +103,9 @@ pub(super) async fn listen(keeper: &Arc<Keeper>, listener: std::net::TcpListener
                     sleep(RETRY_GAP).await;
                 }
             },
-            Some(greeted) = porch.tasks.join_next() => match greeted {
-                Ok((_, Ok(connection))) => porch.admit(connection),
-                Ok((address, Err(error))) => porch.refuse(address, error),
+            Some(finished) = pending.tasks.join_next() => match finished {
+                Ok((_, Ok(connection))) => pending.add_to_link(connection),
+                Ok((address, Err(error))) => pending.refuse(address, error),
                 Err(_pushed_out) => {}
             },
         }
@@ -113,30 +113,30 @@ pub(super) async fn listen(keeper: &Arc<Keeper>, listener: std::net::TcpListener
 }
 
 /// Connections that are not yet part of a link.
-struct Porch<'a> {
-    keeper: &'a Arc<Keeper>,
+struct PendingConnections<'a> {
+    manager: &'a Arc<LinkManager>,
     tasks: JoinSet<(SocketAddr, Result<Connection, LinkError>)>,
     /// One more pushes out the oldest, so strangers who connect and then stall cannot keep members out.
     max_handshakes: usize,
     oldest: VecDeque<AbortHandle>,
-    /// At most two connections of each member.
-    met: HashMap<PublicKey, Vec<Connection>>,
+    /// Connections that have finished their handshakes and wait for the rest of their link: two of each member at most.
+    partial_links: HashMap<PublicKey, Vec<Connection>>,
     /// How fast each member has been opening links.
     link_rates: HashMap<PublicKey, TokenBucket>,
     quiet_until: Instant,
 }
 
-impl Porch<'_> {
-    fn greet(&mut self, socket: TcpStream, address: SocketAddr) {
+impl PendingConnections<'_> {
+    fn start_handshake(&mut self, socket: TcpStream, address: SocketAddr) {
         self.oldest.retain(|task| !task.is_finished());
         if self.oldest.len() >= self.max_handshakes {
             self.oldest.pop_front().inspect(AbortHandle::abort);
         }
-        let keeper = self.keeper.clone();
+        let manager = self.manager.clone();
         self.oldest.push_back(self.tasks.spawn(async move {
-            let handshake = keeper
+            let handshake = manager
                 .handshaker
-                .accept(socket, |key| keeper.is_member(key));
+                .accept(socket, |key| manager.is_member(key));
             (
                 address,
                 timeout(HANDSHAKE_TIMEOUT, handshake)
@@ -146,26 +146,27 @@ impl Porch<'_> {
         }));
     }
 
-    fn admit(&mut self, connection: Connection) {
+    fn add_to_link(&mut self, connection: Connection) {
         let peer = connection.peer;
-        let mut met = self.met.remove(&peer).unwrap_or_default();
-        met.retain(|earlier| {
+        let mut partial = self.partial_links.remove(&peer).unwrap_or_default();
+        partial.retain(|earlier| {
             earlier.link_id == connection.link_id && earlier.channel != connection.channel
         });
-        met.push(connection);
-        match <[Connection; 3]>::try_from(met) {
+        partial.push(connection);
+        match <[Connection; 3]>::try_from(partial) {
             Ok(connections) if self.may_link(peer) => {
-                self.keeper.open(connections, Origin::Accepted)
+                self.manager.open(connections, Origin::Accepted)
             }
-            Ok(_) => _ = self.keeper.switchboard.metrics.links_refused.inc(),
-            Err(met) => drop(self.met.insert(peer, met)),
+            Ok(_) => _ = self.manager.table.metrics.links_refused.inc(),
+            Err(partial) => drop(self.partial_links.insert(peer, partial)),
         }
     }
 
     fn may_link(&mut self, peer: PublicKey) -> bool {
         // A key that was retired must not hold its sockets for good.
-        self.met.retain(|key, _| self.keeper.is_member(key));
-        self.link_rates.retain(|key, _| self.keeper.is_member(key));
+        self.partial_links
+            .retain(|key, _| self.manager.is_member(key));
+        self.link_rates.retain(|key, _| self.manager.is_member(key));
         self.link_rates
             .entry(peer)
             .or_insert_with(|| TokenBucket::new(LINKS_PER_S, LINKS_BURST))
@@ -173,9 +174,9 @@ impl Porch<'_> {
     }
 
     fn refuse(&mut self, address: SocketAddr, error: LinkError) {
-        self.keeper.switchboard.metrics.links_refused.inc();
+        self.manager.table.metrics.links_refused.inc();
         if error.needs_an_operator() && Instant::now() >= self.quiet_until {
-            self.quiet_until = Instant::now() + COMPLAINT_GAP;
+            self.quiet_until = Instant::now() + WARNING_GAP;
             tracing::warn!(%address, "refused a link: {error}");
         }
     }

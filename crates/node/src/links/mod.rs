@@ -2,15 +2,15 @@
 //!
 //! A link is three connections, one for each [`Channel`], that come up and go down together. Each channel has a
 //! thread of its own, so a vote waits neither for a batch's bytes nor for their encryption, and history is decoded
-//! at a low priority. A fourth thread dials, accepts and shakes hands.
+//! at a low priority. A fourth thread dials, accepts and runs handshakes.
 
-mod carry;
 mod handshake;
-mod keeper;
 mod listener;
+mod manager;
 mod outbox;
-mod switchboard;
+mod table;
 mod tls;
+mod transport;
 
 #[cfg(test)]
 mod tests;
@@ -20,28 +20,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
+use trellis_ledger::SecretKey;
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{PublicKey, SecretKey};
 use trellis_replica::Channel;
 
-pub(crate) use switchboard::Switchboard;
+pub(crate) use table::LinkTable;
 
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::threads::{Priority, TaskThread};
 use crate::{Hooks, NodeConfig, NodeError};
 use handshake::Handshaker;
-use keeper::Keeper;
+use manager::{LinkManager, address_of};
 
-/// After any work the lanes' thread rests this long, deaf to its sockets, so that many batches share one waking.
-const LANES_NAP: Duration = Duration::from_millis(5);
+/// After any work the lanes' thread sleeps this long without polling its sockets, so that many batches share one wake-up.
+const LANES_COALESCING: Duration = Duration::from_millis(5);
 
 /// Dropping it closes every link.
 pub(crate) struct Links {
-    pub switchboard: Arc<Switchboard>,
+    pub table: Arc<LinkTable>,
     roster: watch::Sender<Option<Arc<Roster>>>,
-    _keeper: TaskThread,
-    _carriers: [TaskThread; 3],
+    _manager: TaskThread,
+    _channel_threads: [TaskThread; 3],
 }
 
 impl Links {
@@ -54,55 +54,49 @@ impl Links {
         metrics: &Arc<Metrics>,
     ) -> Result<Links, NodeError> {
         let bound = bind(config, address_of(&key.public(), &roster))?;
-        let [votes, lanes, history] = Channel::ALL.map(|channel| carrier(channel, inbox.clone()));
-        let carrier_threads = [votes?, lanes?, history?];
-        let carriers = carrier_threads
-            .each_ref()
-            .map(|thread| thread.handle.clone());
-        let switchboard = Switchboard::start(
+        let [votes, lanes, history] =
+            Channel::ALL.map(|channel| channel_thread(channel, inbox.clone()));
+        let threads = [votes?, lanes?, history?];
+        let channel_threads = threads.each_ref().map(|thread| thread.handle.clone());
+        let table = LinkTable::start(
             key.public(),
             hooks,
             inbox.clone(),
             metrics.clone(),
-            &carriers,
+            &channel_threads,
         );
         let (roster, rosters) = watch::channel(roster);
         let handshaker = Handshaker::new(config.network, key)?;
-        let keeper = Arc::new(Keeper {
-            switchboard: switchboard.clone(),
+        let manager = Arc::new(LinkManager {
+            table: table.clone(),
             handshaker,
             rosters,
-            carriers,
+            channel_threads,
         });
 
         let thread = TaskThread::spawn("links", Priority::Votes, || ())?;
         thread
             .handle
-            .spawn(keeper.clone().follow_rosters(config.links.seeds.clone()));
+            .spawn(manager.clone().follow_rosters(config.links.seeds.clone()));
         match (config.links.listen, bound) {
             (Some(_), Some(bound)) => thread
                 .handle
-                .spawn(async move { listener::listen(&keeper, bound).await }),
+                .spawn(async move { listener::listen(&manager, bound).await }),
             (_, bound) => thread
                 .handle
-                .spawn(listener::listen_as_mapped(keeper, bound)),
+                .spawn(listener::listen_as_mapped(manager, bound)),
         };
         Ok(Links {
-            switchboard,
+            table,
             roster,
-            _keeper: thread,
-            _carriers: carrier_threads,
+            _manager: thread,
+            _channel_threads: threads,
         })
     }
 
     pub fn follow(&self, roster: Arc<Roster>) {
         self.roster.send_replace(Some(roster));
     }
-}
-
-fn address_of(key: &PublicKey, roster: &Option<Arc<Roster>>) -> Option<String> {
-    let roster = roster.as_ref()?;
-    Some(roster.node(roster.id(key)?).address.clone())
 }
 
 /// An address from the map that is not this machine's may just be out of date, so the node starts without it.
@@ -126,15 +120,17 @@ fn bind(
     }
 }
 
-fn carrier(channel: Channel, inbox: Arc<Inbox>) -> io::Result<TaskThread> {
+fn channel_thread(channel: Channel, inbox: Arc<Inbox>) -> io::Result<TaskThread> {
     match channel {
-        Channel::Votes => TaskThread::spawn("votes", Priority::Votes, move || inbox.nudge()),
-        Channel::Lanes => TaskThread::spawn("lanes", Priority::Votes, move || {
-            inbox.nudge();
-            std::thread::sleep(LANES_NAP);
-        }),
-        Channel::History => {
-            TaskThread::spawn("history", Priority::Background, move || inbox.nudge())
+        Channel::Votes => {
+            TaskThread::spawn("votes", Priority::Votes, move || inbox.wake_if_ready())
         }
+        Channel::Lanes => TaskThread::spawn("lanes", Priority::Votes, move || {
+            inbox.wake_if_ready();
+            std::thread::sleep(LANES_COALESCING);
+        }),
+        Channel::History => TaskThread::spawn("history", Priority::Background, move || {
+            inbox.wake_if_ready()
+        }),
     }
 }

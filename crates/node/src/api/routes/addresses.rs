@@ -25,8 +25,9 @@ pub(super) async fn output(
     api: Context,
     InPath(number): InPath<u64>,
 ) -> Result<Json<OutputReply>, Failure> {
-    let (as_of, state) = api.ask(move |replica, _| replica.output(number)).await?;
-    let status = match state {
+    let output = api.handle.output(number).await?;
+    let as_of = output.sequence;
+    let status = match output.value {
         OutputState::Unspent(output) => OutputStatus::Unspent {
             output: (number, output).into(),
         },

@@ -9,9 +9,9 @@ use trellis_ledger::trust::TrustMap;
 use utoipa::IntoParams;
 
 use super::{RawBytes, page_size};
-use crate::api::body::BYTES;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
+use crate::api::media::BYTES;
 
 /// A page of payments ends early once it has this many inputs and outputs.
 const FULL_PAGE_PARTS: usize = 10_000;

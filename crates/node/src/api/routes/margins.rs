@@ -4,19 +4,16 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use trellis_client::api::{FirmMargin, Margin, Margins};
-use trellis_ledger::Hash;
 use trellis_ledger::trust::Roster;
 use trellis_quorum::NodeSet;
 use trellis_quorum::analysis::{find_split, halting_outages};
 
+use crate::api::caches::CachedMargins;
 use crate::api::context::Context;
 use crate::api::failure::Failure;
 
 /// For each of the two searches. What they have not settled by then is given as a lower bound.
 const SEARCH_TIME: Duration = Duration::from_secs(1);
-
-/// The last margins worked out, with the map and the validators present that they are for.
-pub(crate) type LastMargins = tokio::sync::Mutex<Option<(Hash, NodeSet, Margins)>>;
 
 /// The margins of safety and liveness
 ///
@@ -29,26 +26,18 @@ pub(super) async fn margins(api: Context) -> Result<Json<Margins>, Failure> {
     // It goes on if its client leaves, so that clients who come and go cannot start one search after another.
     let search = tokio::spawn(async move {
         let mut last = api.margins.lock().await;
-        let asked = api.ask(|replica, now| {
-            Ok((
-                replica.state().roster().clone(),
-                replica.status(now).present,
-            ))
-        });
-        let (as_of, (roster, names)) = asked.await?;
+        let held = api.handle.present_validators().await?;
+        let (as_of, roster, names) = (held.sequence, held.roster, held.value);
         let present: NodeSet = roster
             .validators()
             .iter()
             .filter(|id| names.contains(&roster.node(*id).name))
             .collect();
-        let (map, known) = (
-            roster.hash(),
-            last.take_if(|(map, ..)| *map == roster.hash()),
-        );
-        let margins = match known {
-            Some((_, then, margins)) if then == present => margins,
-            known => {
-                let liars = known.map(|(.., margins)| margins.liars);
+        let trust_map = roster.hash();
+        let margins = match last.take_if(|cached| cached.trust_map == trust_map) {
+            Some(cached) if cached.present == present => cached.margins,
+            cached => {
+                let liars = cached.map(|cached| cached.margins.liars);
                 let liars = move |roster: &Roster| liars.unwrap_or_else(|| safety(roster));
                 api.work(move |_| {
                     Ok(Margins {
@@ -60,7 +49,11 @@ pub(super) async fn margins(api: Context) -> Result<Json<Margins>, Failure> {
                 .await?
             }
         };
-        *last = Some((map, present, margins.clone()));
+        *last = Some(CachedMargins {
+            trust_map,
+            present,
+            margins: margins.clone(),
+        });
         Ok(Json(Margins { as_of, ..margins }))
     });
     search.await.map_err(|_| Failure::busy())?

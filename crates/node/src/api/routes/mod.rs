@@ -22,10 +22,9 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(super) use self::margins::LastMargins;
-use super::body::JSON;
 use super::context::Api;
 use super::failure::Failure;
+use super::media::JSON;
 
 const DEFAULT_PAGE: u32 = 100;
 

@@ -6,36 +6,29 @@ use trellis_client::api::{Address, Amount, AssetInfo, ErrorCode, Network};
 use trellis_ledger::encode;
 
 use super::RawBytes;
-use crate::api::body::BYTES;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath};
+use crate::api::media::BYTES;
 
 /// What a wallet needs before it signs
 #[utoipa::path(get, path = "/v1/network", tag = "network",
     responses((status = 200, description = "The network's identity, charter and assets", body = Network)))]
 pub(super) async fn network(api: Context) -> Result<Json<Network>, Failure> {
-    let asked = api.ask(|replica, _| {
-        Ok((
-            replica.state().tip().close_time_ms,
-            replica.state().supplies().to_vec(),
-        ))
-    });
-    let (as_of, (close_time_ms, supplies)) = asked.await?;
-    let assets =
-        (0..=u16::MAX)
-            .zip(&api.genesis.assets)
-            .zip(supplies)
-            .map(|((id, asset), supply)| AssetInfo {
-                id,
-                code: asset.code.clone(),
-                decimals: asset.decimals,
-                issuer: Address(asset.issuer),
-                supply: Amount(supply),
-            });
+    let supplies = api.handle.supplies().await?;
+    let assets = (0..=u16::MAX)
+        .zip(&api.genesis.assets)
+        .zip(supplies.value)
+        .map(|((id, asset), supply)| AssetInfo {
+            id,
+            code: asset.code.clone(),
+            decimals: asset.decimals,
+            issuer: Address(asset.issuer),
+            supply: Amount(supply),
+        });
     let (name, charter) = (api.genesis.name.clone(), api.genesis.charter.clone());
     Ok(Json(Network {
-        as_of,
-        close_time_ms,
+        as_of: supplies.sequence,
+        close_time_ms: supplies.close_time_ms,
         network: api.network,
         name,
         charter,

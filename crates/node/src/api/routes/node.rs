@@ -18,11 +18,8 @@ use crate::api::from_replica;
 #[utoipa::path(get, path = "/v1/node", tag = "node",
     responses((status = 200, description = "Its account of itself", body = NodeStatus)))]
 pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failure> {
-    let status = api
-        .handle
-        .call(|replica, now| Ok(replica.status(now)))
-        .await?;
-    let applied = api.show(status.tip.sequence);
+    let status = api.handle.status().await?;
+    let applied = status.tip.sequence;
     Ok(Json(NodeStatus {
         network: api.network,
         version: env!("CARGO_PKG_VERSION").into(),
@@ -45,7 +42,7 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
             .map(from_replica::wrong_clock)
             .collect(),
         pending_payments: status.pending_payments,
-        wait: api.desk.wait(),
+        wait: api.confirmation_times.summary(),
         counters: from_replica::counters(status.counters),
         index: api.indexes.status(applied),
     }))
@@ -55,16 +52,12 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
 #[utoipa::path(get, path = "/v1/evidence", tag = "node",
     responses((status = 200, description = "All that this node has seen", body = EvidenceList)))]
 pub(super) async fn evidence(api: Context) -> Result<Response, Failure> {
-    let held = api.ask(|replica, _| {
-        Ok((
-            Vec::from_iter(replica.evidence().cloned()),
-            replica.state().roster().clone(),
-        ))
-    });
-    let (as_of, (evidence, roster)) = held.await?;
-    let evidence = evidence
+    let held = api.handle.evidence().await?;
+    let as_of = held.sequence;
+    let evidence = held
+        .value
         .iter()
-        .map(|evidence| describe(evidence, &roster))
+        .map(|evidence| describe(evidence, &held.roster))
         .collect();
     api.download_json(as_of, &EvidenceList { as_of, evidence })
 }
@@ -103,7 +96,7 @@ fn describe(evidence: &Evidence, roster: &Roster) -> EvidenceInfo {
 #[utoipa::path(get, path = "/health", tag = "node", security(()),
     responses((status = 200, description = "It is", body = String, content_type = "text/plain")))]
 pub(super) async fn health(api: Context) -> Result<&'static str, Failure> {
-    api.check_pulse().await?;
+    api.check_health().await?;
     Ok("alive\n")
 }
 
@@ -124,9 +117,10 @@ pub(super) async fn ready(api: Context) -> Result<&'static str, Failure> {
     responses((status = 200, description = "Metrics", body = String, content_type = "application/openmetrics-text")))]
 pub(super) async fn metrics(api: Context) -> Result<Response, Failure> {
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    let status = api.handle.status().await?;
     Ok((
         [(CONTENT_TYPE, media_type)],
-        api.handle.metrics_text().await?,
+        api.handle.metrics().text(status),
     )
         .into_response())
 }

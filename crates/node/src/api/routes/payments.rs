@@ -17,11 +17,12 @@ use utoipa::IntoParams;
 
 use super::RawBytes;
 use crate::api::access::Permit;
-use crate::api::body::{BYTES, LINES, Upload};
+use crate::api::body::Upload;
 use crate::api::budget::Budget;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
-use crate::api::payments::Inquiry;
+use crate::api::media::{BYTES, LINES};
+use crate::api::payment_request::PaymentRequest;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -59,14 +60,14 @@ pub(super) async fn submit(
 ) -> Result<Json<Answer>, Failure> {
     let payments = vec![Payment::from_base64(&upload.json::<SubmitOne>()?.payment)];
     charge_for(&api, &payments)?;
-    let inquiry = Inquiry::submit(
+    let request = PaymentRequest::submit(
         &api,
         payments,
         retrying.0.retried,
-        &mut permit.habits(),
+        &mut permit.retry_classifier(),
         query.0.duration(),
     );
-    inquiry.only().await.map(Json)
+    request.only().await.map(Json)
 }
 
 /// Submit many payments
@@ -85,27 +86,27 @@ pub(super) async fn submit_many(
 ) -> Result<Response, Failure> {
     let payments = unpack(upload, &api.uploads)?;
     charge_for(&api, &payments)?;
-    let mut inquiry = Inquiry::submit(
+    let mut request = PaymentRequest::submit(
         &api,
         payments,
         retrying.0.retried,
-        &mut permit.habits(),
+        &mut permit.retry_classifier(),
         query.0.duration(),
     );
     // The headers wait for the first lines, which are often all of them. Then the whole reply is one write.
-    let first = next_lines(&mut inquiry).await;
-    let body = if inquiry.is_over() {
+    let first = next_lines(&mut request).await;
+    let body = if request.is_over() {
         Body::from(first)
     } else {
         Body::from_stream(stream::unfold(
-            (Some(first), inquiry),
-            async |(first, mut inquiry)| {
+            (Some(first), request),
+            async |(first, mut request)| {
                 let lines = if let Some(first) = first {
                     first
                 } else {
-                    next_lines(&mut inquiry).await
+                    next_lines(&mut request).await
                 };
-                (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, inquiry)))
+                (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, request)))
             },
         ))
     };
@@ -133,7 +134,7 @@ fn charge_for(api: &Context, payments: &[Result<Payment, Malformed>]) -> Result<
 fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
     let mut payments = Vec::new();
     if upload.media_type == BYTES {
-        // In a rush most are refused, so none is copied until it reaches the replica.
+        // Under overload most are refused, so none is copied until it reaches the replica.
         let body = budget.hold(upload.bytes)?;
         let mut rest = &body[..];
         while !rest.is_empty() && payments.len() <= MAX_SUBMIT_PAYMENTS {
@@ -164,8 +165,8 @@ fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malform
     Ok(payments)
 }
 
-async fn next_lines(inquiry: &mut Inquiry) -> Vec<u8> {
-    let replies = inquiry.next().await;
+async fn next_lines(request: &mut PaymentRequest) -> Vec<u8> {
+    let replies = request.next().await;
     let mut lines = Vec::with_capacity(224 * replies.len());
     for (index, reply) in replies {
         reply.push_to(&mut lines, index);
@@ -183,7 +184,7 @@ pub(super) async fn payment_status(
     InPath(id): InPath<Hash>,
     query: InQuery<Waiting>,
 ) -> Result<Json<Answer>, Failure> {
-    Inquiry::look_up(&api, id, query.0.duration())
+    PaymentRequest::look_up(&api, id, query.0.duration())
         .await
         .only()
         .await

@@ -10,7 +10,7 @@ use utoipa::IntoParams;
 
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
-use crate::api::payments::Inquiry;
+use crate::api::payment_request::PaymentRequest;
 use crate::api::seals::{enough_seals, own_firm};
 
 /// A confirmed payment, decoded
@@ -99,7 +99,7 @@ pub(super) async fn receipt(
 }
 
 async fn ledger_of(api: &Context, id: Hash) -> Result<u64, Failure> {
-    match Inquiry::look_up(api, id, Duration::ZERO)
+    match PaymentRequest::look_up(api, id, Duration::ZERO)
         .await
         .only()
         .await?

@@ -1,4 +1,4 @@
-//! The stream of ledgers. It reads from the log at the client's pace, so a slow client costs no memory and misses nothing.
+//! The stream of ledgers. It reads from the log only as fast as the client does, so a slow client costs no memory and misses nothing.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -13,9 +13,10 @@ use trellis_client::api::LedgerInfo;
 use utoipa::IntoParams;
 
 use crate::api::access::Permit;
-use crate::api::body::{LINES, push_line};
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InQuery};
+use crate::api::media::{LINES, push_line};
+use crate::handle::Unavailable;
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
 const LEDGERS_AT_ONCE: usize = 16;
@@ -59,7 +60,7 @@ async fn lines_from(api: &Context, next: u64) -> Result<(Vec<u8>, u64), Failure>
         views
             .wait_for(|view| view.tip.sequence >= next)
             .await
-            .map_err(|_| crate::Stopped)
+            .map_err(|_| Unavailable::Stopped)
             .map(drop)
     };
     tokio::time::timeout(HEARTBEAT, closed)

@@ -90,10 +90,9 @@ pub(super) async fn submit_edit(
         Ok((signed.edit.id(), signed))
     });
     let (id, signed) = verified.await?;
-    let (as_of, taken) = api
-        .ask(|replica, _| Ok(replica.submit_edit(signed)))
-        .await?;
-    taken?;
+    let taken = api.handle.submit_edit(signed).await?;
+    let as_of = taken.sequence;
+    taken.value?;
     Ok(Json(EditSubmitted { as_of, id }))
 }
 
@@ -114,17 +113,10 @@ impl From<EditNotTaken> for Failure {
 #[utoipa::path(get, path = "/v1/trust/edits", tag = "trust",
     responses((status = 200, description = "The edits", body = EditList)))]
 pub(super) async fn edits(api: Context) -> Result<Response, Failure> {
-    let (as_of, (edits, roster, close_time_ms)) = api
-        .ask(|replica, _| {
-            let state = replica.state();
-            Ok((
-                replica.edits(),
-                state.roster().clone(),
-                state.tip().close_time_ms,
-            ))
-        })
-        .await?;
-    let edits = edits
+    let held = api.handle.edits().await?;
+    let (as_of, roster, close_time_ms) = (held.sequence, held.roster, held.close_time_ms);
+    let edits = held
+        .value
         .into_iter()
         .map(|(motion, verdict)| describe(&motion, verdict, &roster, close_time_ms))
         .collect();

@@ -39,7 +39,7 @@ fn a_member_that_dials_over_and_over_gets_a_few_links() {
     member.inbox.take(Instant::now(), &mut inputs);
     let links = inputs
         .iter()
-        .filter(|(item, _)| matches!(item, Item::Input(Input::LinkUp(_))))
+        .filter(|entry| matches!(entry.item, Item::Input(Input::LinkUp(_))))
         .count() as u64;
     assert!(
         (1..=12 + began.elapsed().as_secs()).contains(&links),

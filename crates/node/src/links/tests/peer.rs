@@ -9,7 +9,7 @@ use trellis_ledger::trust::{Firm, NamedQuorumSet, Node, Role, Roster, TrustMap};
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 use trellis_replica::{Input, Message};
 
-use crate::inbox::{Inbox, Item};
+use crate::inbox::{Entry, Inbox, Item};
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::{Hooks, NodeConfig};
@@ -105,7 +105,7 @@ impl Peer {
             }
             assert!(Instant::now() < deadline, "it never came");
             self.inbox.take(deadline, &mut entries);
-            let input = |(item, _)| {
+            let input = |Entry { item, .. }| {
                 if let Item::Input(input) = item {
                     Some(input)
                 } else {
@@ -135,7 +135,7 @@ impl Peer {
     }
 
     pub fn send(&self, to: &Peer, message: Message) {
-        self.links.switchboard.send(vec![to.key], message);
+        self.links.table.send(vec![to.key], message);
     }
 }
 

@@ -1,6 +1,6 @@
 use trellis_ledger::Hash;
 
-use crate::api::payments::reply::Reply;
+use crate::api::reply::Reply;
 
 #[test]
 fn its_line_is_the_same_byte_for_byte() {

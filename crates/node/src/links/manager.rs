@@ -14,30 +14,30 @@ use trellis_ledger::PublicKey;
 use trellis_ledger::trust::{Node, Roster};
 use trellis_replica::Channel;
 
-use super::carry::carry;
 use super::handshake::{Connection, HANDSHAKE_TIMEOUT, Handshaker, LinkError};
-use super::switchboard::{Link, Origin, Switchboard};
+use super::table::{Link, LinkTable, Origin};
+use super::transport::run_channel;
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const SLOWEST_RETRY: Duration = Duration::from_secs(3);
-/// A key that has left the map is told nothing on a new link, but keeps one that it has for this long. Its seal on the
-/// ledger that retired it comes after that ledger, and the proof of the change may need it.
-const FAREWELL: Duration = Duration::from_secs(5);
+/// How long a link stays up after its peer's key has left the map. That peer's seal on the ledger that retired it
+/// arrives after that ledger, and the proof of the change may need it.
+const RETIREMENT_GRACE: Duration = Duration::from_secs(5);
 
 /// `None` while a joining node has no genesis.
 pub(super) type Rosters = watch::Receiver<Option<Arc<Roster>>>;
 
-pub(super) struct Keeper {
-    pub switchboard: Arc<Switchboard>,
+pub(super) struct LinkManager {
+    pub table: Arc<LinkTable>,
     pub handshaker: Handshaker,
     pub rosters: Rosters,
     /// The thread of each channel.
-    pub carriers: [tokio::runtime::Handle; 3],
+    pub channel_threads: [tokio::runtime::Handle; 3],
 }
 
-impl Keeper {
+impl LinkManager {
     pub fn is_member(&self, key: &PublicKey) -> bool {
-        *key != self.switchboard.me
+        *key != self.table.me
             && self
                 .rosters
                 .borrow()
@@ -68,7 +68,7 @@ impl Keeper {
         let mut diallers: HashMap<String, AbortHandle> = HashMap::new();
         loop {
             let roster = rosters.borrow_and_update().clone();
-            let others = nodes(&roster).filter(|node| node.key != self.switchboard.me);
+            let others = nodes(&roster).filter(|node| node.key != self.table.me);
             let addresses: BTreeSet<&String> =
                 others.map(|node| &node.address).chain(&seeds).collect();
             diallers
@@ -85,7 +85,7 @@ impl Keeper {
                     .entry(address.clone())
                     .or_insert_with(|| dial().abort_handle());
             }
-            self.switchboard
+            self.table
                 .links()
                 .into_iter()
                 .for_each(|link| self.review(link));
@@ -95,13 +95,13 @@ impl Keeper {
         }
     }
 
-    /// Fits a link to the map in force.
+    /// Marks a link whose peer is in the current map, and schedules the end of one whose peer has left it.
     fn review(&self, link: Arc<Link>) {
         if self.is_member(&link.peer) {
-            link.confide();
-        } else if link.is_confided_in() || link.origin == Origin::Accepted {
+            link.mark_as_member();
+        } else if link.has_been_member() || link.origin == Origin::Accepted {
             tokio::spawn(async move {
-                sleep(FAREWELL).await;
+                sleep(RETIREMENT_GRACE).await;
                 link.end();
             });
         }
@@ -109,14 +109,10 @@ impl Keeper {
 
     /// Dials `address` whenever there is no link with the node that should be there, nor with the one last found there.
     async fn keep_dialling(self: Arc<Self>, address: String, is_seed: bool) {
-        let (mut found, mut retry, mut complaint) = (None, FIRST_RETRY, String::new());
+        let (mut found, mut retry, mut last_warning) = (None, FIRST_RETRY, String::new());
         loop {
             let keys = [self.key_at(&address), found];
-            if let Some(link) = keys
-                .iter()
-                .flatten()
-                .find_map(|key| self.switchboard.link(key))
-            {
+            if let Some(link) = keys.iter().flatten().find_map(|key| self.table.link(key)) {
                 let since = Instant::now();
                 link.ended().await;
                 if since.elapsed() > SLOWEST_RETRY {
@@ -127,8 +123,10 @@ impl Keeper {
                     // Operators share one list of seeds, so it may well name this node.
                     Err(LinkError::Itself) if is_seed => return,
                     Ok(peer) => found = Some(peer),
-                    Err(error) if error.needs_an_operator() && complaint != error.to_string() => {
-                        complaint = error.to_string();
+                    Err(error)
+                        if error.needs_an_operator() && last_warning != error.to_string() =>
+                    {
+                        last_warning = error.to_string();
                         tracing::warn!(address, "no link: {error}");
                     }
                     Err(error) => tracing::debug!(address, "no link: {error}"),
@@ -164,25 +162,25 @@ impl Keeper {
     pub fn open(self: &Arc<Self>, connections: [Connection; 3], origin: Origin) {
         let link = Arc::new(Link::new(connections[0].peer, origin));
         self.review(link.clone());
-        if !self.switchboard.plug(&link) {
+        if !self.table.insert(&link) {
             return;
         }
         let mut tasks = JoinSet::new();
         for connection in connections {
-            let carrier = &self.carriers[connection.channel as usize];
+            let channel_thread = &self.channel_threads[connection.channel as usize];
             tasks.spawn_on(
-                carry(self.switchboard.clone(), link.clone(), connection),
-                carrier,
+                run_channel(self.table.clone(), link.clone(), connection),
+                channel_thread,
             );
         }
-        let (keeper, peer) = (self.clone(), self.name(&link.peer));
+        let (manager, peer) = (self.clone(), self.name(&link.peer));
         tracing::debug!(peer, "link up");
         tokio::spawn(async move {
             let failure = tokio::select! {
                 Some(ended) = tasks.join_next() => ended.ok().and_then(Result::err),
                 () = link.ended() => None,
             };
-            match (keeper.switchboard.unplug(&link), failure) {
+            match (manager.table.remove(&link), failure) {
                 (true, Some(error)) if error.needs_an_operator() => {
                     tracing::warn!(peer, "link dropped: {error}")
                 }
@@ -200,4 +198,10 @@ fn nodes(roster: &Option<Arc<Roster>>) -> impl Iterator<Item = &Node> {
         .iter()
         .flat_map(|roster| &roster.map().firms)
         .flat_map(|firm| &firm.nodes)
+}
+
+/// Where the trust map says that the node with this key listens.
+pub(super) fn address_of(key: &PublicKey, roster: &Option<Arc<Roster>>) -> Option<String> {
+    let roster = roster.as_ref()?;
+    Some(roster.node(roster.id(key)?).address.clone())
 }

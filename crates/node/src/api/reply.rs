@@ -1,6 +1,6 @@
 //! What a client is told of one payment, and the line of JSON that says it.
 //!
-//! In a rush a node refuses ten payments for each that it takes, so that refusal is written out by hand.
+//! Under overload a node refuses ten payments for each that it takes, so that one refusal is written without going through serde.
 
 use std::io::Write;
 use std::sync::LazyLock;
@@ -9,8 +9,8 @@ use trellis_client::api::{Answer, AnswerLine, ApiError};
 use trellis_ledger::Hash;
 use trellis_replica::TryLater;
 
-use crate::api::body::push_line;
-use crate::api::from_replica;
+use super::from_replica;
+use super::media::push_line;
 
 /// The fields of that status, with the braces that enclose them.
 static OVERLOADED: LazyLock<Vec<u8>> = LazyLock::new(|| {

@@ -1,4 +1,4 @@
-//! The links that are up, and the way of a message between them and the replica.
+//! The table of links that are up, which routes messages between them and the replica.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,19 +13,23 @@ use trellis_replica::{Channel, Input, Message};
 
 use super::outbox::{Frame, Outbox};
 use crate::hooks::{Hooks, Interceptor};
-use crate::inbox::{Haste, Inbox, Item};
+use crate::inbox::{Inbox, Item, Urgency};
 use crate::metrics::Metrics;
 use crate::token_bucket::TokenBucket;
 
 /// Messages on their way from the replica's thread to a channel's.
-const MAX_POSTED: usize = 16_384;
+const MAX_OUTGOING: usize = 16_384;
 /// Replies that wait for all peers together.
 const MAX_HISTORY_BACKLOG_BYTES: usize = 96 << 20;
 /// Two links between the same nodes that come up within this time of each other were dialled at once.
 const CROSSING: Duration = Duration::from_secs(3);
 const UPLOAD_BURST: Duration = Duration::from_millis(5);
 
-type Posted = (Vec<PublicKey>, Message, Instant);
+struct Outgoing {
+    to: Vec<PublicKey>,
+    message: Message,
+    at: Instant,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Origin {
@@ -37,8 +41,8 @@ pub(super) struct Link {
     pub peer: PublicKey,
     pub origin: Origin,
     since: Instant,
-    /// Whether the peer has been in our map while this link was up. A seed that has not is asked, and never told.
-    confided_in: AtomicBool,
+    /// Whether the peer has been in our map while this link was up. A seed that has not is sent only requests.
+    has_been_member: AtomicBool,
     outboxes: [Outbox; 3],
     /// Replies are large, so one is read into memory only for each request sent.
     history_requests: AtomicUsize,
@@ -52,24 +56,24 @@ impl Link {
             Channel::ALL.map(Outbox::new),
             watch::Sender::new(false),
         );
-        let (confided_in, history_requests) = Default::default();
+        let (has_been_member, history_requests) = Default::default();
         Link {
             peer,
             origin,
             since,
-            confided_in,
+            has_been_member,
             outboxes,
             history_requests,
             ended,
         }
     }
 
-    pub fn confide(&self) {
-        self.confided_in.store(true, Ordering::Relaxed);
+    pub fn mark_as_member(&self) {
+        self.has_been_member.store(true, Ordering::Relaxed);
     }
 
-    pub fn is_confided_in(&self) -> bool {
-        self.confided_in.load(Ordering::Relaxed)
+    pub fn has_been_member(&self) -> bool {
+        self.has_been_member.load(Ordering::Relaxed)
     }
 
     pub fn outbox(&self, channel: Channel) -> &Outbox {
@@ -93,7 +97,7 @@ impl Link {
     }
 }
 
-pub(crate) struct Switchboard {
+pub(crate) struct LinkTable {
     pub(super) me: PublicKey,
     pub(super) metrics: Arc<Metrics>,
     pub(super) upload: Option<TokenBucket>,
@@ -101,24 +105,24 @@ pub(crate) struct Switchboard {
     inbox: Arc<Inbox>,
     interceptor: Option<Arc<dyn Interceptor>>,
     /// To the threads of votes and of lanes, so that a broadcast wakes its thread once and not once a peer.
-    posts: [mpsc::Sender<Posted>; 2],
+    posts: [mpsc::Sender<Outgoing>; 2],
 }
 
-impl Switchboard {
+impl LinkTable {
     pub(super) fn start(
         me: PublicKey,
         hooks: &Hooks,
         inbox: Arc<Inbox>,
         metrics: Arc<Metrics>,
-        carriers: &[tokio::runtime::Handle; 3],
-    ) -> Arc<Switchboard> {
+        channel_threads: &[tokio::runtime::Handle; 3],
+    ) -> Arc<LinkTable> {
         let [(votes, posted_votes), (lanes, posted_lanes)] =
-            [(); 2].map(|()| mpsc::channel(MAX_POSTED));
+            [(); 2].map(|()| mpsc::channel(MAX_OUTGOING));
         let upload = hooks
             .upload_mbit_s
             .map(|mbit_s| TokenBucket::new(mbit_s * 1e6 / 8.0, UPLOAD_BURST));
         let (links, interceptor) = (RwLock::default(), hooks.interceptor.clone());
-        let switchboard = Arc::new(Switchboard {
+        let table = Arc::new(LinkTable {
             me,
             metrics,
             upload,
@@ -127,15 +131,16 @@ impl Switchboard {
             interceptor,
             posts: [votes, lanes],
         });
-        for (carrier, mut posted) in carriers.iter().zip([posted_votes, posted_lanes]) {
-            let switchboard = switchboard.clone();
-            carrier.spawn(async move {
-                while let Some((to, message, at)) = posted.recv().await {
-                    switchboard.fan_out(&to, &message, at);
+        for (channel_thread, mut posted) in channel_threads.iter().zip([posted_votes, posted_lanes])
+        {
+            let table = table.clone();
+            channel_thread.spawn(async move {
+                while let Some(Outgoing { to, message, at }) = posted.recv().await {
+                    table.fan_out(&to, &message, at);
                 }
             });
         }
-        switchboard
+        table
     }
 
     /// Never blocks. What has no link or no room is dropped.
@@ -153,7 +158,14 @@ impl Switchboard {
         match self.posts.get(channel as usize) {
             None => self.fan_out(&to, &message, now),
             Some(post) => {
-                if post.try_send((to, message, now)).is_err() {
+                if post
+                    .try_send(Outgoing {
+                        to,
+                        message,
+                        at: now,
+                    })
+                    .is_err()
+                {
                     self.metrics.dropped_messages.add(channel, 1);
                 }
             }
@@ -164,7 +176,7 @@ impl Switchboard {
         let (channel, frame) = (message.channel(), Frame::new(message, &self.me));
         let links = self.links.read();
         for link in to.iter().filter_map(|peer| links.get(peer)) {
-            if !link.is_confided_in() && !only_asks(message) {
+            if !link.has_been_member() && !is_request(message) {
                 continue;
             }
             if let Message::HistoryRequest(_) = message {
@@ -192,13 +204,16 @@ impl Switchboard {
             .as_ref()
             .is_none_or(|interceptor| interceptor.incoming(from, &message, post))
         {
-            let haste = Haste::of(message.channel());
-            self.inbox
-                .push_quietly(Item::Input(Input::Message { from, message }), place, haste);
+            let urgency = Urgency::of(message.channel());
+            self.inbox.push_without_waking(
+                Item::Input(Input::Message { from, message }),
+                place,
+                urgency,
+            );
         }
     }
 
-    /// Peers that are slow to read can use up the room of all, so one with nothing waiting always has some.
+    /// Slow readers can fill the shared backlog, so a peer with nothing queued always has room for one reply.
     pub fn has_room_for_history(&self, peer: &PublicKey) -> bool {
         let links = self.links.read();
         let backlog = || {
@@ -223,11 +238,11 @@ impl Switchboard {
         self.links.read().values().cloned().collect()
     }
 
-    /// Makes `link` the way to its peer, unless it loses to the one that is there.
+    /// Makes `link` the link to its peer, unless the existing one takes precedence. Returns whether it did.
     ///
     /// A peer dials only when it has no link, so a new one means that the old is dead. The exception is two nodes
     /// that dial each other at once: both then keep the link that the lower key dialled.
-    pub(super) fn plug(&self, link: &Arc<Link>) -> bool {
+    pub(super) fn insert(&self, link: &Arc<Link>) -> bool {
         let by_lower_key = |link: &Link| (link.origin == Origin::Dialled) == (self.me < link.peer);
         let mut links = self.links.write();
         if let Some(old) = links.get(&link.peer) {
@@ -235,35 +250,35 @@ impl Switchboard {
                 return false;
             }
             old.end();
-            self.tell(Input::LinkDown(link.peer));
+            self.notify_replica(Input::LinkDown(link.peer));
         }
         links.insert(link.peer, link.clone());
         self.metrics.links_opened.inc();
-        self.tell(Input::LinkUp(link.peer));
+        self.notify_replica(Input::LinkUp(link.peer));
         true
     }
 
     /// False if another link had taken its place.
-    pub(super) fn unplug(&self, link: &Arc<Link>) -> bool {
+    pub(super) fn remove(&self, link: &Arc<Link>) -> bool {
         let mut links = self.links.write();
         let current = links
             .get(&link.peer)
             .is_some_and(|current| Arc::ptr_eq(current, link));
         if current {
             links.remove(&link.peer);
-            self.tell(Input::LinkDown(link.peer));
+            self.notify_replica(Input::LinkDown(link.peer));
         }
         link.end();
         current
     }
 
-    fn tell(&self, input: Input) {
-        self.inbox.push(Item::Input(input), None, Haste::Now);
+    fn notify_replica(&self, input: Input) {
+        self.inbox.push(Item::Input(input), None, Urgency::Now);
     }
 }
 
-/// All that a node needs to say in order to catch up. None of it holds a payment, a header or a vote.
-fn only_asks(message: &Message) -> bool {
+/// The requests that a node needs in order to catch up. None holds a payment, a header or a vote.
+fn is_request(message: &Message) -> bool {
     use Message::*;
     matches!(
         message,

@@ -1,7 +1,7 @@
-//! Carrying one channel's messages both ways over one connection.
+//! Sending and receiving one channel's messages over one connection.
 //!
 //! A peer that sends faster than the replica takes, or faster than any honest peer would, is simply not read for a
-//! while. TCP then pushes back, and the loss is the sender's own.
+//! while. TCP then pushes back, which slows that sender alone.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use trellis_replica::{Channel, Message};
 
 use super::handshake::{Connection, LinkError, Stream};
 use super::outbox::LENGTH_BYTES;
-use super::switchboard::{Link, Switchboard};
+use super::table::{Link, LinkTable};
 use crate::token_bucket::TokenBucket;
 
 /// What a message counts as, at least, against its sender's share of the inbox. It caps that sender's part of a turn.
@@ -21,33 +21,33 @@ const SMALLEST_CHARGE_BYTES: usize = 4 << 10;
 /// A peer that relays for a whole network of 250, with ledgers back to back, stays below this.
 const MAX_MESSAGES_PER_S: f64 = 2_000.0;
 /// By channel, each this many bytes count as one more message. Decoding and checking a long one is that much more work.
-const BYTES_A_MESSAGE: [usize; 3] = [1 << 10, 32 << 10, usize::MAX];
+const BYTES_PER_MESSAGE: [usize; 3] = [1 << 10, 32 << 10, usize::MAX];
 const BURST: Duration = Duration::from_secs(2);
 /// Under an upload cap, peers take turns at this much each.
 const UPLOAD_TURN_BYTES: usize = 16 << 10;
 
-pub(super) async fn carry(
-    switchboard: Arc<Switchboard>,
+pub(super) async fn run_channel(
+    table: Arc<LinkTable>,
     link: Arc<Link>,
     connection: Connection,
 ) -> Result<Infallible, LinkError> {
     let channel = connection.channel;
-    let (reader, writer) = tokio::io::split(connection.settle()?);
+    let (reader, writer) = tokio::io::split(connection.move_to_this_thread()?);
     tokio::select! {
-        ended = write(&switchboard, &link, channel, writer) => ended,
-        ended = read(&switchboard, &link, channel, reader) => ended,
+        ended = write(&table, &link, channel, writer) => ended,
+        ended = read(&table, &link, channel, reader) => ended,
     }
 }
 
 async fn write(
-    switchboard: &Switchboard,
+    table: &LinkTable,
     link: &Link,
     channel: Channel,
     mut writer: WriteHalf<Stream>,
 ) -> Result<Infallible, LinkError> {
     loop {
         let (bytes, frames) = link.outbox(channel).next().await;
-        match &switchboard.upload {
+        match &table.upload {
             Some(upload) if channel != Channel::Votes => {
                 for turn in bytes.chunks(UPLOAD_TURN_BYTES) {
                     upload.wait_for(turn.len()).await;
@@ -63,13 +63,13 @@ async fn write(
             }
         }
         writer.flush().await?;
-        switchboard.metrics.sent_bytes.add(channel, bytes.len());
-        switchboard.metrics.sent_messages.add(channel, frames);
+        table.metrics.sent_bytes.add(channel, bytes.len());
+        table.metrics.sent_messages.add(channel, frames);
     }
 }
 
 async fn read(
-    switchboard: &Switchboard,
+    table: &LinkTable,
     link: &Link,
     channel: Channel,
     mut reader: ReadHalf<Stream>,
@@ -83,13 +83,13 @@ async fn read(
                 "a message longer than its channel allows",
             ));
         }
-        rate.wait_for(1 + length / BYTES_A_MESSAGE[channel as usize])
+        rate.wait_for(1 + length / BYTES_PER_MESSAGE[channel as usize])
             .await;
-        switchboard
+        table
             .metrics
             .received_bytes
             .add(channel, LENGTH_BYTES + length);
-        switchboard.metrics.received_messages.add(channel, 1);
+        table.metrics.received_messages.add(channel, 1);
         let mut body = (&mut reader).take(length as u64);
         if channel == Channel::History && !link.take_history_request() {
             tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
@@ -112,6 +112,6 @@ async fn read(
         let message = message.ok_or(LinkError::Protocol(
             "a message that is undecodable, or on the wrong channel",
         ))?;
-        switchboard.receive(link.peer, message, place);
+        table.receive(link.peer, message, place);
     }
 }

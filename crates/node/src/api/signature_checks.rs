@@ -1,0 +1,181 @@
+//! Checking payments' signatures in groups, and handing the good ones to the replica.
+//!
+//! Payments that arrive while others are being checked make up the next group. So groups grow with the load, and the cost
+//! of a signature falls just when that matters. A group is held back for more payments only while they arrive so fast
+//! that more are sure to come.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
+use trellis_ledger::{Checked, Hash, PaymentView, check_payments};
+use trellis_replica::TryLater;
+
+use super::clients::Client;
+use super::coalescing::coalesce_wake_ups;
+use crate::answer_queue::StatusUpdate;
+use crate::command::{QueuePlaces, QueuedPayment, Screened};
+use crate::handle::Handle;
+
+/// A group takes no further submission once it has this many payments.
+pub(super) const FULL_GROUP: usize = 512;
+/// While the replica refuses payments, it screens up to this many in one command. Most of those go no further.
+const FULL_SCREENING: usize = 32 * FULL_GROUP;
+/// Up to about a millisecond of checking costs less on the API's own thread than a trip to another.
+const FEW_SIGNATURES: usize = 48;
+/// While payments arrive at most this far apart, a small group waits [`BATCHING_DELAY`] for more.
+const BUSY_GAP: Duration = Duration::from_micros(500);
+const BATCHING_DELAY: Duration = Duration::from_millis(4);
+/// A payment costs a third as much in a group of this many as alone, and little less in one twice the size.
+const EFFICIENT_GROUP: usize = 24;
+/// Groups that are checked on worker threads at once. A client has one at a time, so clients take turns.
+const MAX_CHECKS: usize = 4;
+/// For this long after a bad signature, none of its client's payments is checked on the API's own thread.
+const DISTRUST: Duration = Duration::from_secs(10);
+
+/// At most [`FULL_GROUP`] payments of one client.
+pub(super) struct Submission {
+    pub client: Option<Arc<Client>>,
+    pub payments: Vec<QueuedPayment>,
+    pub places: QueuePlaces,
+}
+
+/// Takes one client's submissions from its queue to the replica.
+#[derive(Clone)]
+pub(super) struct Pipeline {
+    handle: Handle,
+    network: Hash,
+    /// Shared by all pipelines.
+    checks: Arc<Semaphore>,
+    /// Until then, payments are arriving fast enough to wait for more.
+    busy_until: Instant,
+    distrust_until: Instant,
+}
+
+impl Pipeline {
+    pub fn new(handle: Handle) -> Pipeline {
+        Pipeline {
+            network: handle.genesis().hash(),
+            handle,
+            checks: Arc::new(Semaphore::new(MAX_CHECKS)),
+            busy_until: Instant::now(),
+            distrust_until: Instant::now(),
+        }
+    }
+
+    pub fn start(mut self) -> mpsc::UnboundedSender<Submission> {
+        let (queue, mut queued) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Some(mut group) = queued.recv().await {
+                let screens = is_refusing(&self.handle);
+                let most = if screens { FULL_SCREENING } else { FULL_GROUP };
+                self.gather(&mut group, most, &mut queued).await;
+                if screens {
+                    group.payments = screen(&self.handle, group.payments).await;
+                }
+                let signed = self.keep_signed(group.client, group.payments).await;
+                if !signed.is_empty() {
+                    self.handle.submit(signed, group.places).await;
+                }
+            }
+        });
+        queue
+    }
+
+    /// Adds further submissions to `group`, until it has `most` payments or the queue is empty.
+    async fn gather(
+        &mut self,
+        group: &mut Submission,
+        most: usize,
+        queued: &mut mpsc::UnboundedReceiver<Submission>,
+    ) {
+        if self.handle.view().borrow().overloaded {
+            coalesce_wake_ups();
+        } else if group.payments.len() < EFFICIENT_GROUP && Instant::now() < self.busy_until {
+            tokio::time::sleep(BATCHING_DELAY).await;
+        }
+        while group.payments.len() < most
+            && let Ok(next) = queued.try_recv()
+        {
+            group.payments.extend(next.payments);
+            group.places.own.merge(next.places.own);
+            group.places.shared.merge(next.places.shared);
+        }
+        // Two payments may arrive together by chance, so only further ones count.
+        let beyond_chance = group.payments.len().min(EFFICIENT_GROUP).saturating_sub(2);
+        self.busy_until = Instant::now() + BUSY_GAP * beyond_chance as u32;
+    }
+
+    /// Returns the payments whose signatures are good. The client is charged for the others, and then told.
+    async fn keep_signed(
+        &mut self,
+        client: Option<Arc<Client>>,
+        payments: Vec<QueuedPayment>,
+    ) -> Vec<QueuedPayment> {
+        let is_quick =
+            signatures(&payments) <= FEW_SIGNATURES && Instant::now() >= self.distrust_until;
+        let network = self.network;
+        let check = move || check_signatures(&network, payments);
+        let (good, bad) = if is_quick {
+            check()
+        } else {
+            let _worker = self.checks.acquire().await;
+            tokio::task::spawn_blocking(check).await.unwrap_or_default()
+        };
+        if let Some(client) = client.filter(|_| !bad.is_empty()) {
+            client.charge_bad_signatures(bad.len(), signatures(&bad));
+            self.distrust_until = Instant::now() + DISTRUST;
+        }
+        for queued in bad {
+            queued.subscriber.send(StatusUpdate::BadSignature);
+        }
+        good
+    }
+}
+
+fn is_refusing(handle: &Handle) -> bool {
+    let view = handle.view().borrow();
+    view.overloaded || view.refusal.is_some()
+}
+
+/// Drops the payments that the replica would refuse anyway, so that their signatures need no check.
+async fn screen(handle: &Handle, payments: Vec<QueuedPayment>) -> Vec<QueuedPayment> {
+    let Screened { payments, refusals } = handle.screen(payments).await.unwrap_or_default();
+    let passed = |(queued, refusal): (QueuedPayment, Option<TryLater>)| {
+        refusal.inspect(|why| queued.subscriber.send(StatusUpdate::try_later(*why)));
+        refusal.is_none().then_some(queued)
+    };
+    payments
+        .into_iter()
+        .zip(refusals)
+        .filter_map(passed)
+        .collect()
+}
+
+fn signatures(payments: &[QueuedPayment]) -> usize {
+    payments
+        .iter()
+        .map(|queued| queued.payment.view().signers().len())
+        .sum()
+}
+
+/// Returns the well signed payments, and the others.
+fn check_signatures(
+    network: &Hash,
+    payments: Vec<QueuedPayment>,
+) -> (Vec<QueuedPayment>, Vec<QueuedPayment>) {
+    let views: Vec<PaymentView> = payments
+        .iter()
+        .map(|queued| queued.payment.view())
+        .collect();
+    // One bad signature makes its whole group cost several times as much.
+    let checked: Vec<Checked> = views
+        .chunks(FULL_GROUP)
+        .flat_map(|group| check_payments(network, group))
+        .collect();
+    let mut checked = checked.into_iter();
+    payments
+        .into_iter()
+        .partition(|_| checked.next().is_some_and(|checked| checked.signed))
+}

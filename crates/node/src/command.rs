@@ -1,0 +1,217 @@
+//! Everything that the API can ask of the replica.
+//!
+//! Commands run on the replica's thread, and votes wait meanwhile, so each must be quick.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::Instant;
+use trellis_ledger::trust::{Motion, Roster, SignedEdit, Verdict};
+use trellis_ledger::{Hash, Payment, PaymentView, Rejection, Seal, State};
+use trellis_replica::{
+    Answer, EditNotTaken, Evidence, Halt, Now, OutputState, Replica, Status, Try, TryLater,
+};
+
+use crate::answer_queue::{AnswerQueue, InitialStatus, StatusUpdate, Subscriber};
+
+pub(crate) enum Command {
+    /// Shows that the replica's thread is running.
+    Ping(oneshot::Sender<()>),
+    Status(oneshot::Sender<Status>),
+    /// Asks which payments would be refused, before their signatures are checked.
+    Screen {
+        payments: Vec<QueuedPayment>,
+        reply: oneshot::Sender<Screened>,
+    },
+    /// Hands over well signed payments. Their statuses go to the [`AnswerQueue`].
+    Submit {
+        payments: Vec<QueuedPayment>,
+        places: QueuePlaces,
+    },
+    /// Sends a payment's status to the [`AnswerQueue`], and replies with the ledger that it reflects.
+    Subscribe {
+        id: Hash,
+        subscriber: Subscriber,
+        reply: oneshot::Sender<u64>,
+    },
+    // The rest are carried out only while the replica is serving.
+    Payments(Vec<Hash>, Reply<Vec<Answer>>),
+    Output(u64, Reply<OutputState>),
+    Supplies(Reply<Vec<u64>>),
+    /// The seals at hand on a ledger.
+    Seals(u64, Reply<Vec<Seal>>),
+    /// Asks peers for more seals on a ledger, which was agreed under `roster`.
+    RequestSeals {
+        sequence: u64,
+        roster: Arc<Roster>,
+        reply: Reply<()>,
+    },
+    /// The names of the validators that keep up with the ledgers.
+    PresentValidators(Reply<Vec<String>>),
+    Evidence(Reply<Vec<Evidence>>),
+    Edits(Reply<Vec<(Motion, Option<Verdict>)>>),
+    SubmitEdit(Box<SignedEdit>, Reply<Result<(), EditNotTaken>>),
+}
+
+/// Gets `None` if the replica is not serving.
+pub(crate) type Reply<T> = oneshot::Sender<Option<AsOf<T>>>;
+
+/// A value, with the last ledger that the replica had applied when it gave it.
+pub(crate) struct AsOf<T> {
+    pub sequence: u64,
+    pub close_time_ms: u64,
+    pub roster: Arc<Roster>,
+    pub value: T,
+}
+
+/// A payment on its way from a request to the replica.
+pub(crate) struct QueuedPayment {
+    pub subscriber: Subscriber,
+    pub id: Hash,
+    /// It may keep its whole request in memory.
+    pub payment: Payment,
+    pub attempt: Try,
+}
+
+/// Payments' room in the API's queues, which is freed once the replica has seen them.
+pub(crate) struct QueuePlaces {
+    pub own: OwnedSemaphorePermit,
+    pub shared: OwnedSemaphorePermit,
+}
+
+/// The payments are returned, since it is cheapest to free them on the thread that allocated them.
+#[derive(Default)]
+pub(crate) struct Screened {
+    pub payments: Vec<QueuedPayment>,
+    /// For each, why it would be refused.
+    pub refusals: Vec<Option<TryLater>>,
+}
+
+impl Command {
+    /// A [`Halt`] stops the node. A reply that nobody waits for any more is dropped.
+    pub fn execute(
+        self,
+        replica: &mut Replica,
+        now: Now,
+        answers: &AnswerQueue,
+    ) -> Result<(), Halt> {
+        match self {
+            Command::Ping(reply) => _ = reply.send(()),
+            Command::Status(reply) => _ = reply.send(replica.status(now)),
+            Command::Screen { payments, reply } => _ = reply.send(screen(replica, now, payments)),
+            Command::Submit { payments, places } => {
+                let statuses = payments
+                    .into_iter()
+                    .map(|queued| submit(replica, now, queued));
+                answers.push_initial(statuses.collect::<Result<_, _>>()?, Some(Instant::now()));
+                drop(places);
+            }
+            Command::Subscribe {
+                id,
+                subscriber,
+                reply,
+            } => {
+                let update = StatusUpdate::Answer(replica.payment(&id));
+                answers.push_initial(
+                    vec![InitialStatus {
+                        id,
+                        update,
+                        subscriber,
+                    }],
+                    None,
+                );
+                _ = reply.send(replica.state().tip().sequence);
+            }
+            Command::Payments(ids, reply) => if_serving(replica, reply, |replica| {
+                Ok(ids.iter().map(|id| replica.payment(id)).collect())
+            })?,
+            Command::Output(number, reply) => {
+                if_serving(replica, reply, |replica| replica.output(number))?
+            }
+            Command::Supplies(reply) => if_serving(replica, reply, |replica| {
+                Ok(replica.state().supplies().to_vec())
+            })?,
+            Command::Seals(sequence, reply) => {
+                if_serving(replica, reply, |replica| replica.seals(sequence))?
+            }
+            Command::RequestSeals {
+                sequence,
+                roster,
+                reply,
+            } => if_serving(replica, reply, |replica| {
+                replica.want_seals(now, sequence, roster)
+            })?,
+            Command::PresentValidators(reply) => {
+                if_serving(replica, reply, |replica| Ok(replica.status(now).present))?
+            }
+            Command::Evidence(reply) => if_serving(replica, reply, |replica| {
+                Ok(replica.evidence().cloned().collect())
+            })?,
+            Command::Edits(reply) => if_serving(replica, reply, |replica| Ok(replica.edits()))?,
+            Command::SubmitEdit(signed, reply) => {
+                if_serving(replica, reply, |replica| Ok(replica.submit_edit(*signed)))?
+            }
+        }
+        Ok(())
+    }
+}
+
+fn if_serving<T>(
+    replica: &mut Replica,
+    reply: Reply<T>,
+    answer: impl FnOnce(&mut Replica) -> Result<T, Halt>,
+) -> Result<(), Halt> {
+    let state = replica.state();
+    let served = match replica.is_serving() {
+        true => Some(AsOf {
+            sequence: state.tip().sequence,
+            close_time_ms: state.tip().close_time_ms,
+            roster: state.roster().clone(),
+            value: answer(replica)?,
+        }),
+        false => None,
+    };
+    _ = reply.send(served);
+    Ok(())
+}
+
+fn screen(replica: &mut Replica, now: Now, payments: Vec<QueuedPayment>) -> Screened {
+    let mut refusal = replica.screen(now);
+    let refusals = payments
+        .iter()
+        .map(|queued| refusal(queued.payment.view(), &queued.id, queued.attempt))
+        .collect();
+    Screened { payments, refusals }
+}
+
+fn submit(replica: &mut Replica, now: Now, queued: QueuedPayment) -> Result<InitialStatus, Halt> {
+    let (id, payment) = (queued.id, queued.payment.view());
+    let answer = match replica.is_serving() {
+        true => replica.submit(now, payment.to_payment(), id, queued.attempt)?,
+        false => Answer::TryLater(TryLater::NotInSync),
+    };
+    let update = if answer == Answer::Unknown
+        && let Some(otherwise) = ruled_out(replica.state(), payment)
+    {
+        let as_of = replica.state().tip().sequence;
+        StatusUpdate::TooOld { as_of, otherwise }
+    } else {
+        StatusUpdate::Answer(answer)
+    };
+    Ok(InitialStatus {
+        id,
+        update,
+        subscriber: queued.subscriber,
+    })
+}
+
+/// Why no later ledger can take the payment, if it is for one of the two reasons that a confirmed payment would give.
+fn ruled_out(state: &State, payment: PaymentView) -> Option<Answer> {
+    if payment.expiry_ms() <= state.tip().close_time_ms {
+        return Some(Answer::Expired);
+    }
+    let spent = payment
+        .inputs()
+        .find(|input| state.spent().is_spent(*input));
+    spent.map(|input| Answer::Rejected(Rejection::SpentInput { input }))
+}
