@@ -140,9 +140,18 @@ export class Verifier {
   }
 
   #skipTo(given: SealedMap): void {
-    // Only what was hashed is kept. Read as given, a member with two kinds could be hashed as one and counted as the other.
-    const sealed = { ...given, map: decode(trustMap, encode(trustMap, given.map)) };
-    const [{ sequence, trust_map }, count] = [sealed.header, this.#maps.length];
+    const count = this.#maps.length;
+    // Only what is hashed or counted is kept. Read as given, a member with two kinds could be hashed as one and counted as
+    // the other, and a prover could pad the receipts that this reader makes later.
+    const sealed = {
+      header: decode(header, encode(header, given.header)),
+      seals: validatorsOf(this.#mapAfter(count).firms).flatMap(({ key }) => {
+        const seal = given.seals.find(({ signer }) => signer === key);
+        return seal?.signature.length === 128 ? [{ signer: key, signature: seal.signature }] : [];
+      }),
+      map: decode(trustMap, encode(trustMap, given.map)),
+    };
+    const { sequence, trust_map } = sealed.header;
     const follows = sequence > this.sequence && mapHash(sealed.map) === trust_map && this.#isSealed(count, sealed);
     check(follows, "unproved", `the trust map given for ledger ${sequence} does not follow from the one in hand`);
     // The last map goes if the chain holds without it, so the chain does not grow with the number of edits.

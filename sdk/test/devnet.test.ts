@@ -8,7 +8,7 @@ import { json, text } from "node:stream/consumers";
 import { type TestContext, after, describe, test } from "node:test";
 import { build } from "esbuild";
 import { keyOf, optionsOf } from "../examples/devnet.js";
-import { FileJournal } from "../src/file-journal.js";
+import { FileJournal, FileMapStore } from "../src/file-journal.js";
 import { Key, Network, type Order, Wallet, decodePayment, encodePayment } from "../src/index.js";
 import { PATIENCE_MS } from "../src/nodes.js";
 import { forward, inRepository, relay, run, serve, startDevnet, trellis } from "./live.js";
@@ -81,6 +81,32 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
       "--firm",
       options.firm,
     ]);
+  });
+
+  test("a connection follows the trust map before it checks a receipt, and keeps that map", async (context) => {
+    const { wallet } = await open(context, await funded("10"));
+    const { receipt, id } = await network.receipt((await wallet.pay("before", to(Key.generate(), 1n))).id);
+    const next = (await run(trellis, ["key", "new", `${dir}/next.key`])).stdout.trim();
+    const keys = ["--key", `${dir}/admin/west.key`, "--key", `${dir}/next.key`];
+    await run(trellis, [
+      "trust",
+      "propose",
+      "--node",
+      options.nodes[0]!,
+      "--firm",
+      "west",
+      "--rotate-admin",
+      next,
+      ...keys,
+    ]);
+
+    const mapStore = new FileMapStore(`${dir}/maps.json`);
+    const keeping = await Network.connect({ ...options, nodes: options.nodes.slice(0, 1), mapStore });
+    context.after(() => keeping.close());
+    assert.equal((await keeping.verify(receipt)).id, id);
+    const [newest, ...older] = (await mapStore.load()).reverse();
+    assert.deepEqual([newest?.map.firms.find(({ name }) => name === "west")?.admin, older], [next, []]);
+    assert.deepEqual((await network.receipt(id)).receipt.maps, []);
   });
 
   test("a lost answer sends the same bytes to the next node", async (context) => {

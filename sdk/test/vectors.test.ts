@@ -105,9 +105,11 @@ test("a map keeps nothing that its hash leaves out", () => {
   const { firm, proof } = vectors.proofs[0];
   const smuggled = structuredClone(proof);
   smuggled.maps[0].map.firms[0].trusts.members[0].validator = "north-1";
-  const verifier = new sdk.Verifier(genesis, firm);
-  verifier.verify(smuggled);
-  assert.deepEqual(verifier.maps, proof.maps);
+  smuggled.maps[0].seals.push(...proof.maps[0].seals);
+  const [misled, plain] = [new sdk.Verifier(genesis, firm), new sdk.Verifier(genesis, firm)];
+  misled.verify(smuggled);
+  plain.verify(proof);
+  assert.deepEqual(misled.maps, plain.maps);
 });
 
 test("amounts are never rounded", () => {

@@ -4,6 +4,8 @@
 //! what makes rotating a key revoke it: a thief of retired keys can put any sequence number in a header. An honest old
 //! receipt whose keys have been retired can be fetched again, since validators seal any past ledger on request.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::trust::{FollowError, Follower, MapChange, MapError, Roster, SealedMap};
@@ -83,12 +85,14 @@ impl Verifier {
 
     /// Takes in the next change of the map, as a node lists it.
     pub fn follow(&mut self, change: &MapChange) -> Result<(), FollowError> {
+        let before = self.newest.roster.clone();
         self.newest.follow(change)?;
-        self.keep(SealedMap {
+        let sealed = SealedMap {
             header: change.header.clone(),
             seals: change.seals.clone(),
             map: self.newest.roster.map().clone(),
-        });
+        };
+        self.keep(sealed, &before);
         Ok(())
     }
 
@@ -100,8 +104,9 @@ impl Verifier {
             .iter()
             .filter(|sealed| sealed.header.sequence > known)
         {
+            let before = self.newest.roster.clone();
             self.newest.skip_to(sealed)?;
-            self.keep(sealed.clone());
+            self.keep(sealed.clone(), &before);
         }
         Ok(self.newest.check_receipt(&proof.receipt)?)
     }
@@ -120,7 +125,14 @@ impl Verifier {
 
     /// Appends a verified map, in place of the last one if the chain holds without that. So the chain grows only when
     /// too few of a map's keys are left to vouch for the next, and not with the number of edits.
-    fn keep(&mut self, sealed: SealedMap) {
+    ///
+    /// `before` is the map that it was verified under. Other seals than its validators' are dropped, so that whoever
+    /// supplied them cannot pad this reader's own proofs.
+    fn keep(&mut self, mut sealed: SealedMap, before: &Roster) {
+        let mut signers = BTreeSet::new();
+        sealed
+            .seals
+            .retain(|seal| before.validator(&seal.signer).is_some() && signers.insert(seal.signer));
         if let Some(all_but_last) = self.maps.len().checked_sub(1)
             && self
                 .after(all_but_last)

@@ -256,3 +256,18 @@ fn a_proof_leads_from_the_genesis_through_many_generations_of_keys() {
     assert!((1..history.changes.len()).contains(&proof.maps.len()));
     assert_eq!(proof.verify(&history.genesis, "east"), Ok(()));
 }
+
+#[test]
+fn a_reader_keeps_none_of_the_seals_with_which_a_proof_was_padded() {
+    let mut history = History::new();
+    ["south", "east"]
+        .into_iter()
+        .for_each(|firm| history.rotate(firm));
+    let mut padded = history.proof("east", 1);
+    let sealed = &mut padded.maps[0];
+    let stranger = Seal::sign(&history.genesis.hash(), &key("stranger"), &sealed.header);
+    sealed.seals.extend([stranger, sealed.seals[0]].repeat(100));
+    let mut reader = Verifier::new(&history.genesis, "east");
+    assert_eq!(reader.verify(&padded), Ok(()));
+    assert!(reader.maps()[0].seals.len() <= VALIDATORS.len());
+}

@@ -169,6 +169,13 @@ impl Seals {
             self.next_receipt_request_ms = cx.now.steady_ms + RECEIPT_REQUEST_GAP_MS;
             self.book.want_under(sequence, Some(roster));
             self.request(cx, sequence);
+            // A receipt needs a whole quorum, and after keys have changed only each signer has its seal on an old
+            // ledger. This brings those of the validators on whom we rely indirectly.
+            let message = Message::Waiting {
+                slot: sequence,
+                unheard: Vec::new(),
+            };
+            cx.send_to(cx.membership.closure - cx.membership.trusted(), message);
         }
     }
 

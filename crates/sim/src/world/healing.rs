@@ -231,9 +231,10 @@ impl World {
                     .map(|()| seals)
             });
             if seals.is_ok_and(|seals| {
-                roster
-                    .fbas()
-                    .satisfies(node, &roster.sealers(&network, &header, &seals))
+                roster.convinces(
+                    &roster.firm(node).name,
+                    &roster.sealers(&network, &header, &seals),
+                )
             }) {
                 return Ok(());
             }

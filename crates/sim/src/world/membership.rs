@@ -133,10 +133,13 @@ impl World {
 
     /// Whether the machine holds seals that prove the ledger to every firm of that ledger's time.
     pub fn can_prove(&mut self, at: usize, sequence: u64) -> bool {
-        let (roster, seals) = (
-            self.roster_before(at, sequence),
-            self.running(at).replica.seals(sequence),
-        );
+        let roster = self.roster_before(at, sequence);
+        self.can_prove_under(at, sequence, &roster)
+    }
+
+    /// The same for readers who hold the map of `roster`.
+    pub fn can_prove_under(&mut self, at: usize, sequence: u64, roster: &Roster) -> bool {
+        let seals = self.running(at).replica.seals(sequence);
         let header = &self.chain.headers[sequence as usize];
         let sealers = roster.sealers(&self.chain.network, header, &seals.unwrap_or_default());
         roster
@@ -148,10 +151,13 @@ impl World {
 
     /// Has the machine ask its peers for seals, as it does for a client.
     pub fn want_seals(&mut self, at: usize, sequence: u64) {
-        let (roster, offset_ms) = (
-            self.roster_before(at, sequence),
-            self.running(at).steady_offset_ms,
-        );
+        let roster = self.roster_before(at, sequence);
+        self.want_seals_under(at, sequence, roster);
+    }
+
+    /// The same for a client who holds the map of `roster`.
+    pub fn want_seals_under(&mut self, at: usize, sequence: u64, roster: Arc<Roster>) {
+        let offset_ms = self.running(at).steady_offset_ms;
         let now = self.machines[at].clock(self.now_ms, offset_ms);
         self.running(at)
             .replica

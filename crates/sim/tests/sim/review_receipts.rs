@@ -1,12 +1,15 @@
 //! A receipt cannot be forged by fewer firms than a quorum, and one firm cannot make receipts grow.
 
-use trellis_ledger::trust::{Change, Edit, Firm, NamedQuorumSet, Node, Role, SealedMap};
+use std::sync::Arc;
+
+use trellis_ledger::trust::{Change, Edit, Firm, NamedQuorumSet, Node, Role, Roster, SealedMap};
 use trellis_ledger::{
     Domain, Genesis, Header, Output, PaymentBuilder, Proof, Receipt, Seal, State,
 };
 use trellis_sim::network::test_key;
 use trellis_sim::{Graph, Plan, genesis_of};
 
+use crate::consortium::{self, play_among};
 use crate::stage::{Scene, play};
 
 fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> NamedQuorumSet {
@@ -160,6 +163,28 @@ fn one_firm_cannot_use_up_the_changes_that_a_proof_can_carry_within_a_day() {
             hours > 24.0,
             "one firm makes 4,096 changes in {hours:.1} hours"
         );
+        Ok(())
+    });
+}
+
+/// A quorum takes five firms, and the node that is asked relies on only three.
+#[test]
+fn one_request_brings_a_quorum_of_new_keys_to_seal_an_old_ledger() {
+    play_among(0, (5, 7), &[0, 1, 2, 3, 4, 5, 6], |it| {
+        let (outer, changes) = (it.validator(7), it.world.map_changes().len());
+        let lax = it
+            .world
+            .sign_edit(7, Change::Trust(firms(2, 0..3)), 600_000);
+        assert!(it.world.submit_edit(outer, lax));
+        let old_ledger = it.settle(changes + 1)? + 1;
+        for firm in 0..7 {
+            it.enact(consortium::Edit::Rotate(firm))?;
+        }
+        let today = Arc::new(Roster::new(it.world.map().clone()));
+        assert!(!it.world.can_prove_under(outer, old_ledger, &today));
+        it.world.want_seals_under(outer, old_ledger, today.clone());
+        it.world.run_for(1_000)?;
+        assert!(it.world.can_prove_under(outer, old_ledger, &today));
         Ok(())
     });
 }
