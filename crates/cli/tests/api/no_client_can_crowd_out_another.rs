@@ -115,6 +115,26 @@ async fn idle_connections_cannot_use_up_a_low_limit_on_files() {
 }
 
 #[tokio::test]
+async fn one_client_cannot_use_up_the_connections() {
+    let mut network = Network::found();
+    network.configs[VALIDATOR].api.clients =
+        vec![client_entry("hog", 10_000), client_entry("other", 10)];
+    network.start_with_max_files(VALIDATOR, 1_024);
+    let hog = network.client_with_token(VALIDATOR, "hog");
+    eventually(async || hog.genesis().await.ok()).await;
+    let early = network.client_with_token(VALIDATOR, "other");
+    early.genesis().await.unwrap();
+
+    let hogs = Vec::from_iter((0..300).map(|_| network.client_with_token(VALIDATOR, "hog")));
+    for hog in &hogs {
+        _ = hog.genesis().await;
+    }
+    let late = network.client_with_token(VALIDATOR, "other");
+    late.genesis().await.unwrap();
+    early.genesis().await.unwrap();
+}
+
+#[tokio::test]
 async fn bad_signatures_are_charged_to_their_client_and_named() {
     let network = with_two_clients(100).await;
     let hog = network.client_with_token(VALIDATOR, "hog");

@@ -107,7 +107,7 @@ impl AccessControl {
         let is_stranger = client.is_none() && self.clients.need_tokens();
         match &client {
             Some(client) => {
-                connection.set_sender(Sender::Client(client.read_limit.clone()));
+                connection.set_sender(Sender::Client(client.clone()));
                 if request.version() == Version::HTTP_2 {
                     client
                         .read_limit

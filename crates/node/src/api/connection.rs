@@ -13,7 +13,9 @@ use std::task::{Context, Poll, ready};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Semaphore;
+use trellis_ledger::Hash;
 
+use super::clients::Client;
 use super::frames::FrameScanner;
 use super::read_limit::{ReadLimit, Reservation};
 use super::retry_classifier::RetryClassifier;
@@ -40,7 +42,7 @@ pub(super) struct Connection {
 pub(super) enum Sender {
     Stranger(Arc<ReadLimit>),
     /// The last client that showed its token on the connection.
-    Client(Arc<ReadLimit>),
+    Client(Arc<Client>),
     /// Anyone who has made a request of a node that needs no tokens.
     Unlimited,
 }
@@ -62,6 +64,14 @@ impl Connection {
 
     pub fn is_strangers(&self) -> bool {
         matches!(*self.sender.lock(), Sender::Stranger(_))
+    }
+
+    /// Of the client whose connection it is.
+    pub fn token_sha256(&self) -> Option<Hash> {
+        match &*self.sender.lock() {
+            Sender::Client(client) => Some(client.token_sha256()),
+            Sender::Stranger(_) | Sender::Unlimited => None,
+        }
     }
 
     /// Keeps the server from closing it as idle.
@@ -131,7 +141,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         let (limit, turn_bytes) = match &sender {
             Sender::Stranger(_) if self.bytes_read < FIRST_BYTES => (None, FIRST_BYTES),
             Sender::Stranger(limit) => (Some(limit), SHORT_TURN_BYTES),
-            Sender::Client(limit) => (Some(limit), MAX_TURN_BYTES.min(cheap + SHORT_TURN_BYTES)),
+            Sender::Client(client) => (
+                Some(&client.read_limit),
+                MAX_TURN_BYTES.min(cheap + SHORT_TURN_BYTES),
+            ),
             Sender::Unlimited => (None, MAX_TURN_BYTES),
         };
         let this_turn = self.connection.bytes_this_turn.load(Ordering::Relaxed);

@@ -1,6 +1,6 @@
 //! Connections: HTTP/1.1 and HTTP/2, with TLS or without, bounded in number and closed when they are not in use.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::path::Path;
@@ -19,6 +19,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use trellis_client::api::MAX_WAIT_MS;
+use trellis_ledger::Hash;
 
 use super::access::{AccessControl, Overrun};
 use super::budget::MAX_REQUESTS;
@@ -117,23 +118,39 @@ struct OpenConnection {
 }
 
 impl Connections {
-    /// Where there is no room, the oldest connection of a stranger makes way. If there is none, the new one is closed.
+    /// Where there is no room and no other connection can make way, the new one is closed.
     fn accept(&mut self, shared: &Arc<Shared>, stream: TcpStream, from: IpAddr) {
-        let from_there = self.open.iter().filter(|open| open.from == from);
-        let is_address_full = !from.is_loopback() && from_there.count() >= MAX_CONNECTIONS_EACH;
-        if is_address_full || self.open.len() >= self.most {
-            let can_make_way = |open: &OpenConnection| {
-                (open.from == from || !is_address_full) && open.state.is_strangers()
-            };
-            let oldest = self.open.iter().position(can_make_way);
-            match oldest.and_then(|at| self.open.remove(at)) {
-                Some(stranger) => stranger.task.abort(),
-                None => return,
-            }
+        let is_from_there = |open: &OpenConnection| open.from == from;
+        let is_address_full = !from.is_loopback()
+            && self.open.iter().filter(|open| is_from_there(open)).count() >= MAX_CONNECTIONS_EACH;
+        let has_room = match is_address_full {
+            true => self.close_one(is_from_there),
+            false => self.open.len() < self.most || self.close_one(|_| true),
+        };
+        if !has_room {
+            return;
         }
         let state = shared.access.new_connection();
         let task = self.tasks.spawn(shared.clone().open(stream, state.clone()));
         self.open.push_back(OpenConnection { task, from, state });
+    }
+
+    /// Closes the oldest eligible connection of a stranger, or else of a client that has over half of the eligible ones.
+    fn close_one(&mut self, is_eligible: impl Fn(&OpenConnection) -> bool) -> bool {
+        let eligible = || (self.open.iter().enumerate()).filter(|(_, open)| is_eligible(open));
+        let of_a_stranger = eligible().find(|(_, open)| open.state.is_strangers());
+        let of_a_majority = || {
+            let mut counts = HashMap::<Hash, usize>::new();
+            for token in eligible().filter_map(|(_, open)| open.state.token_sha256()) {
+                *counts.entry(token).or_default() += 1;
+            }
+            let half = eligible().count() / 2;
+            let (token, _) = counts.into_iter().find(|(_, count)| *count > half)?;
+            eligible().find(|(_, open)| open.state.token_sha256() == Some(token))
+        };
+        let chosen = of_a_stranger.or_else(of_a_majority).map(|(at, _)| at);
+        let closed = chosen.and_then(|at| self.open.remove(at));
+        closed.inspect(|closed| closed.task.abort()).is_some()
     }
 
     fn forget(&mut self, task: tokio::task::Id) {
