@@ -6,6 +6,7 @@ mod audit;
 mod devnet;
 mod files;
 mod founding;
+mod gateway;
 mod key;
 mod node;
 mod remote;
@@ -41,6 +42,8 @@ enum Command {
     Wallet(wallet::Args),
     /// Run a validator or a watcher
     Node(node::Args),
+    /// Run a firm's gateway: customers, payments and remittances behind a REST API
+    Gateway(gateway::Args),
     /// Show whether a node is in sync, whom it hears, and whom it is waiting for
     Status(status::Args),
     /// Replay a node's history from the genesis, check everything, and name the first thing wrong
@@ -66,6 +69,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Devnet(args) => devnet::run(args),
         Command::Wallet(args) => wallet::run(args),
         Command::Node(args) => node::run(&args),
+        Command::Gateway(args) => gateway::run(args),
         Command::Status(args) => status::run(&args),
         Command::Audit(args) => audit::run(&args),
         Command::Firm(args) => founding::firm::run(&args),

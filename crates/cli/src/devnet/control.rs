@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub enum Command {
     /// Show each node, its API and how far it is
     List,
-    /// Stop nodes or whole firms
+    /// Stop nodes, gateways or whole firms
     Stop {
         #[arg(required = true)]
         names: Vec<String>,
@@ -48,7 +48,12 @@ async fn list(devnet: &Devnet) -> Result<()> {
             Err(_) if devnet.file(node, "stopped").exists() => "stopped".into(),
             Err(_) => "not answering".into(),
         };
-        println!("{:<10} {:<24} {state}", node.name, node.api);
+        println!("{:<12} {:<24} {state}", node.name, node.api);
+    }
+    for gateway in &devnet.gateways {
+        let is_running = devnet.file(gateway, "pid").exists();
+        let state = if is_running { "running" } else { "stopped" };
+        println!("{:<12} {:<24} {state}", gateway.name, gateway.api);
     }
     Ok(())
 }
@@ -56,15 +61,14 @@ async fn list(devnet: &Devnet) -> Result<()> {
 async fn set_running(devnet: &Devnet, names: &[String], running: bool) -> Result<()> {
     let is_called = |node: &DevNode, name: &String| node.name == *name || node.firm == *name;
     for name in names {
-        let is_known = devnet.nodes.iter().any(|node| is_called(node, name));
+        let is_known = devnet.processes().any(|node| is_called(node, name));
         ensure!(
             is_known,
             "the devnet has no node or firm called {name}; see `trellis devnet list`"
         );
     }
     let chosen: Vec<&DevNode> = devnet
-        .nodes
-        .iter()
+        .processes()
         .filter(|node| names.iter().any(|name| is_called(node, name)))
         .collect();
     for mark in chosen.iter().map(|node| devnet.file(node, "stopped")) {

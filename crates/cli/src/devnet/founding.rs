@@ -9,7 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use trellis_ledger::trust::NetworkFile;
 use trellis_ledger::{Charter, Domain};
 
-use super::layout::{DevNode, Devnet, MANIFEST};
+use super::gateways;
+use super::layout::{DevNode, Devnet, MANIFEST, Program};
 use crate::files;
 use crate::founding::firm::key_at;
 use crate::founding::init::{Setup, found};
@@ -28,7 +29,12 @@ const FUNDS: [(&str, &str, &str); 4] = [
 /// Enough to fail over, and few enough that a dead network is soon reported.
 const WALLET_NODES: usize = 8;
 
-pub fn load_or_found(dir: &Path, network: Option<&Path>, port: Option<u16>) -> Result<Devnet> {
+pub fn load_or_found(
+    dir: &Path,
+    network: Option<&Path>,
+    port: Option<u16>,
+    with_gateways: bool,
+) -> Result<Devnet> {
     let text = network.map(files::read_text).transpose()?;
     if dir.join(MANIFEST).exists() {
         let devnet = Devnet::load(dir)?;
@@ -55,17 +61,26 @@ pub fn load_or_found(dir: &Path, network: Option<&Path>, port: Option<u16>) -> R
         draft.path(),
         text.as_deref().unwrap_or(DEFAULT_NETWORK),
         port,
+        with_gateways,
     )?;
-    for name in ["admin", "nodes", "wallet", "genesis.json", MANIFEST] {
+    for name in [
+        "admin",
+        "nodes",
+        "gateways",
+        "wallet",
+        "genesis.json",
+        MANIFEST,
+    ] {
         std::fs::rename(draft.path().join(name), dir.join(name))?;
     }
     Devnet::load(dir)
 }
 
-fn found_in(dir: &Path, text: &str, port: Option<u16>) -> Result<()> {
+fn found_in(dir: &Path, text: &str, port: Option<u16>, with_gateways: bool) -> Result<()> {
     let network = NetworkFile::parse(text)?;
     let (entries, mut keys) = (network.nodes(), BTreeMap::new());
-    let ports = free_ports(port, 2 * entries.len())?;
+    let gateway_ports = if with_gateways { gateways::PORTS } else { 0 };
+    let ports = free_ports(port, 2 * entries.len() + gateway_ports)?;
     let (api, peers) = (
         |number: usize| ports[2 * number],
         |number: usize| ports[2 * number + 1],
@@ -95,6 +110,7 @@ fn found_in(dir: &Path, text: &str, port: Option<u16>) -> Result<()> {
         name: entry.name.clone(),
         firm: network.firms[entry.firm].name.clone(),
         api: format!("http://{}", api(number)),
+        program: Program::Node,
     };
     let nodes = entries.iter().enumerate().map(node).collect();
     let mut devnet = Devnet {
@@ -102,6 +118,7 @@ fn found_in(dir: &Path, text: &str, port: Option<u16>) -> Result<()> {
         network: Default::default(),
         described_by: DESCRIPTION.hash(text.as_bytes()),
         nodes,
+        gateways: Vec::new(),
     };
     let file = terms(network.charter.clone(), &devnet.wallet().keyring())?.assemble(map.firms)?;
     if let Some(why) = file.objection(PROOF_TIME) {
@@ -117,6 +134,10 @@ fn found_in(dir: &Path, text: &str, port: Option<u16>) -> Result<()> {
         }
         .config(devnet.network);
         found(&devnet.file(node, ""), &config, &file)?;
+    }
+    files::make_folder(&dir.join("gateways"))?;
+    if with_gateways {
+        devnet.gateways = gateways::found(&devnet, &ports[2 * entries.len()..])?;
     }
     devnet
         .wallet()

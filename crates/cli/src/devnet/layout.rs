@@ -23,13 +23,26 @@ pub struct Devnet {
     /// The hash of the network file that it was founded from.
     pub described_by: Hash,
     pub nodes: Vec<DevNode>,
+    #[serde(default)]
+    pub gateways: Vec<DevNode>,
 }
 
+/// A node or a gateway.
 #[derive(Serialize, Deserialize)]
 pub struct DevNode {
     pub name: String,
     pub firm: String,
     pub api: String,
+    #[serde(default)]
+    pub program: Program,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Program {
+    #[default]
+    Node,
+    Gateway,
 }
 
 impl Devnet {
@@ -56,7 +69,15 @@ impl Devnet {
     }
 
     pub fn file(&self, node: &DevNode, name: &str) -> PathBuf {
-        self.dir.join("nodes").join(&node.name).join(name)
+        let folder = match node.program {
+            Program::Node => "nodes",
+            Program::Gateway => "gateways",
+        };
+        self.dir.join(folder).join(&node.name).join(name)
+    }
+
+    pub fn processes(&self) -> impl Iterator<Item = &DevNode> {
+        self.nodes.iter().chain(&self.gateways)
     }
 }
 

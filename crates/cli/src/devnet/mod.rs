@@ -8,10 +8,12 @@
 //! admin/FIRM.key
 //! nodes/NAME/     as `trellis init` leaves it, with the node's `log`, its `pid` while it runs,
 //!                 and `stopped` while it is meant not to
+//! gateways/NAME/  the same, as `trellis gateway init` leaves it
 //! ```
 
 mod control;
 mod founding;
+mod gateways;
 mod layout;
 mod supervisor;
 
@@ -47,6 +49,9 @@ pub struct Args {
     /// The first of the ports that a new devnet takes, two for each node [default: free ones from 7500 up]
     #[arg(long)]
     port: Option<u16>,
+    /// Give a new devnet's first three firms gateways, on six more ports [default: only without --network]
+    #[arg(long)]
+    gateways: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -54,7 +59,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return block_on(control::run(&Devnet::load(&args.dir)?, command));
     }
     let _lock = layout::lock(&args.dir)?;
-    let devnet = founding::load_or_found(&args.dir, args.network.as_deref(), args.port)?;
+    let with_gateways = args.gateways || args.network.is_none();
+    let devnet =
+        founding::load_or_found(&args.dir, args.network.as_deref(), args.port, with_gateways)?;
     block_on(async {
         let (mut interrupt, mut terminate) = (
             signal(SignalKind::interrupt())?,
@@ -83,12 +90,17 @@ async fn serve(
     supervisor: &mut Supervisor<'_>,
     run_for: Option<u64>,
 ) -> Result<()> {
+    let start = async {
+        first_payment(devnet).await?;
+        gateways::open_accounts(devnet).await
+    };
     tokio::select! {
-        paid = tokio::time::timeout(START_TIME, first_payment(devnet)) => {
+        paid = tokio::time::timeout(START_TIME, start) => {
             paid.context("the devnet confirmed no payment in time; see the logs in its folder")??;
         }
         died = supervisor.until_a_node_dies() => anyhow::bail!("{}", died?),
     }
+    gateways::suggest(devnet);
     suggest(devnet);
     let mut time_is_up = std::pin::pin!(tokio::time::sleep(
         run_for.map_or(Duration::MAX, Duration::from_secs)

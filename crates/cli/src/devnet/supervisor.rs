@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-use super::layout::{DevNode, Devnet, POLL};
+use super::layout::{DevNode, Devnet, POLL, Program};
 use crate::files;
 use crate::founding::init::CONFIG;
 
@@ -28,7 +28,7 @@ impl Supervisor<'_> {
             devnet,
             running: Vec::new(),
         };
-        for node in &devnet.nodes {
+        for node in devnet.processes() {
             let _ = fs::remove_file(devnet.file(node, "stopped"));
             supervisor.running.push(Some(spawn(devnet, node)?));
         }
@@ -40,7 +40,7 @@ impl Supervisor<'_> {
         let devnet = self.devnet;
         loop {
             tokio::time::sleep(POLL).await;
-            for (node, running) in devnet.nodes.iter().zip(&mut self.running) {
+            for (node, running) in devnet.processes().zip(&mut self.running) {
                 let is_wanted = !devnet.file(node, "stopped").exists();
                 let Some(child) = running else {
                     *running = is_wanted.then(|| spawn(devnet, node)).transpose()?;
@@ -75,9 +75,13 @@ fn spawn(devnet: &Devnet, node: &DevNode) -> Result<Child> {
         .append(true)
         .open(devnet.file(node, "log"))?;
     let mut command = Command::new(std::env::current_exe()?);
+    let (program, config) = match node.program {
+        Program::Node => ("node", CONFIG),
+        Program::Gateway => ("gateway", crate::gateway::CONFIG),
+    };
     command
-        .args(["node", "--stop-with-stdin"])
-        .arg(devnet.file(node, CONFIG));
+        .args([program, "--stop-with-stdin"])
+        .arg(devnet.file(node, config));
     // In a group of its own, a node hears of Ctrl-C from this process alone.
     command
         .stdin(Stdio::piped())
@@ -98,7 +102,7 @@ impl Drop for Supervisor<'_> {
             .flatten()
             .for_each(|child| child.stdin = None);
         let asked = Instant::now();
-        for (node, running) in self.devnet.nodes.iter().zip(&mut self.running) {
+        for (node, running) in self.devnet.processes().zip(&mut self.running) {
             let Some(child) = running else { continue };
             while matches!(child.try_wait(), Ok(None)) && asked.elapsed() < GRACE {
                 std::thread::sleep(POLL / 10);

@@ -1,0 +1,343 @@
+//! `trellis gateway`: setting up a firm's gateway, running it, and working on its books.
+
+use std::fs::OpenOptions;
+use std::io::{self, IsTerminal, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+use trellis_gateway::config::{Config, Scope, Token};
+use trellis_gateway::{Certificate, Coverage, CustomerDetails, Day, Reconciliation};
+use trellis_ledger::{Hash, PublicKey, SecretKey};
+use trellis_node::key_file;
+
+use crate::files;
+
+pub const CONFIG: &str = "gateway.toml";
+const CUSTOMERS_IN_A_TRANSACTION: usize = 5_000;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// Run the gateway with this configuration
+    #[arg(default_value = CONFIG)]
+    config: PathBuf,
+    /// Stop when standard input closes, as it does when a supervisor that holds its other end dies
+    #[arg(long)]
+    stop_with_stdin: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a folder with a new seed and a configuration
+    Init(InitArgs),
+    /// With a firm's admin key, vouch for its gateway to other firms
+    Certify(CertifyArgs),
+    /// Add a token to a configuration, and print it. It counts from the gateway's next start
+    Token {
+        config: PathBuf,
+        /// Who it is for
+        name: String,
+        /// Some of: read, customers, pay, desk, office, metrics
+        #[arg(required = true)]
+        scopes: Vec<Scope>,
+    },
+    /// Create or change customers from CSV with the columns id, phone and name, and print their addresses
+    Import { config: PathBuf, file: PathBuf },
+    /// Check a day's totals, and every customer's balances, against the ledger. Exits with 1 if any differ
+    Reconcile {
+        config: PathBuf,
+        /// Such as 2027-01-31 [default: today, in UTC]
+        #[arg(long)]
+        day: Option<Day>,
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct InitArgs {
+    dir: PathBuf,
+    /// The hash of the genesis, from a source that you trust
+    #[arg(long)]
+    network: Hash,
+    /// Your firm's name in the trust map
+    #[arg(long)]
+    firm: String,
+    /// A node's API. Give several; reconciling needs one with indexes
+    #[arg(long = "node", value_name = "URL", required = true)]
+    nodes: Vec<String>,
+    /// A postgres:// URL [default: an SQLite file in the folder]
+    #[arg(long, value_name = "URL")]
+    database: Option<String>,
+    #[arg(long, default_value = "127.0.0.1:7300")]
+    listen: SocketAddr,
+}
+
+#[derive(clap::Args)]
+struct CertifyArgs {
+    #[arg(long)]
+    network: Hash,
+    #[arg(long)]
+    firm: String,
+    /// As `trellis gateway init` printed it
+    #[arg(long)]
+    gateway_key: PublicKey,
+    /// The firm's admin key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    #[arg(long, default_value_t = 365)]
+    days: u32,
+    #[arg(long, value_name = "FILE", default_value = "certificate.json")]
+    out: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.command {
+        None => serve(&args.config, args.stop_with_stdin)?,
+        Some(Command::Init(args)) => init(args)?,
+        Some(Command::Certify(args)) => {
+            let admin = key_file::read(&args.key)?;
+            files::write_json(
+                &args.out,
+                &certify(
+                    &args.network,
+                    &args.firm,
+                    args.gateway_key,
+                    args.days,
+                    &admin,
+                )?,
+            )?;
+        }
+        Some(Command::Token {
+            config,
+            name,
+            scopes,
+        }) => add_token(&config, &name, &scopes)?,
+        Some(Command::Import { config, file }) => block_on(import(&Config::load(&config)?, &file))?,
+        Some(Command::Reconcile { config, day, json }) => {
+            return block_on(reconcile(
+                &Config::load(&config)?,
+                day.unwrap_or_else(Day::today),
+                json,
+            ));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Runtime::new()?.block_on(work)
+}
+
+fn serve(config: &Path, stop_with_stdin: bool) -> Result<()> {
+    let config = Config::load(config)?;
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal());
+    let filter = Targets::new()
+        .with_default(LevelFilter::ERROR)
+        .with_target("trellis", LevelFilter::INFO);
+    tracing_subscriber::registry()
+        .with(lines.with_target(false))
+        .with(filter)
+        .init();
+    // Each request that waits for its payment may have a connection of its own.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: files.maximum,
+            ..files
+        },
+    );
+    if stop_with_stdin {
+        std::thread::spawn(|| {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            std::process::exit(0)
+        });
+    }
+    block_on(async { match trellis_gateway::serve(config).await? {} })
+}
+
+fn init(args: InitArgs) -> Result<()> {
+    let mut config = Config::new(args.network, &args.firm, args.nodes, args.listen);
+    config.database = args.database.unwrap_or(config.database);
+    let gateway_key = create(&args.dir, &config)?;
+    let (path, seed) = (args.dir.join(CONFIG), args.dir.join(&config.seed_file));
+    let (path, seed) = (path.display(), seed.display());
+    println!(
+        "Wrote {path}. Back up {seed} now: whoever has it has the customers' money, and without it nobody has.
+
+  trellis gateway token {path} back-end read customers pay
+  trellis gateway {path}
+
+For remittances, have the holder of the firm's admin key run this, and see docs/gateway.md:
+
+  trellis gateway certify --network {} --firm {} --gateway-key {gateway_key} --key admin.key",
+        args.network, args.firm
+    );
+    Ok(())
+}
+
+/// Writes a new seed and `config` into `dir`, and returns the key that the gateway will show to partners.
+pub fn create(dir: &Path, config: &Config) -> Result<PublicKey> {
+    files::make_folder(dir)?;
+    let (path, seed) = (dir.join(CONFIG), key_file::generate());
+    ensure!(
+        !path.exists(),
+        "{} exists already; choose another folder",
+        path.display()
+    );
+    key_file::write(&dir.join(&config.seed_file), &seed)?;
+    // It may hold passwords.
+    let mut file = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(&path)?;
+    file.write_all(toml::to_string(config)?.as_bytes())?;
+    Ok(trellis_gateway::Keys::from_seed(&seed.seed())
+        .identity()
+        .public())
+}
+
+pub fn certify(
+    network: &Hash,
+    firm: &str,
+    gateway_key: PublicKey,
+    days: u32,
+    admin: &SecretKey,
+) -> Result<Certificate> {
+    let expiry = SystemTime::now().duration_since(UNIX_EPOCH)? + Duration::from_secs(86_400) * days;
+    Ok(Certificate::sign(
+        network,
+        firm,
+        gateway_key,
+        expiry.as_millis() as u64,
+        admin,
+    ))
+}
+
+fn add_token(path: &Path, name: &str, scopes: &[Scope]) -> Result<()> {
+    #[derive(Serialize)]
+    struct Addition {
+        token: [Token; 1],
+    }
+    let is_new = Config::load(path)?
+        .tokens
+        .iter()
+        .all(|token| token.name != name);
+    ensure!(
+        is_new,
+        "{} has a token called {name} already; delete that one first",
+        path.display()
+    );
+    let secret = hex::encode(rand::random::<[u8; 24]>());
+    let addition = toml::to_string(&Addition {
+        token: [Token::new(name, &secret, scopes)],
+    })?;
+    write!(OpenOptions::new().append(true).open(path)?, "\n{addition}")?;
+    println!("{secret}");
+    Ok(())
+}
+
+async fn import(config: &Config, file: &Path) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Line {
+        id: String,
+        phone: Option<String>,
+        name: Option<String>,
+        accepts_remittances: Option<bool>,
+    }
+    let unreadable = || format!("cannot read customers from {}", file.display());
+    let lines: csv::Result<Vec<Line>> = csv::Reader::from_path(file)
+        .with_context(unreadable)?
+        .into_deserialize()
+        .collect();
+    let lines = lines.with_context(unreadable)?;
+    let mut ids = std::collections::HashSet::new();
+    for line in &lines {
+        ensure!(
+            ids.insert(&line.id),
+            "{} lists {} twice",
+            file.display(),
+            line.id
+        );
+    }
+    let office = trellis_gateway::open_office(config).await?;
+    println!("id,address");
+    for part in lines.chunks(CUSTOMERS_IN_A_TRANSACTION) {
+        let details = |line: &Line| CustomerDetails {
+            phone: line.phone.clone(),
+            name: line.name.clone(),
+            accepts_remittances: line.accepts_remittances,
+        };
+        let addresses = office
+            .import(
+                part.iter()
+                    .map(|line| (line.id.clone(), details(line)))
+                    .collect(),
+            )
+            .await;
+        let addresses = addresses
+            .with_context(|| format!("the customers from {} on were not imported", part[0].id))?;
+        let printed = part
+            .iter()
+            .zip(addresses)
+            .map(|(line, key)| format!("{},{}\n", line.id, key.address()));
+        print!("{}", String::from_iter(printed));
+    }
+    Ok(())
+}
+
+async fn reconcile(config: &Config, day: Day, json: bool) -> Result<ExitCode> {
+    let report = trellis_gateway::open_office(config)
+        .await?
+        .reconcile(day, Coverage::Everyone)
+        .await?;
+    if json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        print_report(&report);
+    }
+    Ok(if report.balanced {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+fn print_report(report: &Reconciliation) {
+    for line in &report.assets {
+        println!(
+            "{}: {} + {} - {} = {}",
+            line.asset, line.opening, line.credits, line.debits, line.closing
+        );
+    }
+    for found in &report.differences {
+        let whose = found.customer.as_deref().unwrap_or("all customers");
+        println!(
+            "{whose}, {}: {} {} in the books, {} on the ledger",
+            found.what, found.books, found.asset, found.ledger
+        );
+    }
+    let verdict = if report.balanced {
+        "match"
+    } else {
+        "do NOT match"
+    };
+    println!(
+        "The books of {} {verdict} the ledger, as of ledger {}. Customers checked: {}",
+        report.day, report.ledger, report.customers_checked
+    );
+}

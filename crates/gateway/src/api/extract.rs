@@ -1,0 +1,118 @@
+//! The parts of a request, with a typed error for each that is wrong.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::Method;
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::de::DeserializeOwned;
+
+use super::Api;
+use crate::config::{Scope, Token};
+use crate::error::{ApiError, ErrorCode};
+use crate::http::REPLY_TIME;
+
+/// The scopes of the token that came with the request.
+pub struct Caller(Vec<Scope>);
+
+impl Caller {
+    pub fn needs(&self, scope: Scope) -> Result<(), ApiError> {
+        if self.0.contains(&scope) {
+            return Ok(());
+        }
+        Err(ErrorCode::Forbidden.because(format!(
+            "this route needs a token with the scope {}",
+            serde_json::json!(scope)
+        )))
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = ApiError;
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Caller, ApiError> {
+        let digest = presented_token(parts).map(|secret| Token::digest(&secret));
+        let token = api.tokens.iter().find(|token| Some(token.sha256) == digest);
+        let unknown = || {
+            ErrorCode::Unauthorized
+                .because("send `Authorization: Bearer TOKEN` with one of this gateway's tokens")
+        };
+        token
+            .map(|token| Caller(token.scopes.clone()))
+            .ok_or_else(unknown)
+    }
+}
+
+/// A browser sends a password along with requests that other sites cause, so it counts only for reading.
+fn presented_token(parts: &Parts) -> Option<String> {
+    let (scheme, credentials) = parts
+        .headers
+        .get(AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("basic") && parts.method == Method::GET {
+        let pair = String::from_utf8(BASE64_STANDARD.decode(credentials).ok()?).ok()?;
+        return Some(pair.split_once(':')?.1.into());
+    }
+    scheme
+        .eq_ignore_ascii_case("bearer")
+        .then(|| credentials.into())
+}
+
+pub struct IdempotencyKey(pub String);
+
+impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = ApiError;
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<IdempotencyKey, ApiError> {
+        let key = parts
+            .headers
+            .get("idempotency-key")
+            .and_then(|value| value.to_str().ok());
+        key.map(|key| IdempotencyKey(key.into())).ok_or_else(|| {
+            ErrorCode::BadRequest.because(
+                "send the header Idempotency-Key, in ASCII, with a new value for each payment",
+            )
+        })
+    }
+}
+
+pub struct InPath<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for InPath<T> {
+    type Rejection = ApiError;
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<InPath<T>, ApiError> {
+        let path = Path::from_request_parts(parts, state).await;
+        path.map(|Path(value)| InPath(value))
+            .map_err(|error| ErrorCode::BadRequest.because(error.body_text()))
+    }
+}
+
+pub struct InQuery<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for InQuery<T> {
+    type Rejection = ApiError;
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<InQuery<T>, ApiError> {
+        let query = Query::try_from_uri(&parts.uri);
+        query
+            .map(|Query(value)| InQuery(value))
+            .map_err(|error| ErrorCode::BadRequest.because(error.body_text()))
+    }
+}
+
+pub struct InBody<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for InBody<T> {
+    type Rejection = ApiError;
+    async fn from_request(request: Request, state: &S) -> Result<InBody<T>, ApiError> {
+        match tokio::time::timeout(REPLY_TIME, Json::from_request(request, state)).await {
+            Ok(Ok(Json(value))) => Ok(InBody(value)),
+            Ok(Err(error)) => Err(ErrorCode::BadRequest.because(error.body_text())),
+            Err(_) => {
+                Err(ErrorCode::TryLater.because("the request's body took too long to arrive"))
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The firm's own API, and the OpenAPI document that is generated from it. Handlers only check the caller's scope and
+//! pass the request on.
+
+mod customers;
+mod extract;
+mod office;
+mod operations;
+mod pages;
+mod payments;
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub use self::extract::InBody;
+use crate::books::Books;
+use crate::config::Token;
+use crate::error::{ApiError, ErrorCode};
+use crate::metrics::Metrics;
+use crate::model::Day;
+use crate::office::Office;
+use crate::payments::Payments;
+
+pub struct Api {
+    pub firm: String,
+    pub tokens: Vec<Token>,
+    pub books: Arc<Books>,
+    pub payments: Payments,
+    pub office: Office,
+    pub metrics: Arc<Metrics>,
+}
+
+type Shared = State<Arc<Api>>;
+type Reply<T> = Result<Json<T>, ApiError>;
+
+#[derive(utoipa::OpenApi)]
+#[openapi(
+    info(
+        title = "Trellis gateway",
+        description = "A firm's customers, payments and remittances. Amounts are decimal strings, such as \"12.50\". \
+                       After an error with `retry`, or no reply at all, send the same request with the same key."
+    ),
+    security(("token" = [])),
+    components(schemas(ApiError, Day))
+)]
+struct Frame;
+
+fn documented() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::with_openapi(<Frame as utoipa::OpenApi>::openapi())
+        .routes(routes!(customers::put_customer, customers::get_customer))
+        .routes(routes!(customers::get_balances))
+        .routes(routes!(customers::get_history))
+        .routes(routes!(payments::create_payment))
+        .routes(routes!(payments::get_payment))
+        .routes(routes!(payments::look_up_payee))
+        .routes(routes!(payments::create_quote))
+        .routes(routes!(payments::create_remittance))
+        .routes(routes!(operations::get_rates))
+        .routes(routes!(operations::put_rate))
+        .routes(routes!(office::get_reconciliation))
+        .routes(routes!(office::get_reconciliation_csv))
+        .routes(routes!(office::get_positions))
+        .routes(routes!(office::get_positions_csv))
+        .routes(routes!(operations::get_status))
+        .routes(routes!(operations::get_ready))
+        .routes(routes!(operations::get_metrics))
+}
+
+impl Api {
+    pub fn router(self) -> Router {
+        let api = Arc::new(self);
+        let count = async |api: Shared, response: Response| {
+            api.metrics
+                .replies
+                .get_or_create(&[("status", response.status().as_u16())])
+                .inc();
+            response
+        };
+        Router::from(documented())
+            .route("/openapi.json", get(async || Json(openapi())))
+            .merge(pages::routes())
+            .fallback(async || {
+                ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
+            })
+            .method_not_allowed_fallback(async || {
+                ErrorCode::MethodNotAllowed.because("this route does not take that method")
+            })
+            .layer(axum::middleware::map_response_with_state(
+                api.clone(),
+                count,
+            ))
+            .with_state(api)
+    }
+}
+
+/// What every gateway serves at `/openapi.json`.
+pub fn openapi() -> OpenApi {
+    let mut document = documented().into_openapi();
+    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document
+        .components
+        .get_or_insert_default()
+        .add_security_scheme("token", token);
+    let paths = document.paths.paths.values_mut();
+    for operation in paths
+        .flat_map(|path| [&mut path.get, &mut path.post, &mut path.put])
+        .flatten()
+    {
+        let content = Content::new(Some(Ref::from_schema_name("ApiError")));
+        let response = ResponseBuilder::new()
+            .description("`code` says why, and `retry` whether to send it again");
+        operation.responses.responses.insert(
+            "default".into(),
+            response.content("application/json", content).into(),
+        );
+    }
+    document
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status =
+            StatusCode::from_u16(self.code.http_status()).unwrap_or(StatusCode::BAD_REQUEST);
+        let retry = self.retry.then_some([(RETRY_AFTER, "1")]);
+        // Basic, so that a browser asks for the token.
+        let challenge = (self.code == ErrorCode::Unauthorized).then_some(AppendHeaders([
+            (WWW_AUTHENTICATE, "Bearer"),
+            (WWW_AUTHENTICATE, "Basic realm=\"gateway\""),
+        ]));
+        (status, retry, challenge, Json(self)).into_response()
+    }
+}

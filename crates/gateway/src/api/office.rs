@@ -1,0 +1,135 @@
+//! The back office's reports, as JSON and as CSV.
+
+use axum::Json;
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+
+use super::extract::{Caller, InPath};
+use super::{Reply, Shared};
+use crate::config::Scope;
+use crate::error::ApiError;
+use crate::model::{Day, Positions, Reconciliation};
+use crate::office::Coverage;
+
+/// A day's books, checked against the ledger
+///
+/// It checks the day's totals, and compares up to 2,000 of the day's customers with a node.
+/// `trellis gateway reconcile` compares every customer. Scope: `office`.
+#[utoipa::path(get, path = "/v1/days/{day}/reconciliation", tag = "office", params(("day" = Day, Path)),
+    responses((status = 200, description = "The report", body = Reconciliation)))]
+pub async fn get_reconciliation(
+    api: Shared,
+    caller: Caller,
+    InPath(day): InPath<Day>,
+) -> Reply<Reconciliation> {
+    caller.needs(Scope::Office)?;
+    api.office.reconcile(day, Coverage::Active).await.map(Json)
+}
+
+/// The same as CSV: a line for each asset
+///
+/// Scope: `office`.
+#[utoipa::path(get, path = "/v1/days/{day}/reconciliation.csv", tag = "office", params(("day" = Day, Path)),
+    responses((status = 200, description = "The report", body = String, content_type = "text/csv")))]
+pub async fn get_reconciliation_csv(
+    api: Shared,
+    caller: Caller,
+    day: InPath<Day>,
+) -> Result<Response, ApiError> {
+    let Json(report) = get_reconciliation(api, caller, day).await?;
+    let lines = report.assets.into_iter().map(|line| {
+        let differences = report
+            .differences
+            .iter()
+            .filter(|found| found.asset == line.asset)
+            .count()
+            .to_string();
+        let entries = line.entries.to_string();
+        [
+            line.asset,
+            line.opening,
+            line.credits,
+            line.debits,
+            line.closing,
+            line.ledger_closing,
+            entries,
+            differences,
+        ]
+    });
+    let head = [
+        "asset",
+        "opening",
+        "credits",
+        "debits",
+        "closing",
+        "ledger_closing",
+        "entries",
+        "differences",
+    ];
+    Ok(csv_file("reconciliation", report.day, head, lines))
+}
+
+/// A day's net positions, by firm and asset
+///
+/// Scope: `office`.
+#[utoipa::path(get, path = "/v1/days/{day}/positions", tag = "office", params(("day" = Day, Path)),
+    responses((status = 200, description = "The report", body = Positions)))]
+pub async fn get_positions(
+    api: Shared,
+    caller: Caller,
+    InPath(day): InPath<Day>,
+) -> Reply<Positions> {
+    caller.needs(Scope::Office)?;
+    api.office.positions(day).await.map(Json)
+}
+
+/// The same as CSV
+///
+/// Scope: `office`.
+#[utoipa::path(get, path = "/v1/days/{day}/positions.csv", tag = "office", params(("day" = Day, Path)),
+    responses((status = 200, description = "The report", body = String, content_type = "text/csv")))]
+pub async fn get_positions_csv(
+    api: Shared,
+    caller: Caller,
+    day: InPath<Day>,
+) -> Result<Response, ApiError> {
+    let Json(report) = get_positions(api, caller, day).await?;
+    let lines = report.positions.into_iter();
+    let lines = lines.map(|line| {
+        [
+            line.firm,
+            line.asset,
+            line.received,
+            line.sent,
+            line.net,
+            line.entries.to_string(),
+        ]
+    });
+    Ok(csv_file(
+        "positions",
+        report.day,
+        ["firm", "asset", "received", "sent", "net", "entries"],
+        lines,
+    ))
+}
+
+/// Each line begins with the day. The fields are numbers, and names from the genesis and the trust map, which have
+/// nothing that would need quoting.
+fn csv_file<const N: usize>(
+    name: &str,
+    day: Day,
+    head: [&str; N],
+    lines: impl Iterator<Item = [String; N]>,
+) -> Response {
+    let mut text = format!("day,{}\r\n", head.join(","));
+    text.extend(lines.map(|line| format!("{day},{}\r\n", line.join(","))));
+    let file = format!("attachment; filename=\"{name}-{day}.csv\"");
+    (
+        [
+            (CONTENT_TYPE, "text/csv; charset=utf-8"),
+            (CONTENT_DISPOSITION, &file),
+        ],
+        text,
+    )
+        .into_response()
+}

@@ -1,0 +1,189 @@
+//! Customers, their balances and their history, and the other small things that need no lock on the books.
+
+use serde::Deserialize;
+use trellis_client::api::Address;
+use trellis_ledger::AssetId;
+
+use super::Books;
+use super::rows::{
+    ANNOUNCEMENT_REFERENCE, AnnouncementRow, CustomerRow, EntryRow, PaymentRow, RateRow,
+};
+use crate::database::{Param, Result};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{
+    Balance, CustomerDetails, EntryKind, HistoryPage, check_id, check_id_or_phone, is_phone,
+};
+
+type Reply<T> = std::result::Result<T, ApiError>;
+
+#[derive(Deserialize)]
+struct BalanceRow {
+    asset: String,
+    amount: i64,
+    held: i64,
+}
+
+impl Books {
+    /// Creates the customers, or replaces their details; all of them or none.
+    ///
+    /// Nobody learns an address before its row is committed, so the follower knows it before any ledger can pay it.
+    pub async fn put_customers(
+        &self,
+        customers: Vec<(String, CustomerDetails)>,
+    ) -> Reply<Vec<CustomerRow>> {
+        let mut rows = Vec::with_capacity(customers.len());
+        for (id, details) in customers {
+            check_id(&id)?;
+            details.check()?;
+            rows.push(CustomerRow {
+                address: Address(self.keys.customer(&id).public()),
+                id,
+                phone: details.phone,
+                name: details.name,
+                accepts_remittances: details.accepts_remittances.unwrap_or(true).into(),
+            });
+        }
+        let replace = "ON CONFLICT (id) DO UPDATE
+            SET phone = excluded.phone, name = excluded.name, accepts_remittances = excluded.accepts_remittances";
+        let mut session = self.database.write().await?;
+        let mut written = session.upsert("customers", &rows, replace).await;
+        // Two requests that create the same customer at once can collide on the address or phone instead of the id.
+        if written.as_ref().is_err_and(|error| error.is_duplicate()) {
+            written = session.upsert("customers", &rows, replace).await;
+        }
+        match written {
+            Err(error) if error.is_duplicate() => Err(ErrorCode::PhoneTaken
+                .because("another customer has that phone number; take it from that one first")),
+            written => Ok(written.map(|()| rows)?),
+        }
+    }
+
+    pub async fn customer(&self, id_or_phone: &str) -> Reply<Option<CustomerRow>> {
+        check_id_or_phone(id_or_phone)?;
+        let column = if is_phone(id_or_phone) { "phone" } else { "id" };
+        let sql = format!("SELECT * FROM customers WHERE {column} = $1");
+        Ok(self
+            .database
+            .read()
+            .await?
+            .first(&sql, vec![id_or_phone.into()])
+            .await?)
+    }
+
+    pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
+        let sql = "SELECT asset, amount, held FROM balances WHERE customer = $1 ORDER BY asset";
+        let rows: Vec<BalanceRow> = self
+            .database
+            .read()
+            .await?
+            .query(sql, vec![customer.into()])
+            .await?;
+        let show = |row: BalanceRow| {
+            let id = self.assets.id(&row.asset)?;
+            let (amount, held) = (
+                self.assets.format(id, row.amount),
+                self.assets.format(id, row.held),
+            );
+            Ok(Balance {
+                asset: row.asset,
+                amount,
+                held,
+            })
+        };
+        rows.into_iter().map(show).collect()
+    }
+
+    /// Newest first, from the entry before `cursor`.
+    pub async fn history(
+        &self,
+        customer: &str,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Reply<HistoryPage> {
+        let mut params = vec![customer.into(), (limit as u64 + 1).into()];
+        params.extend(
+            cursor
+                .map_or(Ok([u64::MAX; 3]), parse_cursor)?
+                .map(Param::from),
+        );
+        let sql =
+            "SELECT * FROM entries WHERE customer = $1 AND (ledger, place, asset) < ($3, $4, $5)
+            ORDER BY ledger DESC, place DESC, asset DESC LIMIT $2";
+        let mut session = self.database.read().await?;
+        let mut rows: Vec<EntryRow> = session.query(sql, params).await?;
+        let next = (rows.len() > limit).then(|| rows[limit - 1].cursor());
+        rows.truncate(limit);
+
+        let received = rows
+            .iter()
+            .filter(|row| row.kind == EntryKind::RemittanceReceived);
+        let references = Vec::from_iter(received.map(|row| &row.reference));
+        let announcements: Vec<AnnouncementRow> =
+            session.select(ANNOUNCEMENT_REFERENCE, references).await?;
+        let show = |row: &EntryRow| {
+            row.show(
+                &self.assets,
+                announcements
+                    .iter()
+                    .find(|found| found.reference == row.reference),
+            )
+        };
+        Ok(HistoryPage {
+            entries: rows.iter().map(show).collect(),
+            next,
+        })
+    }
+
+    pub async fn payment(&self, id: &str) -> Result<Option<PaymentRow>> {
+        self.database
+            .read()
+            .await?
+            .first("SELECT * FROM payments WHERE id = $1", vec![id.into()])
+            .await
+    }
+
+    /// It is committed before the sender learns where to pay, so the follower knows it before any ledger can pay it.
+    pub async fn announce(&self, announcement: &AnnouncementRow) -> Result<()> {
+        let mut session = self.database.write().await?;
+        session
+            .upsert("announcements", &[announcement], "ON CONFLICT DO NOTHING")
+            .await
+    }
+
+    pub async fn rates(&self) -> Result<Vec<RateRow>> {
+        self.database
+            .read()
+            .await?
+            .query(
+                "SELECT * FROM rates WHERE rate > 0 ORDER BY buys, sells",
+                vec![],
+            )
+            .await
+    }
+
+    pub async fn rate(&self, buys: AssetId, sells: AssetId) -> Result<Option<u64>> {
+        let found = self
+            .rates()
+            .await?
+            .into_iter()
+            .find(|row| row.buys == buys && row.sells == sells);
+        Ok(found.map(|row| row.rate))
+    }
+
+    pub async fn set_rate(&self, rate: RateRow) -> Result<()> {
+        let replace = "ON CONFLICT (buys, sells) DO UPDATE SET rate = excluded.rate";
+        self.database
+            .write()
+            .await?
+            .upsert("rates", &[rate], replace)
+            .await
+    }
+}
+
+fn parse_cursor(cursor: &str) -> Reply<[u64; 3]> {
+    let numbers: Option<Vec<u64>> = cursor.split('-').map(|part| part.parse().ok()).collect();
+    let numbers = numbers.and_then(|numbers| numbers.try_into().ok());
+    numbers.ok_or_else(|| {
+        ErrorCode::BadRequest.because("that is no cursor; pass one that a page gave")
+    })
+}

@@ -1,0 +1,264 @@
+//! The books: everything that a gateway knows, and every transaction on it.
+//!
+//! Two kinds of transaction touch money. [`orders`] signs payments and holds their inputs, and [`posting`] applies
+//! ledgers. Each begins by locking the row of `progress`, so they happen one after another, also across gateways, and
+//! each sees the books exactly as of one ledger. Batching makes that fast enough (`journal/gateway-books.md`).
+
+mod coins;
+mod customers;
+mod orders;
+mod posting;
+mod queues;
+mod reports;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use trellis_ledger::trust::TrustMap;
+use trellis_ledger::{Genesis, Hash, PublicKey};
+
+pub use self::orders::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient};
+pub use self::posting::{Applied, AppliedLedger};
+pub use self::rows::{
+    AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, PaymentRow, Progress, RateRow,
+};
+use crate::SetupError;
+use crate::database::{Database, DatabaseError, Result, Session};
+use crate::keys::Keys;
+use crate::money::Assets;
+
+/// Each takes the schema from one version to the next. Never change one that has been released.
+const MIGRATIONS: [&str; 1] = [include_str!("schema.sql")];
+
+pub struct Books {
+    database: Database,
+    keys: Arc<Keys>,
+    genesis: Genesis,
+    network: Hash,
+    assets: Assets,
+    /// Whether to record events for a webhook.
+    has_webhook: bool,
+}
+
+/// Whose books a gateway expects to find.
+pub struct Owner {
+    pub network: Hash,
+    pub firm: String,
+    pub keys: Arc<Keys>,
+    pub has_webhook: bool,
+}
+
+/// Where new books begin.
+pub struct Opening {
+    pub genesis: Genesis,
+    /// The last ledger that the books leave out.
+    pub ledger: u64,
+    pub trust: Trust,
+}
+
+/// A trust map that has been verified.
+#[derive(Clone)]
+pub struct Trust {
+    /// A ledger that left it in force.
+    pub ledger: u64,
+    pub map: TrustMap,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OwnerRow {
+    network: Hash,
+    firm: String,
+    gateway_key: PublicKey,
+    genesis: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TrustRow {
+    ledger: u64,
+    map: String,
+}
+
+#[derive(Deserialize)]
+struct Number {
+    number: u64,
+}
+
+impl Books {
+    /// `opening` is awaited only if the database is new, so existing books open while no node is up.
+    pub async fn open(
+        database: Database,
+        owner: Owner,
+        opening: impl Future<Output = std::result::Result<Opening, SetupError>>,
+    ) -> std::result::Result<Books, SetupError> {
+        let found = match migrate(&database).await? {
+            Some(found) => found,
+            None => found(&database, &owner, opening.await?).await?,
+        };
+        for (is_same, what) in [
+            (found.network == owner.network, "network"),
+            (found.firm == owner.firm, "firm"),
+            (found.gateway_key == owner.keys.identity().public(), "seed"),
+        ] {
+            if !is_same {
+                return Err(SetupError::OtherBooks(what));
+            }
+        }
+        let genesis: Genesis = from_text(&found.genesis)?;
+        Ok(Books {
+            database,
+            keys: owner.keys,
+            assets: Assets::new(genesis.assets.clone()),
+            genesis,
+            network: owner.network,
+            has_webhook: owner.has_webhook,
+        })
+    }
+
+    pub fn assets(&self) -> &Assets {
+        &self.assets
+    }
+
+    pub fn network(&self) -> Hash {
+        self.network
+    }
+
+    /// How long after it is signed a payment expires. Half of what the charter allows leaves room for clocks to differ.
+    pub fn lifetime_ms(&self) -> u64 {
+        self.genesis.charter.max_lifetime_ms / 2
+    }
+
+    /// Books that are further behind than this may lack deposits, and payments signed now could expire unseen.
+    pub fn is_in_sync(&self, progress: &Progress, now_ms: u64) -> bool {
+        progress.close_time_ms + self.lifetime_ms() >= now_ms
+    }
+
+    pub async fn progress(&self) -> Result<Progress> {
+        self.database
+            .read()
+            .await?
+            .one("SELECT * FROM progress", vec![])
+            .await
+    }
+
+    /// How far the books have come, and the trust map at that point.
+    pub async fn bookmark(&self) -> Result<(Progress, Trust)> {
+        let mut session = self.database.transaction().await?;
+        let progress = lock(&mut session).await?;
+        let TrustRow { ledger, map } = session.one("SELECT * FROM trust", vec![]).await?;
+        session.commit().await?;
+        Ok((
+            progress,
+            Trust {
+                ledger,
+                map: from_text(&map)?,
+            },
+        ))
+    }
+}
+
+/// Takes the lock on the books until the transaction ends. An SQLite transaction has it from its beginning.
+async fn lock(session: &mut Session) -> Result<Progress> {
+    let sql = session.either(
+        "SELECT * FROM progress FOR UPDATE",
+        "SELECT * FROM progress",
+    );
+    session.one(sql, vec![]).await
+}
+
+/// A transaction that excludes other gateways that are starting, before there is a row to lock.
+async fn setup_transaction(database: &Database) -> Result<Session> {
+    let mut session = database.transaction().await?;
+    session
+        .script(session.either("SELECT 1 FROM pg_advisory_xact_lock(5526092)", "SELECT 1"))
+        .await?;
+    Ok(session)
+}
+
+/// Brings the schema up to date, and says whose the books are.
+async fn migrate(database: &Database) -> Result<Option<OwnerRow>> {
+    let mut session = setup_transaction(database).await?;
+    session
+        .script("CREATE TABLE IF NOT EXISTS migrations (number BIGINT PRIMARY KEY)")
+        .await?;
+    let done: Number = session
+        .one("SELECT COUNT(*) AS number FROM migrations", vec![])
+        .await?;
+    if done.number > MIGRATIONS.len() as u64 {
+        return Err(DatabaseError::Unexpected(
+            "its schema is from a later version".into(),
+        ));
+    }
+    for (number, sql) in (1_u64..).zip(MIGRATIONS).skip(done.number as usize) {
+        // Text sorts by its bytes, whatever the server's language.
+        session
+            .script(&sql.replace(" TEXT", session.either(" TEXT COLLATE \"C\"", " TEXT")))
+            .await?;
+        session
+            .execute("INSERT INTO migrations VALUES ($1)", vec![number.into()])
+            .await?;
+    }
+    let owner = session.first("SELECT * FROM owner", vec![]).await?;
+    session.commit().await?;
+    Ok(owner)
+}
+
+async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<OwnerRow> {
+    let mut session = setup_transaction(database).await?;
+    if let Some(founded_meanwhile) = session.first("SELECT * FROM owner", vec![]).await? {
+        return Ok(founded_meanwhile);
+    }
+    let row = OwnerRow {
+        network: owner.network,
+        firm: owner.firm.clone(),
+        gateway_key: owner.keys.identity().public(),
+        genesis: to_text(&opening.genesis),
+    };
+    let assets = (0..).zip(&opening.genesis.assets);
+    let assets = assets
+        .map(|(id, asset)| json!({ "asset": id, "code": asset.code, "decimals": asset.decimals }));
+    session.insert("owner", &[&row]).await?;
+    session.insert("assets", &Vec::from_iter(assets)).await?;
+    session
+        .insert(
+            "progress",
+            &[Progress {
+                ledger: opening.ledger,
+                ..Progress::default()
+            }],
+        )
+        .await?;
+    save_trust(&mut session, &opening.trust).await?;
+    session.commit().await?;
+    Ok(row)
+}
+
+async fn save_trust(session: &mut Session, trust: &Trust) -> Result<()> {
+    session.execute("DELETE FROM trust", vec![]).await?;
+    session
+        .insert(
+            "trust",
+            &[TrustRow {
+                ledger: trust.ledger,
+                map: to_text(&trust.map),
+            }],
+        )
+        .await
+}
+
+fn to_text(item: &impl BorshSerialize) -> String {
+    BASE64_STANDARD.encode(trellis_ledger::encode(item))
+}
+
+fn from_text<T: BorshDeserialize>(text: &str) -> Result<T> {
+    let item = BASE64_STANDARD
+        .decode(text)
+        .ok()
+        .and_then(|bytes| borsh::from_slice(&bytes).ok());
+    item.ok_or_else(|| DatabaseError::Unexpected("a damaged genesis or trust map".into()))
+}

@@ -1,0 +1,489 @@
+//! Deciding a batch of orders in memory, each in the light of those before it.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use serde::Serialize;
+use trellis_client::api::Amount;
+use trellis_ledger::{Output, Payment, PaymentBuilder, PublicKey, Signature};
+
+use super::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Precedent, Recipient};
+use crate::books::Books;
+use crate::books::coins::{Account, Coins, MAX_INPUTS, Selection, Shortage};
+use crate::books::rows::*;
+use crate::database::{self, Session};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{PaymentKind, PaymentStatus, is_phone};
+use crate::money::Money;
+
+/// Why an order leads to no payment.
+enum Stop {
+    Refused(ApiError),
+    Blocked,
+}
+
+impl From<ApiError> for Stop {
+    fn from(error: ApiError) -> Stop {
+        Stop::Refused(error)
+    }
+}
+
+#[derive(Serialize)]
+struct Hold {
+    number: u64,
+    held_by: Option<String>,
+    held_until_ms: u64,
+}
+
+pub struct Batch<'a> {
+    books: &'a Books,
+    progress: Progress,
+    now_ms: u64,
+    precedents: HashMap<String, Precedent>,
+    /// By id, and by phone number.
+    customers: HashMap<String, CustomerRow>,
+    coins: Coins,
+    /// Those of our outputs that partners have named as inputs.
+    named: HashMap<u64, OutputRow>,
+    named_oversized: HashSet<u64>,
+    writes: Writes,
+}
+
+#[derive(Default)]
+struct Writes {
+    holds: BTreeMap<u64, Hold>,
+    payments: Vec<PaymentRow>,
+    outbox: Vec<OutboxRow>,
+    refusals: Vec<RefusalRow>,
+}
+
+impl<'a> Batch<'a> {
+    pub async fn load(
+        books: &'a Books,
+        session: &mut Session,
+        orders: &[&Order],
+        progress: Progress,
+        now_ms: u64,
+    ) -> database::Result<Batch<'a>> {
+        let customers = load_customers(session, orders).await?;
+        let mut wanted = HashMap::<Account, u128>::new();
+        for (name, money) in orders.iter().filter_map(|order| spending(order)) {
+            if let Some(customer) = customers.get(name) {
+                let account = Account {
+                    customer: customer.id.clone(),
+                    asset: money.asset,
+                };
+                *wanted.entry(account).or_default() += u128::from(money.units);
+            }
+        }
+        let numbers = orders.iter().flat_map(|order| named_inputs(order));
+        let numbers = Vec::from_iter(numbers.filter(|number| *number < progress.output_count));
+        let named: Vec<OutputRow> = session.select(OUTPUT_NUMBER, numbers.clone()).await?;
+        let oversized: Vec<OversizedRow> = session.select(OVERSIZED_NUMBER, numbers).await?;
+        Ok(Batch {
+            books,
+            progress,
+            now_ms,
+            precedents: load_precedents(session, orders).await?,
+            customers,
+            coins: Coins::load(session, &wanted, now_ms).await?,
+            named: named.into_iter().map(|row| (row.number, row)).collect(),
+            named_oversized: oversized.iter().map(|row| row.number).collect(),
+            writes: Writes::default(),
+        })
+    }
+
+    pub fn decide(&mut self, order: &Order, had_to_wait: bool) -> Decision {
+        let precedent = self.precedents.get(order.payment_id());
+        let decided = match (order, precedent) {
+            (Order::Pay(Pay { claim, .. }) | Order::Refuse(claim, _), Some(precedent)) => {
+                Ok(precedent.answer(claim))
+            }
+            (Order::Pay(pay), None) => match self.pay(pay, had_to_wait) {
+                Err(Stop::Refused(error)) if !error.retry => Ok(self.refuse(&pay.claim, &error)),
+                decided => decided,
+            },
+            (Order::Refuse(claim, error), None) => Ok(self.refuse(claim, error)),
+            (Order::Lease(lease), None) => self.lease(lease, had_to_wait),
+            (Order::Countersign(order), None) => self.countersign(order),
+            (Order::Countersign(order), Some(Precedent::Paid(row)))
+                if row.request_hash == order.claim.request_hash =>
+            {
+                Ok(Decision::Payment(row.clone()))
+            }
+            (Order::Lease(_) | Order::Countersign(_), Some(_)) => Err(ErrorCode::QuoteUsed
+                .because("that quote has been used; get another")
+                .into()),
+        };
+        decided.unwrap_or_else(|stop| match stop {
+            Stop::Refused(error) => Decision::Refused(error),
+            Stop::Blocked => Decision::Blocked,
+        })
+    }
+
+    /// Returns the payments that were signed.
+    pub async fn write(self, session: &mut Session) -> database::Result<Vec<OutboxRow>> {
+        let Writes {
+            holds,
+            payments,
+            outbox,
+            refusals,
+        } = self.writes;
+        let hold = "UPDATE outputs SET held_by = given.held_by, held_until_ms = given.held_until_ms
+            FROM given WHERE outputs.number = given.number";
+        session
+            .execute_given("outputs", &Vec::from_iter(holds.into_values()), hold)
+            .await?;
+        session.insert("payments", &payments).await?;
+        session.insert("outbox", &outbox).await?;
+        session.insert("refusals", &refusals).await?;
+        Ok(outbox)
+    }
+
+    fn pay(&mut self, order: &Pay, had_to_wait: bool) -> Result<Decision, Stop> {
+        let payer = self.customer(&order.from)?.clone();
+        let payee = match order.recipient {
+            Recipient::Address(address) => address,
+            Recipient::Customer => self.customer(&order.payee)?.address.0,
+        };
+        // Only now, so that a key that has been used gets its answer however far behind the books are.
+        self.check_in_sync()?;
+        if let Some(leg) = &order.exchange {
+            self.check_are_foreign(&leg.inputs, &payer.id)?;
+        }
+        let selection = self.select(&payer.id, order.price)?;
+        let draft = draft(order, payer.address.0, payee, &selection, had_to_wait);
+        let malformed = |error| ErrorCode::BadRequest.because(error);
+        let ledger_payment = draft.id(&self.books.network).map_err(malformed)?;
+        let mut signatures = vec![self.books.keys.customer(&payer.id).sign(&ledger_payment)];
+        // The desk fills in its own.
+        signatures.extend(order.exchange.as_ref().map(|_| Signature([0; 64])));
+        let signed = draft.with_signatures(&signatures).map_err(malformed)?;
+
+        let received = order
+            .exchange
+            .as_ref()
+            .map_or(order.price, |leg| leg.received);
+        let row = PaymentRow {
+            id: order.claim.id.clone(),
+            idempotency_key: order.claim.idempotency_key.clone(),
+            request_hash: order.claim.request_hash,
+            kind: order.kind,
+            status: PaymentStatus::Pending,
+            customer: payer.id,
+            asset: order.price.asset,
+            amount: order.price.units,
+            payee: order.payee.clone(),
+            firm: order.firm.clone(),
+            received_asset: received.asset,
+            received_amount: received.units,
+            ledger_payment,
+            created_ms: self.now_ms,
+            expires_ms: order.expires_ms,
+            ledger: None,
+        };
+        let quote = order.exchange.as_ref().map(|leg| leg.quote.clone());
+        Ok(self.record(row, signed, &selection.inputs, quote))
+    }
+
+    fn lease(&mut self, order: &Lease, had_to_wait: bool) -> Result<Decision, Stop> {
+        self.check_in_sync()?;
+        let address = self.customer(&order.customer)?.address;
+        let selection = self.select(&order.customer, order.gives)?;
+        self.hold(&selection.inputs, None, self.now_ms + order.duration_ms);
+        let change = selection.change(address.0, had_to_wait);
+        Ok(Decision::Leased(DeskLeg {
+            quote: order.quote.clone(),
+            received: order.gives,
+            address,
+            inputs: selection.inputs,
+            change: change.iter().map(|output| Amount(output.amount)).collect(),
+        }))
+    }
+
+    /// Whether its lease has lapsed does not matter, as long as no other payment has been signed for the outputs.
+    fn countersign(&mut self, order: &Countersign) -> Result<Decision, Stop> {
+        let (payment, desk) = (
+            order.payment.view(),
+            self.customer(&order.customer)?.clone(),
+        );
+        let is_own = |number: &u64| {
+            self.named
+                .get(number)
+                .is_some_and(|row| row.customer == desk.id)
+        };
+        let (own, foreign): (Vec<u64>, Vec<u64>) = payment.inputs().partition(is_own);
+        self.check_are_foreign(&foreign, &desk.id)?;
+        let is_signed_away = |number: &u64| {
+            let hold = self.writes.holds.get(number).map(|hold| hold.held_until_ms);
+            hold.unwrap_or(self.named[number].held_until_ms) == FOR_EVER
+        };
+        if own.iter().any(is_signed_away) {
+            return Err(ErrorCode::FundsInUse
+                .because("the lease lapsed, and another trade took its outputs")
+                .into());
+        }
+        let spent = Vec::from_iter(own.iter().map(|number| &self.named[number]));
+        check_trade(order, desk.address.0, &spent)?;
+        spent.iter().for_each(|row| self.coins.withdraw(row));
+
+        let ledger_payment = payment.id(&self.books.network);
+        let signature = self.books.keys.customer(&desk.id).sign(&ledger_payment);
+        // `check_trade` has found the desk to be the last signer.
+        let unsigned = &payment.bytes()[..payment.bytes().len() - signature.0.len()];
+        let signed = Payment::parse([unsigned, &signature.0].concat());
+        let row = PaymentRow {
+            id: order.claim.id.clone(),
+            idempotency_key: None,
+            request_hash: order.claim.request_hash,
+            kind: PaymentKind::Exchange,
+            status: PaymentStatus::Pending,
+            customer: desk.id,
+            asset: order.gives.asset,
+            amount: order.gives.units,
+            payee: payment.signers().next().unwrap_or_default().address(),
+            firm: Some(order.firm.clone()),
+            received_asset: order.gets.asset,
+            received_amount: order.gets.units,
+            ledger_payment,
+            created_ms: self.now_ms,
+            expires_ms: payment.expiry_ms(),
+            ledger: None,
+        };
+        Ok(self.record(
+            row,
+            signed.map_err(|error| ErrorCode::BadRequest.because(error))?,
+            &own,
+            None,
+        ))
+    }
+
+    fn refuse(&mut self, claim: &Claim, error: &ApiError) -> Decision {
+        let row = RefusalRow {
+            id: claim.id.clone(),
+            request_hash: claim.request_hash,
+            code: error.code,
+            message: error.message.clone(),
+        };
+        self.precedents
+            .insert(row.id.clone(), Precedent::Refused(row.clone()));
+        self.writes.refusals.push(row);
+        Decision::Refused(error.clone())
+    }
+
+    fn record(
+        &mut self,
+        row: PaymentRow,
+        signed: Payment,
+        inputs: &[u64],
+        quote: Option<String>,
+    ) -> Decision {
+        self.hold(inputs, Some(&row.id), FOR_EVER);
+        let (id, created_ms, expires_ms) = (row.id.clone(), row.created_ms, row.expires_ms);
+        self.precedents
+            .insert(id.clone(), Precedent::Paid(row.clone().into()));
+        self.writes.outbox.push(OutboxRow {
+            id,
+            signed,
+            quote,
+            created_ms,
+            expires_ms,
+        });
+        self.writes.payments.push(row.clone());
+        Decision::Payment(row.into())
+    }
+
+    fn hold(&mut self, numbers: &[u64], payment: Option<&str>, held_until_ms: u64) {
+        for &number in numbers {
+            self.writes.holds.insert(
+                number,
+                Hold {
+                    number,
+                    held_by: payment.map(Into::into),
+                    held_until_ms,
+                },
+            );
+        }
+    }
+
+    fn customer(&self, name: &str) -> Result<&CustomerRow, ApiError> {
+        let unknown = || ErrorCode::UnknownCustomer.because(format!("there is no customer {name}"));
+        self.customers.get(name).ok_or_else(unknown)
+    }
+
+    fn select(&mut self, customer: &str, price: Money) -> Result<Selection, Stop> {
+        let assets = &self.books.assets;
+        self.coins.select(customer, price).map_err(|shortage| {
+            let money = format!(
+                "{} {}",
+                assets.format(price.asset, price.units),
+                assets.code(price.asset)
+            );
+            match shortage {
+                Shortage::Held => Stop::Blocked,
+                Shortage::Insufficient => ErrorCode::InsufficientFunds
+                    .because(format!("{customer} has less than {money}"))
+                    .into(),
+                Shortage::Fragmented => ErrorCode::TooFragmented
+                    .because(format!(
+                        "{customer}'s {MAX_INPUTS} largest outputs come to less than {money}; \
+                         merge them with smaller payments from {customer} to {customer}"
+                    ))
+                    .into(),
+            }
+        })
+    }
+
+    fn check_in_sync(&self) -> Result<(), ApiError> {
+        if self.books.is_in_sync(&self.progress, self.now_ms) {
+            return Ok(());
+        }
+        Err(ErrorCode::TryLater
+            .because("the gateway has seen no sealed ledger lately; send the same request again"))
+    }
+
+    /// A signature lets a payment spend any of the signer's outputs that it lists. So each input that a partner chose
+    /// must exist already, and belong to someone else.
+    fn check_are_foreign(&self, inputs: &[u64], signer: &str) -> Result<(), Stop> {
+        if inputs
+            .iter()
+            .any(|number| *number >= self.progress.output_count)
+        {
+            return Err(Stop::Blocked);
+        }
+        let is_own = |number: &u64| {
+            self.named
+                .get(number)
+                .is_some_and(|row| row.customer == signer)
+                || self.named_oversized.contains(number)
+        };
+        if inputs.iter().any(is_own) {
+            return Err(ErrorCode::PartnerUnavailable
+                .because("the partner listed the signer's own outputs")
+                .into());
+        }
+        Ok(())
+    }
+}
+
+fn draft(
+    order: &Pay,
+    payer: PublicKey,
+    payee: PublicKey,
+    selection: &Selection,
+    had_to_wait: bool,
+) -> PaymentBuilder {
+    let output = |owner, money: Money| Output {
+        owner,
+        asset: money.asset,
+        amount: money.units,
+    };
+    let mut draft = PaymentBuilder {
+        expiry_ms: order.expires_ms,
+        inputs: selection.inputs.clone(),
+        signers: vec![payer],
+        reference: order.reference.clone(),
+        ..PaymentBuilder::default()
+    };
+    match &order.exchange {
+        None => draft.outputs.push(output(payee, order.price)),
+        Some(leg) => {
+            draft.inputs.extend(&leg.inputs);
+            draft.outputs.extend([
+                output(payee, leg.received),
+                output(leg.address.0, order.price),
+            ]);
+            draft.outputs.extend(leg.change_outputs());
+            draft.signers.push(leg.address.0);
+        }
+    }
+    draft.outputs.extend(selection.change(payer, had_to_wait));
+    draft
+}
+
+/// Whether the payment changes the desk's balances by exactly what was quoted, and asks nothing else of its signature.
+fn check_trade(order: &Countersign, desk: PublicKey, spent: &[&OutputRow]) -> Result<(), ApiError> {
+    let payment = order.payment.view();
+    let mut surplus = BTreeMap::from([
+        (order.gives.asset, i128::from(order.gives.units)),
+        (order.gets.asset, -i128::from(order.gets.units)),
+    ]);
+    for output in payment.outputs().filter(|output| output.owner == desk) {
+        *surplus.entry(output.asset).or_default() += i128::from(output.amount);
+    }
+    for row in spent {
+        *surplus.entry(row.asset).or_default() -= i128::from(row.amount);
+    }
+    let is_plain = payment.supply_changes().len() == 0 && payment.signers().skip(1).eq([desk]);
+    if is_plain && surplus.values().all(|units| *units == 0) {
+        return Ok(());
+    }
+    Err(ErrorCode::BadRequest.because("the payment does not make the quoted trade"))
+}
+
+/// Who chooses outputs, and for how much.
+fn spending(order: &Order) -> Option<(&str, Money)> {
+    match order {
+        Order::Pay(pay) => Some((&pay.from, pay.price)),
+        Order::Lease(lease) => Some((&lease.customer, lease.gives)),
+        Order::Refuse(..) | Order::Countersign(_) => None,
+    }
+}
+
+fn named_inputs(order: &Order) -> Vec<u64> {
+    match order {
+        Order::Pay(Pay {
+            exchange: Some(leg),
+            ..
+        }) => leg.inputs.clone(),
+        Order::Countersign(order) => order.payment.view().inputs().collect(),
+        _ => Vec::new(),
+    }
+}
+
+async fn load_customers(
+    session: &mut Session,
+    orders: &[&Order],
+) -> database::Result<HashMap<String, CustomerRow>> {
+    let names = orders.iter().flat_map(|order| match order {
+        Order::Pay(
+            pay @ Pay {
+                recipient: Recipient::Customer,
+                ..
+            },
+        ) => vec![&pay.from, &pay.payee],
+        Order::Pay(Pay { from: customer, .. })
+        | Order::Lease(Lease { customer, .. })
+        | Order::Countersign(Countersign { customer, .. }) => vec![customer],
+        Order::Refuse(..) => vec![],
+    });
+    let (phones, ids): (Vec<&String>, Vec<&String>) = names.partition(|name| is_phone(name));
+    let by_id: Vec<CustomerRow> = session.select(CUSTOMER_ID, ids).await?;
+    let by_phone: Vec<CustomerRow> = session.select(CUSTOMER_PHONE, phones).await?;
+    let by_id = by_id.into_iter().map(|row| (row.id.clone(), row));
+    Ok(by_id
+        .chain(
+            by_phone
+                .into_iter()
+                .filter_map(|row| Some((row.phone.clone()?, row))),
+        )
+        .collect())
+}
+
+async fn load_precedents(
+    session: &mut Session,
+    orders: &[&Order],
+) -> database::Result<HashMap<String, Precedent>> {
+    let ids = Vec::from_iter(orders.iter().map(|order| order.payment_id()));
+    let paid: Vec<Box<PaymentRow>> = session.select(PAYMENT_ID, ids.clone()).await?;
+    let refused: Vec<RefusalRow> = session.select(REFUSAL_ID, ids).await?;
+    let paid = paid
+        .into_iter()
+        .map(|row| (row.id.clone(), Precedent::Paid(row)));
+    Ok(paid
+        .chain(
+            refused
+                .into_iter()
+                .map(|row| (row.id.clone(), Precedent::Refused(row))),
+        )
+        .collect())
+}

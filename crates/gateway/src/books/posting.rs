@@ -1,0 +1,449 @@
+//! The transaction that applies ledgers to the books.
+//!
+//! Outputs, entries, payments' outcomes, webhook events and the follower's cursor all change together. So a ledger is
+//! posted exactly once, whichever gateway gets to it first and whenever that one dies.
+
+use std::collections::{BTreeMap, HashMap};
+
+use serde::{Deserialize, Serialize};
+use trellis_client::api::{Address, Amount};
+use trellis_ledger::{AssetId, Hash, Header, Payment, PublicKey};
+
+use super::rows::*;
+use super::{Books, Trust, lock, save_trust};
+use crate::clock::timestamp;
+use crate::database::{DatabaseError, Result, Session};
+use crate::model::{Day, EntryKind, Event, PaymentKind, PaymentStatus};
+use crate::money::MAX_UNITS;
+
+/// A header, with the payments that its ledger applied.
+pub struct AppliedLedger {
+    pub header: Header,
+    pub payments: Vec<Applied>,
+}
+
+pub struct Applied {
+    pub id: Hash,
+    pub payment: Payment,
+    pub first_output: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LedgerDay {
+    day: Day,
+    asset: AssetId,
+    net: i64,
+}
+
+/// What a run of ledgers does to the books.
+struct Posting<'a> {
+    books: &'a Books,
+    /// Customers' outputs that the run creates, and those that it spends.
+    created: HashMap<u64, OutputRow>,
+    spent: HashMap<u64, OutputRow>,
+    /// The pending payments that held those which it spends, by id.
+    pending: HashMap<String, PaymentRow>,
+    announcements: HashMap<String, AnnouncementRow>,
+    entries: Vec<EntryRow>,
+    settled: Vec<PaymentRow>,
+    events: Vec<EventRow>,
+    days: BTreeMap<(Day, AssetId), i128>,
+}
+
+/// What one payment does to one customer's balance of one asset.
+struct Movement {
+    customer: String,
+    asset: AssetId,
+    amount: i64,
+}
+
+impl Books {
+    /// Posts those of the consecutive, proven ledgers in `run` that the books lack. `trust` is the map that the last one leaves,
+    /// if it differs from the one before. Returns how far the books have come, which is further if another gateway leads.
+    pub async fn post(&self, run: &[AppliedLedger], trust: Option<&Trust>) -> Result<Progress> {
+        let mut session = self.database.transaction().await?;
+        let before = lock(&mut session).await?;
+        let run = &run[run.partition_point(|ledger| ledger.header.sequence <= before.ledger)..];
+        let (Some(first), Some(last)) = (run.first(), run.last()) else {
+            session.commit().await?;
+            return Ok(before);
+        };
+        if first.header.sequence != before.ledger + 1
+            || before.hash.is_some_and(|hash| hash != first.header.parent)
+        {
+            let (next, last) = (first.header.sequence, before.ledger);
+            return Err(DatabaseError::Unexpected(format!(
+                "ledger {next} does not follow its ledger {last}"
+            )));
+        }
+        let mut posting = Posting::move_outputs(self, &mut session, run).await?;
+        for ledger in run {
+            for (place, applied) in (0..).zip(&ledger.payments) {
+                posting.enter(&ledger.header, place, applied);
+            }
+        }
+        posting.write(&mut session, &last.header).await?;
+        if let Some(trust) = trust {
+            save_trust(&mut session, trust).await?;
+        }
+        let progress = save_progress(&mut session, &last.header).await?;
+        session.commit().await?;
+        Ok(progress)
+    }
+}
+
+impl<'a> Posting<'a> {
+    /// Adds the outputs that the run gives to customers, removes those that it spends, and loads what they refer to.
+    async fn move_outputs(
+        books: &'a Books,
+        session: &mut Session,
+        run: &[AppliedLedger],
+    ) -> Result<Posting<'a>> {
+        let payments = Vec::from_iter(run.iter().flat_map(|ledger| &ledger.payments));
+        let created = create_outputs(session, &payments).await?;
+        let inputs = Vec::from_iter(
+            payments
+                .iter()
+                .flat_map(|applied| applied.payment.view().inputs()),
+        );
+        let spent: Vec<OutputRow> = session.take(OUTPUT_NUMBER, inputs.clone()).await?;
+        session.delete(OVERSIZED_NUMBER, inputs).await?;
+
+        let holders = Vec::from_iter(spent.iter().filter_map(|row| row.held_by.as_ref()));
+        let pending: Vec<PaymentRow> = session.select(PAYMENT_ID, holders).await?;
+        let references = payments
+            .iter()
+            .map(|applied| applied.payment.view().reference());
+        let references = Vec::from_iter(
+            references
+                .filter(|bytes| !bytes.is_empty())
+                .map(hex::encode),
+        );
+        let announcements: Vec<AnnouncementRow> =
+            session.select(ANNOUNCEMENT_REFERENCE, references).await?;
+        let unpaid = announcements.into_iter().filter(|row| row.ledger.is_none());
+        Ok(Posting {
+            books,
+            created: created.into_iter().map(|row| (row.number, row)).collect(),
+            spent: spent.into_iter().map(|row| (row.number, row)).collect(),
+            pending: pending
+                .into_iter()
+                .map(|row| (row.id.clone(), row))
+                .collect(),
+            announcements: unpaid.map(|row| (row.reference.clone(), row)).collect(),
+            entries: Vec::new(),
+            settled: Vec::new(),
+            events: Vec::new(),
+            days: BTreeMap::new(),
+        })
+    }
+
+    fn enter(&mut self, header: &Header, place: u64, applied: &Applied) {
+        let own = self.confirm_own(header, applied);
+        let payment = applied.payment.view();
+        for Movement {
+            customer,
+            asset,
+            amount,
+        } in self.movements(header, applied)
+        {
+            let own = own.iter().find(|row| row.customer == customer);
+            let mut entry = EntryRow {
+                customer,
+                ledger: header.sequence,
+                place,
+                asset,
+                amount,
+                kind: entry_kind(own, amount),
+                day: Day::of(header.close_time_ms),
+                close_time_ms: header.close_time_ms,
+                ledger_payment: applied.id,
+                payment: own.map(|row| row.id.clone()),
+                counterparty: match own {
+                    Some(row) => Some(row.payee.clone()),
+                    None => payment
+                        .signers()
+                        .next()
+                        .filter(|_| amount > 0)
+                        .map(|signer| signer.address()),
+                },
+                firm: own.and_then(|row| row.firm.clone()),
+                reference: hex::encode(payment.reference()),
+            };
+            self.match_announcement(&mut entry);
+            self.report_entry(&entry);
+            self.entries.push(entry);
+        }
+    }
+
+    /// Settles the pending payments that this is. There are two if this firm is both the sender's and the desk.
+    fn confirm_own(&mut self, header: &Header, applied: &Applied) -> Vec<PaymentRow> {
+        let inputs = applied.payment.view().inputs();
+        let holders =
+            Vec::from_iter(inputs.filter_map(|number| self.spent.get(&number)?.held_by.clone()));
+        let mut own = Vec::new();
+        for id in holders {
+            // If another payment spent the input, ours stays pending until it expires.
+            if self
+                .pending
+                .get(&id)
+                .is_some_and(|row| row.ledger_payment == applied.id)
+            {
+                own.extend(self.pending.remove(&id));
+            }
+        }
+        for row in &mut own {
+            (row.status, row.ledger) = (PaymentStatus::Confirmed, Some(header.sequence));
+            self.settle(row.clone(), "payment.confirmed", header);
+        }
+        own
+    }
+
+    fn movements(&mut self, header: &Header, applied: &Applied) -> Vec<Movement> {
+        let payment = applied.payment.view();
+        let outputs = applied.first_output..applied.first_output + payment.outputs().len() as u64;
+        let created = outputs
+            .filter_map(|number| self.created.get(&number))
+            .map(|row| (row, 1));
+        let spent = payment
+            .inputs()
+            .filter_map(|number| self.spent.get(&number))
+            .map(|row| (row, -1));
+        let mut nets = BTreeMap::<(&str, AssetId), i64>::new();
+        for (row, sign) in created.chain(spent) {
+            // At most 255 outputs of at most `MAX_UNITS` each way, so this cannot overflow.
+            let amount = sign * row.amount as i64;
+            *nets.entry((&row.customer, row.asset)).or_default() += amount;
+            *self
+                .days
+                .entry((Day::of(header.close_time_ms), row.asset))
+                .or_default() += i128::from(amount);
+        }
+        let changed = nets.into_iter().filter(|(_, amount)| *amount != 0);
+        changed
+            .map(|((customer, asset), amount)| Movement {
+                customer: customer.into(),
+                asset,
+                amount,
+            })
+            .collect()
+    }
+
+    /// A credit is a remittance only if it is exactly what was announced, and only once. Anything else is a deposit.
+    fn match_announcement(&mut self, entry: &mut EntryRow) {
+        let Some(announced) = self.announcements.get_mut(&entry.reference) else {
+            return;
+        };
+        let is_as_announced = announced.customer == entry.customer
+            && announced.asset == entry.asset
+            && i64::try_from(announced.amount) == Ok(entry.amount)
+            && entry.close_time_ms <= announced.expires_ms;
+        if is_as_announced && announced.ledger.is_none() {
+            announced.ledger = Some(entry.ledger);
+            (entry.kind, entry.firm) =
+                (EntryKind::RemittanceReceived, Some(announced.firm.clone()));
+        }
+    }
+
+    fn report_entry(&mut self, entry: &EntryRow) {
+        let kind = match entry.kind {
+            EntryKind::Deposit => "deposit.received",
+            EntryKind::RemittanceReceived => "remittance.received",
+            EntryKind::UnknownSpend => "spend.unknown",
+            EntryKind::Payment | EntryKind::RemittanceSent | EntryKind::Exchange => return,
+        };
+        let shown = entry.show(&self.books.assets, self.announcements.get(&entry.reference));
+        self.report(
+            kind,
+            &format!("{} {}", entry.cursor(), entry.customer),
+            entry.close_time_ms,
+            shown,
+        );
+    }
+
+    fn settle(&mut self, row: PaymentRow, event: &'static str, header: &Header) {
+        self.report(
+            event,
+            &row.id,
+            header.close_time_ms,
+            row.show(&self.books.assets),
+        );
+        self.settled.push(row);
+    }
+
+    /// An event's id follows from its `subject`, so it stays the same even if the books are rebuilt.
+    fn report(&mut self, kind: &'static str, subject: &str, time_ms: u64, data: impl Serialize) {
+        if self.books.has_webhook {
+            let event = Event {
+                kind,
+                timestamp: timestamp(time_ms),
+                data,
+            };
+            self.events.push(EventRow {
+                id: self.books.keys.id("evt", kind, subject.as_bytes()),
+                body: serde_json::to_string(&event).expect("an event has only strings for keys"),
+                attempts: 0,
+                due_ms: time_ms,
+            });
+        }
+    }
+
+    async fn write(mut self, session: &mut Session, last: &Header) -> Result<()> {
+        session
+            .delete(OUTBOX_ID, self.settled.iter().map(|row| &row.id).collect())
+            .await?;
+        self.expire(session, last).await?;
+        let outcome = |row: &PaymentRow| serde_json::json!({ "id": row.id, "status": row.status, "ledger": row.ledger });
+        let settle = "UPDATE payments SET status = given.status, ledger = given.ledger
+            FROM given WHERE payments.id = given.id";
+        session
+            .execute_given(
+                "payments",
+                &Vec::from_iter(self.settled.iter().map(outcome)),
+                settle,
+            )
+            .await?;
+
+        let paid = Vec::from_iter(
+            self.announcements
+                .values()
+                .filter(|row| row.ledger.is_some()),
+        );
+        let mark = "UPDATE announcements SET ledger = given.ledger
+            FROM given WHERE announcements.reference = given.reference";
+        session.execute_given("announcements", &paid, mark).await?;
+        let forget = "DELETE FROM announcements WHERE ledger IS NULL AND expires_ms < $1";
+        session
+            .execute(forget, vec![last.close_time_ms.into()])
+            .await?;
+
+        session.insert("entries", &self.entries).await?;
+        session.insert("events", &self.events).await?;
+        add_to_days(session, self.days).await
+    }
+
+    /// Every ledger up to `last` has been posted, and no later one can apply a payment that expired before it closed.
+    /// So those that are still in the outbox have failed for good, and their inputs are free again.
+    async fn expire(&mut self, session: &mut Session, last: &Header) -> Result<()> {
+        let sql = "DELETE FROM outbox WHERE expires_ms < $1 RETURNING *";
+        let expired: Vec<OutboxRow> = session.query(sql, vec![last.close_time_ms.into()]).await?;
+        let mut holds = Vec::new();
+        for row in &expired {
+            let inputs = row
+                .signed
+                .view()
+                .inputs()
+                .filter(|number| *number < last.output_count);
+            holds.extend(
+                inputs.map(|number| serde_json::json!({ "number": number, "held_by": row.id })),
+            );
+        }
+        let release = "UPDATE outputs SET held_by = NULL, held_until_ms = 0
+            FROM given WHERE outputs.number = given.number AND outputs.held_by = given.held_by";
+        session.execute_given("outputs", &holds, release).await?;
+        let rows: Vec<PaymentRow> = session
+            .select(PAYMENT_ID, expired.iter().map(|row| &row.id).collect())
+            .await?;
+        for row in rows {
+            self.settle(
+                PaymentRow {
+                    status: PaymentStatus::Expired,
+                    ..row
+                },
+                "payment.expired",
+                last,
+            );
+        }
+        Ok(())
+    }
+}
+
+fn entry_kind(own: Option<&PaymentRow>, amount: i64) -> EntryKind {
+    match own.map(|row| row.kind) {
+        Some(PaymentKind::Payment) => EntryKind::Payment,
+        Some(PaymentKind::Remittance) => EntryKind::RemittanceSent,
+        Some(PaymentKind::Exchange) => EntryKind::Exchange,
+        None if amount > 0 => EntryKind::Deposit,
+        None => EntryKind::UnknownSpend,
+    }
+}
+
+/// Inserts the outputs that `payments` give to customers, and returns those that count toward balances.
+async fn create_outputs(session: &mut Session, payments: &[&Applied]) -> Result<Vec<OutputRow>> {
+    let outputs = payments
+        .iter()
+        .flat_map(|applied| (applied.first_output..).zip(applied.payment.view().outputs()));
+    let outputs = Vec::from_iter(outputs);
+    let addresses = Vec::from_iter(outputs.iter().map(|(_, output)| Address(output.owner)));
+    let holders: Vec<Holder> = session
+        .query_by("SELECT id, address", CUSTOMER_ADDRESS, addresses, "")
+        .await?;
+    let holders: HashMap<PublicKey, String> = holders
+        .into_iter()
+        .map(|row| (row.address.0, row.id))
+        .collect();
+
+    let (mut created, mut oversized) = (Vec::new(), Vec::new());
+    for (number, output) in outputs {
+        let Some(customer) = holders.get(&output.owner).cloned() else {
+            continue;
+        };
+        let (asset, amount) = (output.asset, output.amount);
+        if amount <= MAX_UNITS {
+            created.push(OutputRow {
+                number,
+                customer,
+                asset,
+                amount,
+                held_by: None,
+                held_until_ms: 0,
+            });
+        } else {
+            tracing::error!(number, customer, amount, "an output is too large to credit");
+            oversized.push(OversizedRow {
+                number,
+                customer,
+                asset,
+                amount: Amount(amount),
+            });
+        }
+    }
+    session.insert("outputs", &created).await?;
+    session.insert("oversized_outputs", &oversized).await?;
+    Ok(created)
+}
+
+async fn add_to_days(
+    session: &mut Session,
+    mut days: BTreeMap<(Day, AssetId), i128>,
+) -> Result<()> {
+    let before: Vec<LedgerDay> = session
+        .select(LEDGER_DAY, days.keys().map(|(day, _)| *day).collect())
+        .await?;
+    for row in before {
+        days.entry((row.day, row.asset))
+            .and_modify(|net| *net += i128::from(row.net));
+    }
+    // An issuer could flood a customer with more than a BIGINT holds. That spoils a report, and must not stop the books.
+    let clamp = |net: i128| net.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+    let rows = Vec::from_iter(days.into_iter().map(|((day, asset), net)| LedgerDay {
+        day,
+        asset,
+        net: clamp(net),
+    }));
+    session
+        .upsert(
+            "ledger_days",
+            &rows,
+            "ON CONFLICT (day, asset) DO UPDATE SET net = excluded.net",
+        )
+        .await
+}
+
+async fn save_progress(session: &mut Session, header: &Header) -> Result<Progress> {
+    let progress = Progress::at(header);
+    let sql = "UPDATE progress SET ledger = given.ledger, hash = given.hash, close_time_ms = given.close_time_ms,
+        output_count = given.output_count FROM given";
+    session.execute_given("progress", &[progress], sql).await?;
+    Ok(progress)
+}

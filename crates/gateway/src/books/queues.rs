@@ -1,0 +1,71 @@
+//! The two queues in the database: payments to send, and webhooks to deliver. Any gateway may work on either.
+
+use serde::Deserialize;
+use serde_json::json;
+
+use super::Books;
+use super::rows::{EVENT_ID, EventRow, OutboxRow};
+use crate::database::Result;
+
+#[derive(Deserialize)]
+pub struct Backlog {
+    pub payments: u64,
+    pub webhooks: u64,
+}
+
+impl Books {
+    /// Pending payments that were signed before `signed_before_ms`, those that expire first first.
+    pub async fn overdue_payments(
+        &self,
+        signed_before_ms: u64,
+        limit: usize,
+    ) -> Result<Vec<OutboxRow>> {
+        let sql = "SELECT * FROM outbox WHERE created_ms < $1 ORDER BY expires_ms LIMIT $2";
+        self.database
+            .read()
+            .await?
+            .query(sql, vec![signed_before_ms.into(), (limit as u64).into()])
+            .await
+    }
+
+    /// Takes events that are due. They fall due again at `until_ms`, in case this gateway dies with them.
+    pub async fn lease_events(
+        &self,
+        now_ms: u64,
+        until_ms: u64,
+        limit: usize,
+    ) -> Result<Vec<EventRow>> {
+        let mut session = self.database.write().await?;
+        let sql = format!(
+            "WITH due AS MATERIALIZED (SELECT id FROM events WHERE due_ms <= $1 ORDER BY due_ms LIMIT $3 {})
+             UPDATE events SET due_ms = $2, attempts = attempts + 1 WHERE id IN (SELECT id FROM due) RETURNING *",
+            session.either("FOR UPDATE SKIP LOCKED", "")
+        );
+        session
+            .query(
+                &sql,
+                vec![now_ms.into(), until_ms.into(), (limit as u64).into()],
+            )
+            .await
+    }
+
+    /// Forgets the events that were `taken`, and sets when those that `failed` are next due.
+    pub async fn finish_events(&self, taken: &[EventRow], failed: &[EventRow]) -> Result<()> {
+        let mut session = self.database.write().await?;
+        session
+            .delete(EVENT_ID, taken.iter().map(|row| &row.id).collect())
+            .await?;
+        let failed = Vec::from_iter(
+            failed
+                .iter()
+                .map(|row| json!({ "id": row.id, "due_ms": row.due_ms })),
+        );
+        let sql = "UPDATE events SET due_ms = given.due_ms FROM given WHERE events.id = given.id";
+        session.execute_given("events", &failed, sql).await
+    }
+
+    pub async fn backlog(&self) -> Result<Backlog> {
+        let sql = "SELECT (SELECT COUNT(*) FROM outbox) AS payments, (SELECT COUNT(*) FROM events) AS webhooks";
+        self.database.read().await?.one(sql, vec![]).await
+    }
+}

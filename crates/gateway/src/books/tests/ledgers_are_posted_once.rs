@@ -1,0 +1,163 @@
+use super::*;
+use crate::model::{Day, PaymentStatus};
+use crate::money::MAX_UNITS;
+
+#[tokio::test]
+async fn runs_that_overlap_credit_once_and_a_gap_or_a_fork_is_refused() {
+    let mut fixture = Fixture::new().await;
+    let mut run = Vec::new();
+    for amount in 1..=4 {
+        let deposit = fixture.payment(&[0], &[output(fixture.address("ann"), USD, amount)], &[]);
+        run.push(fixture.close(amount, &[deposit]));
+    }
+    let books = &fixture.books;
+    books.post(&run[..1], None).await.unwrap();
+    assert!(books.post(&run[2..], None).await.is_err());
+    books.post(&run[..3], None).await.unwrap();
+    assert_eq!(books.post(&run[..2], None).await.unwrap().ledger, 3);
+    run[3].header.parent = Hash::default();
+    assert!(books.post(&run, None).await.is_err());
+    assert_eq!(
+        fixture.history("ann").await,
+        ["Deposit 1", "Deposit 2", "Deposit 3"]
+    );
+    assert_eq!(books.backlog().await.unwrap().webhooks, 3);
+}
+
+#[tokio::test]
+async fn inputs_stay_held_until_a_ledger_closes_after_the_expiry() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.decide(Order::Pay(pay("first", 10))).await;
+    fixture.post(EXPIRY_MS, &[]).await;
+    assert!(matches!(
+        fixture.decide(Order::Pay(pay("second", 10))).await,
+        Decision::Blocked
+    ));
+    fixture.post(EXPIRY_MS + 1, &[]).await;
+    assert_eq!(
+        fixture
+            .books
+            .payment("first")
+            .await
+            .unwrap()
+            .unwrap()
+            .status,
+        PaymentStatus::Expired
+    );
+    fixture.decide(Order::Pay(pay("first", 10))).await;
+    assert_eq!(fixture.signed, None, "a key is never signed for again");
+    fixture.decide(Order::Pay(pay("second", 10))).await;
+    assert!(fixture.signed.is_some());
+}
+
+#[tokio::test]
+async fn a_payment_applied_early_in_a_run_that_outlasts_it_is_confirmed() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.decide(Order::Pay(pay("key", 4))).await;
+    let run = [
+        fixture.close(5, &[fixture.signed.clone().unwrap()]),
+        fixture.close(2 * EXPIRY_MS, &[]),
+    ];
+    fixture.books.post(&run, None).await.unwrap();
+    let row = fixture.books.payment("key").await.unwrap().unwrap();
+    assert_eq!(
+        (row.status, row.ledger),
+        (PaymentStatus::Confirmed, Some(2))
+    );
+    assert_eq!(fixture.history("ann").await, ["Deposit 10", "Payment -4"]);
+}
+
+#[tokio::test]
+async fn another_spend_of_a_held_input_is_reported_and_confirms_nothing() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.decide(Order::Pay(pay("key", 10))).await;
+    fixture.post(5, &[fixture.payment(&[10], &[], &[])]).await;
+    assert_eq!(
+        fixture.books.payment("key").await.unwrap().unwrap().status,
+        PaymentStatus::Pending
+    );
+    assert_eq!(
+        fixture.history("ann").await,
+        ["Deposit 10", "UnknownSpend -10"]
+    );
+}
+
+#[tokio::test]
+async fn only_the_announced_amount_is_a_remittance_and_only_once() {
+    let mut fixture = Fixture::new().await;
+    let announcement = AnnouncementRow {
+        reference: "07".into(),
+        firm: "east".into(),
+        customer: "ann".into(),
+        asset: USD,
+        amount: 5,
+        details: "{}".into(),
+        expires_ms: EXPIRY_MS,
+        ledger: None,
+    };
+    fixture.books.announce(&announcement).await.unwrap();
+    let payments = [4, 5, 5]
+        .map(|amount| fixture.payment(&[0], &[output(fixture.address("ann"), USD, amount)], &[7]));
+    fixture.post(1, &payments).await;
+    fixture.post(2, &payments[2..]).await;
+    assert_eq!(
+        fixture.history("ann").await,
+        [
+            "Deposit 4",
+            "RemittanceReceived 5",
+            "Deposit 5",
+            "Deposit 5"
+        ]
+    );
+}
+
+#[tokio::test]
+async fn an_output_too_large_for_sql_stops_nothing_and_is_reported() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[u64::MAX, MAX_UNITS]).await;
+    assert_eq!(
+        fixture.history("ann").await,
+        [format!("Deposit {MAX_UNITS}")]
+    );
+    let differences = fixture
+        .books
+        .day_totals(Day::of(0))
+        .await
+        .unwrap()
+        .differences;
+    assert_eq!(
+        Vec::from_iter(differences.into_iter().map(|found| found.ledger)),
+        [u64::MAX.to_string()]
+    );
+}
+
+#[tokio::test]
+async fn one_days_closing_balance_opens_the_next() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut fixture = Fixture::new().await;
+    let deposit =
+        |amount| fixture.payment(&[0], &[output(fixture.address("ann"), USD, amount)], &[]);
+    let (first, second) = (deposit(3), deposit(4));
+    let run = [
+        fixture.close(DAY_MS - 1, &[first]),
+        fixture.close(DAY_MS, &[second]),
+    ];
+    fixture.books.post(&run, None).await.unwrap();
+    for (day, expected) in [
+        (0, ["0", "3", "3"]),
+        (1, ["3", "4", "7"]),
+        (2, ["7", "0", "7"]),
+    ] {
+        let totals = fixture
+            .books
+            .day_totals(Day::of(day * DAY_MS))
+            .await
+            .unwrap();
+        let usd = &totals.assets[0];
+        assert_eq!([&usd.opening, &usd.credits, &usd.closing], expected);
+        assert!(totals.differences.is_empty());
+    }
+}

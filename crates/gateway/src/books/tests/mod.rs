@@ -1,0 +1,209 @@
+//! The books on SQLite, with made-up ledgers. `tests/gateway` at the repository's root runs whole gateways, on both
+//! kinds of database.
+
+mod ledgers_are_posted_once;
+mod signatures_give_nothing_away;
+
+use std::sync::Arc;
+
+use trellis_ledger::trust::TrustMap;
+use trellis_ledger::{
+    Asset, AssetId, Genesis, Hash, Header, Output, Payment, PaymentBuilder, PublicKey, SecretKey,
+};
+
+use super::*;
+use crate::error::ErrorCode;
+use crate::model::{CustomerDetails, PaymentKind};
+use crate::money::Money;
+
+const USD: AssetId = 0;
+const KES: AssetId = 1;
+const EXPIRY_MS: u64 = 60_000;
+
+struct Fixture {
+    books: Books,
+    tip: Header,
+    /// What the last order signed.
+    signed: Option<Payment>,
+    _folder: tempfile::TempDir,
+}
+
+fn stranger() -> SecretKey {
+    SecretKey::from_seed([9; 32])
+}
+
+fn output(owner: PublicKey, asset: AssetId, amount: u64) -> Output {
+    Output {
+        owner,
+        asset,
+        amount,
+    }
+}
+
+fn claim(key: &str) -> Claim {
+    Claim {
+        id: key.into(),
+        idempotency_key: Some(key.into()),
+        request_hash: Hash::default(),
+    }
+}
+
+/// From ann to the stranger.
+fn pay(key: &str, units: u64) -> Pay {
+    Pay {
+        claim: claim(key),
+        kind: PaymentKind::Payment,
+        from: "ann".into(),
+        price: Money { asset: USD, units },
+        recipient: Recipient::Address(stranger().public()),
+        payee: "stranger".into(),
+        firm: None,
+        reference: Vec::new(),
+        expires_ms: EXPIRY_MS,
+        exchange: None,
+    }
+}
+
+fn refusal(decision: Decision) -> ErrorCode {
+    match decision {
+        Decision::Refused(error) => error.code,
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+impl Fixture {
+    /// With the customers ann and desk. Outputs 0 to 9 are other people's.
+    async fn new() -> Fixture {
+        let folder = tempfile::tempdir().unwrap();
+        let asset = |code: &str| Asset {
+            code: code.into(),
+            decimals: 0,
+            issuer: stranger().public(),
+            supply: 0,
+        };
+        let map = TrustMap { firms: Vec::new() };
+        let genesis = Genesis {
+            name: "test".into(),
+            close_time_ms: 0,
+            charter: Default::default(),
+            assets: vec![asset("USD"), asset("KES")],
+            map: map.clone(),
+            output_count: 10,
+            chunks: Vec::new(),
+        };
+        let keys = Arc::new(Keys::from_seed(&[7; 32]));
+        let owner = Owner {
+            network: genesis.hash(),
+            firm: "north".into(),
+            keys,
+            has_webhook: true,
+        };
+        let database = Database::new(folder.path().join("books").to_str().unwrap()).unwrap();
+        let opening = async {
+            Ok(Opening {
+                genesis,
+                ledger: 0,
+                trust: Trust { ledger: 0, map },
+            })
+        };
+        let books = Books::open(database, owner, opening).await.unwrap();
+        books
+            .put_customers(
+                ["ann", "desk"]
+                    .map(|id| (id.into(), CustomerDetails::default()))
+                    .into(),
+            )
+            .await
+            .unwrap();
+        // Whatever fields a header has, all zeros is one.
+        let blank: Header = BorshDeserialize::deserialize(&mut &[0; 1_024][..]).unwrap();
+        Fixture {
+            books,
+            tip: Header {
+                output_count: 10,
+                ..blank
+            },
+            signed: None,
+            _folder: folder,
+        }
+    }
+
+    fn address(&self, customer: &str) -> PublicKey {
+        self.books.keys.customer(customer).public()
+    }
+
+    /// Signed by the stranger.
+    fn payment(&self, inputs: &[u64], outputs: &[Output], reference: &[u8]) -> Payment {
+        let (inputs, outputs, reference) = (inputs.into(), outputs.into(), reference.into());
+        let draft = PaymentBuilder {
+            expiry_ms: self.tip.sequence,
+            inputs,
+            outputs,
+            reference,
+            ..Default::default()
+        };
+        draft.sign(&self.books.network, &[&stranger()]).unwrap()
+    }
+
+    /// The next ledger, not yet posted.
+    fn close(&mut self, close_time_ms: u64, payments: &[Payment]) -> AppliedLedger {
+        (self.tip.parent, self.tip.close_time_ms) = (self.tip.hash(), close_time_ms);
+        self.tip.sequence += 1;
+        let apply = |payment: &Payment| {
+            let first_output = self.tip.output_count;
+            self.tip.output_count += payment.view().outputs().len() as u64;
+            Applied {
+                id: payment.view().id(&self.books.network),
+                payment: payment.clone(),
+                first_output,
+            }
+        };
+        AppliedLedger {
+            payments: payments.iter().map(apply).collect(),
+            header: self.tip.clone(),
+        }
+    }
+
+    async fn post(&mut self, close_time_ms: u64, payments: &[Payment]) {
+        let ledger = self.close(close_time_ms, payments);
+        self.books.post(&[ledger], None).await.unwrap();
+    }
+
+    async fn deposit(&mut self, customer: &str, asset: AssetId, amounts: &[u64]) {
+        let outputs = Vec::from_iter(
+            amounts
+                .iter()
+                .map(|amount| output(self.address(customer), asset, *amount)),
+        );
+        self.post(
+            self.tip.close_time_ms + 1,
+            &[self.payment(&[0], &outputs, &[])],
+        )
+        .await;
+    }
+
+    async fn decide(&mut self, order: Order) -> Decision {
+        let mut decided = self
+            .books
+            .decide(&[(&order, false)], self.tip.close_time_ms)
+            .await
+            .unwrap();
+        self.signed = decided.signed.pop().map(|row| row.signed);
+        decided.decisions.remove(0)
+    }
+
+    /// Oldest first.
+    async fn history(&self, customer: &str) -> Vec<String> {
+        let entries = self
+            .books
+            .history(customer, None, 100)
+            .await
+            .unwrap()
+            .entries;
+        entries
+            .iter()
+            .rev()
+            .map(|entry| format!("{:?} {}", entry.kind, entry.amount))
+            .collect()
+    }
+}

@@ -1,0 +1,232 @@
+use trellis_client::api::Address;
+use trellis_ledger::{Signature, SupplyChange};
+
+use super::*;
+
+const GETS: Money = Money {
+    asset: USD,
+    units: 1,
+};
+const GIVES: Money = Money {
+    asset: KES,
+    units: 100,
+};
+
+/// The desk has outputs 10 and 11 of 1,000 KES, and 12 of 50 USD. This trade uses 10, and is as quoted.
+async fn desk_and_trade() -> (Fixture, PaymentBuilder) {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("desk", KES, &[1_000, 1_000]).await;
+    fixture.deposit("desk", USD, &[50]).await;
+    let (sender, desk) = (stranger().public(), fixture.address("desk"));
+    let trade = PaymentBuilder {
+        expiry_ms: EXPIRY_MS,
+        inputs: vec![1, 10],
+        outputs: vec![
+            output(sender, KES, 100),
+            output(desk, USD, 1),
+            output(desk, KES, 900),
+        ],
+        signers: vec![sender, desk],
+        ..Default::default()
+    };
+    (fixture, trade)
+}
+
+async fn countersign(fixture: &mut Fixture, quote: &str, draft: &PaymentBuilder) -> Decision {
+    let id = draft.id(&fixture.books.network).unwrap();
+    let mut signatures = vec![stranger().sign(&id)];
+    signatures.resize(draft.signers.len(), Signature([0; 64]));
+    let order = Countersign {
+        claim: Claim {
+            request_hash: id,
+            ..claim(quote)
+        },
+        customer: "desk".into(),
+        firm: "east".into(),
+        gives: GIVES,
+        gets: GETS,
+        payment: draft.with_signatures(&signatures).unwrap(),
+    };
+    fixture.decide(Order::Countersign(order)).await
+}
+
+#[tokio::test]
+async fn a_desk_signs_only_the_quoted_trade() {
+    let (mut fixture, trade) = desk_and_trade().await;
+    let cheats: [fn(&mut PaymentBuilder); 7] = [
+        |draft| draft.inputs.push(11),
+        |draft| draft.inputs.push(12),
+        |draft| draft.outputs[2].amount -= 1,
+        |draft| draft.outputs[1].asset = KES,
+        |draft| draft.outputs[1].owner = stranger().public(),
+        |draft| draft.signers.reverse(),
+        |draft| {
+            draft.supply_changes.push(SupplyChange {
+                asset: KES,
+                issued: 1,
+                redeemed: 0,
+            })
+        },
+    ];
+    for cheat in cheats {
+        let mut draft = trade.clone();
+        cheat(&mut draft);
+        assert_eq!(
+            refusal(countersign(&mut fixture, "quote", &draft).await),
+            ErrorCode::BadRequest
+        );
+        assert_eq!(fixture.signed, None);
+    }
+    // An output that does not exist yet may turn out to be the desk's.
+    let ahead = PaymentBuilder {
+        inputs: vec![13, 10],
+        ..trade.clone()
+    };
+    assert!(matches!(
+        countersign(&mut fixture, "quote", &ahead).await,
+        Decision::Blocked
+    ));
+
+    countersign(&mut fixture, "quote", &trade).await;
+    let signed = fixture.signed.clone().unwrap();
+    assert!(
+        signed
+            .view()
+            .is_signed(&signed.view().id(&fixture.books.network))
+    );
+}
+
+#[tokio::test]
+async fn a_quote_and_an_output_each_serve_one_trade() {
+    let (mut fixture, trade) = desk_and_trade().await;
+    for _ in 0..2 {
+        assert!(matches!(
+            countersign(&mut fixture, "quote", &trade).await,
+            Decision::Payment(_)
+        ));
+    }
+    let other_output = PaymentBuilder {
+        inputs: vec![2, 11],
+        ..trade.clone()
+    };
+    assert_eq!(
+        refusal(countersign(&mut fixture, "quote", &other_output).await),
+        ErrorCode::QuoteUsed
+    );
+    let same_output = PaymentBuilder {
+        inputs: vec![2, 10],
+        ..trade
+    };
+    assert_eq!(
+        refusal(countersign(&mut fixture, "other", &same_output).await),
+        ErrorCode::FundsInUse
+    );
+}
+
+#[tokio::test]
+async fn a_sender_that_vanishes_holds_a_desks_only_output_no_longer_than_the_lease() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("desk", KES, &[1_000]).await;
+    let lease = |quote: &str| {
+        let (payment, quote) = (quote.into(), quote.into());
+        Order::Lease(Lease {
+            payment,
+            quote,
+            customer: "desk".into(),
+            gives: GIVES,
+            duration_ms: 5_000,
+        })
+    };
+    assert!(matches!(
+        fixture.decide(lease("first")).await,
+        Decision::Leased(_)
+    ));
+    assert!(matches!(
+        fixture.decide(lease("second")).await,
+        Decision::Blocked
+    ));
+    fixture.post(5_001, &[]).await;
+    assert!(matches!(
+        fixture.decide(lease("second")).await,
+        Decision::Leased(_)
+    ));
+}
+
+#[tokio::test]
+async fn a_sender_does_not_sign_away_outputs_that_a_desk_lists_as_its_own() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.deposit("ann", KES, &[5_000]).await;
+    let with_desk_input = |number| {
+        let address = Address(stranger().public());
+        let leg = DeskLeg {
+            quote: String::new(),
+            received: GIVES,
+            address,
+            inputs: vec![number],
+            change: Vec::new(),
+        };
+        Order::Pay(Pay {
+            exchange: Some(leg),
+            ..pay("key", 1)
+        })
+    };
+    assert_eq!(
+        refusal(fixture.decide(with_desk_input(11)).await),
+        ErrorCode::PartnerUnavailable
+    );
+    assert!(matches!(
+        fixture.decide(with_desk_input(12)).await,
+        Decision::Blocked
+    ));
+    assert!(matches!(
+        fixture.decide(with_desk_input(3)).await,
+        Decision::Payment(_)
+    ));
+}
+
+#[tokio::test]
+async fn copies_in_one_batch_and_a_copy_after_a_refusal_sign_nothing_more() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10, 10, 10]).await;
+    let refuse = |key| Order::Refuse(claim(key), ErrorCode::Declined.because("no"));
+    let orders = [
+        Order::Pay(pay("a", 1)),
+        Order::Pay(pay("a", 1)),
+        refuse("a"),
+        refuse("b"),
+        Order::Pay(pay("b", 1)),
+    ];
+    let decided = fixture
+        .books
+        .decide(
+            &Vec::from_iter(orders.iter().map(|order| (order, false))),
+            1,
+        )
+        .await
+        .unwrap();
+    let is_paid = decided
+        .decisions
+        .iter()
+        .map(|decision| matches!(decision, Decision::Payment(_)));
+    assert_eq!(
+        (Vec::from_iter(is_paid), decided.signed.len()),
+        (vec![true, true, true, false, false], 1)
+    );
+}
+
+#[tokio::test]
+async fn too_many_small_outputs_are_told_from_too_little_money() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[1; 200]).await;
+    assert_eq!(
+        refusal(fixture.decide(Order::Pay(pay("all", 200))).await),
+        ErrorCode::TooFragmented
+    );
+    fixture.decide(Order::Pay(pay("most", 127))).await;
+    fixture.post(5, &[fixture.signed.clone().unwrap()]).await;
+    assert_eq!(
+        refusal(fixture.decide(Order::Pay(pay("rest", 74))).await),
+        ErrorCode::InsufficientFunds
+    );
+}

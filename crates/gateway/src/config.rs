@@ -1,0 +1,245 @@
+//! `gateway.toml`. Relative paths in it start from its own folder. Gateways that share a database must differ in
+//! nothing but where they listen and which nodes they ask.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use trellis_ledger::Hash;
+
+use crate::SetupError;
+use crate::keys::Keys;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The hash of the genesis.
+    pub network: Hash,
+    /// The gateway believes a ledger once it is sealed by a quorum that this firm relies on.
+    pub firm: String,
+    pub nodes: Vec<String>,
+    pub node_token: Option<String>,
+    /// Certificates (PEM) to trust instead of the system's, for nodes, partners and webhooks.
+    pub ca_file: Option<PathBuf>,
+    /// Holds 64 hexadecimal digits, from which all keys come.
+    pub seed_file: PathBuf,
+    /// A `postgres://` URL, or the path of an SQLite file.
+    pub database: String,
+    /// New books begin after this ledger, instead of at the newest. Only for rebuilding lost books.
+    pub start_after_ledger: Option<u64>,
+    pub listen: SocketAddr,
+    pub tls: Option<Tls>,
+    /// Allows plain HTTP beyond this machine, as behind a proxy that adds TLS.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plain_http: bool,
+    pub webhook: Option<Webhook>,
+    pub remittances: Option<Remittances>,
+    #[serde(default, rename = "token", skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<Token>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Webhook {
+    pub url: String,
+    /// `whsec_` and base64, as Standard Webhooks has it.
+    pub secret: String,
+    /// Is asked about each incoming remittance before it is paid. 2xx accepts it, and 403 declines it.
+    pub screening_url: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Remittances {
+    /// Where other firms' gateways reach this one.
+    pub listen: SocketAddr,
+    /// The firm's admin key's word that this gateway speaks for it.
+    pub certificate_file: PathBuf,
+    /// The firm to ask for quotes, where a request names none.
+    pub default_desk: Option<String>,
+    /// An incoming remittance without one of these details is declined.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub required_details: Vec<String>,
+    /// Makes this gateway an exchange desk, which trades with that customer's money.
+    pub desk_customer: Option<String>,
+    /// The firms that this one deals with, and their gateways' URLs.
+    #[serde(default)]
+    pub partners: BTreeMap<String, Vec<String>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Token {
+    pub name: String,
+    /// The token itself is kept nowhere.
+    pub sha256: Hash,
+    pub scopes: Vec<Scope>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// See customers, balances, history, payments and rates.
+    Read,
+    /// Create and change customers.
+    Customers,
+    /// Look up payees, get quotes, and move customers' money.
+    Pay,
+    /// Set the desk's rates.
+    Desk,
+    /// See the back office and its reports.
+    Office,
+    Metrics,
+}
+
+impl Scope {
+    pub const ALL: [Scope; 6] = [
+        Scope::Read,
+        Scope::Customers,
+        Scope::Pay,
+        Scope::Desk,
+        Scope::Office,
+        Scope::Metrics,
+    ];
+}
+
+impl std::str::FromStr for Scope {
+    type Err = serde::de::value::Error;
+    fn from_str(text: &str) -> Result<Scope, Self::Err> {
+        Scope::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
+}
+
+impl Token {
+    pub fn new(name: &str, secret: &str, scopes: &[Scope]) -> Token {
+        Token {
+            name: name.into(),
+            sha256: Token::digest(secret),
+            scopes: scopes.into(),
+        }
+    }
+
+    pub(crate) fn digest(secret: &str) -> Hash {
+        Hash(Sha256::digest(secret).into())
+    }
+}
+
+impl Config {
+    /// With an SQLite file, no tokens, no webhook and no remittances.
+    pub fn new(network: Hash, firm: &str, nodes: Vec<String>, listen: SocketAddr) -> Config {
+        Config {
+            network,
+            firm: firm.into(),
+            nodes,
+            node_token: None,
+            ca_file: None,
+            seed_file: "seed.key".into(),
+            database: "books.sqlite".into(),
+            start_after_ledger: None,
+            listen,
+            tls: None,
+            allow_plain_http: false,
+            webhook: None,
+            remittances: None,
+            tokens: Vec::new(),
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Config, SetupError> {
+        let mut config: Config =
+            toml::from_slice(&read_file(path)?).map_err(|error| SetupError::file(path, error))?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        config.check()?;
+        Ok(config)
+    }
+
+    pub fn keys(&self) -> Result<Keys, SetupError> {
+        let path = &self.seed_file;
+        let metadata = std::fs::metadata(path).map_err(|error| SetupError::file(path, error))?;
+        if metadata.permissions().mode() & 0o077 != 0 {
+            return Err(SetupError::file(
+                path,
+                "other users can reach it; run `chmod 600` on it",
+            ));
+        }
+        let mut seed = [0; 32];
+        hex::decode_to_slice(read_file(path)?.trim_ascii(), &mut seed)
+            .map_err(|_| SetupError::file(path, "a seed is 64 hexadecimal digits"))?;
+        Ok(Keys::from_seed(&seed))
+    }
+
+    fn resolve_paths(&mut self, folder: &Path) {
+        let tls = self
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        let certificate = self
+            .remittances
+            .iter_mut()
+            .map(|part| &mut part.certificate_file);
+        for path in tls
+            .chain(certificate)
+            .chain(&mut self.ca_file)
+            .chain([&mut self.seed_file])
+        {
+            *path = folder.join(&*path);
+        }
+        if !self.database.contains("://") {
+            self.database = folder.join(&self.database).display().to_string();
+        }
+    }
+
+    /// Tokens and people's names must not cross a network in the clear.
+    fn check(&self) -> Result<(), SetupError> {
+        let refuse = |what: String| Err(SetupError::Config(what));
+        if self.nodes.is_empty() {
+            return refuse("`nodes` needs the URL of at least one node".into());
+        }
+        for address in self
+            .remittances
+            .iter()
+            .map(|part| part.listen)
+            .chain([self.listen])
+        {
+            if !address.ip().is_loopback() && self.tls.is_none() && !self.allow_plain_http {
+                return refuse(format!(
+                    "to listen on {address}, add [tls], or allow_plain_http = true"
+                ));
+            }
+        }
+        let partners = self
+            .remittances
+            .iter()
+            .flat_map(|part| part.partners.values().flatten());
+        let hooks = self
+            .webhook
+            .iter()
+            .flat_map(|hook| hook.screening_url.iter().chain([&hook.url]));
+        for text in partners.chain(hooks) {
+            let Ok(url) = reqwest::Url::parse(text) else {
+                return refuse(format!("{text:?} is no URL"));
+            };
+            let is_local = matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"));
+            if url.scheme() != "https" && !is_local && !self.allow_plain_http {
+                return refuse(format!(
+                    "{url} must be https, unless allow_plain_http = true"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, SetupError> {
+    std::fs::read(path).map_err(|error| SetupError::file(path, error))
+}

@@ -1,0 +1,132 @@
+//! Why a request failed, and why a gateway cannot start.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::database::DatabaseError;
+
+const MAX_MESSAGE_CHARS: usize = 400;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    /// If true, the outcome is open: send the same request again, with the same idempotency key. If false, this
+    /// request has moved no money and never will.
+    pub retry: bool,
+    /// What is wrong and what to do about it, for people.
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    BadRequest,
+    Unauthorized,
+    /// The token lacks the route's scope.
+    Forbidden,
+    NotFound,
+    MethodNotAllowed,
+    /// The idempotency key was used for a different request.
+    KeyReused,
+    /// Another customer has that phone number.
+    PhoneTaken,
+    UnknownCustomer,
+    /// The firm is not among this gateway's partners.
+    UnknownFirm,
+    UnknownPayee,
+    InsufficientFunds,
+    /// The amount needs more outputs than one payment can spend.
+    TooFragmented,
+    /// The payee's firm will not take the remittance.
+    Declined,
+    /// The desk does not make this exchange.
+    NoQuote,
+    /// The payee would get less than `min_received`.
+    RateTooLow,
+    QuoteExpired,
+    QuoteUsed,
+    /// Earlier payments hold the outputs that this one needs.
+    FundsInUse,
+    /// Another firm's gateway did not answer, or not as it should.
+    PartnerUnavailable,
+    /// The database or the ledger is out of reach, or the gateway is overloaded.
+    TryLater,
+}
+
+impl ErrorCode {
+    pub fn http_status(self) -> u16 {
+        use ErrorCode::*;
+        match self {
+            BadRequest => 400,
+            Unauthorized => 401,
+            Forbidden => 403,
+            NotFound => 404,
+            MethodNotAllowed => 405,
+            KeyReused | PhoneTaken | FundsInUse => 409,
+            UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
+            | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
+            PartnerUnavailable | TryLater => 503,
+        }
+    }
+
+    /// The message may quote a request or a partner, and may be stored, so it is cut short and cleaned.
+    pub fn because(self, message: impl ToString) -> ApiError {
+        let message = message.to_string();
+        let printable = message.chars().filter(|letter| !letter.is_control());
+        ApiError {
+            code: self,
+            retry: matches!(
+                self,
+                Self::FundsInUse | Self::PartnerUnavailable | Self::TryLater
+            ),
+            message: printable.take(MAX_MESSAGE_CHARS).collect(),
+        }
+    }
+}
+
+impl From<DatabaseError> for ApiError {
+    fn from(error: DatabaseError) -> ApiError {
+        tracing::warn!(%error, "a request failed in the database");
+        ErrorCode::TryLater.because("the database is unavailable; send the same request again")
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    #[error("cannot use {}: {cause}", path.display())]
+    File { path: PathBuf, cause: String },
+    #[error("{0}")]
+    Config(String),
+    #[error("this database holds the books of another {0}; check the configuration")]
+    OtherBooks(&'static str),
+    #[error(transparent)]
+    Database(#[from] DatabaseError),
+    #[error(transparent)]
+    Node(#[from] trellis_client::ClientError),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        address: std::net::SocketAddr,
+        cause: std::io::Error,
+    },
+}
+
+impl SetupError {
+    pub(crate) fn file(path: &std::path::Path, cause: impl ToString) -> SetupError {
+        SetupError::File {
+            path: path.into(),
+            cause: cause.to_string(),
+        }
+    }
+
+    /// Whether the same start may succeed later, as when the database is not up yet.
+    pub fn may_retry(&self) -> bool {
+        match self {
+            SetupError::Database(error) => error.may_pass(),
+            SetupError::Node(error) => error.may_retry(),
+            _ => false,
+        }
+    }
+}

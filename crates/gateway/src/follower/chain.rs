@@ -1,0 +1,125 @@
+//! Ledgers that have been downloaded, and wait for seals to prove them.
+//!
+//! Each header names the hash of the one before, so seals on one prove all before it. A run ends where the trust map
+//! changes, so that every run is proved under a map that was itself proved.
+
+use std::sync::Arc;
+
+use trellis_client::api::SealedHeader;
+use trellis_client::{Client, ClientError};
+use trellis_ledger::trust::{self, Roster, SealedMap};
+use trellis_ledger::{Hash, Header, Seal};
+
+use super::FollowError;
+use crate::books::{AppliedLedger, Progress, Trust};
+
+/// Bounds on what a node can make the gateway hold without proof.
+const MAX_UNPROVEN_LEDGERS: usize = 4_096;
+const MAX_UNPROVEN_PAYMENTS: usize = 500_000;
+
+pub struct Run {
+    pub ledgers: Vec<AppliedLedger>,
+    /// The map that the last one leaves, if it changed it.
+    pub new_trust: Option<Trust>,
+}
+
+pub struct Chain {
+    reader: trust::Follower,
+    unproven: Vec<AppliedLedger>,
+    /// The last ledger, proven or not.
+    tip: Progress,
+}
+
+impl Chain {
+    pub fn new(network: Hash, firm: &str, progress: Progress, trust: Trust) -> Chain {
+        let roster = Roster::new(trust.map).into();
+        let reader = trust::Follower {
+            network,
+            firm: firm.into(),
+            sequence: trust.ledger,
+            roster,
+        };
+        Chain {
+            reader,
+            unproven: Vec::new(),
+            tip: progress,
+        }
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.reader.roster.clone()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unproven.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        let payments: usize = self
+            .unproven
+            .iter()
+            .map(|ledger| ledger.payments.len())
+            .sum();
+        let changes_map = self
+            .unproven
+            .last()
+            .is_some_and(|last| self.changes_map(last));
+        !changes_map
+            && self.unproven.len() < MAX_UNPROVEN_LEDGERS
+            && payments < MAX_UNPROVEN_PAYMENTS
+    }
+
+    pub fn push(&mut self, ledger: AppliedLedger) -> Result<(), FollowError> {
+        let header = &ledger.header;
+        if header.sequence != self.tip.ledger + 1
+            || self.tip.hash.is_some_and(|hash| hash != header.parent)
+        {
+            return Err(FollowError::Forged(header.sequence));
+        }
+        self.tip = Progress::at(header);
+        self.unproven.push(ledger);
+        Ok(())
+    }
+
+    /// Takes out the longest run that the node's seals prove.
+    pub async fn prove(&mut self, node: &Client) -> Result<Option<Run>, FollowError> {
+        for (place, last) in self.unproven.iter().enumerate().rev() {
+            let SealedHeader { header, seals, .. } = node.seals(last.header.sequence).await?;
+            if header != last.header || !self.is_convinced_by(&header, &seals) {
+                continue;
+            }
+            let mut new_trust = None;
+            if self.changes_map(last) {
+                let (ledger, map) = (
+                    header.sequence,
+                    node.trust_map_after(header.sequence).await?,
+                );
+                let sealed = SealedMap { header, seals, map };
+                self.reader.skip_to(&sealed).map_err(ClientError::from)?;
+                new_trust = Some(Trust {
+                    ledger,
+                    map: sealed.map,
+                });
+            }
+            return Ok(Some(Run {
+                ledgers: self.unproven.drain(..=place).collect(),
+                new_trust,
+            }));
+        }
+        Ok(None)
+    }
+
+    fn is_convinced_by(&self, header: &Header, seals: &[Seal]) -> bool {
+        let roster = &self.reader.roster;
+        // Most polls find too few, which takes no signature checks to see.
+        let claimed = seals
+            .iter()
+            .filter_map(|seal| roster.validator(&seal.signer))
+            .collect();
+        roster.convinces(&self.reader.firm, &claimed) && self.reader.is_convinced_by(header, seals)
+    }
+
+    fn changes_map(&self, ledger: &AppliedLedger) -> bool {
+        ledger.header.trust_map != self.reader.roster.hash()
+    }
+}

@@ -1,0 +1,105 @@
+//! Group commit: orders that arrive while one transaction runs all share the next.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use crate::books::{Books, Decision, Order};
+use crate::clock::now_ms;
+use crate::error::{ApiError, ErrorCode};
+use crate::follower::Feed;
+use crate::metrics::Metrics;
+use crate::submitter::Submitter;
+
+const MAX_BATCH: usize = 1_024;
+/// Beyond this many waiting orders, new ones are told to try later (load shedding).
+const MAX_QUEUE: usize = 4 * MAX_BATCH;
+/// A lease lapses without any ledger being posted, so a blocked order also tries again this often.
+const RECHECK: Duration = Duration::from_secs(1);
+
+struct Job {
+    order: Arc<Order>,
+    had_to_wait: bool,
+    reply: oneshot::Sender<Result<Decision, ApiError>>,
+}
+
+#[derive(Clone)]
+pub struct Intake {
+    jobs: mpsc::Sender<Job>,
+    feed: Feed,
+}
+
+impl Intake {
+    /// The future does the work, and must be run.
+    pub fn new(
+        books: Arc<Books>,
+        feed: Feed,
+        submitter: Submitter,
+        metrics: Arc<Metrics>,
+    ) -> (Intake, impl Future<Output = Infallible>) {
+        let (jobs, mut queue) = mpsc::channel(MAX_QUEUE);
+        let work = async move {
+            let mut batch = Vec::new();
+            while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
+                commit(&books, std::mem::take(&mut batch), &submitter, &metrics).await;
+            }
+            std::future::pending().await
+        };
+        (Intake { jobs, feed }, work)
+    }
+
+    /// An order that is blocked is tried again after each ledger, for as long as `patience` lasts.
+    pub async fn decide(&self, order: Order, patience: Duration) -> Result<Decision, ApiError> {
+        let (order, deadline) = (Arc::new(order), Instant::now() + patience);
+        let mut had_to_wait = false;
+        loop {
+            let mut postings = self.feed.subscribe();
+            match self.try_once(order.clone(), had_to_wait).await? {
+                Decision::Blocked if Instant::now() < deadline => had_to_wait = true,
+                decision => return Ok(decision),
+            }
+            let _ = timeout_at(deadline.min(Instant::now() + RECHECK), postings.recv()).await;
+        }
+    }
+
+    async fn try_once(&self, order: Arc<Order>, had_to_wait: bool) -> Result<Decision, ApiError> {
+        let overloaded = || {
+            ErrorCode::TryLater.because("the gateway is overloaded; send the same request again")
+        };
+        let (reply, decision) = oneshot::channel();
+        self.jobs
+            .try_send(Job {
+                order,
+                had_to_wait,
+                reply,
+            })
+            .map_err(|_| overloaded())?;
+        decision.await.map_err(|_| overloaded())?
+    }
+}
+
+async fn commit(books: &Books, batch: Vec<Job>, submitter: &Submitter, metrics: &Metrics) {
+    let began = Instant::now();
+    let orders = Vec::from_iter(batch.iter().map(|job| (&*job.order, job.had_to_wait)));
+    match books.decide(&orders, now_ms()).await {
+        Ok(decided) => {
+            metrics
+                .order_batch_seconds
+                .observe(began.elapsed().as_secs_f64());
+            metrics.payments_signed.inc_by(decided.signed.len() as u64);
+            submitter.send(decided.signed);
+            for (job, decision) in batch.into_iter().zip(decided.decisions) {
+                let _ = job.reply.send(Ok(decision));
+            }
+        }
+        Err(error) => {
+            let error = ApiError::from(error);
+            for job in batch {
+                let _ = job.reply.send(Err(error.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! `trellis gateway`: the service that a firm runs beside its nodes, so that its own programs need no wallet.
+//! `docs/gateway.md` is the guide.
+//!
+//! Three rules make money move exactly once, whatever is killed and when:
+//!
+//! 1. A payment's signed bytes are committed to the database, under its idempotency key, before anyone else sees them.
+//! 2. Only the follower decides what became of a payment, and only from ledgers that seals prove.
+//! 3. Whatever touches money is one transaction that holds the lock on the books. No gateway keeps anything in memory
+//!    that it needs after a restart, so several can share a database.
+//!
+//! | module | does |
+//! | --- | --- |
+//! | `api` | The firm's REST API, and the back office's pages |
+//! | `payments` | Turns a request for a payment or a remittance into an order, and waits for the outcome |
+//! | `intake` | Gathers orders, so that many share one transaction (group commit) |
+//! | `submitter` | Sends signed payments to nodes and desks until they are settled (a transactional outbox) |
+//! | `follower` | Reads ledgers, checks their seals, and posts them to the books |
+//! | `partners` | Talks with other firms' gateways, as a sender, as a payee's firm and as an exchange desk |
+//! | `webhooks` | Delivers events |
+//! | `office` | Reconciles the books with the ledger |
+//! | `books` | Every transaction and query |
+//! | `database` | What differs between PostgreSQL and SQLite |
+//! | `service` | Starts all of the above |
+
+mod api;
+mod books;
+mod clock;
+pub mod config;
+mod database;
+mod error;
+mod follower;
+mod http;
+mod intake;
+mod keys;
+mod metrics;
+mod model;
+mod money;
+mod office;
+mod partners;
+mod payments;
+mod service;
+mod submitter;
+mod webhooks;
+
+pub use api::openapi;
+pub use error::{ApiError, SetupError};
+pub use keys::Keys;
+pub use model::{Balance, CustomerDetails, Day, Rate, Reconciliation};
+pub use office::{Coverage, Office};
+pub use partners::Certificate;
+pub use service::{open_office, serve};

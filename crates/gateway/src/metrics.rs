@@ -1,0 +1,125 @@
+//! What a gateway tells Prometheus. Every name begins with `trellis_gateway_`.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+pub struct Metrics {
+    registry: Registry,
+    /// By HTTP status.
+    pub replies: Family<[(&'static str, u16); 1], Counter>,
+    pub payments_signed: Counter,
+    pub payments_resent: Counter,
+    pub order_batch_seconds: Histogram,
+    pub posting_seconds: Histogram,
+    pub follower_failures: Counter,
+    pub webhooks_taken: Counter,
+    pub webhooks_failed: Counter,
+    pub database_up: Gauge,
+    pub ledger: Gauge,
+    pub ledger_age_seconds: Gauge,
+    pub pending_payments: Gauge,
+    pub pending_webhooks: Gauge,
+}
+
+impl Metrics {
+    pub fn new() -> Metrics {
+        fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+            registry.register(name, help, metric.clone());
+            metric
+        }
+        let mut registry = Registry::with_prefix("trellis_gateway");
+        let all = &mut registry;
+        let seconds = || Histogram::new(exponential_buckets(0.001, 2.0, 14));
+        Metrics {
+            replies: add(
+                all,
+                "replies",
+                "Replies of the firm's API",
+                Family::default(),
+            ),
+            payments_signed: add(
+                all,
+                "payments_signed",
+                "Payments that this gateway signed",
+                Counter::default(),
+            ),
+            payments_resent: add(
+                all,
+                "payments_resent",
+                "Overdue payments sent again",
+                Counter::default(),
+            ),
+            order_batch_seconds: add(
+                all,
+                "order_batch_seconds",
+                "Transactions that sign payments",
+                seconds(),
+            ),
+            posting_seconds: add(
+                all,
+                "posting_seconds",
+                "Transactions that post ledgers",
+                seconds(),
+            ),
+            follower_failures: add(
+                all,
+                "follower_failures",
+                "Times that following failed",
+                Counter::default(),
+            ),
+            webhooks_taken: add(
+                all,
+                "webhooks_taken",
+                "Deliveries that got 2xx",
+                Counter::default(),
+            ),
+            webhooks_failed: add(
+                all,
+                "webhooks_failed",
+                "Deliveries that did not",
+                Counter::default(),
+            ),
+            database_up: add(
+                all,
+                "database_up",
+                "Whether the gauges below are fresh",
+                Gauge::default(),
+            ),
+            ledger: add(
+                all,
+                "ledger",
+                "The last ledger in the books",
+                Gauge::default(),
+            ),
+            ledger_age_seconds: add(
+                all,
+                "ledger_age_seconds",
+                "How long ago it closed",
+                Gauge::default(),
+            ),
+            pending_payments: add(
+                all,
+                "pending_payments",
+                "Signed and not settled",
+                Gauge::default(),
+            ),
+            pending_webhooks: add(
+                all,
+                "pending_webhooks",
+                "Events not yet taken",
+                Gauge::default(),
+            ),
+            registry,
+        }
+    }
+
+    pub fn encode(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry)
+            .expect("writing to memory cannot fail");
+        text
+    }
+}

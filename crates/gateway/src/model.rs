@@ -1,0 +1,441 @@
+//! What the API takes and gives, and what webhooks carry. The OpenAPI document comes from these types.
+//!
+//! Amounts are decimal strings such as `"12.50"`, beside their asset's code. Times are milliseconds since 1970.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use trellis_client::api::Address;
+use trellis_ledger::Hash;
+use utoipa::ToSchema;
+
+use crate::error::{ApiError, ErrorCode};
+
+const MAX_ID_BYTES: usize = 64;
+const MAX_TEXT_BYTES: usize = 256;
+const MAX_DETAILS: usize = 32;
+
+/// Facts about a sender and a payee, such as `sender_name`. They go to the payee's firm, and never on the ledger.
+pub type Details = BTreeMap<String, String>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CustomerDetails {
+    /// In E.164 form. It stands for the customer wherever the id can.
+    #[schema(example = "+254700000001", nullable = false)]
+    pub phone: Option<String>,
+    /// Shown to partners that look the customer up.
+    #[schema(nullable = false)]
+    pub name: Option<String>,
+    /// By default true.
+    #[schema(nullable = false)]
+    pub accepts_remittances: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Customer {
+    pub id: String,
+    /// Whatever is paid to it is credited to the customer.
+    pub address: Address,
+    pub phone: Option<String>,
+    pub name: Option<String>,
+    pub accepts_remittances: bool,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Balances {
+    pub balances: Vec<Balance>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Balance {
+    pub asset: String,
+    /// What the ledger shows, as far as seals have proved it.
+    pub amount: String,
+    /// The part that pending payments spend. Their change comes back when they are settled.
+    pub held: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EntryKind {
+    Deposit,
+    Payment,
+    RemittanceSent,
+    RemittanceReceived,
+    /// One side of a trade that this firm's desk made.
+    Exchange,
+    /// Spent by a payment that these books do not know: someone else has the seed, or the books are from a backup.
+    UnknownSpend,
+}
+
+/// What one payment in the ledger did to one customer's balance of one asset.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Entry {
+    /// Pass it to get the entries before this one.
+    pub cursor: String,
+    pub customer: String,
+    pub kind: EntryKind,
+    pub asset: String,
+    /// Negative if the balance fell.
+    pub amount: String,
+    pub ledger: u64,
+    pub close_time_ms: u64,
+    /// The payment's id on the ledger.
+    pub ledger_payment: Hash,
+    /// The payment's id at this gateway, if it was made here.
+    pub payment: Option<String>,
+    /// The payee as the request named it, or the address of the payment's first signer.
+    pub counterparty: Option<String>,
+    /// The other firm of a remittance or an exchange.
+    pub firm: Option<String>,
+    /// In hexadecimal.
+    pub reference: String,
+    /// What the sender's firm said, for a remittance received.
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub details: Details,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct HistoryPage {
+    /// Newest first.
+    pub entries: Vec<Entry>,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentRequest {
+    /// A customer's id or phone number.
+    pub from: String,
+    /// The same, or any address.
+    pub to: String,
+    #[schema(example = "12.50")]
+    pub amount: String,
+    #[schema(example = "USD")]
+    pub asset: String,
+    /// Up to 64 bytes that go on the ledger, for anyone to read.
+    #[schema(nullable = false)]
+    pub reference: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RemittanceRequest {
+    /// A customer's id or phone number.
+    pub from: String,
+    /// The payee's firm, by its name in the trust map.
+    pub firm: String,
+    /// The payee's id or phone number at that firm.
+    pub to: String,
+    /// What the sender pays.
+    pub amount: String,
+    pub asset: String,
+    /// What the payee is paid in. By default the same, which needs no desk.
+    #[schema(nullable = false)]
+    pub payee_asset: Option<String>,
+    /// From `/v1/quotes`. Without one, the desk's present price is taken.
+    #[schema(nullable = false)]
+    pub quote: Option<String>,
+    /// The firm that makes the exchange, if not the configured one.
+    #[schema(nullable = false)]
+    pub desk: Option<String>,
+    /// Refuse to pay if the payee would get less.
+    #[schema(nullable = false)]
+    pub min_received: Option<String>,
+    /// For the payee's firm alone. `sender_name` and `sender_phone` are filled in from the customer if missing.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub details: Details,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentKind {
+    Payment,
+    Remittance,
+    /// The desk's side of another firm's remittance.
+    Exchange,
+}
+
+/// `confirmed` and `expired` are final, and seals have proved both. An expired payment moved no money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentStatus {
+    Pending,
+    Confirmed,
+    Expired,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Payment {
+    pub id: String,
+    pub idempotency_key: Option<String>,
+    pub kind: PaymentKind,
+    pub status: PaymentStatus,
+    /// The id of the customer who pays.
+    pub from: String,
+    pub to: String,
+    /// The other firm of a remittance or an exchange.
+    pub firm: Option<String>,
+    pub amount: String,
+    pub asset: String,
+    /// What the payee gets; for an exchange, what the desk gets.
+    pub received_amount: String,
+    pub received_asset: String,
+    /// Its id on the ledger, by which any node gives a receipt.
+    pub ledger_payment: Hash,
+    /// The ledger that applied it.
+    pub ledger: Option<u64>,
+    pub created_ms: u64,
+    pub expires_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Payee {
+    /// For the sender to check before paying.
+    pub name: Option<String>,
+}
+
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QuoteRequest {
+    pub amount: String,
+    pub asset: String,
+    pub payee_asset: String,
+    #[schema(nullable = false)]
+    pub desk: Option<String>,
+}
+
+/// A price that the desk keeps for one remittance until it expires, whatever becomes of its rates.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Quote {
+    /// Pass it with the remittance.
+    pub quote: String,
+    pub desk: String,
+    pub received_amount: String,
+    pub received_asset: String,
+    pub expires_ms: u64,
+}
+
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RateRequest {
+    /// How much the desk gives for each whole unit that it gets, with up to nine decimals. `"0"` ends the trade.
+    #[schema(example = "129.25")]
+    pub rate: String,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Rate {
+    pub buys: String,
+    pub sells: String,
+    pub rate: String,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Rates {
+    pub rates: Vec<Rate>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Status {
+    pub firm: String,
+    pub network: Hash,
+    /// The last ledger in the books.
+    pub ledger: u64,
+    pub close_time_ms: u64,
+    /// Whether that ledger is recent enough for the gateway to take payments.
+    pub in_sync: bool,
+    pub pending_payments: u64,
+    pub pending_webhooks: u64,
+}
+
+/// The body of a webhook.
+#[derive(Debug, Serialize)]
+pub struct Event<T> {
+    #[serde(rename = "type")]
+    pub kind: &'static str,
+    pub timestamp: String,
+    pub data: T,
+}
+
+/// A day in UTC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9]{4}-[0-9]{2}-[0-9]{2}$")]
+pub struct Day(jiff::civil::Date);
+
+impl Day {
+    pub fn today() -> Day {
+        Day::of(crate::clock::now_ms())
+    }
+
+    pub(crate) fn of(time_ms: u64) -> Day {
+        let time = i64::try_from(time_ms)
+            .ok()
+            .and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+        Day(jiff::tz::Offset::UTC
+            .to_datetime(time.unwrap_or(jiff::Timestamp::MAX))
+            .date())
+    }
+}
+
+impl fmt::Display for Day {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for Day {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Day, Self::Err> {
+        let day = text
+            .parse()
+            .map(Day)
+            .ok()
+            .filter(|day| day.to_string() == text);
+        day.ok_or("a day is written like 2027-01-31")
+    }
+}
+
+impl Serialize for Day {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Day {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Day, D::Error> {
+        String::deserialize(deserializer)?
+            .parse()
+            .map_err(serde::de::Error::custom)
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Reconciliation {
+    pub day: Day,
+    /// The last ledger in the books when the report was made.
+    pub ledger: u64,
+    /// Whether the books have passed the end of the day.
+    pub day_is_over: bool,
+    /// Whether nothing was found wrong.
+    pub balanced: bool,
+    pub assets: Vec<AssetTotals>,
+    /// How many customers' balances were compared with a node's.
+    pub customers_checked: u64,
+    /// Whether those were all that should have been.
+    pub complete: bool,
+    /// At most 1,000.
+    pub differences: Vec<Difference>,
+}
+
+/// All customers' money in one asset.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct AssetTotals {
+    pub asset: String,
+    pub opening: String,
+    pub credits: String,
+    pub debits: String,
+    /// The opening balance, with the day's entries.
+    pub closing: String,
+    /// The same by the outputs that ledgers created and spent.
+    pub ledger_closing: String,
+    pub entries: u64,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Difference {
+    /// What was compared.
+    pub what: String,
+    /// Null for a total over all customers.
+    pub customer: Option<String>,
+    pub asset: String,
+    pub books: String,
+    pub ledger: String,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Positions {
+    pub day: Day,
+    pub positions: Vec<Position>,
+}
+
+/// What this firm's customers received from and sent to one other firm, in one asset.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Position {
+    pub firm: String,
+    pub asset: String,
+    pub received: String,
+    pub sent: String,
+    pub net: String,
+    pub entries: u64,
+}
+
+pub fn is_phone(text: &str) -> bool {
+    text.strip_prefix('+').is_some_and(|digits| {
+        (7..=15).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
+    })
+}
+
+/// An id can be mistaken neither for a phone number nor for an address.
+pub fn check_id(text: &str) -> Result<(), ApiError> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_.:-".contains(&byte);
+    let starts_well =
+        text.starts_with(|first: char| first.is_ascii_alphanumeric()) && !is_address(text);
+    if starts_well && text.len() <= MAX_ID_BYTES && text.bytes().all(is_plain) {
+        return Ok(());
+    }
+    Err(ErrorCode::BadRequest.because(format!(
+        "{text:?} is no customer's id, which has up to {MAX_ID_BYTES} letters, digits and _.:- and begins with a \
+         letter or digit, but not with trl1; a phone number is + and 7 to 15 digits"
+    )))
+}
+
+/// Whether it is meant as one, rightly typed or not.
+pub fn is_address(text: &str) -> bool {
+    text.get(..4)
+        .is_some_and(|start| start.eq_ignore_ascii_case("trl1"))
+}
+
+pub fn check_id_or_phone(text: &str) -> Result<(), ApiError> {
+    if is_phone(text) {
+        Ok(())
+    } else {
+        check_id(text)
+    }
+}
+
+/// PostgreSQL refuses a NUL in text, and would fail the whole batch that held one.
+pub fn check_text(what: &str, text: &str) -> Result<(), ApiError> {
+    if (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control) {
+        return Ok(());
+    }
+    Err(ErrorCode::BadRequest.because(format!(
+        "{what} must have 1 to {MAX_TEXT_BYTES} bytes, and no control characters"
+    )))
+}
+
+pub fn check_details(details: &Details) -> Result<(), ApiError> {
+    if details.len() > MAX_DETAILS {
+        return Err(
+            ErrorCode::BadRequest.because(format!("there can be at most {MAX_DETAILS} details"))
+        );
+    }
+    let mut texts = details.keys().chain(details.values());
+    texts.try_for_each(|text| check_text("each detail", text))
+}
+
+impl CustomerDetails {
+    pub(crate) fn check(&self) -> Result<(), ApiError> {
+        if self.phone.as_deref().is_some_and(|phone| !is_phone(phone)) {
+            return Err(ErrorCode::BadRequest.because("a phone number is + and 7 to 15 digits"));
+        }
+        self.name
+            .iter()
+            .try_for_each(|name| check_text("a name", name))
+    }
+}

@@ -1,0 +1,81 @@
+//! Amounts as the API writes them, such as `"12.50"` of `"USD"`, and as the books keep them.
+
+use trellis_client::wallet::{format_amount, parse_amount};
+use trellis_ledger::{Asset, AssetId};
+
+use crate::error::{ApiError, ErrorCode};
+
+/// The largest output that the books take, in an asset's smallest unit. The ledger's amounts are unsigned and SQL's are
+/// signed, and this leaves room to add up a thousand of them.
+pub const MAX_UNITS: u64 = (1 << 53) - 1;
+/// An exchange rate has at most this many decimals.
+pub const RATE_DECIMALS: u8 = 9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Money {
+    pub asset: AssetId,
+    pub units: u64,
+}
+
+/// The assets of the genesis.
+pub struct Assets(Vec<Asset>);
+
+impl Assets {
+    pub fn new(assets: Vec<Asset>) -> Assets {
+        Assets(assets)
+    }
+
+    pub fn id(&self, code: &str) -> Result<AssetId, ApiError> {
+        let position = self.0.iter().position(|asset| asset.code == code);
+        position.map(|position| position as AssetId).ok_or_else(|| {
+            ErrorCode::BadRequest.because(format!("this network has no asset called {code:?}"))
+        })
+    }
+
+    pub fn parse(&self, amount: &str, code: &str) -> Result<Money, ApiError> {
+        let asset = self.id(code)?;
+        let units = parse_amount(amount, self.decimals(asset))
+            .map_err(|error| ErrorCode::BadRequest.because(error))?;
+        self.check(Money { asset, units })
+    }
+
+    /// For money that a request or a partner names.
+    pub fn check(&self, money: Money) -> Result<Money, ApiError> {
+        if usize::from(money.asset) < self.0.len() && (1..=MAX_UNITS).contains(&money.units) {
+            return Ok(money);
+        }
+        Err(ErrorCode::BadRequest.because(format!(
+            "an amount must be from 1 to {MAX_UNITS} of the smallest unit of one of the network's assets"
+        )))
+    }
+
+    pub fn code(&self, asset: AssetId) -> String {
+        self.0
+            .get(usize::from(asset))
+            .map(|asset| asset.code.clone())
+            .unwrap_or_default()
+    }
+
+    pub fn format(&self, asset: AssetId, units: impl Into<i128>) -> String {
+        format_amount(units, self.decimals(asset))
+    }
+
+    /// What `money` buys of asset `to`, rounded down. `rate` is in billionths of a whole `to` for each whole unit paid.
+    pub fn convert(&self, money: Money, to: AssetId, rate: u64) -> Option<Money> {
+        let scale = |decimals: u8| 10_u128.pow(decimals.into());
+        let bought = (u128::from(money.units) * u128::from(rate))
+            .checked_mul(scale(self.decimals(to)))?
+            / scale(self.decimals(money.asset) + RATE_DECIMALS);
+        self.check(Money {
+            asset: to,
+            units: bought.try_into().ok()?,
+        })
+        .ok()
+    }
+
+    fn decimals(&self, asset: AssetId) -> u8 {
+        self.0
+            .get(usize::from(asset))
+            .map_or(0, |asset| asset.decimals)
+    }
+}

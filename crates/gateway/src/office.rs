@@ -1,0 +1,195 @@
+//! The back office: work on the books that needs no running gateway, and above all checking them against the ledger.
+//!
+//! Three records must agree to the unit: the entries, the outputs that the follower saw ledgers create and spend, and
+//! what a node's own index says that each customer holds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use trellis_client::wallet::{Nodes, parse_amount};
+use trellis_client::{Client, ClientError};
+use trellis_ledger::{AssetId, PublicKey};
+
+use crate::books::{Books, Holder, RateRow};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{Balance, CustomerDetails, Day, Difference, Positions, Rate, Reconciliation};
+use crate::money::RATE_DECIMALS;
+
+const CUSTOMERS_IN_A_PAGE: usize = 2_000;
+const CHECKS_AT_ONCE: usize = 8;
+const MAX_DIFFERENCES: usize = 1_000;
+
+/// Whose balances are compared with a node's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Coverage {
+    /// The first 2,000 customers with an entry that day, which is quick enough for a page.
+    Active,
+    Everyone,
+}
+
+pub struct Office {
+    books: Arc<Books>,
+    nodes: Nodes,
+}
+
+/// An address's balances after some ledger, by a node's word.
+struct OnLedger {
+    ledger: u64,
+    balances: BTreeMap<AssetId, i128>,
+}
+
+impl Office {
+    pub(crate) fn new(books: Arc<Books>, nodes: Nodes) -> Office {
+        Office { books, nodes }
+    }
+
+    /// Creates or changes many customers at once, and returns their addresses.
+    pub async fn import(
+        &self,
+        customers: Vec<(String, CustomerDetails)>,
+    ) -> Result<Vec<PublicKey>, ApiError> {
+        Ok(self
+            .books
+            .put_customers(customers)
+            .await?
+            .iter()
+            .map(|row| row.address.0)
+            .collect())
+    }
+
+    /// Only the assets that the customer holds.
+    pub async fn balances(&self, customer_id: &str) -> Result<Vec<Balance>, ApiError> {
+        self.books.balances(customer_id).await
+    }
+
+    /// The desk will give `rate` of the asset that it `sells` for each whole unit of the one that it `buys`.
+    pub async fn set_rate(&self, buys: &str, sells: &str, rate: &str) -> Result<Rate, ApiError> {
+        let assets = self.books.assets();
+        let rate = parse_amount(rate, RATE_DECIMALS)
+            .map_err(|error| ErrorCode::BadRequest.because(error))?;
+        let row = RateRow {
+            buys: assets.id(buys)?,
+            sells: assets.id(sells)?,
+            rate,
+        };
+        if row.buys == row.sells || i64::try_from(rate).is_err() {
+            return Err(ErrorCode::BadRequest
+                .because("a rate is between two different assets, and below nine billion"));
+        }
+        self.books.set_rate(row).await?;
+        Ok(row.show(assets))
+    }
+
+    pub async fn reconcile(
+        &self,
+        day: Day,
+        coverage: Coverage,
+    ) -> Result<Reconciliation, ApiError> {
+        let totals = self.books.day_totals(day).await?;
+        let (mut differences, mut checked, mut after) = (totals.differences, 0, String::new());
+        let active_on = (coverage == Coverage::Active).then_some(day);
+        let complete = loop {
+            let mut holders = self
+                .books
+                .holders(active_on, &after, CUSTOMERS_IN_A_PAGE + 1)
+                .await?;
+            let is_last = holders.len() <= CUSTOMERS_IN_A_PAGE;
+            holders.truncate(CUSTOMERS_IN_A_PAGE);
+            after = holders
+                .last()
+                .map(|holder| holder.id.clone())
+                .unwrap_or_default();
+            checked += holders.len() as u64;
+            let ledger = self.books.progress().await?.ledger;
+            let checks = stream::iter(holders).map(|holder| self.compare(holder, ledger));
+            differences.extend(checks.buffered(CHECKS_AT_ONCE).try_concat().await?);
+            differences.truncate(MAX_DIFFERENCES);
+            if is_last || coverage == Coverage::Active {
+                break is_last;
+            }
+        };
+        Ok(Reconciliation {
+            day,
+            ledger: totals.progress.ledger,
+            day_is_over: Day::of(totals.progress.close_time_ms) > day,
+            balanced: differences.is_empty(),
+            assets: totals.assets,
+            customers_checked: checked,
+            complete,
+            differences,
+        })
+    }
+
+    pub(crate) async fn positions(&self, day: Day) -> Result<Positions, ApiError> {
+        Ok(Positions {
+            day,
+            positions: self.books.positions(day).await?,
+        })
+    }
+
+    async fn compare(&self, holder: Holder, ledger: u64) -> Result<Vec<Difference>, ApiError> {
+        let found = self
+            .nodes
+            .ask(|node| on_ledger(node, holder.address.0, ledger))
+            .await;
+        let found = found.map_err(|error| {
+            ErrorCode::TryLater.because(format!("no node gave a balance: {error}"))
+        })?;
+        let mut differences = Vec::new();
+        for holding in self.books.holdings(&holder.id, found.ledger).await? {
+            let expected = found.balances.get(&holding.asset).copied().unwrap_or(0);
+            for (what, books) in [
+                ("balance by entries", holding.by_entries),
+                ("balance by outputs", holding.by_outputs),
+            ] {
+                differences.extend(self.books.difference(
+                    what,
+                    Some(&holder.id),
+                    holding.asset,
+                    books.into(),
+                    expected,
+                ));
+            }
+        }
+        Ok(differences)
+    }
+}
+
+/// The balances after `ledger`, or after the node's last if that is earlier. A node that is further on has its later
+/// history taken off again, so the two can be compared while payments go on, and while the gateway is stopped.
+async fn on_ledger(node: Client, owner: PublicKey, ledger: u64) -> Result<OnLedger, ClientError> {
+    let now = node.balances(&owner).await?;
+    let mut balances = BTreeMap::from_iter(
+        now.balances
+            .iter()
+            .map(|held| (held.asset, i128::from(held.amount.0))),
+    );
+    let (mut cursor, mut has_later) = (None, now.as_of > ledger);
+    while has_later {
+        let page = node
+            .history(
+                &owner,
+                cursor.as_deref(),
+                if cursor.is_some() { 1_000 } else { 4 },
+            )
+            .await?;
+        let later = page
+            .entries
+            .iter()
+            .filter(|entry| (ledger + 1..=now.as_of).contains(&entry.ledger));
+        for movement in later.flat_map(|entry| &entry.movements) {
+            *balances.entry(movement.asset).or_default() -= movement.net();
+        }
+        has_later = page.more
+            && page
+                .entries
+                .last()
+                .is_some_and(|entry| entry.ledger > ledger);
+        cursor = page.entries.last().map(|entry| entry.cursor.clone());
+    }
+    Ok(OnLedger {
+        ledger: ledger.min(now.as_of),
+        balances,
+    })
+}

@@ -1,0 +1,216 @@
+//! Asking another firm's gateway. A reply counts only if that firm signed it, and is checked against the request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use reqwest::header::CONTENT_TYPE;
+use serde::de::DeserializeOwned;
+use trellis_client::api::Address;
+use trellis_ledger::{AssetId, Payment};
+
+use super::identity::{Context, Envelope, Identity, Impostor};
+use super::messages::{Announcement, DeskQuote, PATH, Request};
+use crate::books::DeskLeg;
+use crate::clock::now_ms;
+use crate::error::{ApiError, ErrorCode};
+use crate::follower::Feed;
+use crate::http::MAX_BODY_BYTES;
+use crate::model::Payee;
+use crate::money::{MAX_UNITS, Money};
+
+/// Why a URL gave no reply that the firm has signed.
+#[derive(Debug, thiserror::Error)]
+enum NoReply {
+    #[error(transparent)]
+    Unreachable(#[from] reqwest::Error),
+    #[error("it turned the request away: {0}")]
+    TurnedAway(#[from] ApiError),
+    #[error("its reply is garbled: {0}")]
+    Garbled(#[from] serde_json::Error),
+    #[error("its reply is too long")]
+    TooLong,
+    #[error(transparent)]
+    Impostor(#[from] Impostor),
+    #[error("{0} answered instead")]
+    OtherFirm(String),
+}
+
+struct Partner {
+    urls: Vec<String>,
+    /// The URL that last answered.
+    favourite: AtomicUsize,
+}
+
+pub struct Partners {
+    identity: Arc<Identity>,
+    firms: BTreeMap<String, Partner>,
+    http: reqwest::Client,
+    feed: Feed,
+}
+
+impl Partners {
+    pub fn new(
+        identity: Arc<Identity>,
+        urls: &BTreeMap<String, Vec<String>>,
+        http: reqwest::Client,
+        feed: Feed,
+    ) -> Partners {
+        let partner = |urls: &[String]| Partner {
+            urls: urls
+                .iter()
+                .map(|url| format!("{}{PATH}", url.trim_end_matches('/')))
+                .collect(),
+            favourite: AtomicUsize::new(0),
+        };
+        let firms = urls
+            .iter()
+            .map(|(firm, urls)| (firm.clone(), partner(urls)))
+            .collect();
+        Partners {
+            identity,
+            firms,
+            http,
+            feed,
+        }
+    }
+
+    pub fn own_firm(&self) -> &str {
+        self.identity.firm()
+    }
+
+    pub async fn look_up(&self, firm: &str, payee: &str) -> Result<Payee, ApiError> {
+        self.ask(
+            firm,
+            &Request::LookUp {
+                payee: payee.into(),
+            },
+        )
+        .await
+    }
+
+    pub async fn announce(
+        &self,
+        firm: &str,
+        announcement: Announcement,
+    ) -> Result<Address, ApiError> {
+        self.ask(firm, &Request::Announce(announcement)).await
+    }
+
+    pub async fn quote(
+        &self,
+        desk: &str,
+        price: Money,
+        payee_asset: AssetId,
+    ) -> Result<DeskQuote, ApiError> {
+        let text: String = self
+            .ask(desk, &Request::Quote { price, payee_asset })
+            .await?;
+        let is_as_asked = |quote: &DeskQuote| {
+            (quote.desk.as_str(), quote.price, quote.received.asset) == (desk, price, payee_asset)
+                && (1..=MAX_UNITS).contains(&quote.received.units)
+        };
+        DeskQuote::decode(&text)
+            .ok()
+            .filter(is_as_asked)
+            .ok_or_else(|| unavailable(desk, "it quoted another trade"))
+    }
+
+    pub async fn lease(&self, quote: &DeskQuote) -> Result<DeskLeg, ApiError> {
+        let text = quote.encode();
+        let leg: DeskLeg = self
+            .ask(
+                &quote.desk,
+                &Request::Lease {
+                    quote: text.clone(),
+                },
+            )
+            .await?;
+        if leg.quote == text && leg.received == quote.received && leg.is_within_bounds() {
+            Ok(leg)
+        } else {
+            Err(unavailable(&quote.desk, "it did not keep to its quote"))
+        }
+    }
+
+    pub async fn settle(&self, quote: String, payment: Payment) -> Result<(), ApiError> {
+        self.ask(
+            &DeskQuote::decode(&quote)?.desk,
+            &Request::Settle { quote, payment },
+        )
+        .await
+    }
+
+    /// Tries each of the firm's gateways once.
+    async fn ask<T: DeserializeOwned>(&self, firm: &str, request: &Request) -> Result<T, ApiError> {
+        let partner = self.firms.get(firm).ok_or_else(|| {
+            ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
+        })?;
+        let envelope = self
+            .identity
+            .seal(Context::RequestTo(firm), request, now_ms());
+        let (first, mut trouble) = (
+            partner.favourite.load(Ordering::Relaxed),
+            "it has no URL".to_owned(),
+        );
+        for place in (first..partner.urls.len()).chain(0..first) {
+            match self.post(&partner.urls[place], firm, &envelope).await {
+                Ok(reply) => {
+                    partner.favourite.store(place, Ordering::Relaxed);
+                    return reply.map_err(|error| as_ours(firm, &error));
+                }
+                Err(error) => trouble = error.to_string(),
+            }
+        }
+        Err(unavailable(firm, &trouble))
+    }
+
+    /// The outer error is about getting a signed reply, and the inner one is the firm's own word.
+    async fn post<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        firm: &str,
+        request: &Envelope,
+    ) -> Result<Result<T, ApiError>, NoReply> {
+        let post = self.http.post(url).header(CONTENT_TYPE, "application/json");
+        let (mut response, mut body) = (
+            post.body(serde_json::to_vec(request)?).send().await?,
+            Vec::new(),
+        );
+        while let Some(chunk) = response.chunk().await? {
+            body.extend(chunk);
+            if body.len() > MAX_BODY_BYTES {
+                return Err(NoReply::TooLong);
+            }
+        }
+        if !response.status().is_success() {
+            return Err(serde_json::from_slice::<ApiError>(&body)?.into());
+        }
+        let reply: Envelope = serde_json::from_slice(&body)?;
+        self.identity.verify(
+            &reply,
+            Context::ReplyTo(request.signature),
+            self.feed.roster().map(),
+            now_ms(),
+        )?;
+        if reply.certificate.firm != firm {
+            return Err(NoReply::OtherFirm(reply.certificate.firm));
+        }
+        Ok(serde_json::from_str(&reply.message)?)
+    }
+}
+
+/// A partner may give only the final answers that are its to give. It cannot say that our customer has no money.
+fn as_ours(firm: &str, error: &ApiError) -> ApiError {
+    use ErrorCode::{Declined, NoQuote, QuoteExpired, QuoteUsed, UnknownPayee};
+    match error.code {
+        UnknownPayee | Declined | NoQuote | QuoteExpired | QuoteUsed => {
+            error.code.because(format!("{firm}: {error}"))
+        }
+        _ => unavailable(firm, &error.message),
+    }
+}
+
+fn unavailable(firm: &str, why: &str) -> ApiError {
+    ErrorCode::PartnerUnavailable.because(format!("the gateway of {firm} is unavailable: {why}"))
+}

@@ -1,0 +1,168 @@
+//! The part of an exchange desk: quoting a price, and making the trade within the sender's own payment.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_ledger::{AssetId, Hash, Payment};
+
+use super::DeskQuote;
+use crate::books::{Books, Claim, Countersign, Decision, DeskLeg, Lease, Order};
+use crate::clock::{millis, now_ms};
+use crate::error::{ApiError, ErrorCode};
+use crate::intake::Intake;
+use crate::keys::Keys;
+use crate::money::Money;
+
+const QUOTE_TIME: Duration = Duration::from_secs(60);
+/// How long a sender has to sign, before the desk offers the same outputs to others.
+pub const LEASE_TIME: Duration = Duration::from_secs(5);
+/// How long a partner's request may wait for free outputs, or for this gateway to see the sender's.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Desk {
+    firm: String,
+    /// Whose money it trades with.
+    customer: String,
+    books: Arc<Books>,
+    keys: Arc<Keys>,
+    intake: Intake,
+}
+
+impl Desk {
+    pub fn new(
+        firm: &str,
+        customer: &str,
+        books: Arc<Books>,
+        keys: Arc<Keys>,
+        intake: Intake,
+    ) -> Desk {
+        Desk {
+            firm: firm.into(),
+            customer: customer.into(),
+            books,
+            keys,
+            intake,
+        }
+    }
+
+    pub(super) async fn quote(
+        &self,
+        firm: &str,
+        price: Money,
+        payee_asset: AssetId,
+    ) -> Result<DeskQuote, ApiError> {
+        let assets = self.books.assets();
+        let rate = self
+            .books
+            .rate(assets.check(price)?.asset, payee_asset)
+            .await?;
+        let rate =
+            rate.ok_or_else(|| ErrorCode::NoQuote.because("it does not make that exchange"))?;
+        let received = assets.convert(price, payee_asset, rate);
+        let mut quote = DeskQuote {
+            nonce: Hash(rand::random()),
+            desk: self.firm.clone(),
+            firm: firm.into(),
+            price,
+            received: received.ok_or_else(|| {
+                ErrorCode::NoQuote.because("the amount is too small or too large")
+            })?,
+            expires_ms: now_ms() + millis(QUOTE_TIME).min(self.books.lifetime_ms()),
+            tag: Hash::default(),
+        };
+        quote.tag = self.tag(&quote);
+        Ok(quote)
+    }
+
+    pub(super) async fn lease(&self, firm: &str, text: String) -> Result<DeskLeg, ApiError> {
+        let quote = self.recognize(firm, &text)?;
+        let order = Order::Lease(Lease {
+            payment: self.payment_id(&quote),
+            quote: text,
+            customer: self.customer.clone(),
+            gives: quote.received,
+            duration_ms: millis(LEASE_TIME),
+        });
+        match self.intake.decide(order, PATIENCE).await? {
+            Decision::Leased(leg) => Ok(leg),
+            Decision::Refused(error) if error.retry || error.code == ErrorCode::QuoteUsed => {
+                Err(error)
+            }
+            // How much the desk has is its own business.
+            Decision::Refused(_) => {
+                Err(ErrorCode::NoQuote.because("it cannot make a trade of that size now"))
+            }
+            Decision::Blocked | Decision::Payment(_) => {
+                Err(ErrorCode::FundsInUse.because("its outputs are in use"))
+            }
+        }
+    }
+
+    /// Asking again with the same payment is harmless.
+    pub(super) async fn settle(
+        &self,
+        firm: &str,
+        quote: &str,
+        payment: Payment,
+    ) -> Result<(), ApiError> {
+        let (quote, view) = (self.recognize(firm, quote)?, payment.view());
+        let id = view.id(&self.books.network());
+        let sender = view.signers().zip(view.signatures()).next();
+        if view.expiry_ms() > quote.expires_ms
+            || !sender.is_some_and(|(key, signature)| key.verifies(&id, &signature))
+        {
+            return Err(ErrorCode::BadRequest
+                .because("the payment outlasts the quote, or its sender has not signed it"));
+        }
+        let order = Order::Countersign(Countersign {
+            claim: Claim {
+                id: self.payment_id(&quote),
+                idempotency_key: None,
+                request_hash: id,
+            },
+            customer: self.customer.clone(),
+            firm: firm.into(),
+            gives: quote.received,
+            gets: quote.price,
+            payment,
+        });
+        match self.intake.decide(order, PATIENCE).await? {
+            Decision::Payment(_) => Ok(()),
+            Decision::Refused(error) => Err(error),
+            Decision::Blocked | Decision::Leased(_) => {
+                Err(ErrorCode::TryLater.because("it has not seen the inputs"))
+            }
+        }
+    }
+
+    /// The quote, if this desk gave it to that firm and it still holds.
+    fn recognize(&self, firm: &str, text: &str) -> Result<DeskQuote, ApiError> {
+        let quote = DeskQuote::decode(text)?;
+        // Comparing tags of the tags keeps the time taken from telling how much of a guess was right.
+        let blind = |tag: Hash| self.keys.tag("comparison", &tag.0);
+        if blind(quote.tag) != blind(self.tag(&quote)) || quote.firm != firm {
+            Err(ErrorCode::NoQuote.because("it did not give that quote to this firm"))
+        } else if quote.expires_ms < now_ms() {
+            Err(ErrorCode::QuoteExpired.because("the quote has expired; get another"))
+        } else {
+            Ok(quote)
+        }
+    }
+
+    fn tag(&self, quote: &DeskQuote) -> Hash {
+        self.keys.tag(
+            "quote",
+            DeskQuote {
+                tag: Hash::default(),
+                ..quote.clone()
+            }
+            .encode()
+            .as_bytes(),
+        )
+    }
+
+    /// A quote is the idempotency key of the desk's payment, so it buys at most one trade.
+    fn payment_id(&self, quote: &DeskQuote) -> String {
+        self.keys.id("pay", "trade", &quote.nonce.0)
+    }
+}

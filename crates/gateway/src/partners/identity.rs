@@ -1,0 +1,238 @@
+//! How a gateway knows which firm it is talking to, with no directory but the trust map.
+//!
+//! The map names each firm's admin key. That key signs a certificate for the firm's gateway, and the gateway signs each
+//! request and each reply. So a URL need not be trusted, and rotating the admin key revokes every certificate.
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::trust::TrustMap;
+use trellis_ledger::{Domain, Hash, PublicKey, SecretKey, Signature};
+
+const CERTIFICATE: Domain = Domain::new("trellis/gateway-certificate");
+const MESSAGE: Domain = Domain::new("trellis/gateway-message");
+/// How far a message's time may be from ours. It limits how long a copy can be replayed.
+const MAX_AGE_MS: u64 = 60_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    pub firm: String,
+    pub gateway_key: PublicKey,
+    pub expires_ms: u64,
+    pub signature: Signature,
+}
+
+impl Certificate {
+    pub fn sign(
+        network: &Hash,
+        firm: &str,
+        gateway_key: PublicKey,
+        expires_ms: u64,
+        admin: &SecretKey,
+    ) -> Certificate {
+        let signature = admin.sign(&CERTIFICATE.hash_of(&(network, firm, gateway_key, expires_ms)));
+        Certificate {
+            firm: firm.into(),
+            gateway_key,
+            expires_ms,
+            signature,
+        }
+    }
+
+    pub(crate) fn check(
+        &self,
+        network: &Hash,
+        map: &TrustMap,
+        now_ms: u64,
+    ) -> Result<(), Impostor> {
+        let admin = map.firm(&self.firm).ok_or(Impostor::NoMember)?.admin;
+        let digest = CERTIFICATE.hash_of(&(network, &self.firm, self.gateway_key, self.expires_ms));
+        if !admin.verifies(&digest, &self.signature) {
+            Err(Impostor::NotCertified)
+        } else if self.expires_ms < now_ms {
+            Err(Impostor::Expired)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Why a message is not taken to be from the firm that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Impostor {
+    #[error("the certificate's firm is not in the trust map")]
+    NoMember,
+    #[error("the certificate is not signed by the admin key that the trust map has for its firm")]
+    NotCertified,
+    #[error("the certificate has expired")]
+    Expired,
+    #[error("the message is not signed by the certified key, or is meant for another")]
+    BadSignature,
+    #[error("the message is more than a minute old or early; check both clocks")]
+    Stale,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Envelope {
+    pub certificate: Certificate,
+    pub sent_ms: u64,
+    /// In JSON.
+    pub message: String,
+    pub signature: Signature,
+}
+
+/// What a signature is good for, so that it cannot be used for anything else.
+#[derive(Clone, Copy, borsh::BorshSerialize)]
+pub enum Context<'a> {
+    RequestTo(&'a str),
+    /// The request with that signature.
+    ReplyTo(Signature),
+}
+
+pub struct Identity {
+    network: Hash,
+    key: SecretKey,
+    certificate: Certificate,
+}
+
+impl Identity {
+    pub fn new(network: Hash, key: SecretKey, certificate: Certificate) -> Identity {
+        Identity {
+            network,
+            key,
+            certificate,
+        }
+    }
+
+    pub fn firm(&self) -> &str {
+        &self.certificate.firm
+    }
+
+    pub(super) fn seal(&self, context: Context, message: &impl Serialize, now_ms: u64) -> Envelope {
+        let message = serde_json::to_string(message).expect("a message has only strings for keys");
+        let signature = self
+            .key
+            .sign(&self.digest(self.firm(), context, now_ms, &message));
+        Envelope {
+            certificate: self.certificate.clone(),
+            sent_ms: now_ms,
+            message,
+            signature,
+        }
+    }
+
+    /// Whether the envelope is from the firm that its certificate names.
+    pub(super) fn verify(
+        &self,
+        envelope: &Envelope,
+        context: Context,
+        map: &TrustMap,
+        now_ms: u64,
+    ) -> Result<(), Impostor> {
+        let Envelope {
+            certificate,
+            sent_ms,
+            message,
+            signature,
+        } = envelope;
+        certificate.check(&self.network, map, now_ms)?;
+        if !certificate.gateway_key.verifies(
+            &self.digest(&certificate.firm, context, *sent_ms, message),
+            signature,
+        ) {
+            Err(Impostor::BadSignature)
+        } else if sent_ms.abs_diff(now_ms) > MAX_AGE_MS {
+            Err(Impostor::Stale)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn digest(&self, from: &str, context: Context, sent_ms: u64, message: &str) -> Hash {
+        MESSAGE.hash_of(&(self.network, from, context, sent_ms, message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_ledger::trust::{Firm, NamedQuorumSet};
+
+    use super::*;
+
+    const NOW: u64 = 1_000_000;
+
+    fn key(seed: u8) -> SecretKey {
+        SecretKey::from_seed([seed; 32])
+    }
+
+    /// Its gateway's key is 9.
+    fn identity(firm: &str, admin: u8, expires_ms: u64) -> Identity {
+        let certificate = Certificate::sign(
+            &Hash::default(),
+            firm,
+            key(9).public(),
+            expires_ms,
+            &key(admin),
+        );
+        Identity::new(Hash::default(), key(9), certificate)
+    }
+
+    #[test]
+    fn only_a_gateway_that_the_trust_map_vouches_for_is_believed() {
+        let firm = |name: &str, admin| Firm {
+            name: name.into(),
+            admin: key(admin).public(),
+            trusts: NamedQuorumSet::of_firms(1, [name]),
+            nodes: Vec::new(),
+        };
+        let map = TrustMap {
+            firms: vec![firm("north", 1), firm("east", 2)],
+        };
+        let (east, to_east) = (identity("east", 2, NOW), Context::RequestTo("east"));
+        let verdict = |envelope: &Envelope| east.verify(envelope, to_east, &map, NOW).err();
+        let north = identity("north", 1, NOW);
+        let honest = north.seal(to_east, &"hello", NOW);
+
+        assert_eq!(verdict(&honest), None);
+        for (envelope, expected) in [
+            (
+                identity("west", 1, NOW).seal(to_east, &"hello", NOW),
+                Impostor::NoMember,
+            ),
+            (
+                identity("north", 2, NOW).seal(to_east, &"hello", NOW),
+                Impostor::NotCertified,
+            ),
+            (
+                identity("north", 1, NOW - 1).seal(to_east, &"hello", NOW),
+                Impostor::Expired,
+            ),
+            (
+                north.seal(Context::RequestTo("south"), &"hello", NOW),
+                Impostor::BadSignature,
+            ),
+            (
+                north.seal(Context::ReplyTo(honest.signature), &"hello", NOW),
+                Impostor::BadSignature,
+            ),
+            (
+                Envelope {
+                    message: "\"other\"".into(),
+                    ..honest.clone()
+                },
+                Impostor::BadSignature,
+            ),
+            (
+                Envelope {
+                    certificate: east.certificate.clone(),
+                    ..honest.clone()
+                },
+                Impostor::BadSignature,
+            ),
+            (
+                north.seal(to_east, &"hello", NOW - MAX_AGE_MS - 1),
+                Impostor::Stale,
+            ),
+        ] {
+            assert_eq!(verdict(&envelope), Some(expected));
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The requests between gateways. Each reply is `{"Ok": …}` or `{"Err": an ApiError}`.
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use serde::{Deserialize, Serialize};
+use trellis_ledger::{AssetId, Domain, Hash, Payment};
+
+use crate::error::{ApiError, ErrorCode};
+use crate::model::Details;
+use crate::money::Money;
+
+pub const PATH: &str = "/partner/v1";
+const REFERENCE: Domain = Domain::new("trellis/remittance");
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Gets a `Payee`.
+    LookUp { payee: String },
+    /// Gets the payee's `Address`.
+    Announce(Announcement),
+    /// Gets an encoded [`DeskQuote`].
+    Quote { price: Money, payee_asset: AssetId },
+    /// Gets a `DeskLeg`.
+    Lease { quote: String },
+    /// The payment has the sender's signature, and zeros for the desk's.
+    Settle { quote: String, payment: Payment },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announcement {
+    /// Random.
+    pub nonce: Hash,
+    /// An id or a phone number.
+    pub payee: String,
+    pub received: Money,
+    pub details: Details,
+    pub expires_ms: u64,
+}
+
+impl Announcement {
+    /// What the payment carries on the ledger. It tells an onlooker nothing, and no other firm can announce it.
+    pub fn reference(&self, sender_firm: &str) -> Vec<u8> {
+        REFERENCE.hash_of(&(sender_firm, self.nonce)).0[..16].into()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeskQuote {
+    pub nonce: Hash,
+    pub desk: String,
+    /// The firm that may use it.
+    pub firm: String,
+    pub price: Money,
+    pub received: Money,
+    /// It is also the payment's expiry, so the ledger itself enforces it.
+    pub expires_ms: u64,
+    /// By which the desk knows its own quote again, without having stored it.
+    pub tag: Hash,
+}
+
+impl DeskQuote {
+    pub fn encode(&self) -> String {
+        BASE64_URL_SAFE_NO_PAD
+            .encode(serde_json::to_vec(self).expect("a quote has only strings for keys"))
+    }
+
+    pub fn decode(text: &str) -> Result<DeskQuote, ApiError> {
+        let quote = BASE64_URL_SAFE_NO_PAD
+            .decode(text)
+            .ok()
+            .and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        quote.ok_or_else(|| {
+            ErrorCode::BadRequest.because("that is no quote; pass one that /v1/quotes gave")
+        })
+    }
+}

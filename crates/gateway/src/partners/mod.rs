@@ -1,0 +1,25 @@
+//! What gateways of different firms say to each other. A remittance goes:
+//!
+//! | the sender's gateway | to | which |
+//! | --- | --- | --- |
+//! | asks for a quote | the desk | names a price and an expiry, and stores nothing |
+//! | announces the remittance | the payee's firm | declines, or stores the details and names the payee's address |
+//! | asks for a lease | the desk | names the outputs that it will give, and sets them aside for a few seconds |
+//! | signs, commits, and asks to settle | the desk | checks the trade, signs last, commits, and submits the payment |
+//!
+//! Nobody reports back: each of the three learns the outcome from the ledger. The desk signs last, so a sender that dies
+//! ties up the desk's money only until the lease lapses.
+
+mod client;
+mod desk;
+mod identity;
+mod messages;
+mod payee;
+mod server;
+
+pub use self::client::Partners;
+pub use self::desk::{Desk, LEASE_TIME};
+pub use self::identity::{Certificate, Identity};
+pub use self::messages::{Announcement, DeskQuote};
+pub use self::payee::Payees;
+pub use self::server::PartnerServer;

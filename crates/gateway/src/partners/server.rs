@@ -1,0 +1,85 @@
+//! Answering other firms' gateways.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+
+use super::identity::{Context, Envelope, Identity};
+use super::messages::{PATH, Request};
+use super::{Desk, Payees};
+use crate::api::InBody;
+use crate::clock::now_ms;
+use crate::error::{ApiError, ErrorCode};
+use crate::follower::Feed;
+
+pub struct PartnerServer {
+    pub identity: Arc<Identity>,
+    /// The firms that may ask.
+    pub partners: BTreeSet<String>,
+    pub feed: Feed,
+    pub payees: Payees,
+    pub desk: Option<Desk>,
+}
+
+impl PartnerServer {
+    pub fn router(self) -> Router {
+        Router::new()
+            .route(PATH, post(receive))
+            .with_state(Arc::new(self))
+    }
+
+    async fn answer(&self, firm: &str, message: &str) -> Result<Value, ApiError> {
+        let desk = || {
+            self.desk
+                .as_ref()
+                .ok_or_else(|| ErrorCode::NoQuote.because("it runs no desk"))
+        };
+        Ok(
+            match serde_json::from_str(message)
+                .map_err(|error| ErrorCode::BadRequest.because(error))?
+            {
+                Request::LookUp { payee } => json!(self.payees.look_up(&payee).await?),
+                Request::Announce(announcement) => {
+                    json!(self.payees.accept(firm, announcement).await?)
+                }
+                Request::Quote { price, payee_asset } => {
+                    json!(desk()?.quote(firm, price, payee_asset).await?.encode())
+                }
+                Request::Lease { quote } => json!(desk()?.lease(firm, quote).await?),
+                Request::Settle { quote, payment } => {
+                    json!(desk()?.settle(firm, &quote, payment).await?)
+                }
+            },
+        )
+    }
+}
+
+async fn receive(
+    State(server): State<Arc<PartnerServer>>,
+    InBody(request): InBody<Envelope>,
+) -> Result<Json<Envelope>, ApiError> {
+    let (identity, firm) = (&server.identity, &request.certificate.firm);
+    if !server.partners.contains(firm) {
+        return Err(
+            ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"))
+        );
+    }
+    identity
+        .verify(
+            &request,
+            Context::RequestTo(identity.firm()),
+            server.feed.roster().map(),
+            now_ms(),
+        )
+        .map_err(|why| ErrorCode::Unauthorized.because(why))?;
+    let reply = server.answer(firm, &request.message).await;
+    Ok(Json(identity.seal(
+        Context::ReplyTo(request.signature),
+        &reply,
+        now_ms(),
+    )))
+}

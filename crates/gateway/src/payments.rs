@@ -1,0 +1,337 @@
+//! From a request to its outcome: checking it, making it an order, and waiting for the ledger.
+//!
+//! A request that is malformed is refused before its idempotency key is looked at, and changes nothing. Any other final
+//! answer, a refusal too, is recorded under the key, and every copy of the request gets the same.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::sync::broadcast;
+use tokio::time::{Instant, timeout_at};
+use trellis_ledger::{AssetId, Hash, MAX_REFERENCE_BYTES, PublicKey};
+
+use crate::books::{Books, Claim, Decision, Order, Pay, PaymentRow, Recipient};
+use crate::clock::now_ms;
+use crate::error::{ApiError, ErrorCode};
+use crate::follower::{Feed, Posting};
+use crate::intake::Intake;
+use crate::keys::Keys;
+use crate::model::*;
+use crate::money::Money;
+use crate::partners::{Announcement, DeskQuote, LEASE_TIME, Partners};
+
+/// How long a payment waits for its payer's outputs to come back from earlier ones.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+type Reply<T> = Result<T, ApiError>;
+type Postings = broadcast::Receiver<Arc<Posting>>;
+
+pub struct Payments {
+    books: Arc<Books>,
+    keys: Arc<Keys>,
+    intake: Intake,
+    feed: Feed,
+    partners: Option<Arc<Partners>>,
+    default_desk: Option<String>,
+}
+
+/// A remittance request that is well formed.
+struct Remittance<'a> {
+    request: &'a RemittanceRequest,
+    price: Money,
+    payee_asset: AssetId,
+    min_received: u64,
+    quote: Option<DeskQuote>,
+}
+
+impl Payments {
+    pub fn new(
+        books: Arc<Books>,
+        keys: Arc<Keys>,
+        intake: Intake,
+        feed: Feed,
+        partners: Option<Arc<Partners>>,
+        default_desk: Option<String>,
+    ) -> Payments {
+        Payments {
+            books,
+            keys,
+            intake,
+            feed,
+            partners,
+            default_desk,
+        }
+    }
+
+    pub async fn pay(&self, key: &str, request: &PaymentRequest, wait: Duration) -> Reply<Payment> {
+        let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
+        check_id_or_phone(&request.from)?;
+        let recipient = if is_address(&request.to) {
+            let address = PublicKey::from_address(&request.to);
+            Recipient::Address(address.map_err(|error| ErrorCode::BadRequest.because(error))?)
+        } else {
+            check_id_or_phone(&request.to).map(|()| Recipient::Customer)?
+        };
+        let reference = request.reference.clone().unwrap_or_default().into_bytes();
+        if reference.len() > MAX_REFERENCE_BYTES {
+            return Err(ErrorCode::BadRequest.because(format!(
+                "a reference has at most {MAX_REFERENCE_BYTES} bytes"
+            )));
+        }
+        let order = Order::Pay(Pay {
+            claim: self.claim(key, request)?,
+            kind: PaymentKind::Payment,
+            from: request.from.clone(),
+            price: self.books.assets().parse(&request.amount, &request.asset)?,
+            recipient,
+            payee: request.to.clone(),
+            firm: None,
+            reference,
+            expires_ms: now_ms() + self.books.lifetime_ms(),
+            exchange: None,
+        });
+        let decision = self.intake.decide(order, PATIENCE).await?;
+        self.outcome(payment_of(decision)?, postings, deadline)
+            .await
+    }
+
+    pub async fn remit(
+        &self,
+        key: &str,
+        request: &RemittanceRequest,
+        wait: Duration,
+    ) -> Reply<Payment> {
+        let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
+        let (claim, remittance) = (self.claim(key, request)?, self.check(request)?);
+        let decision = match self.books.precedent(&claim).await? {
+            Some(decision) => decision,
+            None => match self.negotiate(&claim, remittance).await {
+                // The desk's lease must last until the desk has signed too.
+                Ok(order) => {
+                    self.intake
+                        .decide(Order::Pay(order), LEASE_TIME / 2)
+                        .await?
+                }
+                Err(error) if error.retry => return Err(error),
+                Err(error) => {
+                    self.intake
+                        .decide(Order::Refuse(claim, error), Duration::ZERO)
+                        .await?
+                }
+            },
+        };
+        self.outcome(payment_of(decision)?, postings, deadline)
+            .await
+    }
+
+    pub async fn find(&self, id: &str, wait: Duration) -> Reply<Payment> {
+        let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
+        check_text("an id", id)?;
+        self.outcome(self.read(id).await?, postings, deadline).await
+    }
+
+    pub async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
+        check_id_or_phone(payee)?;
+        self.partners()?.look_up(firm, payee).await
+    }
+
+    pub async fn quote(&self, request: &QuoteRequest) -> Reply<Quote> {
+        let assets = self.books.assets();
+        let (price, payee_asset) = (
+            assets.parse(&request.amount, &request.asset)?,
+            assets.id(&request.payee_asset)?,
+        );
+        let quote = self
+            .partners()?
+            .quote(self.desk(request.desk.as_deref())?, price, payee_asset)
+            .await?;
+        Ok(Quote {
+            quote: quote.encode(),
+            received_amount: assets.format(payee_asset, quote.received.units),
+            received_asset: assets.code(payee_asset),
+            expires_ms: quote.expires_ms,
+            desk: quote.desk,
+        })
+    }
+
+    fn claim(&self, key: &str, request: &impl Serialize) -> Reply<Claim> {
+        check_text("the header Idempotency-Key", key)?;
+        // Without its absent fields, so that adding an optional one to the API changes no old request's hash.
+        let mut fields = serde_json::json!(request);
+        fields
+            .as_object_mut()
+            .into_iter()
+            .for_each(|fields| fields.retain(|_, value| !value.is_null()));
+        Ok(Claim {
+            id: self.keys.id("pay", "idempotency key", key.as_bytes()),
+            idempotency_key: Some(key.into()),
+            request_hash: self.keys.tag("request", fields.to_string().as_bytes()),
+        })
+    }
+
+    fn check<'a>(&self, request: &'a RemittanceRequest) -> Reply<Remittance<'a>> {
+        check_id_or_phone(&request.from)?;
+        check_id_or_phone(&request.to)?;
+        check_text("the firm", &request.firm)?;
+        check_details(&request.details)?;
+        let assets = self.books.assets();
+        let price = assets.parse(&request.amount, &request.asset)?;
+        let quote = request
+            .quote
+            .as_deref()
+            .map(DeskQuote::decode)
+            .transpose()?;
+        let quoted = quote
+            .as_ref()
+            .map(|quote| assets.check(quote.received))
+            .transpose()?;
+        let payee_asset = match &request.payee_asset {
+            Some(code) => assets.id(code)?,
+            None => quoted.unwrap_or(price).asset,
+        };
+        if quote
+            .as_ref()
+            .is_some_and(|quote| quote.price != price || quote.received.asset != payee_asset)
+        {
+            return Err(ErrorCode::BadRequest.because("the quote is for another amount or asset"));
+        }
+        let least = request
+            .min_received
+            .as_ref()
+            .map(|amount| assets.parse(amount, &assets.code(payee_asset)));
+        let min_received = least.transpose()?.map_or(0, |money| money.units);
+        Ok(Remittance {
+            request,
+            price,
+            payee_asset,
+            min_received,
+            quote,
+        })
+    }
+
+    /// Agrees the remittance with the desk and the payee's firm. Nothing is signed yet, and whatever they set aside
+    /// lapses by itself, so it can be abandoned at any point.
+    async fn negotiate(&self, claim: &Claim, remittance: Remittance<'_>) -> Reply<Pay> {
+        let (request, partners) = (remittance.request, self.partners()?);
+        let sender = self.books.customer(&request.from).await?;
+        let sender = sender.ok_or_else(|| {
+            ErrorCode::UnknownCustomer.because(format!("there is no customer {}", request.from))
+        })?;
+        let quote = self.price(&remittance).await?;
+        let received = quote
+            .as_ref()
+            .map_or(remittance.price, |quote| quote.received);
+        if received.units < remittance.min_received {
+            let amount = self.books.assets().format(received.asset, received.units);
+            return Err(ErrorCode::RateTooLow.because(format!("the payee would get only {amount}")));
+        }
+        let mut details = request.details.clone();
+        for (name, known) in [("sender_name", sender.name), ("sender_phone", sender.phone)] {
+            if let Some(value) = known {
+                details.entry(name.into()).or_insert(value);
+            }
+        }
+        check_details(&details)?;
+        // A desk cannot make the sender's money wait longer than any payment would.
+        let expires_ms = quote
+            .as_ref()
+            .map_or(u64::MAX, |quote| quote.expires_ms)
+            .min(now_ms() + self.books.lifetime_ms());
+        let announcement = Announcement {
+            nonce: Hash(rand::random()),
+            payee: request.to.clone(),
+            received,
+            details,
+            expires_ms,
+        };
+        let reference = announcement.reference(partners.own_firm());
+        let payee = partners.announce(&request.firm, announcement).await?;
+        let exchange = match &quote {
+            Some(quote) => Some(partners.lease(quote).await?),
+            None => None,
+        };
+        Ok(Pay {
+            claim: claim.clone(),
+            kind: PaymentKind::Remittance,
+            from: sender.id,
+            price: remittance.price,
+            recipient: Recipient::Address(payee.0),
+            payee: request.to.clone(),
+            firm: Some(request.firm.clone()),
+            reference,
+            expires_ms,
+            exchange,
+        })
+    }
+
+    /// The quote that the remittance goes by, unless it needs no exchange.
+    async fn price(&self, remittance: &Remittance<'_>) -> Reply<Option<DeskQuote>> {
+        if remittance.quote.is_some() || remittance.payee_asset == remittance.price.asset {
+            return Ok(remittance.quote.clone());
+        }
+        let desk = self.desk(remittance.request.desk.as_deref())?;
+        self.partners()?
+            .quote(desk, remittance.price, remittance.payee_asset)
+            .await
+            .map(Some)
+    }
+
+    /// Waits until the payment is settled, or until `deadline`. `postings` must be older than `row`.
+    async fn outcome(
+        &self,
+        mut row: PaymentRow,
+        mut postings: Postings,
+        deadline: Instant,
+    ) -> Reply<Payment> {
+        while row.status == PaymentStatus::Pending {
+            let Ok(posting) = timeout_at(deadline, postings.recv()).await else {
+                break;
+            };
+            match posting.as_deref() {
+                Ok(Posting::Ledgers { applied, .. })
+                    if applied.contains_key(&row.ledger_payment) =>
+                {
+                    (row.status, row.ledger) = (
+                        PaymentStatus::Confirmed,
+                        applied.get(&row.ledger_payment).copied(),
+                    );
+                }
+                Ok(Posting::Ledgers { close_time_ms, .. }) if *close_time_ms <= row.expires_ms => {}
+                // It has expired, or the feed has a gap.
+                _ => row = self.read(&row.id).await?,
+            }
+        }
+        Ok(row.show(self.books.assets()))
+    }
+
+    async fn read(&self, id: &str) -> Reply<PaymentRow> {
+        self.books
+            .payment(id)
+            .await?
+            .ok_or_else(|| ErrorCode::NotFound.because("there is no payment with that id"))
+    }
+
+    fn partners(&self) -> Reply<&Partners> {
+        self.partners
+            .as_deref()
+            .ok_or_else(|| ErrorCode::UnknownFirm.because("this gateway has no partners"))
+    }
+
+    fn desk<'a>(&'a self, named: Option<&'a str>) -> Reply<&'a str> {
+        let desk = named.or(self.default_desk.as_deref());
+        desk.ok_or_else(|| {
+            ErrorCode::NoQuote.because("name a desk; this gateway has no default_desk")
+        })
+    }
+}
+
+fn payment_of(decision: Decision) -> Reply<PaymentRow> {
+    match decision {
+        Decision::Payment(row) => Ok(*row),
+        Decision::Refused(error) => Err(error),
+        Decision::Blocked | Decision::Leased(_) => Err(ErrorCode::FundsInUse.because(
+            "the outputs that it needs are in use by earlier payments; send the same request again",
+        )),
+    }
+}

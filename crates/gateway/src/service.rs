@@ -1,0 +1,249 @@
+//! Builds a gateway's parts from its configuration, and runs them.
+//!
+//! There is no orderly shutdown, because none is needed: being killed is the only way that a gateway stops.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use trellis_client::wallet::Nodes;
+use trellis_client::{Client, ClientOptions};
+use trellis_ledger::trust::{self, Roster};
+
+use crate::api::Api;
+use crate::books::{Books, Opening, Owner, Trust};
+use crate::config::{Config, Remittances, read_file};
+use crate::database::Database;
+use crate::follower::{Feed, Follower};
+use crate::http::{self, Server};
+use crate::intake::Intake;
+use crate::metrics::Metrics;
+use crate::partners::{Certificate, Desk, Identity, PartnerServer, Partners, Payees};
+use crate::payments::Payments;
+use crate::submitter::Submitter;
+use crate::webhooks::Webhooks;
+use crate::{Keys, Office, SetupError};
+
+/// What a configuration opens.
+struct Opened {
+    keys: Arc<Keys>,
+    roots_pem: Option<Vec<u8>>,
+    nodes: Vec<Client>,
+    books: Arc<Books>,
+    trust: Trust,
+}
+
+/// For work on the books beside a gateway, running or not.
+pub async fn open_office(config: &Config) -> Result<Office, SetupError> {
+    let opened = open(config).await?;
+    Ok(Office::new(opened.books, Nodes::new(opened.nodes)?))
+}
+
+/// Runs until it is dropped. It waits for a database that is down, and for a node if the books are new.
+pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
+    let Opened {
+        keys,
+        roots_pem,
+        nodes,
+        books,
+        trust,
+    } = open_patiently(&config).await?;
+    let (metrics, feed) = (Arc::new(Metrics::new()), Feed::new(Roster::new(trust.map)));
+    let http = http::client(roots_pem.as_deref())?;
+    let webhooks = config
+        .webhook
+        .as_ref()
+        .map(|hook| Webhooks::new(hook, http.clone()))
+        .transpose()?
+        .map(Arc::new);
+    let remittances = config.remittances.as_ref();
+    let identity = remittances
+        .map(|part| identity(&config, part, &keys, &feed))
+        .transpose()?;
+    let remittances = remittances.zip(identity);
+    let partners = remittances.clone().map(|(part, identity)| {
+        Arc::new(Partners::new(identity, &part.partners, http, feed.clone()))
+    });
+    let submitter = Submitter::new(nodes.clone(), partners.clone());
+    let (intake, group_commit) = Intake::new(
+        books.clone(),
+        feed.clone(),
+        submitter.clone(),
+        metrics.clone(),
+    );
+
+    let mut tasks = JoinSet::new();
+    if let Some((part, identity)) = remittances {
+        let desk = |customer| {
+            Desk::new(
+                &config.firm,
+                customer,
+                books.clone(),
+                keys.clone(),
+                intake.clone(),
+            )
+        };
+        let server = PartnerServer {
+            identity,
+            partners: part.partners.keys().cloned().collect(),
+            feed: feed.clone(),
+            payees: Payees::new(
+                books.clone(),
+                part.required_details.clone(),
+                webhooks.clone(),
+            ),
+            desk: part.desk_customer.as_deref().map(desk),
+        };
+        tasks.spawn(Server::bind(part.listen, config.tls.as_ref())?.run(server.router()));
+    }
+    let default_desk = config
+        .remittances
+        .as_ref()
+        .and_then(|part| part.default_desk.clone());
+    let api = Api {
+        firm: config.firm.clone(),
+        tokens: config.tokens.clone(),
+        books: books.clone(),
+        payments: Payments::new(
+            books.clone(),
+            keys,
+            intake,
+            feed.clone(),
+            partners,
+            default_desk,
+        ),
+        office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
+        metrics: metrics.clone(),
+    };
+    tasks.spawn(Server::bind(config.listen, config.tls.as_ref())?.run(api.router()));
+    tasks.spawn(group_commit);
+    tasks.spawn(submitter.resend_overdue(books.clone(), metrics.clone()));
+    if let Some(webhooks) = webhooks {
+        tasks.spawn(webhooks.deliver(books.clone(), feed.clone(), metrics.clone()));
+    }
+    tasks.spawn(Follower::new(books, &config.firm, feed, metrics).run(nodes));
+    tracing::info!(firm = config.firm, listen = %config.listen, "the gateway is running");
+
+    // A task ends only by a bug. Going on without it would be worse than being restarted.
+    let Some(Err(failure)) = tasks.join_next().await else {
+        unreachable!("tasks never return")
+    };
+    std::panic::resume_unwind(failure.into_panic())
+}
+
+async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
+    loop {
+        match open(config).await {
+            Err(error) if error.may_retry() => tracing::warn!(%error, "cannot open the books yet"),
+            opened => return opened,
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+async fn open(config: &Config) -> Result<Opened, SetupError> {
+    let keys = Arc::new(config.keys()?);
+    let roots_pem = config.ca_file.as_deref().map(read_file).transpose()?;
+    let options = ClientOptions {
+        token: config.node_token.clone(),
+        roots_pem: roots_pem.clone(),
+        ..Default::default()
+    };
+    let nodes = config
+        .nodes
+        .iter()
+        .map(|url| Client::with_options(url, options.clone()));
+    let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
+    let owner = Owner {
+        network: config.network,
+        firm: config.firm.clone(),
+        keys: keys.clone(),
+        has_webhook: config.webhook.is_some(),
+    };
+    let books = Books::open(
+        Database::new(&config.database)?,
+        owner,
+        opening(config, Nodes::new(nodes.clone())?),
+    )
+    .await?;
+    let (_, trust) = books.bookmark().await?;
+    Ok(Opened {
+        keys,
+        roots_pem,
+        nodes,
+        books: books.into(),
+        trust,
+    })
+}
+
+/// New books have no customers, so no earlier ledger can concern them.
+async fn opening(config: &Config, nodes: Nodes) -> Result<Opening, SetupError> {
+    let genesis = nodes
+        .ask(|node| async move { node.genesis().await })
+        .await?;
+    if genesis.hash() != config.network {
+        return Err(SetupError::Config(format!(
+            "the nodes are of network {}, not {}",
+            genesis.hash(),
+            config.network
+        )));
+    }
+    let ledger = match config.start_after_ledger {
+        Some(ledger) => ledger,
+        None => {
+            nodes
+                .ask(|node| async move { node.latest_ledger().await })
+                .await?
+                .header
+                .sequence
+        }
+    };
+    let from_genesis = &trust::Follower::from_genesis(&genesis, &config.firm);
+    let follow = |node: Client| async move {
+        let mut reader = from_genesis.clone();
+        node.follow_trust_map(&mut reader, ledger)
+            .await
+            .map(|()| reader)
+    };
+    let reader = nodes.ask(follow).await?;
+    let trust = Trust {
+        ledger: reader.sequence,
+        map: reader.roster.map().clone(),
+    };
+    if trust.map.firm(&config.firm).is_none() {
+        return Err(SetupError::Config(format!(
+            "the trust map has no firm called {:?}",
+            config.firm
+        )));
+    }
+    Ok(Opening {
+        genesis,
+        ledger,
+        trust,
+    })
+}
+
+fn identity(
+    config: &Config,
+    part: &Remittances,
+    keys: &Keys,
+    feed: &Feed,
+) -> Result<Arc<Identity>, SetupError> {
+    let path = &part.certificate_file;
+    let certificate: Certificate =
+        serde_json::from_slice(&read_file(path)?).map_err(|error| SetupError::file(path, error))?;
+    if certificate.firm != config.firm || certificate.gateway_key != keys.identity().public() {
+        return Err(SetupError::file(
+            path,
+            "it is for another firm or another seed; see `trellis gateway certify`",
+        ));
+    }
+    // Only a warning: payments need no certificate, and the books may be behind a change of the admin key.
+    if let Err(why) =
+        certificate.check(&config.network, feed.roster().map(), crate::clock::now_ms())
+    {
+        tracing::warn!(%why, "partners will refuse this gateway");
+    }
+    Ok(Identity::new(config.network, keys.identity().clone(), certificate).into())
+}

@@ -1,0 +1,162 @@
+//! Sends signed payments: to a node, or to the desk whose signature they still lack.
+//!
+//! Each goes at once after its commit, and again from the outbox until the follower has settled it. Sending is always
+//! safe and never final, so nothing here writes to the books, and a failure needs no more than another try.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::{FutureExt, StreamExt, stream};
+use trellis_client::api::{MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
+use trellis_client::{Client, ClientError};
+use trellis_ledger::{MAX_PAYMENT_BYTES, Payment};
+
+use crate::books::{Books, OutboxRow};
+use crate::clock::{millis, now_ms};
+use crate::metrics::Metrics;
+use crate::partners::Partners;
+
+/// A payment that is still pending after this long is sent again, to the next node.
+const OVERDUE: Duration = Duration::from_secs(2);
+/// How long a node has to say whether it takes payments on.
+const NODE_TIME: Duration = Duration::from_secs(1);
+const DESK_CALLS_AT_ONCE: usize = 128;
+
+#[derive(Clone)]
+pub struct Submitter(Arc<Shared>);
+
+struct Shared {
+    nodes: Vec<Client>,
+    /// The node that last took payments on.
+    favourite: AtomicUsize,
+    partners: Option<Arc<Partners>>,
+}
+
+impl Submitter {
+    pub fn new(nodes: Vec<Client>, partners: Option<Arc<Partners>>) -> Submitter {
+        Submitter(Arc::new(Shared {
+            nodes,
+            favourite: AtomicUsize::new(0),
+            partners,
+        }))
+    }
+
+    /// For payments that have just been committed. It returns at once.
+    pub fn send(&self, rows: Vec<OutboxRow>) {
+        if !rows.is_empty() {
+            let shared = self.0.clone();
+            tokio::spawn(async move {
+                shared
+                    .deliver(rows, shared.favourite.load(Ordering::Relaxed), false)
+                    .await
+            });
+        }
+    }
+
+    /// Sends overdue payments again, also those that another gateway signed.
+    pub async fn resend_overdue(self, books: Arc<Books>, metrics: Arc<Metrics>) -> Infallible {
+        let mut node = 0;
+        loop {
+            node = (node + 1) % self.0.nodes.len();
+            match books
+                .overdue_payments(now_ms() - millis(OVERDUE), MAX_SUBMIT_PAYMENTS)
+                .await
+            {
+                Ok(rows) => {
+                    metrics.payments_resent.inc_by(rows.len() as u64);
+                    // A desk that hangs must not hold up the next round for everyone else.
+                    let _ =
+                        tokio::time::timeout(2 * OVERDUE, self.0.deliver(rows, node, true)).await;
+                }
+                Err(error) => tracing::warn!(%error, "cannot read the outbox"),
+            }
+            tokio::time::sleep(OVERDUE / 2).await;
+        }
+    }
+}
+
+impl Shared {
+    async fn deliver(&self, rows: Vec<OutboxRow>, first_node: usize, is_retry: bool) {
+        let (for_desks, whole): (Vec<_>, Vec<_>) =
+            rows.into_iter().partition(|row| row.quote.is_some());
+        let to_desks = stream::iter(for_desks)
+            .for_each_concurrent(DESK_CALLS_AT_ONCE, |row| self.send_to_desk(row))
+            .boxed();
+        let to_nodes = async {
+            for payments in requests(whole) {
+                self.send_to_nodes(payments, first_node, is_retry).await;
+            }
+        };
+        tokio::join!(to_desks, to_nodes);
+    }
+
+    async fn send_to_desk(&self, row: OutboxRow) {
+        if let (Some(partners), Some(quote)) = (&self.partners, row.quote)
+            && let Err(error) = partners.settle(quote, row.signed).await
+        {
+            tracing::debug!(payment = row.id, %error, "the desk has not signed");
+        }
+    }
+
+    /// Offers the payments to each node in turn, until all have been taken on.
+    async fn send_to_nodes(&self, mut payments: Vec<Payment>, first_node: usize, is_retry: bool) {
+        for place in (first_node..self.nodes.len()).chain(0..first_node) {
+            let offered = payments.len();
+            match tokio::time::timeout(NODE_TIME, offer(&self.nodes[place], &payments, is_retry))
+                .await
+            {
+                Ok(Ok(refused)) => payments = refused,
+                Ok(Err(error)) if !error.may_retry() => {
+                    tracing::warn!(%error, "a node refuses payments")
+                }
+                Ok(Err(_)) | Err(_) => {}
+            }
+            if !is_retry && payments.len() < offered.div_ceil(2) {
+                self.favourite.store(place, Ordering::Relaxed);
+            }
+            if payments.is_empty() {
+                return;
+            }
+        }
+    }
+}
+
+/// Cuts the payments into lists that each fit in one request to a node.
+fn requests(rows: Vec<OutboxRow>) -> Vec<Vec<Payment>> {
+    let (mut lists, mut bytes) = (Vec::<Vec<Payment>>::new(), 0);
+    for row in rows {
+        let size = row.signed.bytes().len();
+        match lists.last_mut() {
+            Some(list) if bytes + MAX_PAYMENT_BYTES <= MAX_BODY_BYTES => list.push(row.signed),
+            _ => {
+                lists.push(vec![row.signed]);
+                bytes = 0;
+            }
+        }
+        bytes += size;
+    }
+    lists
+}
+
+/// Returns the payments that the node did not take on. What else it says is one node's word, and is not believed.
+async fn offer(
+    node: &Client,
+    payments: &[Payment],
+    is_retry: bool,
+) -> Result<Vec<Payment>, ClientError> {
+    let bytes = Vec::from_iter(payments.iter().map(|payment| &payment.bytes()[..])).concat();
+    let retried = if is_retry { payments.len() } else { 0 };
+    let mut answers = node
+        .submit_bytes(bytes.into(), payments.len(), retried, Duration::ZERO)
+        .await?;
+    let mut refused = Vec::new();
+    while let Some((index, answer)) = answers.next().await? {
+        match answer.map(|answer| answer.status) {
+            Ok(PaymentStatus::TryLater { .. }) | Err(_) => refused.push(payments[index].clone()),
+            Ok(_) => {}
+        }
+    }
+    Ok(refused)
+}

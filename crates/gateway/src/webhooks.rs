@@ -1,0 +1,152 @@
+//! Calls the firm's own back end, by the Standard Webhooks convention.
+//!
+//! An event is written in the transaction that it tells of, and deleted once it has been taken. So each arrives at
+//! least once, always with the same `webhook-id`, and in no particular order.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use reqwest::StatusCode;
+use reqwest::header::CONTENT_TYPE;
+use serde::Serialize;
+use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::books::{Books, EventRow};
+use crate::clock::{millis, now_ms, timestamp};
+use crate::error::{ApiError, ErrorCode};
+use crate::follower::Feed;
+use crate::http::REPLY_TIME;
+use crate::metrics::Metrics;
+use crate::model::Event;
+use crate::{SetupError, config, database};
+
+const EVENTS_IN_A_ROUND: usize = 512;
+const CALLS_AT_ONCE: usize = 64;
+/// A round ends in time to record its results before its lease on the events does.
+const ROUND_TIME: Duration = REPLY_TIME.saturating_add(Duration::from_secs(1));
+const LEASE_TIME: Duration = ROUND_TIME.saturating_add(Duration::from_secs(4));
+/// The pause doubles with each failure (exponential backoff).
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+pub struct Webhooks {
+    http: reqwest::Client,
+    signer: standardwebhooks::Webhook,
+    url: String,
+    screening_url: Option<String>,
+}
+
+impl Webhooks {
+    pub fn new(config: &config::Webhook, http: reqwest::Client) -> Result<Webhooks, SetupError> {
+        let signer = standardwebhooks::Webhook::new(&config.secret).map_err(|_| {
+            SetupError::Config("the webhook's secret must be whsec_ and base64".into())
+        })?;
+        Ok(Webhooks {
+            http,
+            signer,
+            url: config.url.clone(),
+            screening_url: config.screening_url.clone(),
+        })
+    }
+
+    pub async fn deliver(
+        self: Arc<Self>,
+        books: Arc<Books>,
+        feed: Feed,
+        metrics: Arc<Metrics>,
+    ) -> Infallible {
+        loop {
+            let mut postings = feed.subscribe();
+            let taken = self
+                .deliver_round(&books, &metrics)
+                .await
+                .unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot work on the queue of webhooks");
+                    0
+                });
+            if taken < EVENTS_IN_A_ROUND / 2 {
+                let _ = timeout(FIRST_PAUSE, postings.recv()).await;
+            }
+        }
+    }
+
+    /// Returns how many events were taken.
+    async fn deliver_round(&self, books: &Books, metrics: &Metrics) -> database::Result<usize> {
+        let deadline = Instant::now() + ROUND_TIME;
+        let events = books
+            .lease_events(now_ms(), now_ms() + millis(LEASE_TIME), EVENTS_IN_A_ROUND)
+            .await?;
+        let call = |event: EventRow| async move {
+            let status = timeout_at(
+                deadline,
+                self.post(&self.url, &event.id, event.body.clone()),
+            )
+            .await;
+            (
+                event,
+                status.is_ok_and(|status| status.is_some_and(|status| status.is_success())),
+            )
+        };
+        let (mut taken, mut failed) = (Vec::new(), Vec::new());
+        let mut calls = stream::iter(events)
+            .map(call)
+            .buffer_unordered(CALLS_AT_ONCE);
+        while let Some((event, is_taken)) = calls.next().await {
+            if is_taken {
+                taken.push(event);
+            } else {
+                let pause = FIRST_PAUSE
+                    .saturating_mul(2_u32.saturating_pow(event.attempts.saturating_sub(1)));
+                failed.push(EventRow {
+                    due_ms: now_ms() + millis(pause.min(LONGEST_PAUSE)),
+                    ..event
+                });
+            }
+        }
+        metrics.webhooks_taken.inc_by(taken.len() as u64);
+        metrics.webhooks_failed.inc_by(failed.len() as u64);
+        books.finish_events(&taken, &failed).await?;
+        Ok(taken.len())
+    }
+
+    /// Asks the firm whether it takes an incoming remittance. Without an answer, the sender has to try again.
+    pub async fn screen(&self, id: &str, remittance: impl Serialize) -> Result<(), ApiError> {
+        let Some(url) = &self.screening_url else {
+            return Ok(());
+        };
+        let event = Event {
+            kind: "remittance.proposed",
+            timestamp: timestamp(now_ms()),
+            data: remittance,
+        };
+        let body = serde_json::to_string(&event).expect("an event has only strings for keys");
+        match self.post(url, id, body).await {
+            Some(status) if status.is_success() => Ok(()),
+            Some(StatusCode::FORBIDDEN) => {
+                Err(ErrorCode::Declined.because("it does not take this remittance"))
+            }
+            _ => Err(ErrorCode::TryLater.because("it cannot screen remittances now")),
+        }
+    }
+
+    async fn post(&self, url: &str, id: &str, body: String) -> Option<StatusCode> {
+        let seconds = (now_ms() / 1_000) as i64;
+        let request = self
+            .http
+            .post(url)
+            .header(CONTENT_TYPE, "application/json")
+            .header(HEADER_WEBHOOK_ID, id)
+            .header(HEADER_WEBHOOK_TIMESTAMP, seconds)
+            .header(
+                HEADER_WEBHOOK_SIGNATURE,
+                self.signer.sign(id, seconds, body.as_bytes()).ok()?,
+            );
+        let mut reply = request.body(body).send().await.ok()?;
+        // Read to its end, so that the connection can be used again.
+        while let Ok(Some(_)) = reply.chunk().await {}
+        Some(reply.status())
+    }
+}

@@ -1,0 +1,10 @@
+need_node
+need "${CHROMIUM:-chromium}" chromium
+need sqlite3 sqlite3
+need curl curl
+# The tests start servers of their own, from $POSTGRES_BIN or else from where Debian keeps the programs.
+[[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql
+build
+cd tests
+npm ci --ignore-scripts
+CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node --test --test-concurrency=$(($(nproc) > 4 ? 3 : 1)) gateway/*.test.js

@@ -1,0 +1,178 @@
+// Holds a campaign's record against the ledger. It reads the ledger from a node and the books through their documented
+// views, and shares no code with the gateway.
+
+import { isDeepStrictEqual } from "node:util";
+
+export const RATES = { "USD/KES": "129.25", "KES/USD": "0.0077" };
+/** In the order of the devnet's genesis. Both have two decimals. */
+const ASSETS = ["USD", "KES"];
+/** Faults may make remittances expire. A run in which most do would show little. */
+const LEAST_CONFIRMED = 0.9;
+
+const unitsOf = (amount) => Number(amount.replace(".", ""));
+const add = (totals, key, units) => totals.set(key, (totals.get(key) ?? 0) + units);
+const append = (lists, key, item) => lists.get(key)?.push(item) ?? lists.set(key, [item]);
+const isFinal = (body) => !body.retry && body.status !== "pending";
+
+/** Every applied payment, with what it did to each address's balance of each asset. */
+async function readLedger(url) {
+  const get = async (path) => (await fetch(url + path)).json();
+  const [outputs, payments, tip] = [new Map(), [], (await get("/v1/ledgers/latest")).header.sequence];
+  for (let ledger = 1; ledger <= tip; ledger++) {
+    for (let from = 0, page; from !== null; from = page.next) {
+      page = await get(`/v1/ledgers/${ledger}/payments?from=${from}&limit=1000`);
+      for (const { id, inputs, outputs: created, signers, reference } of page.payments) {
+        const nets = new Map();
+        for (const output of created) outputs.set(output.number, output);
+        // An input from the genesis is no customer's.
+        const spent = inputs.map((number) => outputs.get(number)).filter(Boolean);
+        for (const [list, sign] of [[created, 1], [spent, -1]]) {
+          for (const { owner, asset, amount } of list) add(nets, `${owner} ${ASSETS[asset]}`, sign * Number(amount));
+        }
+        payments.push({ id, ledger, signer: signers[0], reference, nets });
+      }
+    }
+  }
+  return payments;
+}
+
+export async function readBooks(firm) {
+  const { query } = firm.database;
+  return {
+    balances: await query("SELECT customer, asset, amount, held FROM balances"),
+    history: await query("SELECT customer, asset, amount, ledger, ledger_payment FROM history"),
+    positions: await query("SELECT firm, asset, SUM(net) AS net FROM net_positions GROUP BY firm, asset"),
+    reconciliation: await firm.reconcile(),
+  };
+}
+
+export async function gatherEvidence({ network, firms }, { remittances }) {
+  const ofFirm = async (firm) => {
+    const { events, faults } = firm.receiver;
+    return [firm.name, { customers: firm.customers, events: [...events.values()], faults, books: await readBooks(firm) }];
+  };
+  return { remittances, ledger: await readLedger(network.nodes[0].api), firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
+}
+
+/** Returns a line for each broken promise. */
+export function check(evidence) {
+  const violations = [];
+  const require = (holds, rule, about) => void (holds || violations.push(`${rule}: ${about}`));
+  const paid = checkRemittances(evidence, require);
+  for (const name of Object.keys(evidence.firms)) {
+    checkWebhooks(evidence, name, paid, require);
+    checkBooks(evidence, name, paid, require);
+  }
+  return violations;
+}
+
+function receivedFor({ amount, asset, payee_asset }) {
+  const [whole, fraction = ""] = (RATES[`${asset}/${payee_asset}`] ?? "1").split(".");
+  return Number((BigInt(unitsOf(amount)) * BigInt(whole + fraction)) / 10n ** BigInt(fraction.length));
+}
+
+/** Returns the ledger's payment for each remittance that has one. */
+function checkRemittances({ remittances, ledger, firms }, require) {
+  const desk = Object.values(firms).map(({ customers }) => customers.get("desk")).find(Boolean);
+  const senders = new Set(Object.values(firms).flatMap(({ customers }) => [...customers].filter(([id]) => id !== "treasury").map(([, address]) => address)));
+  const [byDebit, paid] = [new Map(), new Map()];
+  for (const payment of ledger.filter(({ signer }) => senders.has(signer))) {
+    const debits = ASSETS.map((asset) => `${payment.signer} ${asset}`).filter((account) => payment.nets.get(account) < 0);
+    append(byDebit, debits.map((account) => `${account} ${-payment.nets.get(account)}`).join(), payment);
+  }
+  for (const remittance of remittances) {
+    const { key, sender, request, heard, mustFail } = remittance;
+    const account = `${firms[sender].customers.get(request.from)} ${request.asset}`;
+    const [debit, finals] = [`${account} ${unitsOf(request.amount)}`, heard.filter(isFinal)];
+    const [payment, ...others] = byDebit.get(debit) ?? [];
+    byDebit.delete(debit);
+    const [answer] = finals;
+    require(answer !== undefined, "no final answer", key);
+    if (answer === undefined) continue;
+    require(others.length === 0, "paid more than once", key);
+    require(finals.every((other) => isDeepStrictEqual(other, answer)), "final answers differ", key);
+    require(heard.every((other) => other.status !== "pending" || other.ledger_payment === answer.ledger_payment), "signed twice", key);
+    require(answer.code === mustFail || (answer.code === "quote_expired" && !mustFail), "refused wrongly, or not refused", `${key} ${answer.code}`);
+    if (answer.status === "confirmed") require(payment?.id === answer.ledger_payment && payment.ledger === answer.ledger, "confirmed but not paid", key);
+    else require(payment === undefined, "paid but not confirmed", key);
+    if (!payment) continue;
+    paid.set(remittance, payment);
+    const [price, received] = [unitsOf(request.amount), receivedFor(request)];
+    const expected = new Map([[account, -price], [`${firms[request.firm].customers.get(remittance.payee)} ${request.payee_asset}`, received]]);
+    if (request.asset !== request.payee_asset) expected.set(`${desk} ${request.asset}`, price).set(`${desk} ${request.payee_asset}`, -received);
+    require(isDeepStrictEqual(payment.nets, expected), "moved other amounts than agreed", key);
+    require(answer.status !== "confirmed" || unitsOf(answer.received_amount) === received, "told another amount", key);
+    require(payment.reference.length === 32 && !/remit|Custom/.test(Buffer.from(payment.reference, "hex").toString("latin1")), "details on the ledger", key);
+  }
+  for (const [{ id }] of byDebit.values()) require(false, "paid but never asked for", id);
+  const valid = remittances.filter(({ mustFail }) => !mustFail).length;
+  require(paid.size >= LEAST_CONFIRMED * valid, "too few went through", `${paid.size} of ${valid}`);
+  return paid;
+}
+
+function checkWebhooks({ remittances, ledger, firms }, name, paid, require) {
+  const { events, faults, customers } = firms[name];
+  for (const fault of faults) require(false, "bad webhook", fault);
+  const [arrived, applied] = [new Map(), new Set(ledger.map(({ id }) => id))];
+  for (const { type, data } of events) {
+    append(arrived, `${type} ${data.kind} ${data.ledger_payment}`, data);
+    require(applied.has(data.ledger_payment) === (type !== "payment.expired") && type !== "spend.unknown", "false webhook", `${type} ${data.ledger_payment}`);
+  }
+  const expect = (what, test = () => true) => {
+    const found = arrived.get(what) ?? [];
+    require(found.length === 1 && test(found[0]), "webhook missing, wrong or under two ids", `${name} ${what}`);
+  };
+  for (const remittance of remittances) {
+    const { key, sender, request, payee, heard } = remittance;
+    const [answer, payment] = [heard.find(isFinal), paid.get(remittance)];
+    if (sender === name && answer?.status) expect(`payment.${answer.status} remittance ${answer.ledger_payment}`, (data) => data.idempotency_key === key);
+    if (payment && customers.has("desk") && request.asset !== request.payee_asset) expect(`payment.confirmed exchange ${payment.id}`);
+    if (payment && request.firm === name) {
+      const isRight = ({ customer, firm, amount, details }) =>
+        customer === payee && firm === sender && unitsOf(amount) === receivedFor(request) && details.purpose === request.details.purpose;
+      expect(`remittance.received remittance_received ${payment.id}`, isRight);
+    }
+  }
+}
+
+function checkBooks({ ledger, firms }, name, paid, require) {
+  const { customers, books } = firms[name];
+  const compare = (rule, found, expected) => {
+    for (const key of new Set([...found.keys(), ...expected.keys()])) {
+      require((found.get(key) ?? 0) === (expected.get(key) ?? 0), rule, `${name} ${key}: ${found.get(key)} for ${expected.get(key)}`);
+    }
+  };
+  const [ours, balances, entries] = [new Set(customers.values()), new Map(), new Map()];
+  for (const { id, ledger: sequence, nets } of ledger) {
+    for (const [account, units] of [...nets].filter(([account]) => ours.has(account.split(" ")[0]))) {
+      add(balances, account, units);
+      add(entries, `${account} ${sequence} ${id}`, units);
+    }
+  }
+  const total = (rows, keyOf, field) => rows.reduce((totals, row) => add(totals, keyOf(row), row[field]), new Map());
+  const accountOf = ({ customer, asset }) => `${customers.get(customer)} ${asset}`;
+  compare("balance differs", total(books.balances, accountOf, "amount"), balances);
+  compare("history differs", total(books.history, (row) => `${accountOf(row)} ${row.ledger} ${row.ledger_payment}`, "amount"), entries);
+  compare("money still held", total(books.balances, accountOf, "held"), new Map());
+
+  const positions = new Map();
+  for (const { sender, request } of paid.keys()) {
+    const [price, received] = [unitsOf(request.amount), receivedFor(request)];
+    if (sender === name) add(positions, `${request.firm} ${request.asset}`, -price);
+    if (request.firm === name) add(positions, `${sender} ${request.payee_asset}`, received);
+    if (customers.has("desk") && request.asset !== request.payee_asset) add(add(positions, `${sender} ${request.asset}`, price), `${sender} ${request.payee_asset}`, -received);
+  }
+  compare("position differs", total(books.positions, ({ firm, asset }) => `${firm} ${asset}`, "net"), positions);
+  const { exitCode, customers_checked, differences } = books.reconciliation;
+  require(exitCode === 0 && customers_checked === customers.size, "reconciliation fails", `${name} ${JSON.stringify(differences[0])}`);
+}
+
+export function summarize({ remittances, faults, seconds }) {
+  const [outcomes, retries] = [new Map(), new Map()];
+  for (const { heard } of remittances) {
+    const answer = heard.find(isFinal);
+    add(outcomes, answer.status ?? answer.code, 1);
+    for (const body of heard.filter((body) => !isFinal(body))) add(retries, body.status ?? body.code, 1);
+  }
+  return { remittances: remittances.length, seconds, faults, outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
+}

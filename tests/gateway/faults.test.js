@@ -1,0 +1,77 @@
+// A small campaign of random kills, and proof that its check can fail.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { runCampaign, setUp } from "./campaign.js";
+import { check, gatherEvidence, readBooks, summarize } from "./check.js";
+import { Site } from "./processes.js";
+
+const SIZES = { remittances: 1_200, perSecond: 40, customers: 100, seed: 1, sqlite: true };
+
+let site, world, record, evidence;
+
+before(async () => {
+  site = await Site.open();
+  world = await setUp(site, SIZES);
+  record = await runCampaign(world, SIZES);
+  evidence = await gatherEvidence(world, record);
+});
+after(() => site?.close());
+
+const rulesBroken = (evidence) => new Set(check(evidence).map((line) => line.split(":")[0]));
+
+test("under random kills each remittance is paid once or not at all, each webhook arrives, and the books match", (t) => {
+  t.diagnostic(JSON.stringify(summarize(record)));
+  assert.equal(Object.keys(record.faults).length, 5, "each kind of fault happened");
+  assert.deepEqual(check(evidence).slice(0, 20), []);
+});
+
+test("the check fails on a doctored record", () => {
+  const confirmed = ({ remittances }) => remittances.find(({ heard }) => heard.at(-1).status === "confirmed");
+  const paymentOf = (copy) => copy.ledger.find(({ id }) => id === confirmed(copy).heard.at(-1).ledger_payment);
+  const drop = (items, test) => items.splice(items.findIndex(test), 1);
+  const doctors = {
+    "paid more than once": (copy) => copy.ledger.push({ ...paymentOf(copy), id: "another" }),
+    "confirmed but not paid": (copy) => copy.ledger.splice(copy.ledger.indexOf(paymentOf(copy)), 1),
+    "paid but not confirmed": (copy) => confirmed(copy).heard.forEach((body) => (body.status = "expired")),
+    "paid but never asked for": (copy) => copy.remittances.splice(copy.remittances.indexOf(confirmed(copy)), 1),
+    "final answers differ": (copy) => confirmed(copy).heard.push({ code: "insufficient_funds", retry: false }),
+    "signed twice": (copy) => confirmed(copy).heard.push({ status: "pending", ledger_payment: "another" }),
+    "moved other amounts than agreed": (copy) => paymentOf(copy).nets.set("thief USD", 1),
+    "details on the ledger": (copy) => (paymentOf(copy).reference = Buffer.from("Customer 1 of ea").toString("hex")),
+    "webhook missing, wrong or under two ids": (copy) => drop(copy.firms.north.events, ({ type }) => type === "remittance.received"),
+    "false webhook": (copy) => (copy.firms.east.events.find(({ type }) => type === "payment.confirmed").type = "payment.expired"),
+  };
+  for (const [rule, doctor] of Object.entries(doctors)) {
+    const copy = structuredClone(evidence);
+    doctor(copy);
+    assert.ok(rulesBroken(copy).has(rule), rule);
+  }
+});
+
+for (const name of ["north", "east"]) {
+  test(`the check and the gateway's own reconciliation fail on ${name}'s doctored books`, async () => {
+    const firm = world.firms.find((firm) => firm.name === name);
+    const output = (customer) => `number = (SELECT MIN(number) FROM outputs WHERE customer = '${customer}' AND asset = 0)`;
+    const entry = (customer) => `customer = '${customer}' AND kind = 'deposit' AND asset = 0`;
+    // Each is done with a sign, and undone with the other. The last keeps all totals, and the two tables, in agreement.
+    const doctors = [
+      [["balance differs"], (sign) => `UPDATE outputs SET amount = amount + ${sign} WHERE ${output("c1")}`],
+      [["history differs"], (sign) => `UPDATE entries SET amount = amount + ${sign} WHERE ${entry("c1")}`],
+      [["balance differs", "history differs"], (sign) => `
+        UPDATE outputs SET amount = amount + ${sign} WHERE ${output("c1")}; UPDATE entries SET amount = amount + ${sign} WHERE ${entry("c1")};
+        UPDATE outputs SET amount = amount - ${sign} WHERE ${output("c2")}; UPDATE entries SET amount = amount - ${sign} WHERE ${entry("c2")}`],
+    ];
+    for (const [rules, doctor] of doctors) {
+      await firm.database.execute(doctor("1"));
+      const books = await readBooks(firm);
+      await firm.database.execute(doctor("(-1)"));
+      const doctored = { ...evidence, firms: { ...evidence.firms, [name]: { ...evidence.firms[name], books } } };
+      assert.deepEqual(rulesBroken(doctored), new Set([...rules, "reconciliation fails"]));
+      assert.equal(books.reconciliation.exitCode, 1);
+      assert.ok(books.reconciliation.differences.some(({ customer }) => customer === "c1"));
+    }
+    assert.equal((await firm.reconcile()).exitCode, 0);
+  });
+}

@@ -1,0 +1,190 @@
+// Firms, each set up with the commands that docs/gateway.md gives, and the back end that talks to its gateways.
+
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { appendFile, readFile, writeFile } from "node:fs/promises";
+import { Agent, createServer, request } from "node:http";
+import { join } from "node:path";
+import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Webhook } from "standardwebhooks";
+
+import { TRELLIS } from "../devnet.js";
+import { Process, eventually, trellis } from "./processes.js";
+
+export const SCOPES = ["read", "customers", "pay", "desk", "office", "metrics"];
+const agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000, timeout: 30_000 });
+
+/** One HTTP request. It rejects only if no reply comes. */
+export function http(url, { method = "GET", headers = {}, body, timeoutMs = 70_000 } = {}) {
+  return new Promise((resolve, reject) => {
+    const isJson = body !== undefined && typeof body !== "string";
+    const options = { method, agent, headers: { ...(body !== undefined && { "content-type": "application/json" }), ...headers } };
+    const sent = request(url, options, (reply) => {
+      const parse = (body) => (reply.headers["content-type"]?.includes("json") ? JSON.parse(body) : body);
+      text(reply).then(parse).then((body) => resolve({ status: reply.statusCode, headers: reply.headers, body }), reject);
+    });
+    const timer = setTimeout(() => sent.destroy(new Error(`${url} did not answer`)), timeoutMs);
+    sent.on("error", reject).on("close", () => clearTimeout(timer));
+    sent.end(isJson ? JSON.stringify(body) : body);
+  });
+}
+
+/** Takes webhooks whose signatures hold. `answer` gives the status for each, and only 2xx counts as taken. */
+export class Receiver {
+  secret = `whsec_${randomBytes(24).toString("base64")}`;
+  /** Each event that was taken, by its id. */
+  events = new Map();
+  /** Deliveries with a bad signature, or that differ from an earlier one with the same id. */
+  faults = [];
+  answer = () => 204;
+
+  async listen(site) {
+    const [port, verifier] = [site.ports(1), new Webhook(this.secret)];
+    const server = createServer({ keepAliveTimeout: 60_000 }, async (call, reply) => {
+      const body = await text(call).catch(() => undefined);
+      if (body === undefined) return;
+      try {
+        const [event, id] = [verifier.verify(body, call.headers), call.headers["webhook-id"]];
+        if (this.events.has(id) && JSON.stringify(this.events.get(id)) !== JSON.stringify(event)) throw new Error(`${id} has changed`);
+        reply.statusCode = this.answer(event);
+        if (reply.statusCode < 300 && call.url === "/events") this.events.set(id, event);
+      } catch (error) {
+        this.faults.push(error.message);
+        reply.statusCode = 400;
+      }
+      reply.end();
+    });
+    await once(server.listen(port, "127.0.0.1"), "listening");
+    site.onClose(() => server.close().closeAllConnections());
+    this.url = `http://127.0.0.1:${port}`;
+  }
+
+  /** Waits for an event of that type whose data passes the test. */
+  expect(type, test) {
+    return eventually(`${type} arrives`, () => [...this.events.values()].find((event) => event.type === type && test(event.data))?.data);
+  }
+}
+
+export class Firm {
+  receiver = new Receiver();
+  /** Addresses by customer id. */
+  customers = new Map();
+
+  /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` (more lines of TOML), `screens`,
+   * `webhook` (another receiver), `certifiedBy` (a firm) and `folder`. */
+  constructor(site, network, name, database, options = {}) {
+    const folder = options.folder ?? name;
+    Object.assign(this, { site, network, name, database, options, dir: join(site.folder, folder) });
+    this.gateways = Array.from({ length: options.gateways ?? 1 }, (_, place) => {
+      const [port, config] = [site.ports(2), join(this.dir, place ? `gateway-${place}.toml` : "gateway.toml")];
+      const gateway = new Process(site, `${folder}-gateway-${place}`, TRELLIS, ["gateway", "--stop-with-stdin", config]);
+      return Object.assign(gateway, { config, port, url: `http://127.0.0.1:${port}`, partnerUrl: `http://127.0.0.1:${port + 1}` });
+    });
+    this.config = this.gateways[0].config;
+  }
+
+  async setUp(partners) {
+    const { network, name, options, receiver } = this;
+    const [first] = this.gateways;
+    const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
+    const nodes = (options.nodes ?? ownFirst.map(({ api }) => api)).flatMap((url) => ["--node", url]);
+    const whose = ["--network", network.hash, "--firm", name];
+    const printed = await trellis("gateway", "init", this.dir, ...whose, ...nodes, "--database", this.database.location, "--listen", `127.0.0.1:${first.port}`);
+    const [, key] = printed.match(/--gateway-key (\w+)/);
+    const admin = join(network.dir, `admin/${options.certifiedBy ?? name}.key`);
+    await trellis("gateway", "certify", ...whose, "--gateway-key", key, "--key", admin, "--out", join(this.dir, "certificate.json"));
+    if (!options.webhook) await receiver.listen(this.site);
+    const webhook = options.webhook ?? receiver;
+    await appendFile(this.config, `
+[webhook]
+url = "${webhook.url}/events"
+secret = "${webhook.secret}"
+${options.screens ? `screening_url = "${webhook.url}/screen"` : ""}
+
+[remittances]
+listen = "127.0.0.1:${first.port + 1}"
+certificate_file = "certificate.json"
+${options.remittances ?? ""}
+
+[remittances.partners]
+${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ partnerUrl }) => partnerUrl))}`).join("\n")}
+`);
+    const token = async (name, scopes) => (await trellis("gateway", "token", this.config, name, ...scopes)).trim();
+    this.token = await token("all", SCOPES);
+    this.tokensWithout = {};
+    for (const scope of SCOPES) this.tokensWithout[scope] = await token(`no-${scope}`, SCOPES.filter((other) => other !== scope));
+    const settings = await readFile(this.config, "utf8");
+    for (const { config, port } of this.gateways.slice(1)) {
+      await writeFile(config, settings.replace(`listen = "127.0.0.1:${first.port}"`, `listen = "127.0.0.1:${port}"`).replace(`listen = "127.0.0.1:${first.port + 1}"`, `listen = "127.0.0.1:${port + 1}"`));
+    }
+    for (const gateway of this.gateways) gateway.start();
+    await this.ready();
+  }
+
+  async ready() {
+    for (const { url, name } of this.gateways) await eventually(`${name} is ready`, async () => (await http(`${url}/ready`)).status === 200);
+  }
+
+  /** One request to one gateway. */
+  send(method, path, body, { key, gateway = 0, token = this.token, timeoutMs } = {}) {
+    const headers = { ...(token && { authorization: `Bearer ${token}` }), ...(key && { "idempotency-key": key }) };
+    return http(this.gateways[gateway].url + path, { method, headers, body, timeoutMs });
+  }
+
+  /** The body of a reply that must be a success. */
+  async call(method, path, body, options) {
+    const reply = await this.send(method, path, body, options);
+    if (reply.status !== 200) throw new Error(`${method} ${path}: ${JSON.stringify(reply.body)}`);
+    return reply.body;
+  }
+
+  /** As a careful back end does: the same request and key, to one gateway after another, until the answer is final. */
+  async settle(path, body, { key = randomBytes(12).toString("hex"), gateway = 0, heard = () => {} } = {}) {
+    for (const deadline = Date.now() + 300_000; Date.now() < deadline; gateway++) {
+      const options = { key, gateway: gateway % this.gateways.length, timeoutMs: 30_000 };
+      const reply = await this.send("POST", path, body, options).catch(() => undefined);
+      if (reply) heard(reply.body);
+      if (reply && !reply.body.retry && reply.body.status !== "pending") return reply.body;
+      await sleep(200);
+    }
+    throw new Error(`no final answer for ${key}`);
+  }
+
+  async addCustomer(id, details = {}, funds = {}) {
+    const { address } = await this.call("PUT", `/v1/customers/${id}`, details);
+    this.customers.set(id, address);
+    for (const [asset, amount] of Object.entries(funds)) {
+      await this.deposit(address, amount, asset);
+      await eventually(`${id} is credited`, async () => (await this.balances(id))[asset]);
+    }
+    return address;
+  }
+
+  /** The devnet's wallet can be used by only one command at a time. */
+  deposit(address, amount, asset, ...options) {
+    const issue = () => this.network.wallet("issue", "mint", address, amount, asset, ...options);
+    return (this.network.lastDeposit = Promise.resolve(this.network.lastDeposit).then(issue));
+  }
+
+  /** Lines of CSV: id, phone and name. */
+  async importCustomers(lines) {
+    const file = join(this.dir, "customers.csv");
+    await writeFile(file, ["id,phone,name", ...lines].join("\n"));
+    for (const line of (await trellis("gateway", "import", this.config, file)).trim().split("\n").slice(1)) this.customers.set(...line.split(","));
+  }
+
+  async balances(id) {
+    const { balances } = await this.call("GET", `/v1/customers/${id}/balances`);
+    return Object.fromEntries(balances.map(({ asset, amount }) => [asset, amount]));
+  }
+
+  /** What `trellis gateway reconcile` reports, with its exit code. */
+  reconcile(day) {
+    return trellis("gateway", "reconcile", this.config, "--json", ...(day ? ["--day", day] : [])).then(
+      (printed) => ({ ...JSON.parse(printed), exitCode: 0 }),
+      (error) => (error.stdout ? { ...JSON.parse(error.stdout), exitCode: error.code } : Promise.reject(error)),
+    );
+  }
+}

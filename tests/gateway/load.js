@@ -1,0 +1,177 @@
+// Measures one gateway on PostgreSQL: payments between random customers at fixed rates, each with its webhooks.
+//
+//   node gateway/load.js --customers 1000000 --rates 1400,2800,5600 --seconds 60
+//
+// Load is open-loop, and a wait counts from when its payment was due. Beside it, payments that are signed here go
+// straight to the same node. The difference between the two is what the gateway adds.
+
+import { createPrivateKey, createPublicKey, randomBytes, randomInt, sign } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { loadavg } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
+import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
+
+import { blake3 } from "@noble/hashes/blake3.js";
+import { bech32m } from "@scure/base";
+
+import { Firm, http } from "./firms.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+
+const FUNDS = 1_000_000n;
+const OUTPUTS_IN_A_PAYMENT = 250;
+const DIRECT_PER_SECOND = 100;
+const RATE_OF_A_THREAD = 1_000;
+const WARM_UP_SECONDS = 5;
+
+/** A key that pays through a node's own API, as docs/protocol.md has it. */
+class DirectPayer {
+  constructor(node, network, seed) {
+    const key = createPrivateKey({ key: Buffer.from(`302e020100300506032b657004220420${seed}`, "hex"), format: "der", type: "pkcs8" });
+    const owner = createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32);
+    Object.assign(this, { node, network, key, owner, address: bech32m.encode("trl", bech32m.toWords(owner), 90) });
+  }
+
+  /** Spends one output of USD, and returns the number of the first that it makes. */
+  async pay(input, outputs) {
+    const u64 = (number) => Buffer.from(new BigUint64Array([BigInt(number)]).buffer);
+    const made = outputs.flatMap(([owner, amount]) => [owner, Buffer.alloc(2), u64(amount)]);
+    const body = Buffer.concat([Buffer.from([1, 1, outputs.length, 0, 1, 0]), u64(Date.now() + 30_000), u64(input), ...made, this.owner]);
+    const id = blake3(Buffer.concat([Buffer.from(this.network, "hex"), body]), { key: Buffer.from("trellis/payment".padEnd(32, "\0")) });
+    const payment = Buffer.concat([body, sign(null, id, this.key)]).toString("base64");
+    for (; ; await sleep(200)) {
+      const { body: answer } = await http(`${this.node}/v1/payments?wait_ms=30000`, { method: "POST", body: { payment } });
+      if (answer.status === "confirmed") return answer.first_output;
+      if (!answer.retry && !["pending", "try_later"].includes(answer.status)) throw new Error(JSON.stringify(answer));
+    }
+  }
+
+  /** Shares out an output of `amount` for each of `owners`, and returns their outputs' numbers. */
+  async share(input, owners, amount) {
+    const size = Math.ceil(owners.length / OUTPUTS_IN_A_PAYMENT);
+    const groups = Array.from({ length: Math.ceil(owners.length / size) }, (_, place) => owners.slice(place * size, (place + 1) * size));
+    const first = await this.pay(input, groups.map((group) => [size > 1 ? this.owner : group[0], amount * BigInt(group.length)]));
+    if (size === 1) return owners.map((_, place) => first + place);
+    const shared = [];
+    for (let place = 0; place < groups.length; place += 8) {
+      shared.push(...(await Promise.all(groups.slice(place, place + 8).map((group, more) => this.share(first + place + more, group, amount)))));
+    }
+    return shared.flat();
+  }
+}
+
+/** Calls `act` at the given rate, and returns the wait of each call after the warm-up; Infinity if it failed. */
+async function paced({ startMs, seconds, rate }, act) {
+  const [waits, calls, now] = [[], [], () => performance.timeOrigin + performance.now()];
+  for (let number = 0; number < (WARM_UP_SECONDS + seconds) * rate; number++) {
+    const due = startMs + (1_000 * number) / rate;
+    if (now() < due) await sleep(due - now());
+    const record = (wait) => number >= WARM_UP_SECONDS * rate && waits.push(wait);
+    calls.push(act().then(() => record(now() - due), () => record(Infinity)));
+  }
+  await Promise.all(calls);
+  return waits;
+}
+
+/** Each runs on a thread of its own. */
+const ROLES = {
+  async throughGateway({ url, token, customers, ...pace }) {
+    return paced(pace, async () => {
+      const headers = { authorization: `Bearer ${token}`, "idempotency-key": randomBytes(16).toString("hex") };
+      const request = { from: `c${randomInt(customers)}`, to: `+1${2e9 + randomInt(customers)}`, amount: "1.25", asset: "USD" };
+      const { body } = await http(`${url}/v1/payments?wait_ms=30000`, { method: "POST", headers, body: request });
+      if (body.status !== "confirmed") throw new Error(JSON.stringify(body));
+    });
+  },
+  async direct({ node, network, seed, outputs, ...pace }) {
+    const payer = new DirectPayer(node, network, seed);
+    const waits = await paced(pace, async () => outputs.push(await payer.pay(outputs.shift(), [[payer.owner, FUNDS]])));
+    return { waits, outputs };
+  },
+  async receiver({ port }) {
+    const take = (call, reply) => call.resume().on("end", () => reply.writeHead(204).end());
+    await once(createServer({ keepAliveTimeout: 60_000 }, take).listen(port, "127.0.0.1"), "listening");
+  },
+};
+
+async function onThread(role, data) {
+  const worker = new Worker(new URL(import.meta.url), { workerData: { role, data } });
+  const [result] = await once(worker, "message");
+  worker.unref();
+  return result;
+}
+
+/** With its children, in seconds. */
+function cpuSeconds(program) {
+  const ticks = (pid) => readFileSync(`/proc/${pid}/stat`, "utf8").split(") ").at(-1).split(" ").slice(11, 15).reduce((sum, part) => sum + +part, 0);
+  return program ? [program.pid, ...program.children()].reduce((sum, pid) => sum + ticks(pid), 0) / 100 : 0;
+}
+
+function percentiles(waits) {
+  const sorted = Float64Array.from(waits).sort();
+  const at = (share) => Math.round(sorted[Math.ceil(share * sorted.length) - 1]);
+  return { p50: at(0.5), p99: at(0.99), max: at(1), failed: waits.filter((wait) => wait === Infinity).length };
+}
+
+async function measure(site, options) {
+  const [customers, seconds] = [+options.customers, +options.seconds];
+  const edit = (text) => (options["ledger-ms"] ? text.replace(/ledger_ms = \d+/, `ledger_ms = ${options["ledger-ms"]}`) : text);
+  const network = await startNetwork(site, { edit });
+  const database = options.sqlite ? sqliteFile(site, "books") : await startPostgres(site, "postgres", ["shared_buffers=4GB", "max_wal_size=4GB"]);
+  const port = site.ports(1);
+  await onThread("receiver", { port });
+  const firm = new Firm(site, network, "north", database, { webhook: { url: `http://127.0.0.1:${port}`, secret: "whsec_c2VjcmV0" } });
+  await firm.setUp([]);
+  const timed = async (what, work) => {
+    const began = Date.now();
+    await work();
+    console.log(`${what}: ${(Date.now() - began) / 1_000} s`);
+  };
+  await timed(`importing ${customers} customers`, () => firm.importCustomers(Array.from({ length: customers }, (_, number) => `c${number},+1${2e9 + number},Customer ${number}`)));
+
+  const direct = { node: network.nodes[0].api, network: network.hash, seed: randomBytes(32).toString("hex") };
+  const payer = new DirectPayer(direct.node, direct.network, direct.seed);
+  const fund = async (owners) => {
+    await firm.deposit(payer.address, String((FUNDS * BigInt(owners.length)) / 100n), "USD");
+    const [{ number }] = (await http(`${direct.node}/v1/addresses/${payer.address}/outputs`)).body.outputs;
+    return payer.share(number, owners, FUNDS);
+  };
+  const isCaughtUp = async () => {
+    const [{ body }, status] = [await http(`${direct.node}/v1/ledgers/latest`), await firm.call("GET", "/v1/status")];
+    return status.ledger + 1 >= body.header.sequence && status.pending_payments + status.pending_webhooks === 0;
+  };
+  await timed("a deposit for each, with its webhook", async () => {
+    await fund([...firm.customers.values()].map((address) => bech32m.fromWords(bech32m.decode(address, 90).words)));
+    await eventually("the gateway has caught up", async () => (await sleep(500), isCaughtUp()), 1_200_000);
+  });
+  direct.outputs = await fund(Array(30 * DIRECT_PER_SECOND).fill(payer.owner));
+
+  const [gateway] = firm.gateways;
+  for (const rate of options.rates.split(",").map(Number)) {
+    const [pace, threads] = [{ startMs: Date.now() + 2_000, seconds }, Math.ceil(rate / RATE_OF_A_THREAD)];
+    const before = [gateway, database.server].map(cpuSeconds);
+    const load = () => onThread("throughGateway", { ...pace, rate: rate / threads, url: gateway.url, token: firm.token, customers });
+    const [probes, ...waits] = await Promise.all([onThread("direct", { ...pace, ...direct, rate: DIRECT_PER_SECOND }), ...Array.from({ length: threads }, load)]);
+    direct.outputs = probes.outputs;
+    const cores = [gateway, database.server].map((program, place) => +((cpuSeconds(program) - before[place]) / (WARM_UP_SECONDS + seconds)).toFixed(2));
+    const [through, straight] = [percentiles(waits.flat()), percentiles(probes.waits)];
+    const { pending_webhooks } = await firm.call("GET", "/v1/status");
+    const result = { rate, gateway_ms: through, direct_ms: straight, added_p99_ms: through.p99 - straight.p99, pending_webhooks };
+    console.log(JSON.stringify({ ...result, gateway_cores: cores[0], database_cores: cores[1], machine_load: loadavg()[0] }));
+    await eventually("the gateway has caught up", async () => (await sleep(500), isCaughtUp()), 600_000);
+  }
+  console.log((await firm.call("GET", "/metrics")).split("\n").filter((line) => /_(sum|count|total)\b/.test(line)).join("\n"));
+  if (options.reconcile) await timed("reconciling", async () => console.log(JSON.stringify(await firm.reconcile())));
+}
+
+if (isMainThread) {
+  const text = (fallback) => ({ type: "string", default: fallback });
+  const flags = { sqlite: { type: "boolean" }, reconcile: { type: "boolean" } };
+  const { values } = parseArgs({ options: { customers: text("1000000"), rates: text("1400"), seconds: text("60"), "ledger-ms": text(""), ...flags } });
+  const site = await Site.open();
+  await measure(site, values).finally(() => site.close());
+} else {
+  parentPort.postMessage(await ROLES[workerData.role](workerData.data));
+}

@@ -1,0 +1,173 @@
+// The real programs that the gateway's tests run: nodes, PostgreSQL servers and gateways. Each can be killed and started again.
+
+import { execFile, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { openSync, readFileSync, readdirSync } from "node:fs";
+import { chmod, chown, mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+import { TRELLIS } from "../devnet.js";
+
+const PATIENCE_MS = 120_000;
+const PORTS_IN_A_BLOCK = 100;
+
+export const run = async (program, words, options) =>
+  (await promisify(execFile)(program, words.map(String), { maxBuffer: 1 << 30, ...options })).stdout;
+export const trellis = (...words) => run(TRELLIS, words);
+
+/** Resolves to the first truthy result of `attempt`, which may throw meanwhile. */
+export async function eventually(what, attempt, patienceMs = PATIENCE_MS) {
+  for (const deadline = Date.now() + patienceMs; ; await sleep(50)) {
+    let failure;
+    const result = await (async () => attempt())().catch((error) => void (failure = error));
+    if (result) return result;
+    if (Date.now() > deadline) throw new Error(`gave up waiting until ${what}`, { cause: failure });
+  }
+}
+
+/** A folder and a block of ports, and whatever has been started in them. */
+export class Site {
+  #cleanups = [];
+  #nextPort;
+
+  static async open() {
+    const site = new Site();
+    site.folder = await mkdtemp(join(tmpdir(), "trellis-gateway-"));
+    // PostgreSQL will not run as root, so another user has to get through.
+    await chmod(site.folder, 0o755);
+    // Holding the first port of a block claims it. All are below those that the system hands out.
+    for (let first = 21_000; !site.#nextPort; first += PORTS_IN_A_BLOCK) {
+      const claim = createServer().listen(first, "127.0.0.1").unref();
+      if (await once(claim, "listening").then(() => true, () => false)) site.#nextPort = first + 1;
+    }
+    return site;
+  }
+
+  ports(count) {
+    return (this.#nextPort += count) - count;
+  }
+
+  onClose(cleanup) {
+    this.#cleanups.unshift(cleanup);
+  }
+
+  /** With KEEP set, the folder stays for a look at the logs. */
+  async close() {
+    for (const cleanup of this.#cleanups) await cleanup();
+    if (process.env.KEEP) console.log(`kept ${this.folder}`);
+    else await rm(this.folder, { recursive: true, maxRetries: 3 });
+  }
+}
+
+/** `networks/quick.toml`, or another, as a devnet. */
+export async function startNetwork(site, { file = "quick.toml", edit = (text) => text, options = [] } = {}) {
+  const [dir, description] = [join(site.folder, "devnet"), join(site.folder, "network.toml")];
+  await writeFile(description, edit(await readFile(new URL(`../../networks/${file}`, import.meta.url), "utf8")));
+  const words = ["devnet", "--dir", dir, "--network", description, "--port", site.ports(40), "--for", 3600, ...options];
+  const child = spawn(TRELLIS, words.map(String), { stdio: ["ignore", "pipe", "inherit"] });
+  const [ended, printed] = [once(child, "exit"), []];
+  site.onClose(() => (child.kill("SIGINT"), ended));
+  await new Promise((started, failed) => {
+    createInterface(child.stdout).on("line", (line) => (printed.push(line), line.includes("Ctrl-C") && started()));
+    ended.then(() => failed(new Error("the devnet ended before it had started")));
+  });
+  const { network, nodes, gateways } = JSON.parse(await readFile(join(dir, "devnet.json")));
+  const wallet = async (...words) =>
+    JSON.parse(await run(TRELLIS, ["wallet", "--json", ...words], { env: { ...process.env, TRELLIS_HOME: join(dir, "wallet") } }));
+  const control = (node) => ({
+    ...node,
+    async kill() {
+      process.kill(Number(await readFile(join(dir, "nodes", node.name, "pid"), "utf8")), "SIGKILL");
+      await eventually(`${node.name} is seen to be dead`, () => !readdirSync(join(dir, "nodes", node.name)).includes("pid"));
+    },
+    start: () => trellis("devnet", "--dir", dir, "start", node.name),
+  });
+  return { dir, hash: network, nodes: nodes.map(control), gateways, wallet, printed };
+}
+
+/** One process, with its output in a file. */
+export class Process {
+  #child;
+  #ended;
+
+  constructor(site, name, program, words, options = {}) {
+    Object.assign(this, { name, program, words, options, log: join(site.folder, `${name}.log`) });
+    site.onClose(() => this.kill());
+  }
+
+  get isRunning() {
+    return this.#child !== undefined && this.#child.exitCode === null && this.#child.signalCode === null;
+  }
+
+  get pid() {
+    return this.#child.pid;
+  }
+
+  start() {
+    const log = openSync(this.log, "a");
+    this.#child = spawn(this.program, this.words.map(String), { stdio: ["pipe", log, log], ...this.options });
+    this.#ended = once(this.#child, "exit");
+  }
+
+  signal(name) {
+    this.#child.kill(name);
+  }
+
+  /** SIGKILL, for it and its children at once. */
+  async kill() {
+    if (!this.isRunning) return;
+    this.signal("SIGSTOP");
+    for (const child of this.children()) {
+      try {
+        process.kill(child, "SIGKILL");
+      } catch {
+        // It has just ended by itself.
+      }
+    }
+    this.signal("SIGKILL");
+    await this.#ended;
+  }
+
+  children() {
+    const parent = (pid) => {
+      try {
+        return Number(readFileSync(`/proc/${pid}/stat`, "utf8").split(") ").at(-1).split(" ")[1]);
+      } catch {
+        return 0;
+      }
+    };
+    return readdirSync("/proc").map(Number).filter((pid) => pid && parent(pid) === this.pid);
+  }
+}
+
+/** A PostgreSQL server of its own, with its default durability. */
+export async function startPostgres(site, name, settings = []) {
+  const versions = "/usr/lib/postgresql";
+  const bin = process.env.POSTGRES_BIN ?? join(versions, String(Math.max(...readdirSync(versions).map(Number))), "bin");
+  const [data, port] = [join(site.folder, name), site.ports(1)];
+  const id = (flag) => Number(execFileSync("id", [flag, "postgres"]));
+  const user = { cwd: site.folder, ...(process.getuid() === 0 && { uid: id("-u"), gid: id("-g") }) };
+  await mkdir(data, { mode: 0o700 });
+  if (user.uid) await chown(data, user.uid, user.gid);
+  await run(join(bin, "initdb"), ["-D", data, "-U", "trellis", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync"], user);
+  const options = ["listen_addresses=127.0.0.1", "unix_socket_directories=", ...settings].flatMap((setting) => ["-c", setting]);
+  const server = new Process(site, name, join(bin, "postgres"), ["-D", data, "-p", port, ...options], user);
+  const location = `postgres://trellis@127.0.0.1:${port}/postgres`;
+  const execute = (sql) => run(join(bin, "psql"), [location, "-XAtq", "-v", "ON_ERROR_STOP=1", "-c", sql]);
+  // After a kill it refuses to start until the last of its old processes has gone.
+  const start = () => eventually(`${name} is up`, () => (server.isRunning || server.start(), execute("SELECT 1")));
+  await start();
+  const query = async (sql) => JSON.parse(await execute(`SELECT COALESCE(json_agg(found), '[]') FROM (${sql}) AS found`));
+  return { name, location, execute, query, start, kill: () => server.kill(), server };
+}
+
+export function sqliteFile(site, name) {
+  const location = join(site.folder, `${name}.sqlite`);
+  const execute = (sql) => run("sqlite3", ["-json", "-bail", "-cmd", ".timeout 30000", location, sql]);
+  return { name, location, execute, query: async (sql) => JSON.parse((await execute(sql)) || "[]") };
+}
