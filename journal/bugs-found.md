@@ -30,6 +30,19 @@ Each has a named test in `crates/sim/tests/sim`. A seed repeats its failure only
 | After a restart a leader stood by its earlier proposal, also when a torn write had kept that and lost its batch. A validator with no other leader never proposed again. | Seed 8007611 | `a_leader_does_not_stand_by_a_proposal_whose_batch_was_torn_off` |
 | A watcher never handed a payment to its only validator twice. One lost handoff cost six ledgers of waiting, and six of turning every client away. It now tries three times. | No failure: the slowest recoveries, up to 69 s of the 120 allowed (seed 2008901) | `a_watcher_hands_a_lost_payment_to_its_only_validator_again` |
 
+## Once the simulator went by the gate
+
+All but the last were hidden by cases that it used to write off. These seeds came from draws that were still being built, so no commit repeats them.
+
+| What it was | Found by | Test |
+| --- | --- | --- |
+| Peers relayed a node's last statement only if its link was silent. A node that has lost its disk answers on its link, and says nothing in the slot. What it had accepted was all that some others lacked, and they waited for ever. A node now also asks for the statements of those who no longer repeat them. | 1 seed of 4,000 | `the_last_statement_of_a_linked_node_that_lost_its_disk_is_relayed` |
+| An override of amnesia began the slot afresh. Peers ignore a statement that is behind one that they hold, so the override did nothing if the node had already voted in the stuck slot. It now goes on from the newest statement that peers have shown it. | 3 of the first 12 failures that were read | `a_node_whose_amnesia_is_overridden_goes_on_from_what_its_peers_remember_of_it` |
+| One liar's claim to be ahead kept a node from naming the slot to override. A blocking set that has accepted nothing in the slot now outweighs it. | 3 seeds of 2,000 | `a_liar_that_claims_to_be_ahead_does_not_keep_a_needed_node_from_naming_its_override` |
+| With two of three, one node closed a slot with the help of a second, which then died. The third was not blocked by the first alone, and tried its own value for ever. A leader that has closed the slot now names its value. | 1 seed of 3,000 | `two_of_three_go_on_when_the_third_dies_having_closed_a_ledger_with_only_one_of_them` |
+| A liar that satisfied the quorum set of a node that everyone needs claimed to have externalized a value with no body. That node believed it, everyone followed, and the slot could never close. Such a node now counts no quorum that lacks its own word. | 3 seeds of 2,000 | `a_liar_that_alone_satisfies_a_needed_node_cannot_make_it_decide_a_made_up_value` |
+| Two prepared ballots imply that all below them are prepared, whatever the value. One honest node's implication and one liar's claim made a blocking set, so everyone accepted, and then confirmed, a value with no body. Every later leader named it, and nobody could vote to commit it. An implication now counts only for a value whose body the node holds. | 1 seed of 3,000 | `a_value_that_nobody_holds_is_never_accepted_by_implication`, in `scp` |
+
 ## Alarms that were the simulator's own fault
 
 - Its fresh payments lived for half the charter's lifetime, 2.5 s at the least, and were resent at the moment at which the last

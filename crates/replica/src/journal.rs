@@ -42,7 +42,8 @@ impl Fork {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JournalEntry {
     Vote(Box<Vote>),
-    /// The newest statement of a peer, to show it if it comes back with an old disk.
+    /// The newest statement of a peer, to show it if it comes back with an old disk. Under our own key, the newest that
+    /// we had forgotten.
     Heard(Envelope),
     /// This node may have signed things that it cannot remember.
     Amnesia,

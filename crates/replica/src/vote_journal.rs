@@ -47,7 +47,7 @@ impl VoteJournal {
         self.journal.fence
     }
 
-    /// Each peer's newest statement.
+    /// Each peer's newest statement, and the newest of our own that we had forgotten.
     pub fn heard(&self) -> &BTreeMap<PublicKey, Envelope> {
         &self.journal.heard
     }

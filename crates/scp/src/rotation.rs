@@ -19,7 +19,7 @@ use trellis_quorum::NodeId;
 use crate::balloting::Balloting;
 use crate::pacemaker::Pacemaker;
 use crate::trust::Trust;
-use crate::{Ballot, Path, Paths, Phase, Statement, Timing, Value};
+use crate::{Ballot, INFINITY, Path, Paths, Phase, Statement, Timing, Value};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rotation {
@@ -247,9 +247,10 @@ impl Rotation {
         offers.into_iter().flatten().collect()
     }
 
+    /// A leader that has externalized says no more, so its value stands for every round that it leads.
     fn named_for(&self, round: u32) -> Option<Value> {
         let shown = self.shown.get(&self.leader_of(round)?)?;
-        (shown.counter == round).then_some(shown.value)
+        (shown.counter == round || shown.counter == INFINITY).then_some(shown.value)
     }
 
     fn leader_of(&self, round: u32) -> Option<NodeId> {

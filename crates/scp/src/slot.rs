@@ -20,6 +20,17 @@ pub struct Saved {
     pub passed_first_ballot: bool,
 }
 
+impl Saved {
+    /// The most that can be told from a statement alone, for a node that has lost its own record of it.
+    pub fn recovered_from(statement: Statement) -> Saved {
+        Saved {
+            confirmed_prepared: statement.ballot.and_then(|said| said.confirmed_prepared()),
+            passed_first_ballot: statement.ballot.is_some(),
+            statement,
+        }
+    }
+}
+
 /// Feed it any number of inputs, call [`advance`](Slot::advance), and then read what you need, above all
 /// [`take_statement`](Slot::take_statement). Call `advance` again by [`next_deadline`](Slot::next_deadline).
 ///

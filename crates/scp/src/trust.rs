@@ -20,6 +20,8 @@ pub(crate) struct Trust {
     pub voting: bool,
     /// The nodes whose statements count. We are among them only if we vote.
     pub counted: NodeSet,
+    /// We vote, and the network has no quorum without us.
+    is_indispensable: bool,
 }
 
 impl Trust {
@@ -30,7 +32,11 @@ impl Trust {
         } else {
             closure.without(config.node)
         };
+        let without_us = config
+            .fbas
+            .greatest_quorum(&closure.without(config.node), &NodeSet::EMPTY);
         Trust {
+            is_indispensable: config.voting && without_us.is_empty(),
             fbas: config.fbas.clone(),
             node: config.node,
             voting: config.voting,
@@ -43,8 +49,13 @@ impl Trust {
     }
 
     /// The members of `settled` have externalized, so they no longer need slices of their own.
+    ///
+    /// If every quorum holds us, nobody has externalized without our word, so none counts that lacks it. Otherwise a liar
+    /// that satisfies our quorum set could make us accept any value, and with us everyone.
     pub fn is_quorum(&self, nodes: &NodeSet, settled: &NodeSet) -> bool {
-        !nodes.is_empty() && self.fbas.has_quorum_for(self.node, nodes, settled)
+        !nodes.is_empty()
+            && (!self.is_indispensable || nodes.contains(self.node))
+            && self.fbas.has_quorum_for(self.node, nodes, settled)
     }
 
     pub fn is_blocking(&self, nodes: &NodeSet) -> bool {

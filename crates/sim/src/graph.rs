@@ -115,6 +115,7 @@ impl Graph {
             nested,
             lopsided,
             crowded,
+            hub,
             self_needing,
         ];
         rng.one_of(shapes)(rng).scattered(rng)
@@ -250,6 +251,19 @@ fn firm_and(firm: usize, group: NamedQuorumSet) -> NamedQuorumSet {
         need: 2,
         members: vec![Member::Firm(firm_name(firm)), Member::Group(group)],
     }
+}
+
+/// Everybody needs `f0`, which is content with one other firm. The gate finds that safe against a liar, even that firm.
+fn hub(rng: &mut SeededRng) -> Graph {
+    let count = rng.count(5..=6);
+    let mut firms = vec![(1, firm_and(0, of_firms(count - 2, 1..count))); count];
+    let relied_on = of_firms(1, 1..=rng.count(1..=3));
+    firms[0].1 = if rng.percent(25) {
+        firm_and(0, relied_on)
+    } else {
+        relied_on
+    };
+    Graph::new("hub", firms)
 }
 
 /// Firms whose every slice holds themselves: in the top tier, outside it, or a pair that also need each other.

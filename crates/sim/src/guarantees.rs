@@ -21,16 +21,29 @@ pub struct Losses {
     pub damaged: NodeSet,
 }
 
+impl Losses {
+    /// What is left once the operators have made their nodes vote regardless.
+    pub fn overridden(self) -> Losses {
+        Losses {
+            amnesiac: NodeSet::EMPTY,
+            unaware: NodeSet::EMPTY,
+            ..self
+        }
+    }
+}
+
 /// One trust map, with a node for every machine of the run.
 #[derive(Clone)]
 pub struct MapInForce {
     pub fbas: Fbas,
     /// The nodes whose keys are in the map.
     pub members: NodeSet,
+    firms: Parties,
+    safety_margin: usize,
 }
 
 impl MapInForce {
-    pub fn new(roster: &Roster, members: NodeSet) -> MapInForce {
+    pub fn new(roster: &Roster, members: NodeSet, safety_margin: u32) -> MapInForce {
         let fbas = roster.fbas();
         let set_of = |node| match members.contains(node) {
             true => fbas.quorum_set(node).clone(),
@@ -39,12 +52,21 @@ impl MapInForce {
         MapInForce {
             fbas: Fbas::new(fbas.nodes().iter().map(set_of).collect()),
             members,
+            firms: roster.parties(),
+            safety_margin: safety_margin as usize,
         }
     }
 
-    /// As [`intertwined`]. A node outside the map has no quorum set, and believes any quorum.
+    /// As [`intertwined`], less those who could be given false history. A node takes that from any of its slices that has
+    /// more firms than the safety margin. One outside the map has no slices, and takes it from any quorum.
     pub fn intertwined(&self, liars: NodeSet) -> NodeSet {
-        let safe = intertwined(&self.fbas, liars);
+        let exceed_margin = self.firms.among(&(liars & self.members)).len() > self.safety_margin;
+        let deceived = if exceed_margin {
+            captives_of(&self.fbas, liars)
+        } else {
+            NodeSet::EMPTY
+        };
+        let safe = intertwined(&self.fbas, liars | deceived);
         match holds_a_quorum(&self.fbas, self.fbas.nodes() - safe) {
             true => safe & self.members,
             false => safe,
@@ -69,12 +91,13 @@ impl MapInForce {
         sealed: NodeSet,
     ) -> NodeSet {
         let fbas = &self.fbas;
-        let forgetful = (losses.amnesiac | losses.unaware | losses.damaged) & present;
-        let sound = intact(fbas, liars | losses.unaware | losses.down) & present;
+        let forgetful = (losses.amnesiac | losses.unaware) & present;
+        let sound = intact(fbas, liars | losses.unaware) & present;
         let mut voters = (sound - forgetful) | sealed;
         loop {
             let quorum = fbas.greatest_quorum(&voters, &sealed);
-            let can_rejoin = |node: &_| !quorum.is_empty() && fbas.satisfies(*node, &quorum);
+            let can_rejoin =
+                |node: &_| !quorum.is_empty() && fbas.satisfies(*node, &quorum.with(*node));
             let rejoining: NodeSet = (forgetful - voters).iter().filter(can_rejoin).collect();
             if rejoining.is_empty() {
                 let newcomers = if holds_a_quorum(fbas, quorum) {
@@ -114,13 +137,9 @@ pub fn intact(fbas: &Fbas, liars: NodeSet) -> NodeSet {
 
 /// Honest nodes that `liars` can lead away from the rest, if there are any.
 fn misled_by(fbas: &Fbas, liars: NodeSet) -> Option<NodeSet> {
-    let honest = fbas.nodes() - liars;
-    let captives: NodeSet = honest
-        .iter()
-        .filter(|node| fbas.satisfies(*node, &liars))
-        .collect();
+    let captives = captives_of(fbas, liars);
     if let Some(captive) = captives.iter().next() {
-        // The liars alone satisfy it. That is no split as long as nobody else can close a ledger without it.
+        // That is no split as long as nobody else can close a ledger without it.
         let others = fbas.greatest_quorum(&(fbas.nodes() - NodeSet::EMPTY.with(captive)), &liars);
         return (!others.is_subset(&liars) || holds_a_quorum(fbas, liars)).then_some(captives);
     }
@@ -129,6 +148,15 @@ fn misled_by(fbas: &Fbas, liars: NodeSet) -> Option<NodeSet> {
         fbas.nodes().iter().map(named).sum()
     };
     split_by(fbas, liars)?.into_iter().min_by_key(trust_in)
+}
+
+/// The honest nodes whose quorum sets the liars satisfy by themselves.
+fn captives_of(fbas: &Fbas, liars: NodeSet) -> NodeSet {
+    let honest = fbas.nodes() - liars;
+    honest
+        .iter()
+        .filter(|node| fbas.satisfies(*node, &liars))
+        .collect()
 }
 
 fn holds_a_quorum(fbas: &Fbas, nodes: NodeSet) -> bool {

@@ -298,7 +298,7 @@ fn draw_liars(rng: &mut SeededRng, roster: &Roster) -> Vec<(NodeId, Conduct)> {
     let (fbas, wanted, may_block) = (
         roster.fbas(),
         rng.one_of([0, 0, 1, 1, 2, 4]),
-        rng.percent(12),
+        rng.percent(8),
     );
     let (mut liars, mut set) = (Vec::new(), NodeSet::EMPTY);
     let kinds = draw_lies(rng);

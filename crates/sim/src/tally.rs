@@ -48,7 +48,7 @@ pub enum RarePath {
     MapChanged,
     MapChangedInFault,
     DiskLostInBlackout,
-
+    AmnesiaOverridden,
     FirmDeparted,
     KeyRotated,
     FirmAdmitted,
@@ -56,7 +56,7 @@ pub enum RarePath {
 }
 
 impl RarePath {
-    const NAMES: [(RarePath, &'static str); 25] = [
+    const NAMES: [(RarePath, &'static str); 26] = [
         (RarePath::CrashInTurn, "crash in the middle of a turn"),
         (
             RarePath::CrashInRecovery,
@@ -95,6 +95,10 @@ impl RarePath {
         (
             RarePath::DiskLostInBlackout,
             "disk lost or rotten in a blackout",
+        ),
+        (
+            RarePath::AmnesiaOverridden,
+            "amnesia overridden by the operator",
         ),
         (RarePath::FirmDeparted, "firm left for good"),
         (RarePath::KeyRotated, "validator key rotated"),

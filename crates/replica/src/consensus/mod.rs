@@ -103,8 +103,8 @@ impl Consensus {
     }
 
     /// Records what recovery has found out about the journal, if anything.
-    pub fn record(&mut self, entry: Option<JournalEntry>) {
-        if let Some(entry) = entry {
+    pub fn record(&mut self, entries: impl IntoIterator<Item = JournalEntry>) {
+        for entry in entries {
             self.journal.record(entry);
         }
     }

@@ -1,21 +1,23 @@
 //! Finding out that the vote journal lacks something that we signed, and the operator's way to vote regardless.
 
+use trellis_scp::Saved;
+
 use super::Recovery;
 use super::limits::OVERRIDE_ADVICE_MS;
 use crate::context::{Context, View};
 use crate::progress::SlotProgress;
 use crate::vote_journal::VoteJournal;
-use crate::{Envelope, JournalEntry};
+use crate::{Envelope, JournalEntry, Vote};
 
 impl Recovery {
     /// A peer shows us a statement under our own key. If it is not one that we remember, our disk is old, or the key is
-    /// in use on another machine. Returns the entry that the journal must then record.
+    /// in use on another machine. Returns the entries that the journal must then record.
     pub fn on_own_statement(
         &mut self,
         cx: &mut Context,
         journal: &VoteJournal,
         shown: &Envelope,
-    ) -> Option<JournalEntry> {
+    ) -> Vec<JournalEntry> {
         let is_remembered = journal.last_vote().is_some_and(|ours| {
             shown.position() < ours.position()
                 || shown.position() == ours.position() && shown.statement == ours.statement
@@ -29,20 +31,27 @@ impl Recovery {
                 .fence()
                 .max(overridden_up_to)
                 .max(self.handshake.forgotten_slot);
+        let held = journal.heard().get(&shown.node);
+        let is_newest = held.is_none_or(|held| held.position() < shown.position());
         if is_remembered
-            || is_known
+            || (is_known && !is_newest)
             || self.handshake.is_impossible_slot(cx, shown.slot)
             || !shown.is_signed(cx.network)
         {
-            return None;
+            return Vec::new();
         }
-        tracing::warn!(
-            slot = shown.slot,
-            "a peer holds a statement of ours that our journal lacks; not voting until past it"
-        );
-        self.handshake
-            .found_amnesia(shown.slot, cx.rng.next_hash(), cx.now);
-        Some(JournalEntry::Amnesia)
+        // An override goes on from the newest statement that we have forgotten.
+        let mut entries = Vec::from_iter(is_newest.then(|| JournalEntry::Heard(shown.clone())));
+        if !is_known {
+            tracing::warn!(
+                slot = shown.slot,
+                "a peer holds a statement of ours that our journal lacks; not voting until past it"
+            );
+            self.handshake
+                .found_amnesia(shown.slot, cx.rng.next_hash(), cx.now);
+            entries.push(JournalEntry::Amnesia);
+        }
+        entries
     }
 
     /// Whether amnesia keeps us silent in the open slot, and we have no ledgers left to replay.
@@ -69,18 +78,23 @@ impl Recovery {
     ) -> Option<u64> {
         let sequence = Some(view.tip() + 1).filter(|_| self.is_waited_for(view, journal, slot))?;
         let closed = view.peers.at_least(sequence);
-        let remembering = closed | self.handshake.responders_at(view, sequence);
-        (closed.is_empty() || view.membership.is_blocking(&remembering)).then_some(sequence)
+        let remembering = closed | self.handshake.responders_at(view, sequence..);
+        // If a blocking set has accepted no commit in the slot then no quorum has, and that peer is lying.
+        let undecided = self.handshake.responders_at(view, ..sequence) - closed;
+        (closed.is_empty()
+            || view.membership.is_blocking(&remembering)
+            || view.membership.is_blocking(&undecided))
+        .then_some(sequence)
     }
 
-    /// The journal entry that carries out the operator's override, in the one slot that it names. Without an override,
+    /// The journal entries that carry out the operator's override, in the one slot that it names. Without an override,
     /// this logs which slot that would be.
     pub fn override_amnesia(
         &mut self,
         view: &View,
         journal: &VoteJournal,
         slot: SlotProgress,
-    ) -> Option<JournalEntry> {
+    ) -> Vec<JournalEntry> {
         let sequence = view.tip() + 1;
         if view.config.override_amnesia_from == Some(sequence) && self.is_silenced(view, journal) {
             tracing::warn!(
@@ -88,12 +102,17 @@ impl Recovery {
                 "voting despite amnesia, by the operator's override"
             );
             self.handshake.reconsider();
-            return Some(JournalEntry::Fence(sequence - 1));
+            let vote = forgotten_vote(view, journal, sequence)
+                .map(|vote| JournalEntry::Vote(Box::new(vote)));
+            return vote
+                .into_iter()
+                .chain([JournalEntry::Fence(sequence - 1)])
+                .collect();
         }
         if self.is_waited_for(view, journal, slot) {
             self.advise_operator(view, self.slot_to_override(view, journal, slot));
         }
-        None
+        Vec::new()
     }
 
     fn advise_operator(&mut self, view: &View, advice: Option<u64>) {
@@ -114,4 +133,17 @@ impl Recovery {
             );
         }
     }
+}
+
+/// The newest statement of ours in `slot` that peers have shown us, if our journal has none as new. Peers ignore any that is
+/// behind it, so to begin the slot afresh would leave us unheard.
+fn forgotten_vote(view: &View, journal: &VoteJournal, slot: u64) -> Option<Vote> {
+    let shown = journal.heard().get(&view.key)?;
+    let is_newer = journal
+        .last_vote()
+        .is_none_or(|ours| ours.position() < shown.position());
+    (shown.slot == slot && is_newer && shown.statement.check().is_ok()).then(|| Vote {
+        envelope: shown.clone(),
+        saved: Saved::recovered_from(shown.statement.clone()),
+    })
 }

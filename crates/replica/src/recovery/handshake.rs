@@ -6,6 +6,7 @@
 //! the height plus one or below: that is the *fence*. A liar who inflates its own height is simply not in that quorum.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
 use trellis_ledger::{Hash, PublicKey, Signature};
 use trellis_quorum::{MAX_NODES, NodeSet};
@@ -92,13 +93,11 @@ impl Handshake {
         }
     }
 
-    /// The validators that say they have accepted a commit in `slot`, or later.
-    pub fn responders_at(&self, view: &View, slot: u64) -> NodeSet {
-        let as_far = self
-            .responses
+    /// The validators that have responded with a height within `heights`.
+    pub fn responders_at(&self, view: &View, heights: impl RangeBounds<u64>) -> NodeSet {
+        self.responses
             .iter()
-            .filter(|(_, it)| it.height >= Some(slot));
-        as_far
+            .filter(|(_, it)| it.height.is_some_and(|height| heights.contains(&height)))
             .filter_map(|(key, _)| view.roster().validator(key))
             .collect()
     }
@@ -322,14 +321,14 @@ impl Recovery {
         cx.send(from, Message::RecoveryResponse(Box::new(response)));
     }
 
-    /// Returns an entry for the journal if the response shows that we have amnesia.
+    /// Returns entries for the journal if the response shows a statement that we have forgotten.
     pub fn on_response(
         &mut self,
         cx: &mut Context,
         journal: &VoteJournal,
         from: &PublicKey,
         response: RecoveryResponse,
-    ) -> Option<JournalEntry> {
+    ) -> Vec<JournalEntry> {
         let is_direct = response.responder == *from;
         if response.requester != cx.key {
             if is_direct && cx.peers.is_linked(&response.requester) {
@@ -338,11 +337,13 @@ impl Recovery {
                     Message::RecoveryResponse(Box::new(response)),
                 );
             }
-            return None;
+            return Vec::new();
         }
         // A response's cost covers this check, so that its height can never count while what it shows goes unread.
         let shown = response.heard.as_ref().filter(|shown| shown.node == cx.key);
-        let amnesia = shown.and_then(|shown| self.on_own_statement(cx, journal, shown));
+        let entries = shown.map_or(Vec::new(), |shown| {
+            self.on_own_statement(cx, journal, shown)
+        });
         // A responder of a later map than ours is remembered only if it is on the link itself, which bounds their number.
         let is_vouched = is_direct
             || cx.roster().validator(&response.responder).is_some()
@@ -350,6 +351,6 @@ impl Recovery {
         if is_vouched && response.nonce == self.handshake.nonce && response.responder != cx.key {
             self.handshake.keep(&response);
         }
-        amnesia
+        entries
     }
 }

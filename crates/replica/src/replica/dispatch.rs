@@ -160,10 +160,10 @@ impl Replica {
         if envelope.node == self.shared.key() {
             let cx = &mut self.shared.context();
             if cx.charge(from, Cost::SIGNATURE, Cause::Sender) {
-                let entry = self
-                    .recovery
-                    .on_own_statement(cx, self.consensus.journal(), &envelope);
-                self.consensus.record(entry);
+                let entries =
+                    self.recovery
+                        .on_own_statement(cx, self.consensus.journal(), &envelope);
+                self.consensus.record(entries);
             }
             return;
         }

@@ -49,8 +49,8 @@ pub(crate) struct Balloting {
     tally: Tally,
     /// We cast no new commit vote below this counter.
     lowest_open_counter: u32,
-    /// A value that we would confirm as prepared if we had its body.
-    awaited: Option<Value>,
+    /// The values that we would accept or confirm as prepared if we had their bodies. Each node names three at most.
+    awaited: Vec<Value>,
     timing: Timing,
     /// When the current counter times out, where there are no leaders. It is set once a quorum has reached that counter.
     deadline: Option<u64>,
@@ -74,7 +74,7 @@ impl Balloting {
             tally: Tally::default(),
             // We do not save which round we had entered, but it is no higher than this.
             lowest_open_counter: saved.statement.round,
-            awaited: None,
+            awaited: Vec::new(),
             timing,
             deadline: None,
             ceiling: Ceiling::new(counter, now_ms),
@@ -104,8 +104,8 @@ impl Balloting {
         self.confirmed_prepared
     }
 
-    pub fn awaited(&self) -> Option<Value> {
-        self.awaited
+    pub fn awaited(&self) -> impl Iterator<Item = Value> {
+        self.awaited.iter().copied()
     }
 
     pub fn passed_first_ballot(&self) -> bool {
@@ -177,7 +177,7 @@ impl Balloting {
         }
         let is_leaderless = !self.timing.is_led();
         while let Some(next) = self
-            .accept_prepared(trust)
+            .accept_prepared(trust, validated)
             .or_else(|| self.confirm_prepared(trust, validated))
             .or_else(|| self.accept_commit(trust))
             .or_else(|| self.confirm_commit(trust))

@@ -8,19 +8,41 @@ use crate::trust::{Grounds, Trust};
 use crate::{Ballot, BallotStatement, Path, Value};
 
 impl Balloting {
-    pub(super) fn accept_prepared(&mut self, trust: &Trust) -> Option<BallotStatement> {
-        let (accepted, grounds) = self
-            .tally
-            .ballots(|ballot| self.would_report(*ballot))
-            .into_iter()
-            .find_map(|ballot| {
-                let grounds = self.tally.grounds(
-                    trust,
-                    |s| s.votes_prepare(ballot),
-                    |s| s.implies_prepared(ballot),
-                )?;
-                Some((ballot, grounds))
-            })?;
+    /// The highest ballot that we can newly accept as prepared, and why.
+    fn next_to_accept(
+        &mut self,
+        trust: &Trust,
+        validated: &BTreeSet<Value>,
+    ) -> Option<(Ballot, Grounds)> {
+        self.awaited.clear();
+        for ballot in self.tally.ballots(|ballot| self.would_report(*ballot)) {
+            let votes = |said: &BallotStatement| said.votes_prepare(ballot);
+            let Some(grounds) = self
+                .tally
+                .grounds(trust, votes, |s| s.implies_prepared(ballot))
+            else {
+                continue;
+            };
+            // What is only implied holds of any value. To accept one that a liar made up would let it be confirmed.
+            if validated.contains(&ballot.value)
+                || self
+                    .tally
+                    .grounds(trust, votes, |s| s.accepts_prepare(ballot))
+                    .is_some()
+            {
+                return Some((ballot, grounds));
+            }
+            self.awaited.push(ballot.value);
+        }
+        None
+    }
+
+    pub(super) fn accept_prepared(
+        &mut self,
+        trust: &Trust,
+        validated: &BTreeSet<Value>,
+    ) -> Option<BallotStatement> {
+        let (accepted, grounds) = self.next_to_accept(trust, validated)?;
         if grounds == Grounds::BlockingSet {
             self.paths.insert(Path::PrepareAcceptedByBlockingSet);
         }
@@ -83,7 +105,6 @@ impl Balloting {
         let higher = self
             .tally
             .ballots(|ballot| self.confirmed_prepared < Some(*ballot) && Some(*ballot) <= accepted);
-        self.awaited = None;
         for ballot in higher {
             if !self
                 .tally
@@ -98,7 +119,7 @@ impl Balloting {
                 self.confirmed_prepared = Some(ballot);
                 return;
             }
-            self.awaited = self.awaited.or(ballot.value.into());
+            self.awaited.push(ballot.value);
         }
     }
 

@@ -298,9 +298,21 @@ fn a_value_that_nobody_holds_is_never_confirmed_by_implication() {
     node.hears(&[1], "PREPARE 5x p=5x p'=4n")
         .hears(&[2], "PREPARE 5z p=5z p'=4y")
         .hears_at_once(&[3], "PREPARE 1m p=1m c=1 h=1")
+        // Joining this round makes it save a statement, with what it has confirmed.
+        .hears_at_once(&[1, 2], "ROUND 10")
         .slot
         .advance(0);
     let saved = node.slot.take_statement().unwrap();
     assert_eq!(saved.confirmed_prepared, None);
     assert!(node.slot.wanted().contains(&crate::notation::value('m')));
+}
+
+/// Node 1 is honest, and node 2 names a value that has no body. Together they would block us.
+#[test]
+fn a_value_that_nobody_holds_is_never_accepted_by_implication() {
+    let mut node = follower("PREPARE 5y + ROUND 9");
+    node.hears(&[1], "PREPARE 5x p=5x p'=4n")
+        .hears(&[2], "PREPARE 1m p=1m")
+        .is_quiet();
+    node.gets_body('m').says("PREPARE 5y p=1m + ROUND 9");
 }

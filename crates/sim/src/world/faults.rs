@@ -49,7 +49,7 @@ impl World {
     /// As [`World::end`], but a backup is put back only if the margins have room for that now.
     pub(super) fn end_within_margins(&mut self, id: FaultId) {
         if let Some(&Fault::OldDisk(at)) = self.faults.get(&id)
-            && !self.may_lose(at, Loss::MemoryUnawares)
+            && !self.may_lose(at, Loss::MemoryUnawares, false)
         {
             self.machines[at].fault_state.backup = None;
         }

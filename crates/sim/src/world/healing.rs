@@ -6,11 +6,12 @@ use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::{History, Stage};
 
 use super::World;
-
+use super::margins::Due;
 use crate::fault::{Aftermath, Fault};
 use crate::guarantees::Losses;
 use crate::machine::Machine;
 use crate::oracle::{Verdict, ensure};
+use crate::tally::RarePath;
 
 /// How long the intact nodes have. It is room for a dozen timeouts of the longest kind.
 const RECOVERY_BOUND_MS: u64 = 120_000;
@@ -21,6 +22,8 @@ const SEAL_REQUESTS: usize = 10;
 /// One each for headers, seals and bodies, and twice that, since it falls back again while it fetches the next run.
 const MOST_TRAILING_ROUND_TRIPS: u64 = 6;
 const POLL_MS: u64 = 100;
+/// How long an operator watches a stall before each attempt to end it.
+const OPERATOR_PATIENCE_MS: u64 = 15_000;
 /// Every machine that is going to start does so within this time.
 const STARTING_MS: u64 = 1_500;
 
@@ -36,10 +39,14 @@ impl World {
         self.machines
             .iter()
             .for_each(|machine| machine.disk.set_fuse(None));
-        let due = self.leave_a_quorum()?;
+        let Due {
+            nodes: due,
+            overrides,
+        } = self.leave_a_quorum()?;
+        self.operators = overrides;
         self.log.record(
             self.now_ms,
-            format_args!("healed; progress is due from {due:?}"),
+            format_args!("healed; progress is due from {due:?}, with overrides at {overrides:?}"),
         );
         if due.is_empty() {
             return self.run_for(5_000);
@@ -88,6 +95,12 @@ impl World {
                 Progress,
                 "node {at} {lack}, long after the healing"
             );
+            if (self.now_ms - healed_ms) % OPERATOR_PATIENCE_MS == OPERATOR_PATIENCE_MS - POLL_MS {
+                self.override_where_asked();
+                if self.now_ms - healed_ms > OPERATOR_PATIENCE_MS {
+                    self.stop_liars_for_override();
+                }
+            }
             self.send_probes();
             self.run_for(POLL_MS)?;
             if self.past_maps.len() > maps {
@@ -100,7 +113,7 @@ impl World {
     }
 
     /// In a drawn run, some more nodes go down for good, but never so many that no progress is due.
-    fn leave_a_quorum(&mut self) -> Result<NodeSet, crate::Broken> {
+    fn leave_a_quorum(&mut self) -> Result<Due, crate::Broken> {
         let is_starting = |machine: &Machine| !machine.is_up() && !machine.fault_state.departed;
         if self.past_maps.len() > 1 && self.machines.iter().any(is_starting) {
             // Only a running node can be asked which seals it holds on a change of the map.
@@ -108,7 +121,10 @@ impl World {
         }
         let mut losses = self.losses();
         if self.plan.faults.is_empty() {
-            return Ok(self.due(losses));
+            return Ok(Due {
+                nodes: self.due(losses, false),
+                overrides: NodeSet::EMPTY,
+            });
         }
         let departed = losses.down;
         if self.rng.percent(50) {
@@ -120,11 +136,11 @@ impl World {
                 down: losses.down.with(node),
                 ..losses
             };
-            if !self.due(worse).is_empty() {
+            if !self.due(worse, false).is_empty() {
                 losses = worse;
             }
         }
-        let due = self.due(losses);
+        let due = self.due_with_operators(losses);
         let is_leaving = |at: &usize| (losses.down - departed).contains(self.machines[*at].node);
         let machines: Vec<usize> = (0..self.machines.len()).filter(is_leaving).collect();
         if !machines.is_empty() {
@@ -135,10 +151,56 @@ impl World {
             });
         }
         if self.rng.percent(25) {
-            let whole = due - losses.amnesiac - losses.unaware - losses.damaged;
+            let whole = due.nodes - losses.amnesiac - losses.unaware - losses.damaged;
             self.leave_links_cut(whole & self.roster.validators());
         }
         Ok(due)
+    }
+
+    /// What `docs/operating.md` tells the operator of a node with amnesia to do when the network cannot go on without it.
+    fn override_where_asked(&mut self) {
+        for at in self.operators.iter().map(NodeId::index) {
+            let Some(slot) = self.slot_to_override(at) else {
+                continue;
+            };
+            if self.machines[at].override_amnesia_from != Some(slot) {
+                self.log.record(
+                    self.now_ms,
+                    format_args!("node {at} has its amnesia overridden from slot {slot}"),
+                );
+                self.tally.reach(RarePath::AmnesiaOverridden);
+                self.override_amnesia(at, slot);
+                self.crash(at, Aftermath::Kept);
+                self.start_soon(at, 1_000);
+            }
+        }
+    }
+
+    /// The slot that the node names. One that cannot prove the newest ledger names none, and gets the slot after that.
+    fn slot_to_override(&self, at: usize) -> Option<u64> {
+        let status = self.status(at)?;
+        let is_stuck_behind = status.tip.sequence + 1 == self.height()
+            && status.slot.open_ms >= 2 * OPERATOR_PATIENCE_MS;
+        status
+            .slot
+            .override_amnesia_from
+            .or(is_stuck_behind.then_some(self.height() + 1))
+    }
+
+    /// A node asks for an override only in a stall. Liars that choose to keep the network going would leave it silent.
+    fn stop_liars_for_override(&mut self) {
+        let liars = self.plan.liar_set();
+        let is_running_liar = |at: &usize| {
+            liars.contains(self.machines[*at].node) && self.machines[*at].fault_state.held_down == 0
+        };
+        let machines: Vec<usize> = (0..self.machines.len()).filter(is_running_liar).collect();
+        if !self.operators.is_empty() && !machines.is_empty() {
+            self.begin(Fault::Crash {
+                machines,
+                fuse: None,
+                disk: Aftermath::Synced,
+            });
+        }
     }
 
     /// One validator loses its links to some others, but keeps that to one which can relay.

@@ -18,14 +18,17 @@ impl World {
                 machines,
                 disk: Aftermath::Empty,
                 ..
-            } => machines.iter().all(|at| self.may_lose(*at, Loss::Disk)),
-            Fault::Damage(at, damage) => self.may_lose(*at, Loss::of(*damage)),
-            Fault::Depart(at) => self.may_lose(*at, Loss::Firm),
+            } => machines
+                .iter()
+                .all(|at| self.may_lose(*at, Loss::Disk, false)),
+            Fault::Damage(at, damage) => self.may_lose(*at, Loss::of(*damage), false),
+            Fault::Depart(at) => self.may_lose(*at, Loss::Firm, false),
             _ => true,
         }
     }
 
-    pub(super) fn may_lose(&mut self, at: usize, loss: Loss) -> bool {
+    /// `with_operators` allows a loss that the network gets over only by an override of amnesia.
+    pub(super) fn may_lose(&mut self, at: usize, loss: Loss, with_operators: bool) -> bool {
         let node = self.machines[at].node;
         if loss != Loss::Firm && !self.intertwined.contains(node) {
             return true;
@@ -38,7 +41,10 @@ impl World {
         let is_safe = loss != Loss::MemoryUnawares || self.is_safe_if_contradicted_by(lost);
         let losses = loss.added_to(self.losses(), lost);
         let allowed = is_safe && {
-            let due = self.due(losses);
+            let due = match with_operators {
+                true => self.due_with_operators(losses).nodes,
+                false => self.due(losses, false),
+            };
             !due.is_empty() || self.plan.may_stall
         };
         self.tally.faults_skipped += u64::from(!allowed);
@@ -50,7 +56,9 @@ impl World {
         let victims = self.rng.some_of(0..self.machines.len(), 3);
         let mut victims = victims.into_iter();
         if self.rng.percent(50)
-            && let Some(at) = victims.next().filter(|at| self.may_lose(*at, Loss::Firm))
+            && let Some(at) = victims
+                .next()
+                .filter(|at| self.may_lose(*at, Loss::Firm, false))
         {
             self.begin(Fault::Depart(at));
         }
@@ -62,7 +70,7 @@ impl World {
                 Damage::LostFile,
             ];
             let damage = self.rng.percent(60).then(|| self.rng.one_of(rot));
-            if !self.may_lose(at, damage.map_or(Loss::Disk, Loss::of)) {
+            if !self.may_lose(at, damage.map_or(Loss::Disk, Loss::of), true) {
                 continue;
             }
             self.tally.reach(RarePath::DiskLostInBlackout);

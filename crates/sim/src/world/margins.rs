@@ -10,6 +10,13 @@ use super::World;
 use crate::guarantees::{Losses, MapInForce};
 use crate::machine::Machine;
 
+/// The nodes that must make progress, and those among them whose operators must first override their amnesia.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Due {
+    pub nodes: NodeSet,
+    pub overrides: NodeSet,
+}
+
 impl World {
     /// Holds every honest node to the promises, although the liars exceed what the map is safe against. It is for the
     /// controls, which show that the oracles notice a fork.
@@ -86,12 +93,34 @@ impl World {
         self.past_maps.last().expect("the genesis has a map")
     }
 
+    /// Overrides are used only where the network cannot go on without them, and the safety margin has room.
+    pub(super) fn due_with_operators(&mut self, losses: Losses) -> Due {
+        let (nodes, overrides) = (self.due(losses, false), losses.amnesiac - losses.down);
+        let voters = overrides & self.roster.validators();
+        if nodes.is_empty() && !voters.is_empty() && self.is_safe_if_contradicted_by(voters) {
+            let nodes = self.due(losses, true);
+            return Due {
+                nodes,
+                overrides: voters & nodes,
+            };
+        }
+        Due {
+            nodes,
+            overrides: NodeSet::EMPTY,
+        }
+    }
+
     /// The nodes that must make progress in spite of `losses`. Each has to get past every old map first.
-    pub(super) fn due(&mut self, losses: Losses) -> NodeSet {
+    pub(super) fn due(&mut self, losses: Losses, overridden: bool) -> NodeSet {
         let (liars, current) = (self.unprotected(), self.current_map().clone());
         if !current.keeps_history(liars, losses) {
             return NodeSet::EMPTY;
         }
+        let losses = if overridden {
+            losses.overridden()
+        } else {
+            losses
+        };
         let mut able = self.intertwined - losses.down;
         loop {
             let mut left = able;

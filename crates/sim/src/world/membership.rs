@@ -27,7 +27,9 @@ impl World {
             .iter()
             .filter(|machine| chain.id(&machine.public).is_some());
         let members = members.map(|machine| machine.node).collect();
-        self.past_maps.push(MapInForce::new(&self.roster, members));
+        let safety_margin = self.plan.charter.safety_margin;
+        self.past_maps
+            .push(MapInForce::new(&self.roster, members, safety_margin));
     }
 
     /// An admission, an expulsion, a rotation of a key or a retirement, proposed by the chain's firm number `sponsor`.

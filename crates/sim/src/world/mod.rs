@@ -55,6 +55,8 @@ pub struct World {
     faults: BTreeMap<FaultId, Fault>,
     /// Faults and payments are drawn until the healing begins.
     healing: bool,
+    /// The nodes whose operators will override amnesia, should the healed network wait for them.
+    operators: NodeSet,
     /// When the chain last grew, and how many faults were drawn since.
     standstill: (u64, u32),
     /// By sequence, when each ledger was first closed. Close times would do only if all clocks were true.
@@ -103,7 +105,7 @@ impl World {
             events: EventQueue::default(),
             faults: BTreeMap::new(),
             healing: false,
-
+            operators: NodeSet::EMPTY,
             standstill: (0, 0),
             closed_ms: vec![0],
             checked: BTreeMap::new(),

@@ -1,6 +1,6 @@
 //! A node that loses its disk is silent in the slot that it forgot. What it said before is signed, and its peers hold it.
 
-use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic};
+use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
 use crate::stage::{Scene, TWO_SEEDS, crash, play};
 
@@ -23,6 +23,36 @@ fn the_last_statement_of_a_linked_node_that_lost_its_disk_is_relayed() {
             world.wait_for("node 2's return", |world| world.tip_of(2) == Some(slot - 1))?;
             deafness.into_iter().for_each(|fault| world.end(fault));
             world.wait_for("node 0's ledger", |world| world.tip_of(0) == Some(slot))
+        });
+    }
+}
+
+/// Peers ignore a statement that is behind one that they hold, so a node that began the slot afresh would never be heard.
+#[test]
+fn a_node_whose_amnesia_is_overridden_goes_on_from_what_its_peers_remember_of_it() {
+    for (seed, step) in (0..).zip([
+        Topic::AcceptedPrepares,
+        Topic::CommitVotes,
+        Topic::AcceptedCommits,
+    ]) {
+        play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+            world.begin(crash([3], Aftermath::Kept));
+            world.close_ledgers(2)?;
+            world.run_for(100)?;
+            let deafness = world.begin(Fault::Deaf {
+                machines: vec![0, 1, 2],
+                to: step,
+            });
+            world.run_for(3_000)?;
+            world.restart([0], Aftermath::Empty);
+            world.end(deafness);
+            let advice = |world: &World| world.status(0)?.slot.override_amnesia_from;
+            world.wait_for("the advice", |world| advice(world).is_some())?;
+            world.override_amnesia(0, advice(world).unwrap());
+            world.restart([0], Aftermath::Kept);
+            world.close_ledgers(3)?;
+            assert_eq!(world.replica(1).unwrap().evidence().count(), 0);
+            Ok(())
         });
     }
 }

@@ -29,4 +29,5 @@ mod review_receipts;
 mod speed_returns;
 mod spent_credit_hides_no_old_disk;
 mod stage;
+mod what_the_gate_accepts_survives;
 mod wrong_clocks_only_cost_time;
