@@ -68,106 +68,124 @@ pub enum ConfigError {
     Seed(String),
 }
 
-/// What a written file says of each setting: its table, its key, a comment, and an example for when it is unset.
-const NOTES: &[(&str, &str, &str, &str)] = &[
-    (
-        "",
-        "network",
-        "The hash of the genesis. Data folders and peers of any other network are refused.",
-        "",
-    ),
-    (
-        "",
-        "key_file",
-        "This node's private key. Relative paths start from the folder of this file.",
-        "",
-    ),
-    (
-        "",
-        "data",
-        "The ledgers, the outputs and the vote journal. One node uses it at a time.",
-        "",
-    ),
-    (
-        "",
-        "override_amnesia_from",
-        "Only for a network that cannot go on without this node, after it lost its vote journal: vote from this\n\
+/// What a written file says of one setting.
+struct Note {
+    table: &'static str,
+    key: &'static str,
+    comment: &'static str,
+    /// Shown, commented out, when the setting has no value.
+    example: &'static str,
+}
+
+const NOTES: &[Note] = &[
+    Note {
+        table: "",
+        key: "network",
+        comment: "The hash of the genesis. Data folders and peers of any other network are refused.",
+        example: "",
+    },
+    Note {
+        table: "",
+        key: "key_file",
+        comment: "This node's private key. Relative paths start from the folder of this file.",
+        example: "",
+    },
+    Note {
+        table: "",
+        key: "data",
+        comment: "The ledgers, the outputs and the vote journal. One node uses it at a time.",
+        example: "",
+    },
+    Note {
+        table: "",
+        key: "override_amnesia_from",
+        comment: "Only for a network that cannot go on without this node, after it lost its vote journal: vote from this\n\
          slot on regardless. It may contradict its earlier votes, and so counts as a liar. Remove it afterwards.\n\
          The node names the slot in its log and in `trellis status`.",
-        "1000",
-    ),
-    (
-        "links",
-        "listen",
-        "Where peers connect. By default, this node's address in the trust map.",
-        "\"0.0.0.0:7400\"",
-    ),
-    (
-        "links",
-        "seeds",
-        "Nodes to dial besides the trust map's, for a node that is new or has been away for long.",
-        "",
-    ),
-    (
-        "api",
-        "listen",
-        "Where clients connect, and where the console and the metrics are. Beyond loopback it needs the certificate\n\
+        example: "1000",
+    },
+    Note {
+        table: "links",
+        key: "listen",
+        comment: "Where peers connect. By default, this node's address in the trust map.",
+        example: "\"0.0.0.0:7400\"",
+    },
+    Note {
+        table: "links",
+        key: "seeds",
+        comment: "Nodes to dial besides the trust map's, for a node that is new or has been away for long.",
+        example: "",
+    },
+    Note {
+        table: "api",
+        key: "listen",
+        comment: "Where clients connect, and where the console and the metrics are. Beyond loopback it needs the certificate\n\
          below, and a table like this for each client. `printf %s TOKEN | sha256sum` gives the hash.\n\
          On SIGHUP the node reads these tables again, so that tokens can be added and revoked without a restart.\n  \
          [[api.clients]]\n  name = \"wallets\"\n  token_sha256 = \"...\"\n  requests_per_s = 2000",
-        "",
-    ),
-    (
-        "api",
-        "certificate_file",
-        "The API's TLS certificate, followed by the rest of its chain, in PEM.",
-        "\"api.crt\"",
-    ),
-    (
-        "api",
-        "certificate_key_file",
-        "That certificate's private key, in PEM.",
-        "\"api.key\"",
-    ),
-    (
-        "api",
-        "open_test_network",
-        "Listen beyond loopback without TLS or tokens. Only for a private test network.",
-        "",
-    ),
-    (
-        "api",
-        "allow_origins",
-        "Web pages that may call the API, such as \"https://wallet.example\".",
-        "",
-    ),
-    (
-        "api",
-        "allow_hosts",
-        "On loopback, the host names that the API answers to besides localhost, such as a reverse proxy's.",
-        "[\"trellis.example\"]",
-    ),
-    (
-        "api",
-        "indexes",
-        "Keep indexes, to answer for addresses and old payments. By default only watchers do.",
-        "true",
-    ),
-    (
-        "archive",
-        "location",
-        "Move old history to this folder, or to s3://bucket/prefix with credentials, region and endpoint from the\n\
+        example: "",
+    },
+    Note {
+        table: "api",
+        key: "certificate_file",
+        comment: "The API's TLS certificate, followed by the rest of its chain, in PEM.",
+        example: "\"api.crt\"",
+    },
+    Note {
+        table: "api",
+        key: "certificate_key_file",
+        comment: "That certificate's private key, in PEM.",
+        example: "\"api.key\"",
+    },
+    Note {
+        table: "api",
+        key: "open_test_network",
+        comment: "Listen beyond loopback without TLS or tokens. Only for a private test network.",
+        example: "",
+    },
+    Note {
+        table: "api",
+        key: "allow_origins",
+        comment: "Web pages that may call the API, such as \"https://wallet.example\".",
+        example: "",
+    },
+    Note {
+        table: "api",
+        key: "allow_hosts",
+        comment: "On loopback, the host names that the API answers to besides localhost, such as a reverse proxy's.",
+        example: "[\"trellis.example\"]",
+    },
+    Note {
+        table: "api",
+        key: "indexes",
+        comment: "Keep indexes, to answer for addresses and old payments. By default only watchers do.",
+        example: "true",
+    },
+    Note {
+        table: "archive",
+        key: "location",
+        comment: "Move old history to this folder, or to s3://bucket/prefix with credentials, region and endpoint from the\n\
          usual AWS_ variables. The node goes on serving it from there. By default all history stays in `data`.",
-        "\"s3://ledger-history/this-node\"",
-    ),
-    (
-        "archive",
-        "keep_mb",
-        "How much of the newest history stays in `data` all the same.",
-        "",
-    ),
-    ("log", "level", "One of error, warn, info and debug.", ""),
-    ("log", "json", "Write each line as a JSON object.", ""),
+        example: "\"s3://ledger-history/this-node\"",
+    },
+    Note {
+        table: "archive",
+        key: "keep_mb",
+        comment: "How much of the newest history stays in `data` all the same.",
+        example: "",
+    },
+    Note {
+        table: "log",
+        key: "level",
+        comment: "One of error, warn, info and debug.",
+        example: "",
+    },
+    Note {
+        table: "log",
+        key: "json",
+        comment: "Write each line as a JSON object.",
+        example: "",
+    },
 ];
 
 impl NodeConfig {
@@ -233,7 +251,13 @@ impl NodeConfig {
 fn annotate(table: &str, settings: &str) -> String {
     let mut lines: Vec<&str> = settings.lines().filter(|line| !line.is_empty()).collect();
     let mut text = String::new();
-    for (_, key, comment, example) in NOTES.iter().filter(|(of, ..)| *of == table) {
+    for Note {
+        key,
+        comment,
+        example,
+        ..
+    } in NOTES.iter().filter(|note| note.table == table)
+    {
         let set = lines
             .iter()
             .position(|line| line.starts_with(&format!("{key} = ")));

@@ -69,7 +69,7 @@ impl Turns {
         if turn >= SLOW_TURN {
             tracing::warn!(
                 took_ms = turn.as_millis(),
-                "a turn was slow; the disk or the processors are overloaded"
+                "a pass of the replica's main loop was slow; the disk or the processors are overloaded"
             );
         }
     }

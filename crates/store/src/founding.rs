@@ -11,7 +11,7 @@ use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Genesis, Hash, OUTPUT_BYTES};
 use trellis_replica::StorageError;
 
 use crate::disk::{Files, Handle};
-use crate::outputs::{chunk_place, record};
+use crate::outputs::{ChunkPlace, chunk_place, record};
 use crate::{Disk, Folder, Name};
 
 /// Writes the first outputs chunk by chunk, in any order and from many threads at once. Threads run side by side
@@ -31,7 +31,7 @@ impl GenesisWriter {
 
     /// `outputs` are laid end to end. Returns the entry for `Genesis::chunks[index]`.
     pub fn write_chunk(&self, index: u64, outputs: &[u8]) -> Result<Hash, StorageError> {
-        let (file, offset) = chunk_place(index);
+        let ChunkPlace { file, offset } = chunk_place(index);
         let draft = match self.drafts.lock().entry(file) {
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => entry

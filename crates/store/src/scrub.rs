@@ -27,7 +27,7 @@ impl Scrub {
         }
     }
 
-    /// Reading is all that it takes: the shared store notes what it finds damaged. The archive looks after itself.
+    /// Reading is all that it takes: the shared store notes what it finds damaged. Archived ledgers are not read.
     pub fn round(&mut self, shared: &SharedStore) -> Result<(), StorageError> {
         if let Some(index) = self.chunk.checked_rem(shared.genesis.chunks.len() as u64) {
             shared.genesis_chunk(index)?;

@@ -122,7 +122,7 @@ impl History for SharedStore {
         // A file that is still being fetched is no damage.
         let Some(file) = self
             .files
-            .open(Name::GenesisOutputs(outputs::chunk_place(index).0))?
+            .open(Name::GenesisOutputs(outputs::chunk_place(index).file))?
         else {
             return Ok(None);
         };

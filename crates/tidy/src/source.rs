@@ -83,7 +83,7 @@ impl Crate {
         let Some((first, rest)) = path.split_first() else {
             return Some(from.into());
         };
-        let (module, child) = (self.modules.get(from)?, [from, &[first.clone()]].concat());
+        let (module, child) = (self.modules.get(from)?, [from, &path[..1]].concat());
         let follow = |import: &[String], rest: &[String]| {
             (reexports < MAX_REEXPORTS)
                 .then(|| self.resolve(from, &[import, rest].concat(), reexports + 1))?

@@ -30,6 +30,7 @@ use super::media::JSON;
 use super::pending::{self, ConfirmationTimes};
 use super::submit_queue::SubmitQueue;
 use crate::answer_queue::AnswerQueue;
+use crate::command::AsOf;
 use crate::handle::{Handle, View};
 
 /// How long a request waits for a worker thread.
@@ -262,8 +263,8 @@ impl Context {
             .await
     }
 
-    /// The ledger that the reply reflects, and the unchecked seals on `sequence`: the replica's, and any in the archive.
-    pub async fn seals(&self, sequence: u64) -> Result<(u64, Vec<Seal>), Failure> {
+    /// The unchecked seals on a ledger: the replica's, and any in the archive.
+    pub async fn seals(&self, sequence: u64) -> Result<AsOf<Vec<Seal>>, Failure> {
         let at_hand = self.handle.seals(sequence).await?;
         let stored = self
             .work(move |api| Ok(api.history().seals(sequence).unwrap_or_default()))
@@ -273,7 +274,10 @@ impl Context {
             .chain(at_hand.value)
             .map(|seal| (seal.signer, seal))
             .collect();
-        Ok((at_hand.sequence, by_signer.into_values().collect()))
+        Ok(AsOf {
+            value: by_signer.into_values().collect(),
+            ..at_hand
+        })
     }
 }
 

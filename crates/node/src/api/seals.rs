@@ -10,6 +10,7 @@ use trellis_ledger::{Header, Seal};
 
 use super::context::{Api, Context};
 use super::failure::Failure;
+use crate::command::AsOf;
 
 /// How long a request waits for seals that the node has to ask its peers for.
 const SEALS_WAIT: Duration = Duration::from_secs(5);
@@ -28,11 +29,12 @@ pub(super) async fn enough_seals(
     header: &Header,
     roster: &Arc<Roster>,
     firm: &str,
-) -> Result<(u64, Vec<Seal>), Failure> {
+) -> Result<AsOf<Vec<Seal>>, Failure> {
     let (sequence, deadline) = (header.sequence, Instant::now() + SEALS_WAIT);
     let mut valid = api.verified_seals.on(sequence);
     loop {
-        let (as_of, mut seals) = api.seals(sequence).await?;
+        let mut held = api.seals(sequence).await?;
+        let mut seals = std::mem::take(&mut held.value);
         seals.retain(|seal| {
             roster.validator(&seal.signer).is_some()
                 && !valid.iter().any(|held| held.signer == seal.signer)
@@ -52,7 +54,10 @@ pub(super) async fn enough_seals(
             .filter_map(|seal| roster.validator(&seal.signer));
         if roster.convinces(firm, &sealers.collect()) {
             valid.retain(|seal| roster.validator(&seal.signer).is_some());
-            return Ok((as_of, valid));
+            return Ok(AsOf {
+                value: valid,
+                ..held
+            });
         }
         if Instant::now() >= deadline {
             let message = format!(

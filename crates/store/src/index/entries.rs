@@ -21,7 +21,13 @@ pub(super) struct Draft {
     /// The pieces' bytes.
     bytes: Vec<u8>,
     ledgers: Vec<When>,
-    runs: Vec<(Vec<u8>, Vec<u8>)>,
+    runs: Vec<Run>,
+}
+
+/// The entry for the ids and references of up to [`RUN_PAYMENTS`] consecutive payments.
+struct Run {
+    key: Vec<u8>,
+    value: Vec<u8>,
 }
 
 /// One payment's inputs, or one output, for one owner's entry.
@@ -49,10 +55,12 @@ impl Draft {
                 },
             ));
             if index % RUN_PAYMENTS == 0 {
-                self.runs
-                    .push((run_key(when.ledger, index / RUN_PAYMENTS), Vec::new()));
+                self.runs.push(Run {
+                    key: run_key(when.ledger, index / RUN_PAYMENTS),
+                    value: Vec::new(),
+                });
             }
-            if let Some((_, run)) = self.runs.last_mut() {
+            if let Some(Run { value: run, .. }) = self.runs.last_mut() {
                 run.extend(id.0);
                 put_number(run, payment.reference().len() as u64);
                 run.extend(payment.reference());
@@ -129,7 +137,9 @@ impl Draft {
                 &value,
             )?;
         }
-        self.runs.iter().try_for_each(|(key, run)| write(key, run))
+        self.runs
+            .iter()
+            .try_for_each(|run| write(&run.key, &run.value))
     }
 }
 
@@ -148,8 +158,16 @@ pub(super) struct Posting {
     pub index: u32,
     /// All the payment's inputs if the owner signed it, whoever owned them.
     pub inputs: Vec<u64>,
-    /// The owner's new outputs: number, asset and amount.
-    pub outputs: Vec<(u64, AssetId, u64)>,
+    /// The owner's new outputs.
+    pub outputs: Vec<OwnedOutput>,
+}
+
+/// An output whose owner is known from the context.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OwnedOutput {
+    pub number: u64,
+    pub asset: AssetId,
+    pub amount: u64,
 }
 
 /// The postings in one of an owner's entries, in ledger order.
@@ -170,9 +188,11 @@ pub(super) fn postings(key: &[u8], value: &[u8]) -> Result<Vec<Posting>, IndexEr
                 .collect::<Result<_, _>>()?;
         } else {
             let number = when.end.checked_sub(fields.number()?).ok_or_else(garbled)?;
-            posting
-                .outputs
-                .push((number, fields.number()?, fields.number()?));
+            posting.outputs.push(OwnedOutput {
+                number,
+                asset: fields.number()?,
+                amount: fields.number()?,
+            });
         }
         postings.push(posting);
     }

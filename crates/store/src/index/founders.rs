@@ -11,10 +11,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use trellis_ledger::{AssetId, GENESIS_CHUNK_OUTPUTS, Hash, OUTPUT_BYTES, Output, PublicKey};
+use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Hash, OUTPUT_BYTES, Output, PublicKey};
 use trellis_replica::History;
 
 use super::IndexError;
+use super::entries::OwnedOutput;
 
 /// A genesis of no more chunks than this needs no file.
 const FEW_CHUNKS: u64 = 4;
@@ -43,8 +44,8 @@ impl Founders {
         }
     }
 
-    /// The owner's first outputs, spent or not: number, asset and amount.
-    pub fn outputs_of(&self, owner: &PublicKey) -> Result<Vec<(u64, AssetId, u64)>, IndexError> {
+    /// The owner's first outputs, spent or not.
+    pub fn outputs_of(&self, owner: &PublicKey) -> Result<Vec<OwnedOutput>, IndexError> {
         let chunks = if self.chunks <= FEW_CHUNKS {
             Ok((0..self.chunks).collect())
         } else {
@@ -55,7 +56,11 @@ impl Founders {
         for chunk in chunks {
             let numbered = (chunk * GENESIS_CHUNK_OUTPUTS..).zip(self.chunk(chunk)?);
             let owned = numbered.filter(|(_, output)| output.owner == *owner);
-            outputs.extend(owned.map(|(number, output)| (number, output.asset, output.amount)));
+            outputs.extend(owned.map(|(number, output)| OwnedOutput {
+                number,
+                asset: output.asset,
+                amount: output.amount,
+            }));
         }
         Ok(outputs)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use trellis_ledger::{AssetId, Hash, PublicKey};
 
-use super::entries::Posting;
+use super::entries::{OwnedOutput, Posting};
 use super::keys::{Tag, When};
 use super::reader::BEGINNING;
 use super::{Holdings, IndexError, Reader};
@@ -43,7 +43,7 @@ pub struct Movement {
     pub received: u64,
 }
 
-/// The two balances are sums of unspent outputs, not of the entries, so a reader can hold them against each other.
+/// The two balances are sums of unspent outputs, not of the entries, so a reader can check them against the entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Statement {
     pub opening: BTreeMap<AssetId, u64>,
@@ -128,7 +128,7 @@ impl Reader<'_> {
         let totals = |held: &Holdings| {
             held.balances()
                 .into_iter()
-                .map(|(asset, (total, _))| (asset, total))
+                .map(|(asset, balance)| (asset, balance.amount))
                 .collect()
         };
         let (mut holdings, mut opening, mut entries) = (Holdings::default(), None, Vec::new());
@@ -176,19 +176,19 @@ impl Reader<'_> {
         Ok(low)
     }
 
-    /// The asset and amount of output `number`, if it was ever the owner's.
+    /// Output `number`, if it was ever the owner's.
     fn owned(
         &self,
         owner: &Tag,
         founding: &Posting,
         number: u64,
-    ) -> Result<Option<(AssetId, u64)>, IndexError> {
+    ) -> Result<Option<OwnedOutput>, IndexError> {
         let among = |posting: &Posting| {
             let place = posting
                 .outputs
-                .binary_search_by_key(&number, |output| output.0)
+                .binary_search_by_key(&number, |output| output.number)
                 .ok()?;
-            Some((posting.outputs[place].1, posting.outputs[place].2))
+            Some(posting.outputs[place])
         };
         if let Some(found) = among(founding) {
             return Ok(Some(found));
@@ -208,14 +208,14 @@ impl Reader<'_> {
             .and_then(|postings| postings.iter().find_map(among)))
     }
 
-    fn entry(&self, posting: &Posting, spent: Vec<(AssetId, u64)>) -> Result<Entry, IndexError> {
+    fn entry(&self, posting: &Posting, spent: Vec<OwnedOutput>) -> Result<Entry, IndexError> {
         // Neither sum can exceed a supply. They saturate only so that a damaged entry cannot stop the node.
         let mut movements = BTreeMap::<AssetId, Movement>::new();
-        for (asset, amount) in spent {
+        for OwnedOutput { asset, amount, .. } in spent {
             let total = &mut movements.entry(asset).or_default().spent;
             *total = total.saturating_add(amount);
         }
-        for (_, asset, amount) in &posting.outputs {
+        for OwnedOutput { asset, amount, .. } in &posting.outputs {
             let total = &mut movements.entry(*asset).or_default().received;
             *total = total.saturating_add(*amount);
         }

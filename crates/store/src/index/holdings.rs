@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use parking_lot::Mutex;
 use trellis_ledger::{AssetId, PublicKey};
 
-use super::entries::Posting;
+use super::entries::{OwnedOutput, Posting};
 use super::keys::When;
 
 /// The cache forgets the owners that were asked about longest ago, to stay within both. An output takes 24 bytes.
@@ -58,19 +58,36 @@ pub struct Largest {
     pub remaining: u64,
 }
 
+/// What an owner holds of one asset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Balance {
+    pub amount: u64,
+    pub outputs: u64,
+}
+
+impl Held {
+    fn output(&self) -> OwnedOutput {
+        OwnedOutput {
+            number: self.number,
+            asset: self.asset,
+            amount: self.amount,
+        }
+    }
+}
+
 impl Holdings {
-    /// Number, asset and amount, by rising number.
-    pub fn from(&self, number: u64) -> impl Iterator<Item = (u64, AssetId, u64)> {
+    /// The outputs from `number` on, by rising number.
+    pub fn from(&self, number: u64) -> impl Iterator<Item = OwnedOutput> {
         let first = self.outputs.partition_point(|held| held.number < number);
         let unspent = self.outputs[first..].iter().filter(|held| !held.is_spent);
-        unspent.map(|held| (held.number, held.asset, held.amount))
+        unspent.map(Held::output)
     }
 
     /// The `limit` largest outputs of `asset` among those that come after `after`.
     pub fn largest(&self, asset: AssetId, after: Option<BySize>, limit: usize) -> Largest {
         // The heap's top is the last in the order, and so the one to give up for a larger output.
         let (mut page, mut remaining) = (BinaryHeap::<BySize>::new(), 0u64);
-        for (number, _, amount) in self.from(0).filter(|(_, held, _)| *held == asset) {
+        for OwnedOutput { number, amount, .. } in self.from(0).filter(|held| held.asset == asset) {
             let mut output = BySize { amount, number };
             if after.is_some_and(|after| output <= after) {
                 continue;
@@ -90,19 +107,19 @@ impl Holdings {
         }
     }
 
-    /// For each asset held, the total and the count of outputs.
-    pub fn balances(&self) -> BTreeMap<AssetId, (u64, u64)> {
-        let mut balances = BTreeMap::<AssetId, (u64, u64)>::new();
-        for (_, asset, amount) in self.from(0) {
-            let (total, count) = balances.entry(asset).or_default();
+    pub fn balances(&self) -> BTreeMap<AssetId, Balance> {
+        let mut balances = BTreeMap::<AssetId, Balance>::new();
+        for output in self.from(0) {
+            let balance = balances.entry(output.asset).or_default();
             // No sum of unspent outputs exceeds its asset's supply.
-            (*total, *count) = (total.saturating_add(amount), *count + 1);
+            balance.amount = balance.amount.saturating_add(output.amount);
+            balance.outputs += 1;
         }
         balances
     }
 
-    /// Gives the asset and amount of each of the owner's outputs that the posting spends.
-    pub(super) fn apply(&mut self, posting: &Posting) -> Vec<(AssetId, u64)> {
+    /// Returns the owner's outputs that the posting spends.
+    pub(super) fn apply(&mut self, posting: &Posting) -> Vec<OwnedOutput> {
         let inputs = posting.inputs.iter();
         let spent = inputs.filter_map(|input| self.spend(*input)).collect();
         if self.spent > self.outputs.len() / 2 {
@@ -111,31 +128,43 @@ impl Holdings {
             self.spent = 0;
         }
         // Postings come in the ledgers' order, so their outputs' numbers rise.
-        let created = posting.outputs.iter().map(|&(number, asset, amount)| Held {
-            number,
-            amount,
-            asset,
-            is_spent: false,
-        });
+        let created = posting.outputs.iter().map(
+            |&OwnedOutput {
+                 number,
+                 asset,
+                 amount,
+             }| Held {
+                number,
+                amount,
+                asset,
+                is_spent: false,
+            },
+        );
         self.outputs.extend(created);
         spent
     }
 
     /// `None` if the output is not the owner's.
-    fn spend(&mut self, number: u64) -> Option<(AssetId, u64)> {
+    fn spend(&mut self, number: u64) -> Option<OwnedOutput> {
         let place = self
             .outputs
             .binary_search_by_key(&number, |held| held.number);
         let held = &mut self.outputs[place.ok()?];
         held.is_spent = true;
         self.spent += 1;
-        Some((held.asset, held.amount))
+        Some(held.output())
     }
 }
 
 /// A busy wallet asks again and again, and then only its newest postings need reading.
 #[derive(Default)]
-pub(super) struct HoldingsCache(Mutex<VecDeque<(PublicKey, When, Holdings)>>);
+pub(super) struct HoldingsCache(Mutex<VecDeque<Cached>>);
+
+struct Cached {
+    owner: PublicKey,
+    as_of: When,
+    holdings: Holdings,
+}
 
 impl HoldingsCache {
     /// The owner's holdings after some ledger no later than `latest`.
@@ -143,20 +172,24 @@ impl HoldingsCache {
         let mut cached = self.0.lock();
         let place = cached
             .iter()
-            .position(|(key, when, _)| key == owner && when.ledger <= latest)?;
+            .position(|entry| entry.owner == *owner && entry.as_of.ledger <= latest)?;
         cached
             .remove(place)
-            .map(|(_, when, holdings)| (when, holdings))
+            .map(|entry| (entry.as_of, entry.holdings))
     }
 
-    pub fn put(&self, owner: PublicKey, when: When, holdings: Holdings) {
+    pub fn put(&self, owner: PublicKey, as_of: When, holdings: Holdings) {
         let mut cached = self.0.lock();
-        cached.retain(|(key, ..)| *key != owner);
-        cached.push_front((owner, when, holdings));
+        cached.retain(|entry| entry.owner != owner);
+        cached.push_front(Cached {
+            owner,
+            as_of,
+            holdings,
+        });
         cached.truncate(MAX_CACHED_OWNERS);
         // An owner that does not fit is left out alone, and takes no older one with it.
         let mut room = MAX_CACHED_OUTPUTS;
-        cached.retain(|(.., holdings)| {
+        cached.retain(|Cached { holdings, .. }| {
             let left = room.checked_sub(holdings.outputs.len());
             room = left.unwrap_or(room);
             left.is_some()

@@ -19,9 +19,10 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
+pub use entries::OwnedOutput;
 pub use feed::Index;
 pub use history::{Cursor, Entry, Movement, Order, Statement};
-pub use holdings::{BySize, Holdings, Largest};
+pub use holdings::{Balance, BySize, Holdings, Largest};
 pub use keys::Place;
 pub use reader::Reader;
 

@@ -5,7 +5,8 @@
 //!
 //! A torn write must be dropped, since nothing that depends on it left the node. A damaged one must not be, and on
 //! the disk the two look alike. So every write is made twice, under one sync: whatever was synced outlives any one
-//! bad page. Worse damage gives amnesia if a later write shows it, and otherwise makes this an old disk.
+//! bad page. If worse damage is followed by a sound write, it is detected, and the node starts with amnesia. Otherwise
+//! the journal looks like an older one, which the recovery handshake must catch.
 //!
 //! Each generation names the node's key. Another node's journal would let this one contradict its own votes, so it is
 //! refused.

@@ -18,12 +18,16 @@ use crate::disk::{Files, Handle};
 pub const CHUNKS_PER_FILE: u64 = 64;
 const OUTPUTS_PER_FILE: u64 = CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS;
 
-/// The file that holds a chunk, and the chunk's offset in it.
-pub(crate) fn chunk_place(index: u64) -> (u64, u64) {
-    (
-        index / CHUNKS_PER_FILE,
-        index % CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS * RECORD_BYTES as u64,
-    )
+pub(crate) struct ChunkPlace {
+    pub file: u64,
+    pub offset: u64,
+}
+
+pub(crate) fn chunk_place(index: u64) -> ChunkPlace {
+    ChunkPlace {
+        file: index / CHUNKS_PER_FILE,
+        offset: index % CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS * RECORD_BYTES as u64,
+    }
 }
 
 /// The bytes that the genesis lists the hash of, unless they are damaged in the chunk's `file`.
@@ -32,7 +36,7 @@ pub(crate) fn read_chunk(
     genesis: &Genesis,
     index: u64,
 ) -> Result<Option<Vec<u8>>, StorageError> {
-    let (_, offset) = chunk_place(index);
+    let offset = chunk_place(index).offset;
     let first = index * GENESIS_CHUNK_OUTPUTS;
     let count = GENESIS_CHUNK_OUTPUTS.min(genesis.output_count - first) as usize;
     let Some(records) = file.read_vec(offset, count * RECORD_BYTES)? else {
@@ -52,8 +56,14 @@ pub(crate) struct First {
     files: Files,
     chunks: u64,
     whole: Vec<Option<Handle>>,
-    /// Files that are being fetched, each with a bit for every chunk that it has.
-    drafts: BTreeMap<u64, (Handle, u64)>,
+    drafts: BTreeMap<u64, Draft>,
+}
+
+/// A file that is being fetched.
+struct Draft {
+    file: Handle,
+    /// A bit for every chunk that it has.
+    written: u64,
 }
 
 impl First {
@@ -91,25 +101,29 @@ impl First {
     }
 
     pub fn write_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
-        let (file, offset) = chunk_place(index);
+        let ChunkPlace { file, offset } = chunk_place(index);
         let mut records = Vec::new();
         record::encode(index * GENESIS_CHUNK_OUTPUTS, outputs, &mut records);
         if let Some(whole) = &self.whole[file as usize] {
             return whole.write(offset, &records).and_then(|()| whole.sync());
         }
         let chunks = self.chunks_of(file).count();
-        let (draft, written) = match self.drafts.entry(file) {
+        let Draft {
+            file: draft,
+            written,
+        } = match self.drafts.entry(file) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert((self.files.draft(Name::GenesisOutputs(file))?, 0))
-            }
+            Entry::Vacant(entry) => entry.insert(Draft {
+                file: self.files.draft(Name::GenesisOutputs(file))?,
+                written: 0,
+            }),
         };
         draft.write_through(offset, &records)?;
         *written |= 1 << (index % CHUNKS_PER_FILE);
         if written.count_ones() as usize == chunks {
             self.files.publish(draft)?;
             self.files.sync_names()?;
-            self.whole[file as usize] = self.drafts.remove(&file).map(|(draft, _)| draft);
+            self.whole[file as usize] = self.drafts.remove(&file).map(|draft| draft.file);
         }
         Ok(())
     }

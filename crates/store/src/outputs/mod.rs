@@ -15,5 +15,5 @@ mod write_back;
 pub(crate) use ahead::Readers;
 pub(crate) use created::{Created, Layout};
 pub use first::CHUNKS_PER_FILE;
-pub(crate) use first::{First, chunk_place, read_chunk};
+pub(crate) use first::{ChunkPlace, First, chunk_place, read_chunk};
 pub(crate) use recreate::{Recreated, recreate};

@@ -10,7 +10,9 @@ pub(crate) struct Recreated {
 }
 
 /// The ledger without which an output cannot be made again.
-pub(crate) struct Lacking(pub u64);
+pub(crate) struct Lacking {
+    pub ledger: u64,
+}
 
 impl Recreated {
     pub fn get(&self, number: u64) -> Option<Output> {
@@ -34,11 +36,11 @@ pub(crate) fn recreate(
         match history.header(middle)? {
             Some(header) if header.output_count > number => high = middle,
             Some(_) => low = middle + 1,
-            None => return Ok(Err(Lacking(middle))),
+            None => return Ok(Err(Lacking { ledger: middle })),
         }
     }
     let Some(ledger) = history.ledger(low)? else {
-        return Ok(Err(Lacking(low)));
+        return Ok(Err(Lacking { ledger: low }));
     };
     let outputs: Vec<u8> = ledger
         .applied()

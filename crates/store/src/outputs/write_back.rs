@@ -1,7 +1,8 @@
-//! Pacing new outputs on their way to the disk.
+//! Spreading the write-back of new outputs over time.
 //!
-//! A ledger creates its outputs all at once, and just then the log must be synced. Sent at once they would stand in
-//! front of that sync; left alone they would pile up into a burst. So they follow in step with the next batches.
+//! A ledger creates its outputs all at once, and just then the log must be synced. Written back at once, they would
+//! delay that sync. Left to the kernel, they would pile up and delay a later one. So a little is written back each time
+//! that a batch arrives.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,32 +11,42 @@ use crate::disk::Handle;
 
 /// Smaller writes cost the disk more than they save.
 const STEP_BYTES: u64 = 256 << 10;
-/// A node that is catching up is sent no batches. What it owes beyond this goes at once.
-const MAX_OWED_BYTES: u64 = 8 << 20;
-const MAX_OWED_RANGES: usize = 64;
+/// A node that is catching up is sent no batches. Whatever is waiting beyond this is written back at once.
+const MAX_DIRTY_BYTES: u64 = 8 << 20;
+const MAX_DIRTY_RANGES: usize = 64;
 const PAGE_BYTES: u64 = 4096;
 
 #[derive(Default)]
 pub(crate) struct WriteBack {
-    owed: VecDeque<(Handle, Range<u64>)>,
+    dirty: VecDeque<DirtyRange>,
+    /// How much the batches since the last write-back allow.
     earned_bytes: u64,
+}
+
+struct DirtyRange {
+    file: Handle,
+    range: Range<u64>,
 }
 
 impl WriteBack {
     pub(super) fn add(&mut self, file: &Handle, range: Range<u64>) {
-        match self.owed.back_mut() {
-            Some((last, owed)) if last.name() == file.name() && owed.end == range.start => {
-                owed.end = range.end
+        match self.dirty.back_mut() {
+            Some(last) if last.file.name() == file.name() && last.range.end == range.start => {
+                last.range.end = range.end
             }
-            _ => self.owed.push_back((file.clone(), range)),
+            _ => self.dirty.push_back(DirtyRange {
+                file: file.clone(),
+                range,
+            }),
         }
-        while self.owed_bytes() > MAX_OWED_BYTES || self.owed.len() > MAX_OWED_RANGES {
-            self.send(MAX_OWED_BYTES / 2);
+        while self.dirty_bytes() > MAX_DIRTY_BYTES || self.dirty.len() > MAX_DIRTY_RANGES {
+            self.send(MAX_DIRTY_BYTES / 2);
         }
     }
 
-    /// Outputs come to about half of the payments' bytes, so at three quarters they are gone before the next come.
-    pub fn keep_pace(&mut self, batch_bytes: usize) {
+    /// Outputs come to about half of the payments' bytes, so writing back three quarters finishes one ledger's
+    /// outputs before the next ledger's arrive.
+    pub fn note_batch(&mut self, batch_bytes: usize) {
         self.earned_bytes += batch_bytes as u64 * 3 / 4;
         if self.earned_bytes >= STEP_BYTES {
             let earned = std::mem::take(&mut self.earned_bytes);
@@ -43,15 +54,15 @@ impl WriteBack {
         }
     }
 
-    fn owed_bytes(&self) -> u64 {
-        self.owed
+    fn dirty_bytes(&self) -> u64 {
+        self.dirty
             .iter()
-            .map(|(_, range)| range.end - range.start)
+            .map(|dirty| dirty.range.end - dirty.range.start)
             .sum()
     }
 
     fn send(&mut self, bytes: u64) {
-        let Some((file, range)) = self.owed.front_mut() else {
+        let Some(DirtyRange { file, range }) = self.dirty.front_mut() else {
             return;
         };
         let end = range.end.min(range.start + bytes);
@@ -60,7 +71,7 @@ impl WriteBack {
         file.start_write_back(from, to - from);
         range.start = end;
         if range.is_empty() {
-            self.owed.pop_front();
+            self.dirty.pop_front();
         }
     }
 }

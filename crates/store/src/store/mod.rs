@@ -138,7 +138,7 @@ impl Storage for Store {
         {
             let place = self.log.append(Kind::Batch, &(kept_at, batch))?;
             self.loose.insert(batch.hash(), Loose { place, kept_at });
-            self.created.write_back.keep_pace(batch.size());
+            self.created.write_back.note_batch(batch.size());
         }
         Ok(())
     }

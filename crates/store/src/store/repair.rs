@@ -20,7 +20,7 @@ impl Store {
         self.sync_log()?;
         let recreated = match recreate(&*self.shared, number)? {
             Ok(recreated) => recreated,
-            Err(lacking) => return Err(self.want(Name::WantedLedger(lacking.0), number)?),
+            Err(lacking) => return Err(self.want(Name::WantedLedger(lacking.ledger), number)?),
         };
         let packed = self.created.write(recreated.first, &recreated.outputs)?;
         self.shared.damage.lock().segments.extend(packed);

@@ -11,18 +11,27 @@ const POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
+struct File {
+    path: &'static str,
+    media_type: &'static str,
+    text: &'static str,
+}
+
 macro_rules! file {
     ($name:literal, $media_type:expr) => {
-        (
-            concat!("/console/", $name),
-            $media_type,
-            include_str!($name),
-        )
+        File {
+            path: concat!("/console/", $name),
+            media_type: $media_type,
+            text: include_str!($name),
+        }
     };
 }
 
-const FILES: &[(&str, &str, &str)] = &[
-    ("/", "text/html; charset=utf-8", include_str!("index.html")),
+const FILES: &[File] = &[
+    File {
+        path: "/",
+        ..file!("index.html", "text/html; charset=utf-8")
+    },
     file!("icon.svg", "image/svg+xml"),
     file!("style.css", "text/css; charset=utf-8"),
     file!("api.js", SCRIPT),
@@ -39,9 +48,14 @@ const FILES: &[(&str, &str, &str)] = &[
 ];
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES
-        .iter()
-        .fold(Router::new(), |router, &(path, media_type, text)| {
+    FILES.iter().fold(
+        Router::new(),
+        |router,
+         &File {
+             path,
+             media_type,
+             text,
+         }| {
             let headers = [
                 (CONTENT_TYPE, media_type),
                 (CONTENT_SECURITY_POLICY, POLICY),
@@ -49,5 +63,6 @@ pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
                 (CACHE_CONTROL, "no-cache"),
             ];
             router.route(path, get(async move || (headers, text)))
-        })
+        },
+    )
 }

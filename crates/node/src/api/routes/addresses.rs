@@ -11,7 +11,7 @@ use trellis_client::api::{
 };
 use trellis_ledger::AssetId;
 use trellis_replica::OutputState;
-use trellis_store::index::{BySize, Cursor, Entry, Holdings, Order};
+use trellis_store::index::{BySize, Cursor, Entry, Holdings, Order, OwnedOutput};
 use utoipa::{IntoParams, ToSchema};
 
 use super::page_size;
@@ -51,10 +51,10 @@ pub(super) async fn balances(
             reader.holdings(&owner.0, Holdings::balances)
         })
         .await?;
-    let balances = held.into_iter().map(|(asset, (amount, outputs))| Balance {
+    let balances = held.into_iter().map(|(asset, held)| Balance {
         asset,
-        amount: Amount(amount),
-        outputs,
+        amount: Amount(held.amount),
+        outputs: held.outputs,
     });
     Ok(Json(Balances {
         as_of,
@@ -87,13 +87,19 @@ pub(super) async fn outputs(
     let as_of = tip.sequence;
     let page = move |holdings: &Holdings| {
         let mut wanted = (holdings.from(query.from.unwrap_or(0)))
-            .filter(|(_, asset, _)| query.asset.is_none_or(|wanted| wanted == *asset))
-            .map(|(number, asset, amount)| OutputInfo {
-                number,
-                owner,
-                asset,
-                amount: Amount(amount),
-            });
+            .filter(|output| query.asset.is_none_or(|wanted| wanted == output.asset))
+            .map(
+                |OwnedOutput {
+                     number,
+                     asset,
+                     amount,
+                 }| OutputInfo {
+                    number,
+                    owner,
+                    asset,
+                    amount: Amount(amount),
+                },
+            );
         let outputs = wanted.by_ref().take(page_size(query.limit)).collect();
         OutputPage {
             as_of,

@@ -139,7 +139,8 @@ pub(super) async fn seals(
 ) -> Result<Response, Failure> {
     let view = api.served().await?;
     let header = api.work(move |api| api.header(&view, sequence)).await?;
-    let (as_of, seals) = api.seals(sequence).await?;
+    let held = api.seals(sequence).await?;
+    let (as_of, seals) = (held.sequence, held.value);
     api.download_json(
         as_of,
         &SealedHeader {

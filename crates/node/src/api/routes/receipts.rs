@@ -89,8 +89,9 @@ pub(super) async fn receipt(
         return Err(Failure::new(ErrorCode::NotFound, message));
     }
     let firm = query.firm.unwrap_or(own_firm);
-    let as_of;
-    (as_of, receipt.seals) = enough_seals(&api, &receipt.header, &roster, &firm).await?;
+    let seals = enough_seals(&api, &receipt.header, &roster, &firm).await?;
+    let as_of = seals.sequence;
+    receipt.seals = seals.value;
     Ok(Json(ReceiptReply {
         as_of,
         receipt,

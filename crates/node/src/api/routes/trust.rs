@@ -67,7 +67,9 @@ pub(super) async fn map_changes(
             .work(move |api| api.roster_after(&served, before))
             .await?;
         let firm = own_firm(&api, &view.roster);
-        (_, change.seals) = enough_seals(&api, &change.header, &roster, &firm).await?;
+        change.seals = enough_seals(&api, &change.header, &roster, &firm)
+            .await?
+            .value;
     }
     api.download_json(as_of, &MapChangePage { as_of, changes })
 }

@@ -4,7 +4,7 @@ use trellis_ledger::{AssetId, Hash};
 use trellis_replica::History;
 
 use super::chain::{Chain, OWNERS, Running, owner};
-use crate::index::{BySize, Entry, Index, IndexError, Order, Reader};
+use crate::index::{BySize, Entry, Index, IndexError, Order, OwnedOutput, Reader};
 
 /// Indexes some ledgers one at a time, enough for tables to be merged, and the rest at once.
 fn indexed() -> (Chain, Running, tempfile::TempDir) {
@@ -26,7 +26,11 @@ pub fn assert_holdings_and_places(chain: &Chain, index: &Index, sequence: u64) {
                 .iter()
                 .filter(|(_, output)| output.owner == owner);
             let expected: Vec<_> = owned
-                .map(|(number, output)| (*number, output.asset, output.amount))
+                .map(|(number, output)| OwnedOutput {
+                    number: *number,
+                    asset: output.asset,
+                    amount: output.amount,
+                })
                 .collect();
             assert_eq!(
                 reader.holdings(&owner, |holdings| Vec::from_iter(holdings.from(0)))?,

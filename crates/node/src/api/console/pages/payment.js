@@ -52,9 +52,9 @@ export async function show({ status, id }) {
 
 function meaning({ status, message, watchers }) {
   if (message) return sentence(message);
-  if (status === "pending") return "This node has taken it on, and a ledger should take it soon.";
+  if (status === "pending") return "This node has accepted it, and it should be in a ledger soon.";
   if (status === "expired") return "No ledger took it in time, and none will.";
-  if (watchers.length === 0) return "This node knows of no ledger that took it. One still may, so do not pay again on this word.";
+  if (watchers.length === 0) return "This node knows of no ledger that took it. One still may, so do not pay again yet.";
   return `This node knows only recent payments. These know all: ${list(watchers)}.`;
 }
 
