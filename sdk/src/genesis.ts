@@ -27,6 +27,7 @@ const genesis = struct({
     max_lifetime_ms: u64,
     max_ledger_bytes: u64,
     max_firm_bytes: u64,
+    max_open_slots: u32,
   }),
   assets: list(struct({ code: text, decimals: u8, issuer: hex32, supply: amount })),
   map: trustMap,

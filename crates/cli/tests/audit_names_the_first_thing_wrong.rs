@@ -7,9 +7,7 @@ use std::sync::Arc;
 use serde_json::Value;
 use tempfile::TempDir;
 use trellis_ledger::trust::NetworkFile;
-use trellis_ledger::{
-    Asset, Batch, Checked, Genesis, Output, PaymentBuilder, Proposal, Seal, SecretKey,
-};
+use trellis_ledger::{Asset, Batch, Checked, Genesis, Output, PaymentBuilder, Seal, SecretKey};
 use trellis_replica::Storage;
 use trellis_store::{Folder, Opened, Options, Store, write_genesis};
 
@@ -108,8 +106,7 @@ fn write_history(cheat: Cheat) -> TempDir {
             payment.bytes().to_vec(),
         );
         let batches = vec![batch.unwrap()];
-        let mut proposal =
-            Proposal::sign(&validator, state.tip(), sequence, vec![batches[0].hash()]);
+        let mut proposal = state.propose(&validator, sequence, &batches);
         proposal.value.signature.0[0] ^= u8::from(now(Cheat::ForgedValue));
         let checked = [Checked {
             id: payment.view().id(&network),

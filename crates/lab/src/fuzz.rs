@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::trust::{MapChange, NetworkFile, Notice, SignedEdit};
 use trellis_ledger::{
-    Batch, Genesis, Hash, Ledger, Output, Payment, PaymentView, PublicKey, Receipt, State,
-    check_batches, encode,
+    Batch, Genesis, Ledger, Output, Payment, PaymentView, PublicKey, Receipt, State, check_batches,
+    encode,
 };
 use trellis_replica::{HistoryReply, Journal, JournalEntry, Message};
 
@@ -123,9 +123,7 @@ fn use_message(message: Message) {
             assert!(!said.statement.contradicts(&said.statement));
             _ = said.is_signed(network);
         }
-        Message::Proposal(proposal) => {
-            _ = (proposal.is_whole(), state.check_value(&proposal.value))
-        }
+        Message::Proposal(proposal) => _ = (proposal.is_whole(), state.check_proposal(&proposal)),
         Message::Seals { header, seals } => _ = state.roster().sealers(network, &header, &seals),
         Message::RecoveryResponse(response) => _ = response.is_signed(network),
         Message::Batch(batch) | Message::Spread(batch) => use_batch(batch),
@@ -160,19 +158,14 @@ fn use_batch(batch: Batch) {
         Notice::Endorsement { .. } => {}
     });
     let batches = vec![batch];
-    if state.check_manifest(genesis, &batches).is_ok() {
+    let proposer = trellis_sim::network::test_key("f0-1");
+    let proposal = state.propose(&proposer, genesis.close_time_ms + 1, &batches);
+    if state
+        .check_batches(genesis, &proposal.manifest, &batches)
+        .is_ok()
+    {
         let mut checked = check_batches(&state.network(), &batches).concat();
         checked.iter_mut().for_each(|payment| payment.signed = true);
-        let (proposer, manifest): (_, Vec<Hash>) = (
-            trellis_sim::network::test_key("f0-1"),
-            vec![batches[0].hash()],
-        );
-        let proposal = trellis_ledger::Proposal::sign(
-            &proposer,
-            state.tip(),
-            genesis.close_time_ms + 1,
-            manifest,
-        );
         let Ok((ledger, _)) =
             state
                 .clone()

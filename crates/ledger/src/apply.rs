@@ -42,7 +42,8 @@ pub(crate) struct Commitments {
 impl State {
     /// Applies each payment of a valid proposal that the rules allow, in order, and passes over the rest.
     ///
-    /// `checked` has an entry for each payment of `batches`. After an error from `read`, the state is unusable.
+    /// `batches` are the fresh ones of its manifest, and `checked` has an entry for each of their payments. After an
+    /// error from `read`, the state is unusable.
     pub fn close<E>(
         &mut self,
         genesis: &Genesis,
@@ -55,7 +56,9 @@ impl State {
             checked.len(),
             batches.iter().map(Batch::payment_count).sum::<usize>()
         );
-        let mut results = Results::none_applied(checked.len());
+        let taken = proposal.manifest.iter().map(|entry| self.is_fresh(entry));
+        let mut results = Results::new(taken, checked.len());
+        let close_time_ms = self.close_time_of(&proposal.value);
         let mut applied = Applied::with_room_for(checked.len());
         for (position, (payment, checked)) in batches
             .iter()
@@ -72,7 +75,7 @@ impl State {
             };
             if checked.signed
                 && self
-                    .judge_with(genesis, payment, proposal.value.close_time_ms, funding)?
+                    .judge_with(genesis, payment, close_time_ms, funding)?
                     .is_ok()
             {
                 self.take(payment.inputs(), payment.supply_changes())
@@ -133,22 +136,23 @@ impl State {
         applied: &Applied,
         Commitments { confirmed, created }: Commitments,
     ) {
+        let (sequence, close_time_ms) =
+            (self.tip.sequence + 1, self.close_time_of(&proposal.value));
         let books = &mut self.books;
+        for batch in batches {
+            books
+                .lanes
+                .take(batch.lane(), batch.number(), self.window as usize - 1);
+        }
         books
-            .lanes
-            .extend(batches.iter().map(|batch| (batch.lane(), batch.number())));
-        books.governance.apply(
-            &self.network,
-            self.tip.sequence + 1,
-            proposal.value.close_time_ms,
-            batches,
-        );
+            .governance
+            .apply(&self.network, sequence, close_time_ms, batches, self.window);
         let output_count = self.tip.output_count + applied.output_count();
         self.tip = Header {
-            sequence: self.tip.sequence + 1,
+            sequence,
             parent: self.tip.hash(),
             value: proposal.value.hash(),
-            close_time_ms: proposal.value.close_time_ms,
+            close_time_ms,
             results: results.hash(),
             confirmed_count: applied.confirmations.len() as u32,
             confirmed,

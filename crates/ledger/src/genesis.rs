@@ -14,6 +14,11 @@ pub const GENESIS_CHUNK_OUTPUTS: u64 = 16_384;
 /// No charter can allow a larger ledger, so that messages and buffers have a bound that is known beforehand.
 const LARGEST_LEDGER_BYTES: u64 = 48 << 20;
 
+/// No charter can open more slots at once.
+pub const MAX_WINDOW: u64 = 32;
+/// A slot among distant firms ends within about this time, so slots that begin further apart need not overlap.
+const OVERLAP_MS: u64 = 1_000;
+
 const GENESIS: Domain = Domain::new("trellis/genesis");
 pub(crate) const OUTPUTS: Domain = Domain::new("trellis/outputs");
 
@@ -22,7 +27,7 @@ pub(crate) const OUTPUTS: Domain = Domain::new("trellis/outputs");
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
 pub struct Charter {
-    /// The time between ledgers; 0 for back to back.
+    /// The least time between ledgers. With 0 the network sets its own pace, and rests while it has nothing to do.
     pub ledger_ms: u64,
     /// The network must stay safe with this many firms lying.
     pub safety_margin: u32,
@@ -33,17 +38,28 @@ pub struct Charter {
     pub max_ledger_bytes: u64,
     /// The most of one ledger that a firm's lanes can take.
     pub max_firm_bytes: u64,
+    /// The most slots that may be open at once. See [`Charter::window`].
+    pub max_open_slots: u32,
+}
+
+impl Charter {
+    /// How many slots may be open at once: no more than would begin within a second.
+    pub fn window(&self) -> u64 {
+        let overlapping = OVERLAP_MS.checked_div(self.ledger_ms).unwrap_or(u64::MAX);
+        overlapping.min(self.max_open_slots.into()).max(1)
+    }
 }
 
 impl Default for Charter {
     fn default() -> Charter {
         Charter {
-            ledger_ms: 3_000,
+            ledger_ms: 0,
             safety_margin: 0,
             liveness_margin: 0,
             max_lifetime_ms: 150_000,
             max_ledger_bytes: 32 << 20,
             max_firm_bytes: 12 << 20,
+            max_open_slots: 12,
         }
     }
 }
@@ -93,7 +109,7 @@ pub enum GenesisError {
     #[error("the genesis lists the wrong number of chunks for its outputs; assemble it again")]
     Chunks,
     #[error(
-        "the charter needs a lifetime of at least a second, and 1 MiB <= max_firm_bytes <= max_ledger_bytes <= 48 MiB"
+        "the charter needs a lifetime of at least a second, 1 to 32 open slots, and 1 MiB <= max_firm_bytes <= max_ledger_bytes <= 48 MiB"
     )]
     Charter,
 }
@@ -181,7 +197,8 @@ impl Genesis {
             max_ledger_bytes,
             LARGEST_LEDGER_BYTES,
         ];
-        if max_lifetime_ms < 1_000 || !sizes.is_sorted() {
+        let window = u64::from(self.charter.max_open_slots);
+        if max_lifetime_ms < 1_000 || !(1..=MAX_WINDOW).contains(&window) || !sizes.is_sorted() {
             return Err(GenesisError::Charter);
         }
         Ok(())

@@ -6,27 +6,47 @@ use crate::{Batch, Confirmation, Domain, Hash, Header, PaymentView, Proposal};
 
 const RESULTS: Domain = Domain::new("trellis/results");
 
-/// One bit for each payment of a ledger, in order, lowest bit first: set if it was applied.
+/// What applying a proposal came to. Both lists have one bit for each item, in order, lowest bit first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Results(pub Vec<u8>);
+pub struct Results {
+    /// For each entry of the manifest: set if its batch was fresh, and so is in the ledger.
+    pub taken: Vec<u8>,
+    /// For each payment of those batches: set if it was applied.
+    pub applied: Vec<u8>,
+}
+
+fn set_bit(bits: &mut [u8], position: usize) {
+    bits[position / 8] |= 1 << (position % 8);
+}
+
+fn bit(bits: &[u8], position: usize) -> bool {
+    bits.get(position / 8)
+        .is_some_and(|byte| byte >> (position % 8) & 1 == 1)
+}
 
 impl Results {
-    pub(crate) fn none_applied(payments: usize) -> Results {
-        Results(vec![0; payments.div_ceil(8)])
+    /// With no payment applied yet.
+    pub(crate) fn new(taken: impl ExactSizeIterator<Item = bool>, payments: usize) -> Results {
+        let mut results = Results {
+            taken: vec![0; taken.len().div_ceil(8)],
+            applied: vec![0; payments.div_ceil(8)],
+        };
+        for (position, _) in taken.enumerate().filter(|(_, is_taken)| *is_taken) {
+            set_bit(&mut results.taken, position);
+        }
+        results
     }
 
     pub(crate) fn set_applied(&mut self, position: usize) {
-        self.0[position / 8] |= 1 << (position % 8);
+        set_bit(&mut self.applied, position);
     }
 
     pub fn is_applied(&self, position: usize) -> bool {
-        self.0
-            .get(position / 8)
-            .is_some_and(|bits| bits >> (position % 8) & 1 == 1)
+        bit(&self.applied, position)
     }
 
     pub fn hash(&self) -> Hash {
-        RESULTS.hash(&self.0)
+        RESULTS.hash_of(self)
     }
 }
 
@@ -34,6 +54,7 @@ impl Results {
 pub struct Ledger {
     pub header: Header,
     pub proposal: Proposal,
+    /// Those of the manifest that were fresh.
     pub batches: Vec<Batch>,
     pub results: Results,
 }
@@ -58,18 +79,20 @@ impl Ledger {
             Err(LedgerMismatch::Value)
         } else if !self.proposal.is_whole() {
             Err(LedgerMismatch::Manifest)
-        } else if !self
-            .batches
-            .iter()
-            .map(Batch::hash)
-            .eq(self.proposal.manifest.iter().copied())
-        {
+        } else if !self.batches.iter().map(Batch::hash).eq(self.taken_hashes()) {
             Err(LedgerMismatch::Batches)
         } else if self.results.hash() != self.header.results {
             Err(LedgerMismatch::Results)
         } else {
             Ok(())
         }
+    }
+
+    fn taken_hashes(&self) -> impl Iterator<Item = Hash> {
+        let entries = self.proposal.manifest.iter().enumerate();
+        entries
+            .filter(|(position, _)| bit(&self.results.taken, *position))
+            .map(|(_, entry)| entry.hash)
     }
 
     /// Every payment in ledger order, with whether it was applied.

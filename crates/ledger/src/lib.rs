@@ -14,6 +14,7 @@ mod hash;
 mod header;
 mod hex_text;
 mod keys;
+mod lanes;
 mod ledger;
 pub mod merkle;
 mod output;
@@ -32,7 +33,7 @@ mod verifier;
 pub use address::AddressError;
 pub use apply::{Applied, Confirmation};
 pub use batch::{Batch, BatchError, MAX_BATCH_BYTES, MAX_NOTICES};
-pub use genesis::{Asset, Charter, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
+pub use genesis::{Asset, Charter, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError, MAX_WINDOW};
 pub use hash::{Domain, Hash};
 pub use header::{Header, Seal};
 pub use hex_text::HexError;
@@ -44,7 +45,7 @@ pub use payment::{
     SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;
-pub use proposal::{InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, Value};
+pub use proposal::{BatchRef, InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, SlotId, Value};
 pub use receipt::{Receipt, ReceiptError};
 pub use replay::{Diverged, Summary};
 pub use rules::Rejection;

@@ -1,14 +1,14 @@
 //! All that a node must hold in memory to close the next ledger. The outputs themselves stay on disk.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::genesis::OUTPUTS;
+use crate::lanes::Lanes;
 use crate::trust::{Governance, Roster};
-use crate::{AssetId, Domain, Genesis, Hash, Header, PublicKey, Results, SpentBits};
+use crate::{AssetId, Domain, Genesis, Hash, Header, MAX_WINDOW, PublicKey, Results, SpentBits};
 
 const STATE: Domain = Domain::new("trellis/state");
 
@@ -16,6 +16,8 @@ const STATE: Domain = Domain::new("trellis/state");
 #[derive(Clone, BorshSerialize)]
 pub struct State {
     pub(crate) network: Hash,
+    /// The charter's [`window`](crate::Charter::window).
+    pub(crate) window: u64,
     pub(crate) tip: Header,
     pub(crate) books: Books,
 }
@@ -25,8 +27,7 @@ pub struct State {
 pub(crate) struct Books {
     pub spent: SpentBits,
     pub supply: Vec<u64>,
-    /// The number of each lane's last batch that is in a ledger.
-    pub lanes: BTreeMap<PublicKey, u64>,
+    pub lanes: Lanes,
     pub governance: Governance,
 }
 
@@ -49,7 +50,7 @@ impl State {
         let mut books = Books {
             spent: SpentBits::default(),
             supply: genesis.assets.iter().map(|asset| asset.supply).collect(),
-            lanes: BTreeMap::new(),
+            lanes: Lanes::default(),
             governance: Governance::new(genesis.map.clone()),
         };
         let tip = Header {
@@ -67,6 +68,7 @@ impl State {
         };
         State {
             network,
+            window: genesis.charter.window(),
             tip,
             books,
         }
@@ -95,9 +97,28 @@ impl State {
         self.books.supply[usize::from(asset)]
     }
 
-    /// The number that the lane's next batch must exceed.
+    /// The highest number that a ledger has taken from the lane.
     pub fn lane_tip(&self, lane: &PublicKey) -> u64 {
-        self.books.lanes.get(lane).copied().unwrap_or(0)
+        self.books.lanes.highest(lane)
+    }
+
+    /// Whether no later ledger can take this batch: one has taken its number, or several higher ones.
+    pub fn is_stale(&self, lane: &PublicKey, number: u64) -> bool {
+        self.books.lanes.is_stale(lane, number)
+    }
+
+    /// How many slots may be open at once.
+    pub fn window(&self) -> u64 {
+        self.window
+    }
+
+    /// The slots after the tip, up to this one, may be voted in. They all run under the tip's trust map, because the
+    /// window stops at a ledger that may change the map until that ledger has been applied.
+    pub fn last_open_slot(&self) -> u64 {
+        self.books
+            .governance
+            .changes_at()
+            .unwrap_or(self.tip.sequence + self.window)
     }
 
     pub fn governance(&self) -> &Governance {
@@ -112,13 +133,16 @@ impl State {
 
 impl BorshDeserialize for State {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<State> {
-        let (network, tip, mut books) = <(Hash, Header, Books)>::deserialize_reader(reader)?;
-        let sound = books.spent.covers(tip.output_count)
+        let (network, window, tip, mut books) =
+            <(Hash, u64, Header, Books)>::deserialize_reader(reader)?;
+        let sound = (1..=MAX_WINDOW).contains(&window)
+            && books.spent.covers(tip.output_count)
             && books.commit(tip.output_count) == tip.state
             && books.governance.roster().hash() == tip.trust_map;
         if sound {
             Ok(State {
                 network,
+                window,
                 tip,
                 books,
             })

@@ -20,6 +20,8 @@ use crate::safety_checker::SafetyChecker;
 
 /// A node that is catching up reports its progress this often.
 const PROGRESS_GAP_MS: u64 = 2_000;
+/// Ledgers may close many times a second. One in this time is logged.
+const CLOSED_GAP_MS: u64 = 900;
 const SLOW_TURN: Duration = Duration::from_millis(750);
 
 pub(crate) struct Turns {
@@ -105,7 +107,7 @@ impl Turns {
     }
 }
 
-/// Logs each ledger, each change of stage, and whom a node that makes no progress is waiting for.
+/// Logs new ledgers, each change of stage, and whom a node that makes no progress is waiting for.
 #[derive(Default)]
 struct Reporter {
     stage: Option<Stage>,
@@ -116,13 +118,17 @@ struct Reporter {
 impl Reporter {
     fn report(&mut self, replica: &Replica, now: Now, closed: Option<&Ledger>) {
         let quiet_ms = now.steady_ms - self.last_ms;
-        let overdue = quiet_ms >= PROGRESS_GAP_MS + replica.genesis().charter.ledger_ms;
-        let wanted = if self.stage == Some(Stage::CatchingUp) {
-            quiet_ms >= PROGRESS_GAP_MS
-        } else {
-            closed.is_some()
-        };
-        if !wanted && !overdue {
+        let is_behind = self.stage == Some(Stage::CatchingUp);
+        let is_overdue = replica.overdue_ms(now) >= PROGRESS_GAP_MS;
+        let has_news = closed.is_some() || is_behind || is_overdue;
+        if !has_news
+            || quiet_ms
+                < if closed.is_some() && !is_behind {
+                    CLOSED_GAP_MS
+                } else {
+                    PROGRESS_GAP_MS
+                }
+        {
             return;
         }
         let status = replica.status(now);

@@ -25,6 +25,10 @@ pub struct Tuning {
     pub cut_margin_ms: u64,
     /// A lane that carries this much sends one copy to each firm, to be passed on there.
     pub spread_from_bytes_per_s: u64,
+    /// The time between overlapping slots, as a percentage of the time that one takes.
+    pub slot_interval_percent: u64,
+    /// With `ledger_ms` 0 and nothing to do, the network closes a ledger this often. That keeps close times and presence roughly current.
+    pub rest_ms: u64,
 }
 
 impl Default for Tuning {
@@ -42,6 +46,8 @@ impl Default for Tuning {
             cut_age_ms: 1_000,
             cut_margin_ms: 30,
             spread_from_bytes_per_s: 16_000,
+            slot_interval_percent: 22,
+            rest_ms: 8_000,
         }
     }
 }

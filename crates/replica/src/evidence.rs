@@ -28,16 +28,18 @@ impl Evidence {
         }
     }
 
+    /// Whether no honest node could have made both statements.
+    pub(crate) fn is_between(a: &Envelope, b: &Envelope) -> bool {
+        let reuses_position = a.position() == b.position() && a.statement != b.statement;
+        a.node == b.node
+            && a.slot == b.slot
+            && (reuses_position || a.statement.contradicts(&b.statement))
+    }
+
     /// Whether the two do contradict each other, whoever signed them.
     pub(crate) fn is_contradiction(&self) -> bool {
         match self {
-            Evidence::Statements(pair) => {
-                let [a, b] = &**pair;
-                let reused_serial = a.serial == b.serial && a.statement != b.statement;
-                a.node == b.node
-                    && a.slot == b.slot
-                    && (reused_serial || a.statement.contradicts(&b.statement))
-            }
+            Evidence::Statements(pair) => Evidence::is_between(&pair[0], &pair[1]),
             Evidence::Seals(pair) => {
                 let [(a, seal_a), (b, seal_b)] = &**pair;
                 seal_a.signer == seal_b.signer && a.sequence == b.sequence && a != b

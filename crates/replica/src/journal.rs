@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use trellis_ledger::{Header, PublicKey, Seal};
+use trellis_ledger::{Header, MAX_WINDOW, PublicKey, Seal};
 use trellis_scp::Saved;
 
 use crate::{Envelope, Evidence, Halt};
 
-/// The newest statement that this node signed, and what SCP needs to go on from it.
+/// The newest statement that this node signed in a slot, and what SCP needs to go on from it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     pub envelope: Envelope,
@@ -63,7 +63,8 @@ pub enum JournalEntry {
 /// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Journal {
-    pub vote: Option<Vote>,
+    /// By slot, for every slot that could still be open beside the highest.
+    pub votes: BTreeMap<u64, Vote>,
     pub heard: BTreeMap<PublicKey, Envelope>,
     pub amnesia: bool,
     pub fence: u64,
@@ -74,9 +75,21 @@ pub struct Journal {
 }
 
 impl Journal {
+    /// The last statement that this node signed.
+    pub fn last_vote(&self) -> Option<&Envelope> {
+        self.votes
+            .values()
+            .map(|vote| &vote.envelope)
+            .max_by_key(|envelope| envelope.position())
+    }
     pub fn apply(&mut self, entry: JournalEntry) {
         match entry {
-            JournalEntry::Vote(vote) => self.vote = Some(*vote),
+            JournalEntry::Vote(vote) => {
+                let frontier = vote.envelope.frontier();
+                self.votes.insert(vote.envelope.slot, *vote);
+                self.votes
+                    .retain(|slot, _| slot.saturating_add(MAX_WINDOW) > frontier);
+            }
             JournalEntry::Heard(envelope) => drop(self.heard.insert(envelope.node, envelope)),
             JournalEntry::Amnesia => self.amnesia = true,
             JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, slot),

@@ -62,7 +62,12 @@ pub enum Message {
     },
     WantProposal(Hash),
     WantBatches(Vec<Hash>),
+    /// Asks for all the seals that the receiver holds on a ledger.
     WantSeals(u64),
+    /// Asks for the receiver's own alone.
+    WantSeal(u64),
+    /// To a slot's first leader, whose proposal is late. It may be resting, unaware of payments that the sender holds.
+    Due(u64),
     /// `requester` has just started. The receiver responds, and passes the request on to `unreached`.
     RecoveryRequest {
         requester: PublicKey,
@@ -70,10 +75,14 @@ pub enum Message {
         unreached: Vec<PublicKey>,
     },
     RecoveryResponse(Box<RecoveryResponse>),
-    /// Measures the delay to a leader, so that a batch can be cut just in time to reach it: the sender's wall clock.
+    /// Measures the round trip and the difference between two clocks. It carries the sender's wall clock.
     Ping(u64),
-    /// How much later the ping arrived by the leader's clock. That is the delay and the clocks' difference together.
-    Pong(u64),
+    Pong {
+        /// What the ping carried.
+        sent_ms: u64,
+        /// The wall clock of whoever answers.
+        answered_ms: u64,
+    },
     Batch(Batch),
     /// Payments that a watcher admitted, for a validator of its firm to pack.
     Handoff(Vec<Payment>),

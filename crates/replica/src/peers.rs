@@ -13,6 +13,15 @@ const UNMEASURED_DELAY_MS: u64 = 150;
 /// The most that it is believed to be.
 const MAX_DELAY_MS: u64 = 600;
 
+/// What one ping showed, worked out as NTP does.
+#[derive(Clone, Copy)]
+struct Sample {
+    /// Half of the round trip.
+    one_way_ms: u64,
+    /// The peer's clock less ours.
+    clock_offset_ms: i64,
+}
+
 struct Peer {
     id: Option<NodeId>,
     /// The last ledger that it claims to have applied.
@@ -23,8 +32,8 @@ struct Peer {
     close_time_ms: u64,
     can_lead: bool,
     heard_ms: u64,
-    /// Its clock when a message of ours arrives, less our clock when we sent it.
-    delay_ms: u64,
+    /// The last two, newest first.
+    samples: [Option<Sample>; 2],
 }
 
 #[derive(Default)]
@@ -44,7 +53,7 @@ impl Peers {
             moved_ms: now.steady_ms,
             can_lead: false,
             heard_ms: now.steady_ms,
-            delay_ms: UNMEASURED_DELAY_MS,
+            samples: [None; 2],
         });
         if let Some(id) = peer.id {
             self.linked.insert(id);
@@ -92,10 +101,35 @@ impl Peers {
         }
     }
 
-    pub fn measured(&mut self, key: &PublicKey, delay_ms: u64) {
-        if let Some(peer) = self.by_key.get_mut(key) {
-            peer.delay_ms = delay_ms.min(MAX_DELAY_MS);
+    /// A ping that left at `sent_ms` by our wall clock was answered at `answered_ms` by the peer's.
+    pub fn measured(&mut self, now: Now, key: &PublicKey, sent_ms: u64, answered_ms: u64) {
+        if let Some(peer) = self.by_key.get_mut(key)
+            && let Some(round_trip_ms) = now.wall_ms.checked_sub(sent_ms)
+        {
+            let sample = Sample {
+                one_way_ms: (round_trip_ms / 2).min(MAX_DELAY_MS),
+                clock_offset_ms: answered_ms.wrapping_sub(sent_ms.midpoint(now.wall_ms)) as i64,
+            };
+            peer.samples = [Some(sample), peer.samples[0]];
         }
+    }
+
+    /// The quicker sample, since the other was probably held up in a queue.
+    fn best_sample(&self, key: &PublicKey) -> Option<Sample> {
+        self.by_key
+            .get(key)?
+            .samples
+            .into_iter()
+            .flatten()
+            .min_by_key(|sample| sample.one_way_ms)
+    }
+
+    /// What our wall clock showed when the peer's showed `their_ms`.
+    pub fn by_our_clock(&self, key: &PublicKey, their_ms: u64) -> u64 {
+        their_ms.saturating_sub_signed(
+            self.best_sample(key)
+                .map_or(0, |sample| sample.clock_offset_ms),
+        )
     }
 
     pub fn linked(&self) -> NodeSet {
@@ -151,9 +185,8 @@ impl Peers {
     }
 
     pub fn one_way_ms(&self, key: &PublicKey) -> u64 {
-        self.by_key
-            .get(key)
-            .map_or(UNMEASURED_DELAY_MS, |peer| peer.delay_ms)
+        self.best_sample(key)
+            .map_or(UNMEASURED_DELAY_MS, |sample| sample.one_way_ms)
     }
 
     fn those(&self, test: impl Fn(&Peer) -> bool) -> NodeSet {

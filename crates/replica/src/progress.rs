@@ -1,7 +1,8 @@
-//! What consensus reports about the open slot, for the components that time their work by it.
+//! What consensus reports about the open slots, for the components that time their work by it.
 
 use trellis_quorum::NodeId;
 
+/// Of the slot after the tip.
 #[derive(Clone, Copy)]
 pub(crate) struct SlotProgress {
     /// When its first leader should propose.
@@ -10,13 +11,19 @@ pub(crate) struct SlotProgress {
     pub is_decided: bool,
 }
 
-/// The proposal that a batch cut now should try to get into.
+/// A proposal that a batch cut soon could still get into.
 #[derive(Clone, Copy)]
-pub(crate) struct NextProposal {
+pub(crate) struct ComingProposal {
     pub due_ms: u64,
-    pub first_leader: NodeId,
-    /// Who proposes if the first leader fails. In a network of one validator it is the same node.
-    pub second_leader: NodeId,
-    /// Whether a valid proposal has arrived already, so that it is too late for this slot.
-    pub has_arrived: bool,
+    pub leader: NodeId,
+}
+
+/// What a lane times its batches by.
+pub(crate) struct Forecast {
+    /// It is empty while the network rests, and while the window is full.
+    pub proposals: Vec<ComingProposal>,
+    /// The usual time between two of them.
+    pub interval_ms: u64,
+    /// Whether leaders are waiting for a batch before they propose.
+    pub is_resting: bool,
 }

@@ -9,8 +9,10 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
-/// How many ledgers to either side of the tip seals are kept for without our having asked.
-pub(crate) const KEPT_LEDGERS: u64 = 3;
+use crate::context::View;
+
+/// How many windows to either side of the tip seals are kept for without our having asked.
+pub(crate) const KEPT_WINDOWS: u64 = 3;
 /// How many other ledgers we collect seals for at once.
 pub(crate) const MAX_WANTED_LEDGERS: usize = 32;
 
@@ -69,8 +71,8 @@ impl SealBook {
             .as_ref()
     }
 
-    pub fn accepts(&self, tip: u64, sequence: u64) -> bool {
-        sequence.abs_diff(tip) <= KEPT_LEDGERS
+    pub fn accepts(&self, view: &View, sequence: u64) -> bool {
+        sequence.abs_diff(view.tip()) <= view.windows(KEPT_WINDOWS)
             || self.proving.contains(&sequence)
             || self.wanted.iter().any(|wanted| wanted.sequence == sequence)
     }
@@ -155,11 +157,11 @@ impl SealBook {
             .collect()
     }
 
-    pub fn prune(&mut self, tip: u64) {
+    pub fn prune(&mut self, view: &View) {
         let pages = std::mem::take(&mut self.pages);
         self.pages = pages
             .into_iter()
-            .filter(|(sequence, _)| self.accepts(tip, *sequence))
+            .filter(|(sequence, _)| self.accepts(view, *sequence))
             .collect();
     }
 }

@@ -11,8 +11,8 @@ use trellis_ledger::{
 
 use crate::{Journal, JournalEntry};
 
-/// A batch that is in no ledger must come back from a restart until this many more ledgers have been appended.
-pub const LOOSE_BATCH_LEDGERS: u64 = 8;
+/// A batch that is in no ledger must come back from a restart until this many more windows of ledgers have been appended.
+pub const LOOSE_BATCH_WINDOWS: u64 = 8;
 
 /// Any of these stops the replica. Reopening the store repairs what can be repaired.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -37,7 +37,7 @@ pub trait Storage: Send {
     /// Appends a batch to the log as it arrives, ahead of any ledger that names it.
     fn keep_batch(&mut self, batch: &Batch) -> Result<(), StorageError>;
 
-    /// Appends a proposal for the open slot. It must come back from a restart until that slot's ledger is appended.
+    /// Appends a proposal for an open slot. It must come back from a restart until that slot's ledger is appended.
     fn keep_proposal(&mut self, proposal: &Proposal) -> Result<(), StorageError>;
 
     /// Appends the next ledger, with those of its batches that were not kept before, and the outputs that it created.
@@ -115,7 +115,7 @@ pub struct Recovered {
     pub state: State,
     /// Batches that no ledger has taken, each with the sequence of the last ledger at the time that it was kept.
     pub batches: Vec<(Batch, u64)>,
-    /// Proposals kept for the slot after the last ledger.
+    /// Proposals kept for slots after the last ledger.
     pub proposals: Vec<Proposal>,
     /// `None` if it is missing or damaged, which means amnesia. Only founding a network writes a first, empty one.
     pub journal: Option<Journal>,

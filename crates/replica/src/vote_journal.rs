@@ -6,25 +6,31 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Hash, Header, PublicKey};
 
-use crate::{Envelope, Evidence, Journal, JournalEntry, Vote};
+use crate::{Envelope, Evidence, Journal, JournalEntry, Position, Vote};
 
 /// Evidence is worth keeping after its liar has changed keys, but only against this many such keys.
 const MAX_RETIRED_LIARS: usize = 4;
 
 pub(crate) struct VoteJournal {
     journal: Journal,
+    /// How many slots may be open at once.
+    window: u64,
+    /// Counts the writes since the start.
+    writes: u64,
     /// Entries that must be on disk before this turn's effects leave.
     unwritten: Vec<JournalEntry>,
-    /// Peers whose newest statement is not on disk. It is written with our next entry, and so costs no sync of its own.
+    /// Peers whose newest statement is not on disk. It is written with an entry of ours, and so costs no sync of its own.
     heard_anew: BTreeSet<PublicKey>,
 }
 
 impl VoteJournal {
     /// `None` is a journal that was missing or damaged.
-    pub fn new(found: Option<Journal>) -> VoteJournal {
+    pub fn new(found: Option<Journal>, window: u64) -> VoteJournal {
         let is_lost = found.is_none();
         let mut journal = VoteJournal {
             journal: found.unwrap_or_default(),
+            window,
+            writes: 0,
             unwritten: Vec::new(),
             heard_anew: BTreeSet::new(),
         };
@@ -57,14 +63,25 @@ impl VoteJournal {
     }
 
     pub fn last_vote(&self) -> Option<&Envelope> {
-        self.journal.vote.as_ref().map(|vote| &vote.envelope)
+        self.journal.last_vote()
     }
 
     pub fn vote_in(&self, slot: u64) -> Option<&Vote> {
-        self.journal
-            .vote
-            .as_ref()
-            .filter(|vote| vote.envelope.slot == slot)
+        self.journal.votes.get(&slot)
+    }
+
+    /// The position of our next statement, if that is in `slot`.
+    pub fn next_position(&self, slot: u64) -> Position {
+        match self.last_vote().map(Envelope::position) {
+            Some(last) if last.frontier >= slot => Position {
+                serial: last.serial + 1,
+                ..last
+            },
+            _ => Position {
+                frontier: slot,
+                serial: 0,
+            },
+        }
     }
 
     pub fn accepted_commit(&self, slot: u64) -> Option<trellis_scp::Value> {
@@ -84,25 +101,33 @@ impl VoteJournal {
             || closed.is_some_and(|ours| ours.value != value)
     }
 
-    fn last_slot(&self) -> u64 {
-        self.last_vote().map_or(0, |vote| vote.slot)
+    /// The highest slot in which we have signed.
+    fn frontier(&self) -> u64 {
+        self.journal.votes.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// We had applied this ledger, or the frontier's slot would not have been open.
+    fn once_applied(&self) -> u64 {
+        self.frontier().saturating_sub(self.window)
     }
 
     /// Whether the journal holds all that we have said in `slot`.
     pub fn is_complete_for(&self, slot: u64) -> bool {
-        !self.has_amnesia() && slot > self.fence() && slot >= self.last_slot()
+        !self.has_amnesia() && slot > self.fence() && slot > self.once_applied()
     }
 
     /// The highest slot in which we have accepted a commit or applied a ledger, if we can be sure of it. The journal
     /// can be ahead of a log that was damaged.
     pub fn height(&self, tip: u64) -> Option<u64> {
-        let slot = self.last_slot();
-        let voted = if self.accepted_commit(slot).is_some() {
-            slot
-        } else {
-            slot.saturating_sub(1)
-        };
-        Some(tip.max(voted)).filter(|height| !self.has_amnesia() && *height >= self.fence())
+        let accepted = self
+            .journal
+            .votes
+            .keys()
+            .rev()
+            .copied()
+            .find(|slot| self.accepted_commit(*slot).is_some());
+        let height = tip.max(self.once_applied()).max(accepted.unwrap_or(0));
+        Some(height).filter(|height| !self.has_amnesia() && *height >= self.fence())
     }
 
     pub fn record(&mut self, entry: JournalEntry) {
@@ -121,7 +146,7 @@ impl VoteJournal {
         for (key, Envelope { slot, .. }) in self
             .journal
             .heard
-            .extract_if(.., |_, heard| heard.slot > last_slot)
+            .extract_if(.., |_, heard| heard.frontier() > last_slot)
         {
             tracing::warn!(%key, slot, "a peer's key signed for a slot that no ledger is near; its firm should replace it");
             // This cannot wait for our next vote, since a watcher has none.
@@ -132,7 +157,7 @@ impl VoteJournal {
     /// A firm can change keys every few ledgers, and a journal that outgrows its file is written whole for every vote.
     pub fn forget_retired(&mut self, tip: u64, is_member: impl Fn(&PublicKey) -> bool) {
         // Behind our own journal, we have yet to reach the maps that it knows of.
-        if tip < self.last_slot() {
+        if tip < self.frontier() {
             return;
         }
         let Journal {
@@ -153,7 +178,9 @@ impl VoteJournal {
     /// The entries to write and sync now. There are none unless an effect of this turn depends on one.
     pub fn take_unwritten(&mut self) -> Vec<JournalEntry> {
         let mut entries = std::mem::take(&mut self.unwritten);
-        if !entries.is_empty() {
+        self.writes += u64::from(!entries.is_empty());
+        // Peers' statements are a hundred times the size of ours, and each slot that overlaps would repeat them.
+        if !entries.is_empty() && self.writes.is_multiple_of(self.window) {
             let newest = |node| match self.journal.heard.get(&node) {
                 Some(envelope) => JournalEntry::Heard(envelope.clone()),
                 None => JournalEntry::Forged(node),

@@ -57,16 +57,20 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// No faults and no liars: where a scenario starts from.
+    /// No faults and no liars, and one slot at a time: where a scenario starts from.
     pub fn calm(seed: u64, graph: Graph) -> Plan {
         Plan {
             seed,
             graph,
             charter: Charter {
                 ledger_ms: 500,
+                max_open_slots: 1,
                 ..Charter::default()
             },
-            tuning: Tuning::default(),
+            tuning: Tuning {
+                rest_ms: 0,
+                ..Tuning::default()
+            },
             liars: Vec::new(),
             newcomers: Vec::new(),
             faults: Vec::new(),
@@ -101,7 +105,8 @@ impl Plan {
             plan.draw_newcomers(rng);
         }
         plan.draw_margins(rng);
-        plan.charter.ledger_ms = rng.one_of([0, 0, 300, 1_000, 1_000, 3_000]);
+        plan.charter.ledger_ms = rng.one_of([0, 0, 0, 0, 100, 300, 1_000, 3_000]);
+        plan.charter.max_open_slots = rng.one_of([1, 2, 3, 5, Charter::default().max_open_slots]);
         // Short ones make nodes forget ids, but a payment must outlive a slow slot or none could be confirmed.
         let slow_slot_ms = 2 * plan.charter.ledger_ms + 25 * plan.farthest_ms();
         plan.charter.max_lifetime_ms = rng.one_of([5_000, 15_000, 150_000]) + slow_slot_ms;
@@ -135,6 +140,8 @@ impl Plan {
         } else {
             rng.within(7..=14)
         };
+        // A fault takes as long whatever the window, and more ledgers close meanwhile.
+        plan.ledgers *= plan.charter.window().min(4);
         if edits {
             plan.draw_edits(rng);
         }
@@ -233,6 +240,7 @@ fn draw_graph(rng: &mut SeededRng) -> Graph {
 fn draw_tuning(rng: &mut SeededRng) -> Tuning {
     let mut tuning = Tuning {
         cut_bytes: rng.one_of([1, 600, 64 << 10]),
+        rest_ms: rng.one_of([0, 1_000, Tuning::default().rest_ms]),
         cut_age_ms: rng.one_of([20, 250, 1_000]),
         cut_margin_ms: rng.one_of([0, 30, 30, 300]),
         spread_from_bytes_per_s: rng.one_of([u64::MAX, 0, 0, 100]),
@@ -349,10 +357,10 @@ impl fmt::Display for Plan {
             cut_margin_ms,
             ..
         } = self.tuning;
+        let (ledger_ms, window) = (self.charter.ledger_ms, self.charter.window());
         writeln!(
             f,
-            "a ledger every {} ms, {timing:?}",
-            self.charter.ledger_ms
+            "a ledger every {ledger_ms} ms, {window} at a time, {timing:?}"
         )?;
         writeln!(
             f,

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use trellis_ledger::trust::NetworkFile;
 use trellis_ledger::{
-    Applied, Batch, Genesis, Header, Ledger, OUTPUT_BYTES, Output, PaymentBuilder, Proposal,
-    Results, SecretKey, State,
+    Applied, Batch, Genesis, Header, Ledger, OUTPUT_BYTES, Output, PaymentBuilder, Results,
+    SecretKey, State,
 };
 use trellis_replica::{JournalEntry, Storage};
 use trellis_store::{Folder, Opened, Options, Store, write_genesis};
@@ -83,12 +83,7 @@ fn ledger(state: &State, sequence: u64) -> Ledger {
         )
     };
     let batches: Vec<Batch> = (0..BATCHES).flat_map(batch).collect();
-    let proposal = Proposal::sign(
-        &key(0),
-        state.tip(),
-        sequence,
-        batches.iter().map(Batch::hash).collect(),
-    );
+    let proposal = state.propose(&key(0), sequence, &batches);
     let header = Header {
         sequence,
         output_count: sequence * OUTPUTS,
@@ -98,7 +93,10 @@ fn ledger(state: &State, sequence: u64) -> Ledger {
         header,
         proposal,
         batches,
-        results: Results(vec![255; PAYMENTS as usize / 8]),
+        results: Results {
+            taken: vec![255; BATCHES as usize / 8],
+            applied: vec![255; PAYMENTS as usize / 8],
+        },
     }
 }
 

@@ -52,7 +52,7 @@ use name::Name;
 use trellis_replica::StorageError;
 
 /// Changes whenever the layout of any file does.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 fn other_format(name: Name, version: u8) -> StorageError {
     StorageError::Failed(format!(

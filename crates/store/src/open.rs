@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::{Batch, Genesis, Hash, Proposal, PublicKey, State};
-use trellis_replica::{History, Journal, LOOSE_BATCH_LEDGERS, Recovered, StorageError};
+use trellis_replica::{History, Journal, LOOSE_BATCH_WINDOWS, Recovered, StorageError};
 
 use crate::checkpoint::{Checkpoint, Due};
 use crate::disk::Files;
@@ -71,7 +71,12 @@ impl Store {
         shared.queue.note_synced(log.end())?;
         let mut checkpoint_due = Due::after(&shared.options, checkpointed, 0);
         checkpoint_due.appended_bytes = checkpoint_due.appended_bytes.saturating_sub(tail.bytes);
+        let mut open = tail.proposals;
+        open.retain(|(proposal, _)| proposal.value.sequence > state.tip().sequence);
+        // Of several for one slot, the earliest is collected last, and so stays.
+        let earliest = open.iter().rev().map(|(it, at)| (it.value.sequence, *at));
         let store = Store {
+            proposals: earliest.collect(),
             wanted: wanted(&shared)?,
             shared: shared.clone(),
             log,
@@ -84,8 +89,7 @@ impl Store {
             checkpoint_due,
             recreated: None,
         };
-        let mut proposals = tail.proposals;
-        proposals.retain(|proposal| proposal.value.sequence == state.tip().sequence + 1);
+        let proposals = open.into_iter().map(|(proposal, _)| proposal).collect();
         let journal = store
             .journal
             .as_ref()
@@ -186,7 +190,7 @@ fn wanted(shared: &SharedStore) -> Result<BTreeSet<Name>, StorageError> {
 struct Tail {
     /// When each batch was kept, and the ledger that took it.
     batches: BTreeMap<Place, (u64, Option<u64>)>,
-    proposals: Vec<Proposal>,
+    proposals: Vec<(Proposal, Position)>,
     bytes: u64,
 }
 
@@ -202,19 +206,21 @@ impl Tail {
             from,
             |place, found| {
                 shared.index.note(place, &found)?;
-                tail.take(place, found);
+                tail.take(place, found, shared.genesis.charter.window());
                 Ok(())
             },
         )?;
         Ok(tail)
     }
 
-    fn take(&mut self, place: Place, found: Found) {
+    fn take(&mut self, place: Place, found: Found, window: u64) {
         self.bytes += u64::from(place.length);
         match found {
             Found::Batch { kept_at } => drop(self.batches.insert(place, (kept_at, None))),
-            Found::Proposal(proposal) if !self.proposals.contains(&proposal) => {
-                self.proposals.push(*proposal)
+            Found::Proposal(proposal)
+                if self.proposals.iter().all(|(held, _)| *held != *proposal) =>
+            {
+                self.proposals.push((*proposal, place.start))
             }
             Found::Ledger(record) => {
                 let sequence = record.header.sequence;
@@ -224,10 +230,10 @@ impl Tail {
                         .and_modify(|(_, taken_by)| *taken_by = Some(sequence));
                 }
                 // The last few ledgers may turn out to be torn, and then their batches and proposals count again.
-                let long_ago = sequence.saturating_sub(4 * LOOSE_BATCH_LEDGERS);
+                let long_ago = sequence.saturating_sub(4 * LOOSE_BATCH_WINDOWS * window);
                 self.batches.retain(|_, (kept_at, _)| *kept_at >= long_ago);
                 self.proposals
-                    .retain(|proposal| proposal.value.sequence >= long_ago);
+                    .retain(|(proposal, _)| proposal.value.sequence >= long_ago);
             }
             Found::Proposal(_) | Found::Seals { .. } => {}
         }
@@ -240,7 +246,7 @@ impl Tail {
                 place,
                 kept_at: kept_at.min(tip),
             };
-            if loose.outlasts(tip)
+            if loose.outlasts(tip, shared.genesis.charter.window())
                 && taken_by.is_none_or(|sequence| sequence > tip)
                 && let Some(batch) = shared.reader.batch(place)?
                 && !places.contains_key(&batch.hash())

@@ -201,8 +201,12 @@ impl<'a> Auditor<'a> {
 
     fn check_proposal(&self, ledger: &Ledger) -> Result<(), LedgerFlaw> {
         ledger.check_body()?;
-        self.state.check_value(&ledger.proposal.value)?;
-        self.state.check_manifest(self.genesis, &ledger.batches)?;
+        self.state.check_proposal(&ledger.proposal)?;
+        if ledger.proposal.value.slot() != self.state.next_slot() {
+            return Err(InvalidProposal::WrongSlot.into());
+        }
+        self.state
+            .check_batches(self.genesis, &ledger.proposal.manifest, &ledger.batches)?;
         if !ledger.proposal.value.is_signed() {
             return Err(LedgerFlaw::ValueSignature);
         }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use anyhow::{Context, ensure};
 use indicatif::ProgressIterator;
 use rayon::prelude::*;
-use trellis_ledger::{Batch, Checked, Genesis, Proposal, Seal, SecretKey, State};
+use trellis_ledger::{Batch, Checked, Genesis, Seal, SecretKey, State};
 use trellis_replica::{Storage, Tuning};
 use trellis_store::{Folder, Opened, Options, Store};
 
@@ -156,20 +156,14 @@ impl Authors<'_> {
             sequence,
         ) = (body, state.tip().sequence + 1);
         state
-            .check_manifest(self.genesis, &batches)
+            .check_ceilings(self.genesis, &batches)
             .context("too many payments a ledger")
             .context(BadInput)?;
         // As a node would that took part, and so still has them in its cache.
         batches
             .iter()
             .try_for_each(|batch| store.keep_batch(batch))?;
-        let manifest = batches.iter().map(Batch::hash).collect();
-        let proposal = Proposal::sign(
-            self.validator(sequence),
-            state.tip(),
-            close_time_ms,
-            manifest,
-        );
+        let proposal = state.propose(self.validator(sequence), close_time_ms, &batches);
         let (ledger, applied) =
             state.close(self.genesis, proposal, batches, &checked, |input| {
                 store.output(input)

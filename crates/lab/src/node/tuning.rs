@@ -21,6 +21,7 @@ fn set(tuning: &mut Tuning, key: &str, value: &str) -> anyhow::Result<()> {
         "first_ballot_ms" => tuning.timing.first_ballot_ms = value.parse()?,
         "ballot_increment_ms" => tuning.timing.ballot_increment_ms = value.parse()?,
         "max_ms" => tuning.timing.max_ms = value.parse()?,
+        "slot_interval_percent" => tuning.slot_interval_percent = value.parse()?,
         "cut_bytes" => tuning.cut_bytes = value.parse()?,
         "cut_age_ms" => tuning.cut_age_ms = value.parse()?,
         "cut_margin_ms" => tuning.cut_margin_ms = value.parse()?,

@@ -1,6 +1,7 @@
 //! What happens to a node's messages on their way: distance, partitions, lag, loss and lies.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use anyhow::Context;
 use parking_lot::{Mutex, RwLock};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 use trellis_node::{Interceptor, Sender};
 use trellis_replica::Message;
@@ -19,6 +21,7 @@ use trellis_sim::network::{Network, test_key};
 
 pub(super) struct Weather {
     network: Hash,
+    roster: Arc<Roster>,
     key: SecretKey,
     /// Each peer's number, and the time that a message takes to reach it.
     peers: HashMap<PublicKey, (usize, Duration)>,
@@ -60,6 +63,7 @@ impl Weather {
             .enumerate()
             .map(|(peer, key)| (key, (peer, delay(peer))))
             .collect();
+        let map = network.file.to_map(test_key, |_| "localhost:1".into())?;
         let calm = Current {
             conditions: Conditions::default(),
             rng: ChaCha8Rng::seed_from_u64(0).into(),
@@ -67,6 +71,7 @@ impl Weather {
         };
         Ok(Weather {
             network: hash,
+            roster: Arc::new(Roster::new(map)),
             key,
             peers,
             now: RwLock::new(calm),
@@ -78,8 +83,15 @@ impl Weather {
         tracing::info!("the lab sets {conditions:?}");
         let mut now = self.now.write();
         if conditions.lie != now.conditions.lie {
-            let lying =
-                |mode| Lying::new(lie(mode), self.network, self.key.clone(), conditions.seed);
+            let lying = |mode| {
+                Lying::new(
+                    lie(mode),
+                    self.network,
+                    self.roster.clone(),
+                    self.key.clone(),
+                    conditions.seed,
+                )
+            };
             now.liar = conditions.lie.map(lying).map(Mutex::new);
         }
         now.rng = ChaCha8Rng::seed_from_u64(conditions.seed).into();

@@ -105,15 +105,23 @@ pub struct Governance {
     /// The signatures on each firm's latest edit. These and `chosen_sets` decide nothing here, so no header commits to them.
     approvals: BTreeMap<String, Vec<Approval>>,
     chosen_sets: BTreeMap<String, ChosenSet>,
+    /// The ledger that will enact an edit, once a quorum has endorsed one. The slots up to it were already open by then.
+    changes_at: Option<u64>,
 }
 
 impl Governance {
+    /// The next ledger that may change the map, if an edit is on its way.
+    pub fn changes_at(&self) -> Option<u64> {
+        self.changes_at
+    }
+
     pub(crate) fn new(map: TrustMap) -> Governance {
         Governance {
             roster: Arc::new(Roster::new(map)),
             motions: BTreeMap::new(),
             approvals: BTreeMap::new(),
             chosen_sets: BTreeMap::new(),
+            changes_at: None,
         }
     }
 
@@ -184,11 +192,21 @@ impl Governance {
         sequence: u64,
         close_time_ms: u64,
         batches: &[Batch],
+        window: u64,
     ) {
         self.lapse(|motion| motion.lapses_ms < close_time_ms);
         self.take_edits(network, sequence, close_time_ms, batches);
         self.count_endorsements(batches);
-        self.enact_oldest_endorsed(sequence, close_time_ms);
+        let is_ready = |motion: &&Motion| {
+            !motion.is_rate_limited(close_time_ms)
+                && self.roster.holds_a_quorum(&motion.endorsers())
+        };
+        if self.changes_at.is_none() && self.pending().iter().any(is_ready) {
+            self.changes_at = Some(sequence + window - 1);
+        }
+        if self.changes_at.take_if(|at| *at == sequence).is_some() {
+            self.enact_oldest_endorsed(sequence, close_time_ms);
+        }
     }
 
     fn lapse(&mut self, is_over: impl Fn(&Motion) -> bool) {
@@ -307,7 +325,7 @@ impl Governance {
 
     /// Commits to everything here but the map itself.
     pub(crate) fn pending_hash(&self) -> Hash {
-        MOTIONS.hash_of(&self.motions)
+        MOTIONS.hash_of(&(&self.motions, self.changes_at))
     }
 }
 
@@ -324,6 +342,7 @@ impl BorshSerialize for Governance {
             &self.motions,
             &self.approvals,
             &self.chosen_sets,
+            self.changes_at,
         )
             .serialize(writer)
     }
@@ -331,13 +350,14 @@ impl BorshSerialize for Governance {
 
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Governance> {
-        let (map, motions, approvals, chosen_sets) =
-            <(TrustMap, _, _, _)>::deserialize_reader(reader)?;
+        let (map, motions, approvals, chosen_sets, changes_at) =
+            <(TrustMap, _, _, _, _)>::deserialize_reader(reader)?;
         map.check().map_err(io::Error::other)?;
         Ok(Governance {
             motions,
             approvals,
             chosen_sets,
+            changes_at,
             ..Governance::new(map)
         })
     }

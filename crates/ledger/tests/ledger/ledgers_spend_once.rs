@@ -78,7 +78,10 @@ fn replay_reaches_the_same_state_and_refuses_doctored_results() {
     assert_eq!(encode(&replayed), encode(&world.state));
     for bits in [0b001, 0b111] {
         let doctored = Ledger {
-            results: Results(vec![bits]),
+            results: Results {
+                applied: vec![bits],
+                ..ledger.results.clone()
+            },
             ..ledger.clone()
         };
         assert_eq!(
@@ -97,44 +100,9 @@ fn a_checkpoint_that_differs_from_its_header_does_not_load() {
         borsh::from_slice::<State>(&bytes).unwrap().tip(),
         world.state.tip()
     );
-    // Past the network, the header, the number of pages and the first page's kind lie the spent bits.
-    bytes[32 + encode(world.state.tip()).len() + 4 + 1] ^= 1;
+    // Past the network, the window, the header, the number of pages and the first page's kind lie the spent bits.
+    bytes[32 + 8 + encode(world.state.tip()).len() + 4 + 1] ^= 1;
     assert!(borsh::from_slice::<State>(&bytes).is_err());
-}
-
-#[test]
-fn a_proposal_must_follow_the_tip_and_keep_lanes_in_order() {
-    let mut world = World::new();
-    let old_tip = world.state.tip().clone();
-    let taken = world.close(&[]).batches;
-    let tip = world.state.tip();
-    for (proposer, parent, later_ms, error) in [
-        ("east-1", &old_tip, 1, InvalidProposal::WrongParent),
-        ("east-1", tip, 0, InvalidProposal::CloseTime),
-        ("north-w1", tip, 1, InvalidProposal::UnknownProposer),
-    ] {
-        let proposal = Proposal::sign(
-            &key(proposer),
-            parent,
-            tip.close_time_ms + later_ms,
-            Vec::new(),
-        );
-        assert_eq!(world.state.check_value(&proposal.value), Err(error));
-    }
-    let empty = |author| world.batch(author, Vec::new(), &[]);
-    for (batches, error) in [
-        (taken, InvalidProposal::LaneOrder),
-        (
-            vec![empty("east-1"), empty("east-1")],
-            InvalidProposal::LaneOrder,
-        ),
-        (vec![empty("north-w1")], InvalidProposal::UnknownLane),
-    ] {
-        assert_eq!(
-            world.state.check_manifest(&world.genesis, &batches),
-            Err(error)
-        );
-    }
 }
 
 #[test]
@@ -146,13 +114,13 @@ fn a_firms_lanes_share_one_ceiling() {
     assert_eq!(
         world
             .state
-            .check_manifest(&world.genesis, &[north_1.clone(), east]),
+            .check_ceilings(&world.genesis, &[north_1.clone(), east]),
         Ok(())
     );
     assert_eq!(
         world
             .state
-            .check_manifest(&world.genesis, &[north_1, north_2]),
+            .check_ceilings(&world.genesis, &[north_1, north_2]),
         Err(InvalidProposal::TooLarge)
     );
 }

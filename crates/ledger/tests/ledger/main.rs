@@ -7,6 +7,7 @@ mod bytes_are_parsed_strictly;
 mod encodings_are_pinned;
 mod ledgers_spend_once;
 mod merkle_paths_prove_one_leaf;
+mod overlapping_slots_take_each_batch_once;
 mod receipts_cannot_be_forged;
 mod retired_keys_prove_nothing;
 mod rules_name_each_rejection;

@@ -19,7 +19,7 @@ fn no_changed_byte_of_a_checkpoints_books_goes_unnoticed() {
     let mut world = World::new();
     world.close(&[]);
     let bytes = encode(&world.state);
-    for at in encode(&(world.network, world.state.tip())).len()..bytes.len() {
+    for at in encode(&(world.network, world.state.window(), world.state.tip())).len()..bytes.len() {
         let mut changed = bytes.clone();
         changed[at] ^= 1;
         assert!(
@@ -38,7 +38,10 @@ fn replay_refuses_an_input_that_does_not_exist() {
     assert_eq!(
         start
             .replay(&Ledger {
-                results: Results(vec![1]),
+                results: Results {
+                    applied: vec![1],
+                    ..ledger.results.clone()
+                },
                 ..ledger
             })
             .err(),
@@ -51,7 +54,7 @@ fn a_checkpoint_that_leaves_out_a_page_of_spent_bits_does_not_load() {
     let world = World::new();
     let (bytes, pages_at) = (
         encode(&world.state),
-        encode(&(world.network, world.state.tip())).len(),
+        encode(&(world.network, world.state.window(), world.state.tip())).len(),
     );
     let one_unspent_page = [1, 0, 0, 0, 0];
     let rest = bytes[pages_at..].strip_prefix(&one_unspent_page).unwrap();

@@ -108,6 +108,10 @@ pub struct World {
 
 impl World {
     pub fn new() -> World {
+        World::with_window(1)
+    }
+
+    pub fn with_window(max_open_slots: u32) -> World {
         let asset = |code: &str| Asset {
             code: code.into(),
             decimals: 2,
@@ -117,7 +121,11 @@ impl World {
         let mut genesis = Genesis {
             name: "vectors".into(),
             close_time_ms: FOUNDED_MS,
-            charter: Charter::default(),
+            charter: Charter {
+                ledger_ms: 0,
+                max_open_slots,
+                ..Charter::default()
+            },
             assets: vec![asset("USD"), asset("KES")],
             map: map(),
             output_count: 0,
@@ -169,10 +177,20 @@ impl World {
     }
 
     pub fn close_batches(&mut self, batches: Vec<Batch>) -> Ledger {
-        let (tip, manifest) = (self.state.tip(), batches.iter().map(Batch::hash).collect());
-        let proposal = Proposal::sign(&key("east-1"), tip, tip.close_time_ms + 3_000, manifest);
-        self.state.check_value(&proposal.value).unwrap();
-        self.state.check_manifest(&self.genesis, &batches).unwrap();
+        let close_time_ms = self.state.tip().close_time_ms + 3_000;
+        self.apply(
+            self.state.propose(&key("east-1"), close_time_ms, &batches),
+            batches,
+        )
+    }
+
+    /// Closes the next ledger with `proposal`, and those of `batches` that it still needs.
+    pub fn apply(&mut self, proposal: Proposal, mut batches: Vec<Batch>) -> Ledger {
+        batches.retain(|batch| !self.state.is_stale(&batch.lane(), batch.number()));
+        self.state.check_proposal(&proposal).unwrap();
+        self.state
+            .check_batches(&self.genesis, &proposal.manifest, &batches)
+            .unwrap();
         let checked = check_batches(&self.network, &batches).concat();
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
         let (ledger, applied) = self

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use trellis_ledger::PublicKey;
-use trellis_replica::{Channel, Message};
+use trellis_replica::{Channel, Message, Position};
 
 /// An outbox that holds this much takes no more. A broadcast's bytes are shared by all the outboxes that hold it.
 const FULL_BYTES: [usize; 3] = [1 << 20, 16 << 20, 8 << 20];
@@ -22,7 +22,7 @@ pub(super) const LENGTH_BYTES: usize = 4;
 pub(super) struct Frame {
     bytes: Bytes,
     /// Set on the sender's own statement, which says all that its earlier ones of that slot did.
-    position: Option<(u64, u32)>,
+    position: Option<(u64, Position)>,
 }
 
 impl Frame {
@@ -33,7 +33,9 @@ impl Frame {
             .serialize(&mut bytes)
             .expect("writing to memory cannot fail");
         let position = match message {
-            Message::Statement(envelope) if envelope.node == *sender => Some(envelope.position()),
+            Message::Statement(envelope) if envelope.node == *sender => {
+                Some((envelope.slot, envelope.position()))
+            }
             _ => None,
         };
         Frame {

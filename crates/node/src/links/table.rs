@@ -284,6 +284,7 @@ fn is_request(message: &Message) -> bool {
         message,
         HistoryRequest(_)
             | WantSeals(_)
+            | WantSeal(_)
             | WantProposal(_)
             | WantBatches(_)
             | Waiting { .. }

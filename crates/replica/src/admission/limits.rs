@@ -4,8 +4,8 @@ use crate::context::OVERDUE_MS;
 
 // Whether this node should take payments at all.
 
-/// With a blocking set this many ledgers ahead...
-pub(super) const TOO_FAR_BEHIND_LEDGERS: u64 = 3;
+/// With a blocking set this many windows ahead...
+pub(super) const TOO_FAR_BEHIND_WINDOWS: u64 = 3;
 /// ...and a tip this old, a client is better off with another node. The count alone would not do: where ledgers come
 /// faster than a round trip, a distant node is always a few behind.
 pub(super) const TOO_OLD_MS: u64 = 3_000;
@@ -73,8 +73,8 @@ pub(super) const QUIET_PERIODS: u64 = 5;
 pub(super) const STRAGGLERS_DIVISOR: usize = 4;
 /// ...or we have waited this long for them.
 pub(super) const STRAGGLERS_MS: u64 = 1_000;
-/// A validator keeps up if it is no more than this many ledgers behind.
-pub(super) const KEEPING_UP_LEDGERS: u64 = 3;
+/// A validator keeps up if it is no more than this many windows behind.
+pub(super) const KEEPING_UP_WINDOWS: u64 = 3;
 /// Where ledgers take this long to finish, or capacity is below the ceiling, processors are the limit.
 pub(super) const CPU_BOUND_FINISH_MS: u64 = 400;
 /// The estimate never falls below this fraction of the ceiling, since a stalling disk is no faster for less work.

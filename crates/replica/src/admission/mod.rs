@@ -18,7 +18,7 @@ mod shares;
 mod tests;
 
 use self::detector::OverloadDetector;
-use self::limits::{LISTENING_MS, STALLED_MS, TOO_FAR_BEHIND_LEDGERS, TOO_OLD_MS};
+use self::limits::{LISTENING_MS, STALLED_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::overload::{Finishing, Overload};
 use self::reports::Reports;
 use self::shares::period_ms;
@@ -183,7 +183,7 @@ impl Health {
     fn unfitness(&self, view: &View, submitter: Submitter) -> Option<TryLater> {
         let ledger_time_ms = view.chain.clock().now_ms(view.now);
         let tip_is_old = ledger_time_ms.saturating_sub(view.state.tip().close_time_ms) > TOO_OLD_MS;
-        if !self.is_serving || tip_is_old && view.is_behind_by(TOO_FAR_BEHIND_LEDGERS) {
+        if !self.is_serving || tip_is_old && view.is_behind_by(TOO_FAR_BEHIND_WINDOWS) {
             Some(TryLater::NotInSync)
         } else if view.now.steady_ms >= self.slot.due_ms + STALLED_MS
             || self.is_partitioned

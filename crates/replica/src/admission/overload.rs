@@ -10,7 +10,7 @@ use trellis_ledger::{Charter, Ledger, PublicKey};
 
 use super::capacity::{FinishTarget, LedgerSample};
 use super::limits::{
-    CPU_BOUND_FINISH_MS, FIRST_TRIES_MS, KEEPING_UP_LEDGERS, LEFTOVERS_DIVISOR, LEFTOVERS_MS,
+    CPU_BOUND_FINISH_MS, FIRST_TRIES_MS, KEEPING_UP_WINDOWS, LEFTOVERS_DIVISOR, LEFTOVERS_MS,
     MIN_CAPACITY_DIVISOR, ONSET_DIVISOR, QUIET_PERIODS, REFUSED_DIVISOR, SAMPLE_INTERVAL_MS,
     STRAGGLERS_DIVISOR, STRAGGLERS_MS, UNEVEN_DIVISOR,
 };
@@ -177,7 +177,7 @@ impl Admission {
             ((cx.peers.at_least(sequence) | cx.membership.only_me()) & cx.roster().validators())
                 .len()
         };
-        let keeping_up = those_at(cx.tip().saturating_sub(KEEPING_UP_LEDGERS));
+        let keeping_up = those_at(cx.tip().saturating_sub(cx.windows(KEEPING_UP_WINDOWS)));
         let most_are_done = those_at(cx.tip()) >= keeping_up - keeping_up / STRAGGLERS_DIVISOR;
         let is_done = most_are_done || cx.is_due(finishing.until_ms);
         let finish_ms = cx.now.steady_ms - finishing.decided_ms;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use hashbrown::HashTable;
 use trellis_ledger::{Charter, Confirmation, Hash, Header, State};
 
-use super::limits::{REMEMBERED_LEDGERS, REMEMBERED_MS};
+use super::limits::{REMEMBERED_MS, REMEMBERED_WINDOWS};
 use crate::rng::first_u64;
 use crate::{Answer, History, StorageError, TryLater};
 
@@ -135,7 +135,7 @@ impl RecentConfirmations {
             .saturating_add(charter.max_lifetime_ms)
             .saturating_add(REMEMBERED_MS);
         self.pages
-            .get(REMEMBERED_LEDGERS)
+            .get((REMEMBERED_WINDOWS * charter.window()) as usize)
             .is_some_and(|later| later.close_time_ms > needed_until_ms)
     }
 

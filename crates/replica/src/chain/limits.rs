@@ -1,19 +1,19 @@
 //! The chain's limits.
 
-/// How many closed ledgers stay in memory for peers that are a step behind. Those further behind fetch history.
-pub(crate) const LAST_LEDGERS: usize = 3;
+/// How many windows of closed ledgers stay in memory for peers that are a step behind. Those further behind fetch history.
+pub(crate) const LAST_WINDOWS: u64 = 3;
 /// The least time between two ledgers, even back to back. A validator that is its own quorum would otherwise close
 /// ledgers without ever ending its turn.
 pub(crate) const SHORTEST_LEDGER_MS: u64 = 10;
 /// How far past the furthest slot that time allows a statement is still taken for a real vote, perhaps by a second
 /// machine with the same key.
-pub(super) const SLOT_MARGIN: u64 = 8;
+pub(super) const MARGIN_WINDOWS: u64 = 8;
 
 /// How long after a payment's expiry we still know whether it was confirmed...
 pub(super) const REMEMBERED_MS: u64 = 20_000;
-/// ...and for how many ledgers after that. These are for the clients of a stalled network, whose next close time
+/// ...and for how many windows of ledgers after that. These are for the clients of a stalled network, whose next close time
 /// leaps ahead.
-pub(super) const REMEMBERED_LEDGERS: usize = 8;
+pub(super) const REMEMBERED_WINDOWS: u64 = 8;
 
 /// How far a close time may be ahead of our wall clock, if it does not follow from the tip's.
 pub(super) const MAX_CLOSE_TIME_LEAD_MS: u64 = 1_000;

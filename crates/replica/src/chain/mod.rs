@@ -18,11 +18,11 @@ use trellis_ledger::{
 
 use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
-use self::limits::SLOT_MARGIN;
+use self::limits::MARGIN_WINDOWS;
 use crate::disk::Disk;
 use crate::{Answer, History, Now, StorageError, TryLater};
 
-pub(crate) use limits::{LAST_LEDGERS, SHORTEST_LEDGER_MS};
+pub(crate) use limits::{LAST_WINDOWS, SHORTEST_LEDGER_MS};
 pub(crate) use membership::Membership;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,7 +113,8 @@ impl Chain {
             .on_ledger(ledger.header.close_time_ms, proposed_ms, now);
         let ledger = Arc::new(ledger);
         self.last_ledgers.push_front(ledger.clone());
-        self.last_ledgers.truncate(LAST_LEDGERS);
+        self.last_ledgers
+            .truncate((LAST_WINDOWS * self.state.window()) as usize);
         Ok(ledger)
     }
 
@@ -187,7 +188,7 @@ impl Chain {
     pub fn furthest_possible_slot(&self, now: Now) -> u64 {
         let tip = self.state.tip();
         tip.sequence
-            + SLOT_MARGIN
+            + MARGIN_WINDOWS * self.state.window()
             + self.clock.now_ms(now).saturating_sub(tip.close_time_ms) / SHORTEST_LEDGER_MS
     }
 

@@ -3,11 +3,12 @@
 //! We vote for a value only when its whole body is in our log, and synced. So whatever a quorum votes for, some honest
 //! node can still supply after any power cut.
 
-use trellis_ledger::{Hash, Ledger, Proposal, PublicKey};
+use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
 
 use super::Consensus;
 use super::limits::MAX_PROPOSALS_PER_PROPOSER;
 use super::open_slot::OpenSlot;
+use super::pacing::Start;
 use crate::context::{Context, View};
 use crate::pool::{Lookup, Pool};
 use crate::{Halt, Message};
@@ -15,7 +16,8 @@ use crate::{Halt, Message};
 pub(super) struct Body {
     pub proposal: Proposal,
     pub arrived_ms: u64,
-    /// `None` until we hold all of it.
+    pub start: Start,
+    /// `None` until we hold all of it. A failure holds only until the next ledger, which may make the batch at fault stale.
     valid: Option<bool>,
 }
 
@@ -35,18 +37,36 @@ impl OpenSlot {
         }
         let valid = view
             .state
-            .check_value(&proposal.value)
+            .check_proposal(&proposal)
             .is_err()
             .then_some(false);
         self.fetches.remove(&hash);
         self.bodies.insert(
             hash,
             Body {
+                start: Start::of(view, &proposal.value),
                 proposal,
                 arrived_ms: view.now.steady_ms,
                 valid,
             },
         );
+    }
+
+    pub(super) fn reconsider_bodies(&mut self) {
+        for body in self.bodies.values_mut() {
+            body.valid.take_if(|is_valid| !*is_valid);
+        }
+    }
+
+    /// When the first leader proposed, if we know that it has.
+    pub(super) fn first_leaders_start(&self, view: &View) -> Option<Start> {
+        let leader = view.key_of(self.leaders[0]);
+        let own = self
+            .bodies
+            .values()
+            .filter(|body| body.proposal.value.proposer == leader);
+        own.min_by_key(|body| body.arrived_ms)
+            .map(|body| body.start)
     }
 
     pub(super) fn proposals(&self) -> impl Iterator<Item = &Proposal> {
@@ -69,37 +89,45 @@ impl OpenSlot {
 
 impl Consensus {
     pub fn on_proposal(&mut self, cx: &mut Context, from: &PublicKey, proposal: Proposal) {
-        let (value, proposer) = (&proposal.value, proposal.value.proposer);
+        let (slot, proposer) = (proposal.value.sequence, proposal.value.proposer);
         let (is_direct, is_validator) = (
             proposer == *from,
             cx.roster().validator(&proposer).is_some(),
         );
-        let has_room =
-            is_validator && self.open.proposals_by(proposer).count() < MAX_PROPOSALS_PER_PROPOSER;
-        if is_direct && has_room && value.sequence >= self.open.sequence {
+        let held = self
+            .find(slot)
+            .map_or(0, |open| open.proposals_by(proposer).count());
+        let has_room = is_validator && slot > cx.tip() && held < MAX_PROPOSALS_PER_PROPOSER;
+        if is_direct && has_room {
             let bytes = size_of_val(&proposal.manifest[..]);
             cx.relay(from, from, bytes, || Message::Proposal(proposal.clone()));
+            self.pacer.want(cx, slot);
         }
-        if value.sequence > self.open.sequence && is_direct && is_validator {
-            self.early_proposals.insert(proposer, proposal);
-        } else if has_room || self.is_fetching(value) {
-            self.open.admit_proposal(cx, proposal);
+        let is_wanted = has_room || self.is_fetching(&proposal.value);
+        match self.find_mut(slot) {
+            Some(open) if is_wanted => open.admit_proposal(cx, proposal),
+            None if has_room && is_direct => self.heard.keep_proposal(cx, proposal),
+            _ => {}
         }
     }
 
     /// Takes the proposal of a ledger from history. Returns whether its batches are wanted too.
     pub fn take_proposal_of(&mut self, view: &View, ledger: &Ledger) -> bool {
-        self.open.admit_proposal(view, ledger.proposal.clone());
-        let is_held = self.open.bodies.contains_key(&ledger.header.value);
+        let Some(open) = self.find_mut(ledger.proposal.value.sequence) else {
+            return false;
+        };
+        open.admit_proposal(view, ledger.proposal.clone());
+        let is_held = open.bodies.contains_key(&ledger.header.value);
         if is_held {
-            self.open.missing.extend(&ledger.proposal.manifest);
+            open.missing
+                .extend(ledger.proposal.manifest.iter().map(|entry| entry.hash));
         }
         is_held
     }
 
-    /// The values whose bodies SCP is waiting for.
-    pub fn wanted(&self) -> Vec<Hash> {
-        self.open
+    /// The values whose bodies SCP is waiting for in `slot`.
+    pub fn wanted(&self, slot: u64) -> Vec<Hash> {
+        self.slot(slot)
             .scp
             .wanted()
             .into_iter()
@@ -107,11 +135,12 @@ impl Consensus {
             .collect()
     }
 
-    /// The batches of every proposal in the open slot, whether it won or not.
+    /// The batches of every proposal in the first open slot, whether it won or not.
     pub fn listed_batches(&self) -> impl Iterator<Item = &Hash> {
-        self.open
+        self.first()
             .proposals()
             .flat_map(|proposal| &proposal.manifest)
+            .map(|entry| &entry.hash)
     }
 
     /// Asks for whatever the body of `value` lacks. Returns whether it is time to validate it.
@@ -119,20 +148,28 @@ impl Consensus {
         &mut self,
         cx: &mut Context,
         pool: &Pool,
+        slot: u64,
         value: Hash,
         in_lockstep: bool,
     ) -> bool {
-        let Some(body) = self.open.bodies.get(&value) else {
-            self.fetch(cx, value, Vec::new(), in_lockstep);
+        let open = self.slot(slot);
+        let Some(body) = open.bodies.get(&value) else {
+            self.fetch(cx, slot, value, Vec::new(), in_lockstep);
             return false;
         };
         if body.valid.is_some() {
             return false;
         }
-        let Lookup { held, missing } = pool.look_up(&body.proposal.manifest);
+        let Lookup { held, missing } = pool.look_up(cx.state, &body.proposal.manifest);
         // A rule that some of the batches break, all of them break. Fetching on would let a leader fill our memory.
-        if !missing.is_empty() && cx.state.check_manifest(cx.genesis, &held).is_ok() {
-            self.fetch(cx, value, missing, in_lockstep);
+        if !missing.is_empty()
+            && cx
+                .state
+                .check_proposal(&body.proposal)
+                .and(cx.state.check_ceilings(cx.genesis, &held))
+                .is_ok()
+        {
+            self.fetch(cx, slot, value, missing, in_lockstep);
             return false;
         }
         let too_early_ms = body
@@ -141,14 +178,12 @@ impl Consensus {
             .close_time_ms
             .saturating_sub(cx.chain.clock().latest_acceptable_ms(cx.now));
         // If a quorum's clocks have passed it, it may be the only value that the slot can still decide.
-        self.open
-            .scp
-            .is_backed_by_quorum(trellis_scp::Value(value.0))
+        open.scp.is_backed_by_quorum(trellis_scp::Value(value.0))
             || cx.is_due(cx.now.steady_ms.saturating_add(too_early_ms))
     }
 
-    pub fn awaits_validation(&self, value: &Hash) -> bool {
-        self.open
+    pub fn awaits_validation(&self, slot: u64, value: &Hash) -> bool {
+        self.slot(slot)
             .bodies
             .get(value)
             .is_some_and(|body| body.valid.is_none())
@@ -160,14 +195,22 @@ impl Consensus {
         &mut self,
         cx: &mut Context,
         pool: &Pool,
+        slot: u64,
         value: &Hash,
-    ) -> Result<Option<&[Hash]>, Halt> {
-        let Some(body) = self.open.bodies.get_mut(value) else {
+    ) -> Result<Option<&[BatchRef]>, Halt> {
+        let open = self.slot_mut(slot);
+        let Some(body) = open.bodies.get_mut(value) else {
             return Ok(None);
         };
-        let batches = pool.batches(&body.proposal.manifest);
-        let is_valid =
-            batches.is_some_and(|batches| cx.state.check_manifest(cx.genesis, &batches).is_ok());
+        let (state, proposal) = (cx.state, &body.proposal);
+        let is_valid = state.check_proposal(proposal).is_ok()
+            && pool
+                .batches(state, &proposal.manifest)
+                .is_some_and(|batches| {
+                    state
+                        .check_batches(cx.genesis, &proposal.manifest, &batches)
+                        .is_ok()
+                });
         body.valid = Some(is_valid);
         if !is_valid {
             return Ok(None);
@@ -176,12 +219,16 @@ impl Consensus {
         if cx.membership.is_validator() {
             cx.disk.require_sync();
         }
-        self.open.scp.validated(trellis_scp::Value(value.0));
+        open.scp.validated(trellis_scp::Value(value.0));
         Ok(Some(&body.proposal.manifest))
     }
 
     pub fn serve_proposal(&self, cx: &mut Context, to: PublicKey, value: &Hash) {
-        let open = self.open.bodies.get(value).map(|body| &body.proposal);
+        let open = self
+            .slots
+            .iter()
+            .find_map(|open| open.bodies.get(value))
+            .map(|body| &body.proposal);
         let closed = cx
             .chain
             .last_ledgers()

@@ -1,6 +1,8 @@
 //! From a decided value to a body that can be applied, and on to the next slot.
 
-use trellis_ledger::{Batch, Checked, Hash, Ledger, Proposal};
+use std::ops::Range;
+
+use trellis_ledger::{Batch, Checked, Hash, Header, Ledger, Proposal};
 
 use super::Consensus;
 use super::open_slot::OpenSlot;
@@ -27,13 +29,13 @@ impl OpenSlot {
         value: &Hash,
     ) -> Option<Decided> {
         let body = self.valid_body(value)?;
-        let Some(checked) = pool.checks(&body.proposal.manifest) else {
+        let Some(checked) = pool.checks(cx.state, &body.proposal.manifest) else {
             if !std::mem::replace(&mut self.checks_hurried, true) {
                 cx.emit(Effect::HurryChecks);
             }
             return None;
         };
-        let batches = pool.batches(&body.proposal.manifest)?;
+        let batches = pool.batches(cx.state, &body.proposal.manifest)?;
         Some(Decided {
             proposal: body.proposal.clone(),
             batches,
@@ -62,26 +64,44 @@ impl OpenSlot {
 }
 
 impl Consensus {
-    /// Draws the lessons of the open slot. Its `ledger` has been applied, but the membership and the pool are still
-    /// those of the slot.
+    /// Draws the lessons of the first open slot. Its `ledger` has been applied, but the membership and the pool are
+    /// still those of the slot.
     pub fn review_slot(&mut self, cx: &mut Context, pool: &Pool, ledger: &Ledger, arrived_ms: u64) {
-        cx.counters.first_ballot_ledgers += u64::from(self.open.scp.decided_on_first_ballot());
-        self.open.log_if_slow(cx, ledger, arrived_ms);
+        cx.counters.first_ballot_ledgers += u64::from(self.first().scp.decided_on_first_ballot());
+        self.first().log_if_slow(cx, ledger, arrived_ms);
         self.judge_leaders(cx, pool, ledger, arrived_ms);
-        self.can_lead = self.open.voting;
+        self.can_lead = self.first().voting;
     }
 
-    /// Opens the slot after a new tip. `proposed_ms` is when the tip's proposal reached us, unless we fetched the
-    /// ledger. [`Consensus::restart_scp`] must follow.
-    pub fn open_next(&mut self, view: &View, proposed_ms: Option<u64>) {
-        self.paths = self.paths();
-        self.open = OpenSlot::new(view, super::pacing::next_due_ms(view, proposed_ms));
-        let sequence = self.open.sequence;
-        for (_, proposal) in self
-            .early_proposals
-            .extract_if(.., |_, early| early.value.sequence <= sequence)
-        {
-            self.open.admit_proposal(view, proposal);
+    /// Moves the window past a new tip. Returns the slots that this opens, for [`Consensus::restart_scp`].
+    pub fn on_ledger(&mut self, view: &View, header: &Header) -> Range<u64> {
+        let closed = self
+            .slots
+            .pop_front()
+            .expect("the slot after the tip is always open");
+        self.paths = self.paths | closed.scp.paths();
+        let agreed = closed
+            .valid_body(&header.value)
+            .filter(|_| closed.scp.externalized().is_some());
+        self.pacer.on_ledger(view, agreed.map(|body| body.start));
+        self.heard.forget_up_to(header.sequence);
+        self.are_leaders_stale = true;
+        self.slots.iter_mut().for_each(OpenSlot::reconsider_bodies);
+        self.fill_window(view)
+    }
+
+    pub(super) fn fill_window(&mut self, view: &View) -> Range<u64> {
+        let opened = view.tip() + 1 + self.slots.len() as u64..view.state.last_open_slot() + 1;
+        for sequence in opened.clone() {
+            let mut open = OpenSlot::new(view, sequence);
+            for proposal in self.heard.take_proposals(sequence) {
+                open.admit_proposal(view, proposal);
+            }
+            if !open.bodies.is_empty() || self.heard.statements(sequence).next().is_some() {
+                self.pacer.want(view, sequence);
+            }
+            self.slots.push_back(open);
         }
+        opened
     }
 }

@@ -1,10 +1,10 @@
-//! Asking peers for the proposals and batches that the open slot lacks.
+//! Asking peers for the proposals and batches that open slots lack.
 
 use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
 
 use super::Consensus;
 use super::limits::{FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS, MAX_HEDGED_BATCHES};
-use crate::chain::LAST_LEDGERS;
+use crate::chain::LAST_WINDOWS;
 use crate::context::{Context, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::{HistoryRequest, Message, Now};
@@ -36,34 +36,38 @@ impl Fetch {
 
 impl Consensus {
     pub fn is_fetching(&self, value: &Value) -> bool {
-        self.open.fetches.contains_key(&value.hash())
+        self.find(value.sequence)
+            .is_some_and(|open| open.fetches.contains_key(&value.hash()))
     }
 
     /// Whether a ledger from a peer's history has a sound body that we are asking for.
     pub fn is_fetching_body_of(&self, ledger: &Ledger) -> bool {
-        self.open.fetches.contains_key(&ledger.header.value) && ledger.check_body().is_ok()
+        self.is_fetching(&ledger.proposal.value) && ledger.check_body().is_ok()
     }
 
     /// Whether a wanted proposal lists this batch and we lack it. Such a batch gets past every budget of the pool.
     pub fn is_missing(&self, batch: &Batch) -> bool {
-        self.open.missing.contains(&batch.hash())
+        self.slots
+            .iter()
+            .any(|open| open.missing.contains(&batch.hash()))
     }
 
     /// Because missing batches get past every budget, each turn lists them afresh.
     pub fn forget_missing(&mut self) {
-        self.open.missing.clear();
+        self.slots.iter_mut().for_each(|open| open.missing.clear());
     }
 
     /// Asks for the `missing` batches of `value`, or if there are none, for its proposal.
     pub(super) fn fetch(
         &mut self,
         cx: &mut Context,
+        slot: u64,
         value: Hash,
         missing: Vec<Hash>,
         in_lockstep: bool,
     ) {
         // Those who are this far ahead have the body in their history alone, and are not about to send it.
-        let is_past = self.has_missed_slot() || cx.is_behind_by(LAST_LEDGERS as u64);
+        let is_past = self.reminders.has_missed(slot) || cx.is_behind_by(LAST_WINDOWS);
         let delay_ms = if is_past && !in_lockstep {
             0
         } else {
@@ -74,21 +78,25 @@ impl Consensus {
             attempts: 0,
             lacking: missing.len(),
         };
-        let fetch = self.open.fetches.entry(value).or_insert(first);
+        let open = self.slot_mut(slot);
+        let fetch = open.fetches.entry(value).or_insert(first);
         let (is_due, attempt) = (fetch.take_attempt(cx.now, missing.len()), fetch.attempts);
         cx.wake_at(fetch.next_ms);
-        self.open.missing.extend(&missing);
+        open.missing.extend(&missing);
         if is_due {
-            self.ask_history(cx, attempt);
-            self.ask_holders(cx, value, &missing, attempt);
+            self.ask_history(cx, slot, attempt);
+            self.ask_holders(cx, slot, value, &missing, attempt);
         }
     }
 
     /// Asks a peer that no longer has the slot's ledger in memory. From the third attempt any peer that has applied it
     /// will do, since one that has restarted has it only in its history too.
-    fn ask_history(&self, cx: &mut Context, attempt: u64) {
-        let sequence = self.open.sequence;
-        let ahead_by = if attempt < 3 { LAST_LEDGERS as u64 } else { 0 };
+    fn ask_history(&self, cx: &mut Context, sequence: u64, attempt: u64) {
+        let ahead_by = if attempt < 3 {
+            cx.windows(LAST_WINDOWS)
+        } else {
+            0
+        };
         let ahead: Vec<PublicKey> = cx.peers.keys_at_least(sequence + ahead_by).collect();
         if let Some(peer) = cx.rng.pick(&ahead) {
             let request = HistoryRequest::Ledgers {
@@ -99,8 +107,15 @@ impl Consensus {
         }
     }
 
-    fn ask_holders(&self, cx: &mut Context, value: Hash, missing: &[Hash], attempt: u64) {
-        let holders = self.holders(cx, &value, attempt);
+    fn ask_holders(
+        &self,
+        cx: &mut Context,
+        slot: u64,
+        value: Hash,
+        missing: &[Hash],
+        attempt: u64,
+    ) {
+        let holders = self.holders(cx, slot, &value, attempt);
         let mut requests: Vec<Message> = missing
             .chunks(MAX_WANTED_BATCHES)
             .map(|hashes| Message::WantBatches(hashes.to_vec()))
@@ -127,13 +142,12 @@ impl Consensus {
 
     /// Peers that should hold the body: those who voted for it, or have applied it. In case they all withhold it or
     /// are out of reach, every third attempt goes to anyone that we hear.
-    fn holders(&self, view: &View, value: &Hash, attempt: u64) -> Vec<PublicKey> {
-        let (roster, sequence) = (view.roster(), self.open.sequence);
+    fn holders(&self, view: &View, sequence: u64, value: &Hash, attempt: u64) -> Vec<PublicKey> {
+        let roster = view.roster();
         let voters = self
-            .journal
-            .heard()
-            .values()
-            .filter(|envelope| envelope.slot == sequence && view.peers.is_linked(&envelope.node))
+            .heard
+            .statements(sequence)
+            .filter(|envelope| view.peers.is_linked(&envelope.node))
             .filter(|envelope| envelope.statement.values().any(|named| named.0 == value.0));
         let mut holders: Vec<PublicKey> = voters
             .map(|envelope| envelope.node)
@@ -141,7 +155,7 @@ impl Consensus {
             .collect();
         // While few have voted, they may all be liars but the proposer.
         let proposer = self
-            .open
+            .slot(sequence)
             .bodies
             .get(value)
             .map(|body| body.proposal.value.proposer);

@@ -86,9 +86,10 @@ impl Consensus {
         slot: u64,
         batches: Vec<ShortHash>,
     ) {
-        let open = &mut self.open;
-        let may_lead = slot == open.sequence
-            && open.is_leader_in(view, 0..view.config.tuning.timing.led_rounds);
+        let Some(open) = self.find_mut(slot) else {
+            return;
+        };
+        let may_lead = open.is_leader_in(view, 0..view.config.tuning.timing.led_rounds);
         if may_lead
             && batches.len() <= MAX_LISTED_HOLDINGS
             && let Some(node) = view.roster().validator(from)

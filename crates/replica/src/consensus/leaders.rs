@@ -7,7 +7,9 @@ use trellis_ledger::Domain;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Consensus;
-use crate::context::{Context, View};
+use super::limits::COMING_LEADERS;
+use super::pacing::Timing;
+use crate::context::View;
 use crate::rng::first_u64;
 
 const SCHEDULE: Domain = Domain::new("trellis/leaders");
@@ -48,27 +50,28 @@ pub(super) fn schedule(view: &View, sequence: u64) -> Vec<NodeId> {
 impl Consensus {
     /// Call it when a peer's presence or its willingness to lead may have changed.
     pub fn reconsider_leaders(&mut self) {
-        self.open.leaders_stale = true;
+        self.are_leaders_stale = true;
     }
 
     /// The validators that are present, are willing to lead, and have no penalty.
-    pub(super) fn fit_leaders(&self, view: &View) -> NodeSet {
+    pub(super) fn fit_leaders(&self, view: &View, slot: u64) -> NodeSet {
         let mut willing = view.peers.willing_to_lead();
+
         if self.can_lead {
             willing = willing | view.membership.only_me();
         }
         let penalized = self
-            .passed_over()
+            .reputation
+            .penalized(slot)
             .filter_map(|(key, _)| view.roster().id(key));
-        (willing & view.present()) - penalized.collect()
+        (willing & view.present_for(slot)) - penalized.collect()
     }
 
     /// Each of the first rounds has its own share of the schedule, and goes to the first fit leader there, or else to
     /// one from the schedule's end. If the unfit simply dropped out of one line, nodes that differ about a single
     /// validator would differ about every round after it. Then comes the schedule itself, which is the same at every
     /// node whatever liars do.
-    fn order_of(&self, view: &View, schedule: &[NodeId]) -> impl Iterator<Item = NodeId> {
-        let fit = self.fit_leaders(view);
+    fn order_of(view: &View, schedule: &[NodeId], fit: NodeSet) -> impl Iterator<Item = NodeId> {
         // In a small network there are fewer shares, so that each has two validators to choose from.
         let rounds = (view.config.tuning.timing.led_rounds as usize)
             .min(schedule.len() / 2)
@@ -83,41 +86,56 @@ impl Consensus {
         (0..rounds).filter_map(first_fit).chain(schedule).copied()
     }
 
-    pub fn update_leaders(&mut self, cx: &mut Context) {
-        // Once we have a ballot the order has done its work, unless the slot is in trouble.
-        if (self.open.scp.counter() == 0 || self.open.is_troubled())
-            && std::mem::take(&mut self.open.leaders_stale)
-        {
-            let leaders: Vec<NodeId> = self.order_of(cx, &self.open.schedule).collect();
-            self.open.leaders_untold |= leaders != self.open.leaders;
-            self.open.leaders = leaders;
+    pub(super) fn order_leaders(&mut self, view: &View) {
+        let is_stale = std::mem::take(&mut self.are_leaders_stale);
+        for slot in self.open_slots() {
+            let open = self.slot(slot);
+            // Once we have a ballot the order has done its work, unless the slot is in trouble.
+            if !(is_stale && open.scp.counter() == 0 || open.is_troubled()) {
+                continue;
+            }
+            let fit = self.fit_leaders(view, slot);
+            let open = self.slot_mut(slot);
+            if open.fit.replace(fit) != Some(fit) {
+                let leaders: Vec<NodeId> = Self::order_of(view, &open.schedule, fit).collect();
+                open.leaders_untold |= leaders != open.leaders;
+                open.leaders = leaders;
+            }
         }
-        // SCP never forgets a leader, and two live ones split the first ballot. So it hears of the order no sooner
-        // than it must, when all that will be known about who is present is known.
-        let open = &mut self.open;
-        let first = cx.key_of(open.leaders[0]);
-        if open.leaders_untold
-            && (cx.is_due(open.due_ms) || open.proposals_by(first).next().is_some())
-        {
-            open.scp.set_leaders(open.leaders.clone(), open.due_ms);
-            open.leaders_untold = false;
+    }
+
+    /// SCP never forgets a leader, and two live ones split the first ballot. So it hears of the order no sooner than it
+    /// must, when all that will be known about who is present is known.
+    pub(super) fn tell_scp_of_leaders(&mut self, view: &View) {
+        for open in self.slots.iter_mut().filter(|open| open.leaders_untold) {
+            if open.timing == Timing::Begun || open.first_leaders_start(view).is_some() {
+                open.scp.set_leaders(open.leaders.clone(), open.due_ms);
+                // Until the slot has begun, its due time may move.
+                open.leaders_untold = open.timing != Timing::Begun;
+            }
         }
     }
 
     /// The few validators most likely to propose a batch that is cut now.
     pub fn coming_leaders(&self, view: &View) -> NodeSet {
-        let open = &self.open;
-        let next = open
+        let awaited = self.slots.iter().filter(|open| !open.has_valid_body());
+        if view.window() > 1 {
+            let to_come = awaited.filter(|open| open.timing != Timing::Begun);
+            return to_come
+                .map(|open| open.leaders[0])
+                .take(COMING_LEADERS)
+                .collect();
+        }
+        let next = self.first().sequence + 1;
+        let schedule = self
+            .first()
             .next_schedule
-            .get_or_init(|| schedule(view, open.sequence + 1));
-        let of_this_slot =
-            open.leaders
-                .iter()
-                .copied()
-                .take(if open.has_valid_body() { 0 } else { 2 });
-        of_this_slot
-            .chain(self.order_of(view, next).take(2))
-            .take(3)
+            .get_or_init(|| schedule(view, next));
+        let of_next_slot = Self::order_of(view, schedule, self.fit_leaders(view, next - 1)).take(2);
+        awaited
+            .flat_map(|open| open.leaders.iter().copied().take(2))
+            .chain(of_next_slot)
+            .take(COMING_LEADERS)
             .collect()
     }
 }

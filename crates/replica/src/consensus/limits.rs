@@ -2,7 +2,7 @@
 
 use trellis_ledger::MAX_MANIFEST_BATCHES;
 
-use crate::chain::LAST_LEDGERS;
+use crate::chain::LAST_WINDOWS;
 use crate::context::OVERDUE_MS;
 
 // Proposals and their bodies.
@@ -22,14 +22,25 @@ pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
 /// How many coming leaders it tells. A round that is cut short leaves no time to tell the next, hence two.
 pub(super) const LEADERS_TOLD: usize = 2;
 
-// When the next slot is due.
+/// How many coming leaders get a batch straight from its author.
+pub(super) const COMING_LEADERS: usize = 3;
+
+// When each slot is due.
 
 /// A proposal that reached us is taken to have been made no longer ago than this, whatever its close time says.
 pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
-/// Clocks that differ by less than this are all believed, so that lanes can tell when a leader will propose.
-pub(super) const USUAL_SKEW_MS: u64 = 200;
-/// A node that lags by this many ledgers no longer holds the seals that it was sent.
-pub(super) const LAGGARD_LEDGERS: u64 = 4;
+/// Overlapping slots begin no closer together than this, however quick the links. Nobody would notice the gain.
+pub(super) const MIN_INTERVAL_MS: u64 = 30;
+/// Nor further apart, however slow. The window holds back a network that is slower still.
+pub(super) const MAX_INTERVAL_MS: u64 = 1_000;
+/// A proposal that is this much later than its distance explains is asked for.
+pub(super) const LATE_PROPOSAL_MS: u64 = 40;
+/// How long before a proposal is due we measure the way to its leader...
+pub(super) const PING_AHEAD_MS: u64 = 1_000;
+/// ...unless we have done so within this time.
+pub(super) const PING_GAP_MS: u64 = 5_000;
+/// A node that lags by this many windows no longer holds the seals that it was sent.
+pub(super) const LAGGARD_WINDOWS: u64 = 4;
 /// A laggard that has closed nothing for this long is stuck, and slower ledgers would not help it. Finding a relay
 /// takes over half of that.
 pub(super) const LAGGARD_STUCK_MS: u64 = 10_000;
@@ -38,12 +49,17 @@ pub(super) const LAGGARD_SILENT_MS: u64 = 3_000;
 /// The time between ledgers while we make way for laggards: longer than a slot takes them, over any link and one relay.
 pub(super) const SLOWED_LEDGER_MS: u64 = 1_000;
 
+// What peers have said.
+
+/// For how many windows past the tip we keep statements and proposals. Further behind, we catch up from history.
+pub(super) const HEARD_WINDOWS: u64 = LAST_WINDOWS + 1;
+
 // Leader reputation.
 
-/// For how many slots a leader is passed over after its first failure. Each further one makes it four times as many...
-pub(super) const FIRST_PENALTY_SLOTS: u64 = 64;
+/// For how many windows a leader is passed over after its first failure. Each further one makes it four times as many...
+pub(super) const FIRST_PENALTY_WINDOWS: u64 = 64;
 /// ...up to this.
-pub(super) const MAX_PENALTY_SLOTS: u64 = 4_096;
+pub(super) const MAX_PENALTY_WINDOWS: u64 = 4_096;
 /// A batch that we have held this long before a proposal came should have reached its leader too.
 pub(super) const SURELY_ARRIVED_MS: u64 = 1_000;
 /// A slot that is this late has outlasted every led round. It lacked a quorum, so no leader is blamed.
@@ -51,8 +67,8 @@ pub(super) const BLAMELESS_AFTER_MS: u64 = 2 * OVERDUE_MS;
 
 // Overdue slots.
 
-/// Peers that are this many ledgers ahead no longer have the open slot's ledger in memory.
-pub(super) const LEFT_BEHIND_LEDGERS: u64 = LAST_LEDGERS as u64 + 1;
+/// Peers that are this many windows ahead no longer have the open slot's ledger in memory.
+pub(super) const LEFT_BEHIND_WINDOWS: u64 = LAST_WINDOWS + 1;
 /// How long a missed slot gets to finish in lockstep before we send a reminder. More often would exceed rate limits.
 pub(super) const LOCKSTEP_REMINDER_MS: u64 = 25;
 /// How many peers are asked to relay at a time. They are drawn afresh at each reminder.
@@ -60,6 +76,6 @@ pub(super) const RELAYS_ASKED: usize = 2;
 
 const _: () =
     assert!(FETCH_DELAY_MS < FETCH_BACKOFF_MS && FETCH_BACKOFF_MS <= MAX_FETCH_BACKOFF_MS);
-const _: () = assert!(FIRST_PENALTY_SLOTS <= MAX_PENALTY_SLOTS);
+const _: () = assert!(FIRST_PENALTY_WINDOWS <= MAX_PENALTY_WINDOWS);
 // A laggard that is waiting is heard from before it counts as silent.
 const _: () = assert!(OVERDUE_MS < LAGGARD_SILENT_MS);

@@ -1,14 +1,18 @@
-//! One slot after another: who leads, what is proposed, what we say, and when it is decided.
+//! The slots after the tip: who leads, what is proposed, what we say, and when it is decided.
 //!
 //! A slot that goes well runs like this. At its due time the leader sends everyone a proposal. Each node finds that it
 //! already holds the batches, syncs them, and votes. SCP externalizes the proposal's hash, and this component returns
 //! the [`Decided`] body to the router, which has the chain apply it.
+//!
+//! Up to a *window* of slots is open at once. Each is an instance of SCP of its own, and they may be decided in any
+//! order, but they are applied in sequence.
 //!
 //! All that belongs to one slot is in [`OpenSlot`]. Of the mempool, consensus sees only the pool of batches, read-only.
 
 mod bodies;
 mod closing;
 mod fetching;
+mod heard;
 mod holdings;
 mod leaders;
 mod limits;
@@ -19,16 +23,20 @@ mod reminders;
 mod reputation;
 mod statements;
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::ops::Range;
 
 use trellis_ledger::{Hash, Proposal, PublicKey};
 use trellis_scp::Paths;
 
+use self::heard::Heard;
 use self::open_slot::OpenSlot;
+use self::pacing::{Pacer, Timing};
+use self::reminders::Reminders;
 use self::reputation::LeaderReputation;
 use crate::context::{Context, View};
 use crate::pool::Pool;
-use crate::progress::{NextProposal, SlotProgress};
+use crate::progress::{ComingProposal, Forecast, SlotProgress};
 use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
 use crate::{JournalEntry, Message, SlotStatus};
@@ -36,65 +44,146 @@ use crate::{JournalEntry, Message, SlotStatus};
 pub(crate) use closing::Decided;
 
 pub(crate) struct Consensus {
-    open: OpenSlot,
+    /// In sequence, from the slot after the tip. There is always that one.
+    slots: VecDeque<OpenSlot>,
     journal: VoteJournal,
-    /// Each proposer's latest proposal for a slot that is not open here yet.
-    early_proposals: BTreeMap<PublicKey, Proposal>,
+    heard: Heard,
+    pacer: Pacer,
+    reminders: Reminders,
     reputation: LeaderReputation,
+    /// Whether something has happened that may change the order of leaders.
+    are_leaders_stale: bool,
     /// Whether we voted throughout the last slot, and so have followed the lanes for long enough to propose.
     can_lead: bool,
-    /// What was said in the slots up to this one went by while we were too far behind to keep it.
-    missed_up_to: u64,
-    /// The furthest slot of any statement that was relayed to us, true or not.
-    highest_relayed_slot: u64,
-    /// The rare branches that SCP took in the slots before the open one.
+    /// The rare branches that SCP took in the slots that are over.
     paths: Paths,
 }
 
 impl Consensus {
-    /// `proposals` are those that the log holds for the slot after the tip.
+    /// `proposals` are those that the log holds for slots after the tip.
     pub fn new(view: &View, journal: VoteJournal, proposals: Vec<Proposal>) -> Consensus {
-        let mut open = OpenSlot::new(view, view.now.steady_ms);
-        for proposal in proposals {
-            open.admit_proposal(view, proposal);
-        }
-        Consensus {
-            open,
+        let mut consensus = Consensus {
+            slots: VecDeque::new(),
             journal,
-            early_proposals: BTreeMap::new(),
-            reputation: LeaderReputation::default(),
+            heard: Heard::default(),
+            pacer: Pacer::new(view),
+            reminders: Reminders::default(),
+            reputation: LeaderReputation::new(view.window()),
+            are_leaders_stale: true,
             can_lead: false,
-            missed_up_to: 0,
-            highest_relayed_slot: 0,
             paths: Paths::default(),
+        };
+        consensus.fill_window(view);
+        for proposal in proposals {
+            match consensus.find_mut(proposal.value.sequence) {
+                Some(open) => open.admit_proposal(view, proposal),
+                None => consensus.heard.keep_proposal(view, proposal),
+            }
         }
+        consensus
     }
 
-    /// The open slot's number, which is the sequence of the ledger that it will make.
-    pub fn sequence(&self) -> u64 {
-        self.open.sequence
+    /// The open slots' numbers, which are the sequences of the ledgers that they will make.
+    pub fn open_slots(&self) -> Range<u64> {
+        self.first().sequence..self.first().sequence + self.slots.len() as u64
     }
 
-    /// The value that SCP has externalized in the open slot.
+    /// The slot after the tip.
+    fn first(&self) -> &OpenSlot {
+        &self.slots[0]
+    }
+
+    /// Where `slot` is among the open ones, which it must be.
+    fn index(&self, slot: u64) -> usize {
+        (slot - self.first().sequence) as usize
+    }
+
+    fn slot(&self, slot: u64) -> &OpenSlot {
+        &self.slots[self.index(slot)]
+    }
+
+    fn slot_mut(&mut self, slot: u64) -> &mut OpenSlot {
+        let index = self.index(slot);
+        &mut self.slots[index]
+    }
+
+    fn find(&self, slot: u64) -> Option<&OpenSlot> {
+        self.open_slots().contains(&slot).then(|| self.slot(slot))
+    }
+
+    fn find_mut(&mut self, slot: u64) -> Option<&mut OpenSlot> {
+        self.open_slots()
+            .contains(&slot)
+            .then(|| self.slot_mut(slot))
+    }
+
+    /// The value that SCP has externalized in the slot after the tip.
     pub fn externalized(&self) -> Option<Hash> {
-        self.open.scp.externalized().map(|value| Hash(value.0))
+        self.first().scp.externalized().map(|value| Hash(value.0))
     }
 
-    /// `decided` is the value that the open slot may be closed on, if there is one.
+    /// `decided` is the value that the slot after the tip may be closed on, if there is one.
     pub fn progress(&self, decided: Option<Hash>) -> SlotProgress {
         SlotProgress {
-            due_ms: self.open.due_ms,
-            is_decided: decided.is_some_and(|value| self.open.valid_body(&value).is_some()),
+            due_ms: self.first().due_ms,
+            is_decided: decided.is_some_and(|value| self.first().valid_body(&value).is_some()),
         }
     }
 
-    pub fn next_proposal(&self) -> NextProposal {
-        let leaders = &self.open.leaders;
-        NextProposal {
-            due_ms: self.open.due_ms,
-            first_leader: leaders[0],
-            second_leader: *leaders.get(1).unwrap_or(&leaders[0]),
-            has_arrived: self.open.has_valid_body(),
+    /// Settles who leads each slot, and when. `wants_ledgers` is whether other components have a use for them.
+    pub fn plan(&mut self, cx: &mut Context, wants_ledgers: bool) {
+        self.order_leaders(cx);
+        // A fence is passed, and a change of map reached, only by closing ledgers.
+        let wants_ledgers = wants_ledgers
+            || cx.tip() <= self.journal.fence() && self.journal.fence() > 0
+            || cx.state.governance().changes_at().is_some();
+        self.pacer.plan(cx, &mut self.slots, wants_ledgers);
+        self.tell_scp_of_leaders(cx);
+    }
+
+    /// A peer has shown that it is in `slot`, or past it.
+    pub fn on_activity(&mut self, view: &View, slot: u64) {
+        self.pacer.want(view, slot);
+    }
+
+    /// Whether the next slot to begin waits for something to do.
+    pub fn is_resting(&self) -> bool {
+        self.slots
+            .iter()
+            .find(|open| open.timing != Timing::Begun)
+            .is_some_and(|open| open.timing == Timing::Resting)
+    }
+
+    /// The time from one slot to the next while the network is busy.
+    pub fn interval_ms(&self, view: &View) -> u64 {
+        self.pacer.interval_ms(view, self.first().advice_ms)
+    }
+
+    pub fn forecast(&self, view: &View) -> Forecast {
+        let awaited = self
+            .slots
+            .iter()
+            .filter(|open| open.timing != Timing::Resting && !open.has_valid_body());
+        let mut proposals: Vec<_> = awaited
+            .map(|open| ComingProposal {
+                due_ms: open.due_ms,
+                leader: open.leaders[0],
+            })
+            .collect();
+        // With no later slot to take them, batches that miss the first leader can still reach one that takes over.
+        if let (1, [coming], Some(leader)) =
+            (view.window(), &proposals[..], self.first().leaders.get(1))
+        {
+            let due_ms = coming.due_ms + view.config.tuning.timing.first_round_ms;
+            proposals.push(ComingProposal {
+                due_ms,
+                leader: *leader,
+            });
+        }
+        Forecast {
+            proposals,
+            interval_ms: self.interval_ms(view),
+            is_resting: self.is_resting(),
         }
     }
 
@@ -114,15 +203,17 @@ impl Consensus {
         self.journal.take_unwritten()
     }
 
-    /// Whether we could vote in the open slot, once recovery has heard a quorum.
-    pub fn may_vote(&self, view: &View) -> bool {
+    /// Whether we could vote in `slot`, once recovery has heard a quorum. After amnesia the whole window waits for the
+    /// fence, so that a node that votes again can help in every slot.
+    pub fn may_vote(&self, view: &View, slot: u64) -> bool {
         view.membership.is_validator()
-            && self.journal.is_complete_for(self.open.sequence)
+            && view.tip() >= self.journal.fence()
+            && self.journal.is_complete_for(slot)
             && view.can_follow_slots()
     }
 
-    pub fn is_voting(&self) -> bool {
-        self.open.voting
+    pub fn is_voting(&self, slot: u64) -> bool {
+        self.slot(slot).voting
     }
 
     pub fn can_lead(&self) -> bool {
@@ -134,48 +225,60 @@ impl Consensus {
         self.can_lead = false;
     }
 
-    /// Begins SCP anew for the open slot, from our journal if we vote, and tells it all that we have heard.
-    pub fn restart_scp(&mut self, cx: &mut Context, voting: bool, seals: &SealBook) {
-        let vote = self.journal.vote_in(self.open.sequence).filter(|_| voting);
-        self.open
-            .restart_scp(cx, voting, vote, self.journal.heard().values(), seals);
+    /// Begins SCP anew for `slot`, from our journal if we vote, and tells it all that we have heard.
+    pub fn restart_scp(&mut self, cx: &mut Context, slot: u64, voting: bool, seals: &SealBook) {
+        let (index, vote) = (
+            self.index(slot),
+            self.journal.vote_in(slot).filter(|_| voting),
+        );
+        // A peer's newest statement is in the journal even if we had no room for its slot.
+        let heard = self
+            .heard
+            .statements(slot)
+            .chain(self.journal.heard().values());
+        self.slots[index].restart_scp(cx, voting, vote, heard, seals);
         if let Some(vote) = vote {
             // We may have stopped between syncing this and sending it.
             cx.broadcast(Message::Statement(vote.envelope.clone()));
+            self.pacer.want(cx, slot);
         }
     }
 
-    pub fn advance_scp(&mut self, view: &View) {
-        self.open.scp.advance(view.now.steady_ms);
+    pub fn advance_scp(&mut self, view: &View, slot: u64) {
+        self.slot_mut(slot).scp.advance(view.now.steady_ms);
     }
 
-    /// Says what we have to say once the open slot can go no further, and returns the body of the `decided` value
-    /// if it can be applied.
+    /// Says what we have to say once `slot` can go no further, and returns the body of the `decided` value if
+    /// it can be applied.
     pub fn finish_step(
         &mut self,
         cx: &mut Context,
+        slot: u64,
         pool: &Pool,
         decided: Option<Hash>,
     ) -> Option<Decided> {
-        if let Some(deadline) = self.open.scp.next_deadline() {
+        let open = self.slot_mut(slot);
+        if let Some(deadline) = open.scp.next_deadline() {
             cx.wake_at(deadline);
         }
-        self.open.tell_holdings(cx, pool);
-        let decided = decided.and_then(|value| self.open.ready_to_apply(cx, pool, &value));
+        open.tell_holdings(cx, pool);
+        let decided = decided.and_then(|value| open.ready_to_apply(cx, pool, &value));
         // A seal says all that EXTERNALIZE would, so a node that can close at once saves a signature, a sync and a
         // round of messages. Its journal must already hold its acceptance of the commit.
-        if decided.is_none() || self.journal.accepted_commit(self.open.sequence).is_none() {
-            self.send_statement(cx);
+        if decided.is_none() || self.journal.accepted_commit(slot).is_none() {
+            self.send_statement(cx, slot);
         }
         decided
     }
 
     pub fn paths(&self) -> Paths {
-        self.paths | self.open.scp.paths()
+        self.slots
+            .iter()
+            .fold(self.paths, |paths, open| paths | open.scp.paths())
     }
 
     pub fn slot_status(&self, view: &View) -> SlotStatus {
-        let (open, roster) = (&self.open, view.roster());
+        let (open, roster) = (self.first(), view.roster());
         SlotStatus {
             phase: open.scp.phase().to_string(),
             round: open.scp.round(),
@@ -192,6 +295,6 @@ impl Consensus {
 
     /// The leaders that we pass over, and why.
     pub fn passed_over(&self) -> impl Iterator<Item = (&PublicKey, &'static str)> {
-        self.reputation.penalized(self.open.sequence)
+        self.reputation.penalized(self.open_slots().end - 1)
     }
 }

@@ -1,4 +1,4 @@
-//! All the state of one slot. The slot after the tip is the only one that a node ever votes in.
+//! All the state of one slot.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,8 @@ use trellis_scp::{Slot, Statement};
 use super::bodies::Body;
 use super::fetching::Fetch;
 use super::holdings::Holdings;
+
+use super::pacing::Timing;
 use crate::context::View;
 use crate::seal_book::SealBook;
 use crate::{Envelope, Vote};
@@ -22,6 +24,10 @@ pub(super) struct OpenSlot {
     pub opened_ms: u64,
     /// When its first leader should propose.
     pub due_ms: u64,
+    pub timing: Timing,
+    /// The interval that was advised before this slot.
+    pub advice_ms: u64,
+    pub has_woken_leader: bool,
 
     /// The order of leaders that every node draws for this slot.
     pub schedule: Vec<NodeId>,
@@ -29,8 +35,8 @@ pub(super) struct OpenSlot {
     pub next_schedule: OnceCell<Vec<NodeId>>,
     /// This slot's order, with those who seem unable to lead moved to the back.
     pub leaders: Vec<NodeId>,
-    /// Whether something has happened that may change `leaders`.
-    pub leaders_stale: bool,
+    /// What `leaders` was worked out from.
+    pub fit: Option<NodeSet>,
     /// Whether SCP has yet to hear of `leaders`.
     pub leaders_untold: bool,
 
@@ -49,28 +55,29 @@ pub(super) struct OpenSlot {
     /// Whether the driver has been told that the decided ledger is waiting for signature checks.
     pub checks_hurried: bool,
 
-    /// How often we have told our peers that we are waiting, and when last.
+    /// How often we have told our peers that we are waiting in it.
     pub reminders: u32,
-    pub reminded_ms: u64,
     /// The validators that have sent a statement of their own in this slot since the last reminder.
     pub spoke: NodeSet,
 }
 
 impl OpenSlot {
-    /// The slot after the tip. It begins as a silent follower.
-    pub fn new(view: &View, due_ms: u64) -> OpenSlot {
-        let sequence = view.tip() + 1;
+    /// It begins as a silent follower, and with no due time.
+    pub fn new(view: &View, sequence: u64) -> OpenSlot {
         let schedule = super::leaders::schedule(view, sequence);
         OpenSlot {
             sequence,
             scp: Slot::new(scp_config(view, false), view.now.steady_ms),
             voting: false,
             opened_ms: view.now.steady_ms,
-            due_ms,
+            due_ms: view.now.steady_ms,
+            timing: Timing::Resting,
+            advice_ms: 0,
+            has_woken_leader: false,
             leaders: schedule.clone(),
             schedule,
             next_schedule: OnceCell::new(),
-            leaders_stale: true,
+            fit: None,
             leaders_untold: true,
             bodies: BTreeMap::new(),
             fetches: BTreeMap::new(),
@@ -80,7 +87,6 @@ impl OpenSlot {
             announced: false,
             checks_hurried: false,
             reminders: 0,
-            reminded_ms: 0,
             spoke: NodeSet::EMPTY,
         }
     }

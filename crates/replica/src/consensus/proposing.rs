@@ -3,60 +3,70 @@
 use trellis_ledger::{Hash, Proposal};
 
 use super::Consensus;
+use super::pacing::Timing;
 use crate::Message;
 use crate::context::{Context, View};
 use crate::pool::Pool;
 
 impl Consensus {
-    pub fn is_time_to_propose(&self, cx: &mut Context) -> bool {
-        let (open, round) = (&self.open, self.open.scp.round());
+    pub fn is_time_to_propose(&self, view: &View, slot: u64) -> bool {
+        let (open, round) = (self.slot(slot), self.slot(slot).scp.round());
         // SCP would also let us lead if we once took those ahead of us for absent, and they have since turned up.
-        open.is_leader_in(cx, 0..round)
-            && open.scp.wants_proposal()
+        (round != 1 || open.timing == Timing::Begun)
             && open.proposed.is_none()
-            && (round != 1 || cx.is_due(open.due_ms))
+            && open.is_leader_in(view, 0..round)
+            && open.scp.wants_proposal()
     }
 
     /// What we proposed in this slot before a restart. A second proposal would get our firm passed over. But one whose
     /// batches did not all reach our disk never left us, and nobody could supply them.
-    pub fn earlier_proposal(&self, view: &View, pool: &Pool) -> Option<Proposal> {
-        let parent = view.state.tip().hash();
+    pub fn earlier_proposal(&self, view: &View, slot: u64, pool: &Pool) -> Option<Proposal> {
         let is_whole = |earlier: &&Proposal| {
-            earlier
-                .manifest
-                .iter()
-                .all(|batch| pool.get(batch).is_some())
+            earlier.value.slot() == view.state.slot(slot)
+                && pool
+                    .look_up(view.state, &earlier.manifest)
+                    .missing
+                    .is_empty()
         };
-        self.open
+        self.slot(slot)
             .proposals_by(view.key)
-            .filter(|earlier| earlier.value.parent == parent)
             .find(is_whole)
             .cloned()
     }
 
     /// The pool's batches must have been authenticated.
-    pub fn sign_proposal(&self, cx: &mut Context, pool: &Pool) -> Proposal {
-        let (stops, tie_break) = (self.open.first_scarce_batches(cx, pool), cx.rng.next_u64());
-        let manifest = pool.choose(cx.state, cx.charter(), &stops, tie_break);
-        let tip = cx.state.tip();
-        let close_time_ms = cx.chain.clock().now_ms(cx.now);
-        Proposal::sign(&cx.config.key, tip, close_time_ms, manifest)
+    pub fn sign_proposal(&self, cx: &mut Context, slot: u64, pool: &Pool) -> Proposal {
+        let open = self.slot(slot);
+        let (stops, tie_break) = (open.first_scarce_batches(cx, pool), cx.rng.next_u64());
+        let manifest = pool.choose(cx.state, cx.charter(), slot, &stops, tie_break);
+        let advice_ms = self.pacer.next_advice_ms(cx, open.advice_ms) as u32;
+        Proposal::sign_with_interval(
+            &cx.config.key,
+            cx.state.slot(slot),
+            cx.chain.clock().now_ms(cx.now),
+            advice_ms,
+            manifest,
+        )
     }
 
     /// Returns its value, which must be validated like any other before [`Consensus::announce_own_proposal`].
     pub fn adopt_own_proposal(&mut self, view: &View, proposal: Proposal) -> Hash {
-        let value = proposal.value.hash();
-        self.open.proposed = Some(value);
-        self.open.admit_proposal(view, proposal);
+        let (open, value) = (
+            self.slot_mut(proposal.value.sequence),
+            proposal.value.hash(),
+        );
+        open.proposed = Some(value);
+        open.admit_proposal(view, proposal);
         value
     }
 
-    pub fn announce_own_proposal(&mut self, cx: &mut Context) {
-        if let Some(value) = self.open.proposed
-            && let Some(body) = self.open.valid_body(&value)
+    pub fn announce_own_proposal(&mut self, cx: &mut Context, slot: u64) {
+        let open = self.slot_mut(slot);
+        if let Some(value) = open.proposed
+            && let Some(body) = open.valid_body(&value)
         {
             cx.broadcast(Message::Proposal(body.proposal.clone()));
-            self.open.scp.propose(trellis_scp::Value(value.0));
+            open.scp.propose(trellis_scp::Value(value.0));
         }
     }
 }

@@ -7,9 +7,32 @@ use trellis_ledger::PublicKey;
 use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 
 use super::Consensus;
-use super::limits::{LEFT_BEHIND_LEDGERS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
+use super::limits::{LEFT_BEHIND_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
 use crate::Message;
 use crate::context::{Cause, Context, Cost, OVERDUE_MS, View};
+
+/// Only the slot after the tip is ever overdue. A reminder about it is answered for a whole window of slots.
+#[derive(Default)]
+pub(super) struct Reminders {
+    last_ms: u64,
+    /// The last slot that the answers to that reminder were about.
+    covered_up_to: u64,
+    /// What was said in the slots up to this one went by while we were too far behind to keep it.
+    missed_up_to: u64,
+    /// The furthest slot of any statement that was relayed to us, true or not.
+    highest_relayed_slot: u64,
+}
+
+impl Reminders {
+    /// Whether nothing more of `slot` will come unless we ask for it.
+    pub fn has_missed(&self, slot: u64) -> bool {
+        slot <= self.missed_up_to
+    }
+
+    pub fn note_relayed(&mut self, slot: u64) {
+        self.highest_relayed_slot = self.highest_relayed_slot.max(slot);
+    }
+}
 
 impl Consensus {
     /// For a slot that still needs something from the network.
@@ -21,35 +44,35 @@ impl Consensus {
         // have to agree on each slot in turn, faster than the others go on. Lockstep keeps slots from ever being
         // overdue, so this is also what gets such a node its relays.
         if self.is_left_behind(cx) || in_lockstep {
-            self.missed_up_to = cx.tip() + LEFT_BEHIND_LEDGERS;
+            self.reminders.missed_up_to = cx.tip() + cx.windows(LEFT_BEHIND_WINDOWS);
         }
-        let open = &self.open;
+        let (open, reminders) = (self.first(), &self.reminders);
         let first_ms = open.opened_ms + if in_lockstep { LOCKSTEP_REMINDER_MS } else { 0 };
-        let must_ask_at_once = open.reminders == 0 && self.has_missed_slot() && cx.is_due(first_ms);
-        if must_ask_at_once || cx.is_due(open.due_ms.max(open.reminded_ms) + OVERDUE_MS) {
-            self.open.reminders += 1;
+        let must_ask_at_once = open.sequence > reminders.covered_up_to
+            && reminders.has_missed(open.sequence)
+            && cx.is_due(first_ms);
+        if must_ask_at_once || cx.is_due(open.due_ms.max(reminders.last_ms) + OVERDUE_MS) {
+            self.slots[0].reminders += 1;
             self.remind(cx);
         }
-    }
-
-    /// Whether nothing more of the open slot will come unless we ask for it.
-    pub(super) fn has_missed_slot(&self) -> bool {
-        self.open.sequence <= self.missed_up_to
     }
 
     /// Like [`View::is_behind_by`], but it counts those whom we hear only through a relay, and any quorum will do:
     /// those who went on may be unable to block us without a node that is as far behind as we are.
     pub fn is_left_behind(&self, view: &View) -> bool {
-        let (roster, far) = (view.roster(), view.tip() + LEFT_BEHIND_LEDGERS);
+        let (roster, far) = (
+            view.roster(),
+            view.tip() + view.windows(LEFT_BEHIND_WINDOWS),
+        );
         let linked = view.peers.at_least(far);
-        if linked.is_empty() && self.highest_relayed_slot <= far {
+        if linked.is_empty() && self.reminders.highest_relayed_slot <= far {
             return false;
         }
         let heard = self
             .journal
             .heard()
             .values()
-            .filter(|envelope| envelope.slot > far);
+            .filter(|envelope| envelope.frontier() >= far + view.window());
         let ahead = linked
             | heard
                 .filter_map(|envelope| roster.validator(&envelope.node))
@@ -57,11 +80,12 @@ impl Consensus {
         view.membership.is_blocking(&ahead) || roster.holds_a_quorum(&ahead)
     }
 
-    /// Tells every peer that we are waiting in the open slot.
+    /// Tells every peer that we are waiting in the slot after our tip.
     pub fn remind(&mut self, cx: &mut Context) {
-        self.open.reminded_ms = cx.now.steady_ms;
+        self.reminders.last_ms = cx.now.steady_ms;
+        self.reminders.covered_up_to = self.open_slots().end - 1;
         cx.wake_at(cx.now.steady_ms + OVERDUE_MS);
-        let (slot, relays) = (self.open.sequence, self.ask_for_relays(cx));
+        let (slot, relays) = (self.first().sequence, self.ask_for_relays(cx));
         cx.send_to(
             cx.peers.linked() - relays,
             Message::Waiting {
@@ -69,25 +93,26 @@ impl Consensus {
                 unheard: Vec::new(),
             },
         );
-        self.open.spoke = NodeSet::EMPTY;
+        self.slots[0].spoke = NodeSet::EMPTY;
     }
 
     /// Validators that we need, and that no longer repeat their statements when reminded. One that has lost its journal still
     /// answers on its link, but what it said before may be all that we lack, and only other peers hold that.
     fn silent_in_slot(&self, view: &View) -> NodeSet {
-        if self.open.reminders < 2 || self.has_missed_slot() {
+        let first = self.first();
+        if first.reminders < 2 || self.reminders.has_missed(first.sequence) {
             return NodeSet::EMPTY;
         }
-        view.membership.closure - self.open.spoke - view.peers.at_least(self.open.sequence)
+        view.membership.closure - first.spoke - view.peers.at_least(first.sequence)
     }
 
     /// Asks a few peers to relay between us and the validators that we do not hear. Returns whom it asked.
     pub fn ask_for_relays(&self, cx: &mut Context) -> NodeSet {
-        let (slot, heard) = (self.open.sequence, cx.recently_heard());
+        let (slot, heard) = (self.first().sequence, cx.recently_heard());
         // Those outside our closure send us nothing between two seals. They are silent only once they ignore a reminder.
-        let is_first = self.open.reminders == 1 && !self.has_missed_slot();
+        let is_first = self.first().reminders == 1 && !self.reminders.has_missed(slot);
         let quiet = if is_first {
-            cx.peers.at_least(cx.tip()) - cx.membership.closure
+            cx.peers.at_least(slot.saturating_sub(cx.window())) - cx.membership.closure
         } else {
             NodeSet::EMPTY
         };
@@ -125,14 +150,20 @@ impl Consensus {
             };
             let both_ways = heard.contains(id) && *node != from;
             cx.subscriptions().subscribe(now, from, *node, both_ways);
-            if let Some(envelope) = self
-                .journal
-                .heard()
-                .get(node)
-                .filter(|envelope| envelope.slot >= slot)
-                && cx.subscriptions().pay(now, &from)
-            {
-                cx.send(from, Message::Statement(envelope.clone()));
+            let of_window = cx
+                .window_from(slot)
+                .filter_map(|slot| self.heard.statement(slot, node));
+            let newest = self.journal.heard().get(node).filter(|it| {
+                it.slot >= slot
+                    && self
+                        .heard
+                        .statement(it.slot, node)
+                        .is_none_or(|_| !cx.window_from(slot).contains(&it.slot))
+            });
+            for envelope in of_window.chain(newest) {
+                if cx.subscriptions().pay(now, &from) {
+                    cx.send(from, Message::Statement(envelope.clone()));
+                }
             }
         }
         true

@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
+use trellis_ledger::{Batch, Ledger, PublicKey, SlotId, Value};
 use trellis_scp::INFINITY;
 
 use super::Consensus;
 use super::limits::{
-    BLAMELESS_AFTER_MS, FIRST_PENALTY_SLOTS, MAX_PENALTY_SLOTS, SURELY_ARRIVED_MS,
+    BLAMELESS_AFTER_MS, FIRST_PENALTY_WINDOWS, MAX_PENALTY_WINDOWS, SURELY_ARRIVED_MS,
 };
 use crate::Message;
 use crate::context::{Context, View};
@@ -35,12 +35,16 @@ impl Offence {
     }
 }
 
-#[derive(Default)]
-pub(super) struct LeaderReputation(BTreeMap<PublicKey, Penalty>);
+pub(super) struct LeaderReputation {
+    penalties: BTreeMap<PublicKey, Penalty>,
+    /// How many slots may be open at once.
+    window: u64,
+}
 
 /// A leader is passed over in the slots between `after` and `until`.
 struct Penalty {
-    /// The slot of the offence. Its own order of leaders stays as it was.
+    /// The last slot that may have been open at the time of the offence. Up to there the order of leaders stays as it
+    /// was, so that nodes agree on it whenever each of them finds out.
     after: u64,
     until: u64,
     /// The length that was imposed, which the next penalty grows from.
@@ -49,19 +53,28 @@ struct Penalty {
 }
 
 impl LeaderReputation {
+    pub fn new(window: u64) -> LeaderReputation {
+        LeaderReputation {
+            penalties: BTreeMap::new(),
+            window,
+        }
+    }
     fn penalize(&mut self, leader: PublicKey, sequence: u64, offence: Offence) {
-        let slots = match self.0.get_mut(&leader) {
-            Some(over) if over.until <= sequence => (4 * over.slots).min(MAX_PENALTY_SLOTS),
+        let after = sequence + self.window - 1;
+        let slots = match self.penalties.get_mut(&leader) {
+            Some(over) if over.until <= sequence => {
+                (4 * over.slots).min(MAX_PENALTY_WINDOWS * self.window)
+            }
             Some(current) if offence == Offence::Equivocated => return current.offence = offence,
             Some(_) => return,
-            None => FIRST_PENALTY_SLOTS,
+            None => FIRST_PENALTY_WINDOWS * self.window,
         };
         tracing::info!(%leader, slots, "passing over a leader: {}", offence.description());
-        self.0.insert(
+        self.penalties.insert(
             leader,
             Penalty {
-                after: sequence,
-                until: sequence + slots,
+                after,
+                until: after + slots,
                 slots,
                 offence,
             },
@@ -79,27 +92,27 @@ impl LeaderReputation {
     }
 
     fn is_known_equivocator(&self, leader: &PublicKey, sequence: u64) -> bool {
-        self.0
+        self.penalties
             .get(leader)
             .is_some_and(|it| it.offence == Offence::Equivocated && it.until > sequence)
     }
 
     /// A leader whose value won was followed by a quorum. Forgiving it brings our view back in line with theirs.
     fn forgive(&mut self, leader: &PublicKey, sequence: u64) {
-        // Not for an offence in this very slot: the others have the proof too, and are about to act on it.
+        // Not before its penalty has begun: the others have the proof too, and are about to act on it.
         if self
-            .0
+            .penalties
             .get(leader)
             .is_some_and(|penalty| penalty.after < sequence)
         {
-            self.0.remove(leader);
+            self.penalties.remove(leader);
         }
     }
 
     /// Lifts the penalties nearest their end. A liar who got every honest leader penalized would lead every slot.
     fn keep_at_most(&mut self, most: usize, sequence: u64) {
         let mut current: Vec<&mut Penalty> = self
-            .0
+            .penalties
             .values_mut()
             .filter(|it| it.until > sequence)
             .collect();
@@ -112,7 +125,7 @@ impl LeaderReputation {
     /// The leaders to pass over in slot `sequence`, and why.
     pub fn penalized(&self, sequence: u64) -> impl Iterator<Item = (&PublicKey, &'static str)> {
         let current = self
-            .0
+            .penalties
             .iter()
             .filter(move |(_, it)| it.after < sequence && sequence < it.until);
         current.map(|(key, penalty)| (key, penalty.offence.description()))
@@ -138,7 +151,7 @@ impl Consensus {
         } else {
             self.reputation.forgive(&winner, sequence);
         }
-        for pair in self.rival_proposals(&ledger.header.parent) {
+        for pair in self.rival_proposals(ledger.proposal.value.slot()) {
             if !self
                 .reputation
                 .is_known_equivocator(&pair[0].proposer, sequence)
@@ -151,14 +164,14 @@ impl Consensus {
             .keep_at_most(cx.roster().validators().len() / 2, sequence);
     }
 
-    /// Two values of each proposer that has shown us more than one on top of `parent`.
-    fn rival_proposals(&self, parent: &Hash) -> Vec<[Value; 2]> {
+    /// Two values of each proposer that has shown us more than one for `slot`.
+    fn rival_proposals(&self, slot: SlotId) -> Vec<[Value; 2]> {
         let mut first_of = BTreeMap::new();
         let values = self
-            .open
+            .first()
             .proposals()
             .map(|proposal| &proposal.value)
-            .filter(|value| value.parent == *parent);
+            .filter(|value| value.slot() == slot);
         values
             .filter_map(|value| {
                 Some([
@@ -175,11 +188,11 @@ impl Consensus {
         winner: &PublicKey,
         arrived_ms: u64,
     ) -> Vec<PublicKey> {
-        let (open, timing) = (&self.open, view.config.tuning.timing);
+        let (open, timing) = (self.first(), view.config.tuning.timing);
         if view.now.steady_ms >= open.due_ms + BLAMELESS_AFTER_MS {
             return Vec::new();
         }
-        let fit = self.fit_leaders(view);
+        let fit = self.fit_leaders(view, open.sequence);
         let place = open
             .leaders
             .iter()
@@ -201,20 +214,16 @@ impl Consensus {
     }
 
     pub fn on_equivocated(&mut self, cx: &mut Context, pair: &[Value; 2]) {
-        let ([first, second], tip) = (pair, cx.state.tip());
-        let is_news = (tip.sequence..=self.open.sequence).contains(&first.sequence)
+        let [first, second] = pair;
+        let is_recent = (cx.tip().saturating_sub(cx.window() - 1)..self.open_slots().end)
+            .contains(&first.sequence);
+        let is_news = is_recent
             && !self
                 .reputation
                 .is_known_equivocator(&first.proposer, first.sequence);
-        // The parent ties a value to this network.
-        let parent = if first.sequence == tip.sequence {
-            tip.parent
-        } else {
-            tip.hash()
-        };
-        let slot_of = |value: &Value| (value.sequence, value.parent, value.proposer);
+        let turn_of = |value: &Value| (value.slot(), value.proposer);
         let are_rivals =
-            first.parent == parent && slot_of(first) == slot_of(second) && first != second;
+            first.network == *cx.network && turn_of(first) == turn_of(second) && first != second;
         let is_of_a_leader = cx.roster().validator(&first.proposer).is_some();
         if is_news && is_of_a_leader && are_rivals && first.is_signed() && second.is_signed() {
             self.reputation.penalize_equivocation(cx.roster(), first);
@@ -241,8 +250,11 @@ fn left_out_too_much(view: &View, pool: &Pool, ledger: &Ledger, arrived_ms: u64)
         bytes
     };
     let taken: u64 = by_firm(&mut ledger.batches.iter()).iter().sum();
-    let mut overlooked =
-        by_firm(&mut pool.overlooked(ledger, arrived_ms.saturating_sub(SURELY_ARRIVED_MS)));
+    let mut overlooked = by_firm(&mut pool.overlooked(
+        view.state,
+        ledger,
+        arrived_ms.saturating_sub(SURELY_ARRIVED_MS),
+    ));
     overlooked.sort_unstable();
     let surely_overlooked: u64 = overlooked
         .iter()

@@ -1,9 +1,12 @@
 //! Receiving peers' statements, and making our own.
 
+use std::ops::Range;
+
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
 use super::Consensus;
+use super::heard::Heard;
 use crate::context::{Cause, Context, Cost, View};
 use crate::{Envelope, Evidence, JournalEntry, Message, Vote};
 
@@ -13,17 +16,28 @@ impl Consensus {
         let Some(node) = cx.roster().validator(&envelope.node) else {
             return;
         };
-        let (is_direct, is_of_open_slot) =
-            (envelope.node == *from, envelope.slot == self.open.sequence);
-        if is_direct && is_of_open_slot {
-            self.open.spoke.insert(node);
+        let is_direct = envelope.node == *from;
+        if let Some(open) = self.find_mut(envelope.slot).filter(|_| is_direct) {
+            open.spoke.insert(node);
         }
-        let held = self.journal.heard().get(&envelope.node);
-        let is_newest = held.is_none_or(|held| held.position() < envelope.position());
-        let rival = held.filter(|held| held.slot == envelope.slot);
-        if held == Some(&envelope) || !(is_newest || is_of_open_slot || rival.is_some()) {
+        let (slot, newest) = (envelope.slot, self.journal.heard().get(&envelope.node));
+        let rival = self
+            .heard
+            .statement(slot, &envelope.node)
+            .or(newest.filter(|newest| newest.slot == slot));
+        let is_newer_than =
+            |held: Option<&Envelope>| held.is_none_or(|held| held.position() < envelope.position());
+        let (is_newest, is_newest_in_slot) = (
+            is_newer_than(newest),
+            Heard::covers(cx, slot) && is_newer_than(rival),
+        );
+        let is_open = self.open_slots().contains(&slot);
+        if rival == Some(&envelope)
+            || !(is_newest || is_newest_in_slot || is_open || rival.is_some())
+        {
             return;
         }
+        let rival = rival.filter(|rival| Evidence::is_between(rival, &envelope));
         let evidence =
             rival.map(|rival| Evidence::Statements(Box::new([rival.clone(), envelope.clone()])));
         if envelope.statement.check().is_err() {
@@ -37,32 +51,38 @@ impl Consensus {
             {
                 return;
             }
-            self.highest_relayed_slot = self.highest_relayed_slot.max(envelope.slot);
+            self.reminders.note_relayed(envelope.frontier());
         }
         if let Some(evidence) = evidence {
             self.weigh_evidence(cx, from, evidence);
         }
-        if is_of_open_slot {
-            self.open.scp.receive(node, &envelope.statement).ok();
+        self.pacer.want(cx, slot);
+        if let Some(open) = self.find_mut(slot) {
+            open.scp.receive(node, &envelope.statement).ok();
         }
-        if is_newest {
+        if is_newest || is_newest_in_slot {
             cx.relay(from, &envelope.node, 0, || {
                 Message::Statement(envelope.clone())
             });
+        }
+        if is_newest_in_slot {
+            self.heard.keep_statement(envelope.clone());
+        }
+        if is_newest {
             self.journal.hear(envelope);
         }
     }
 
     pub fn on_seal(&mut self, view: &View, header: &Header, seal: &Seal) {
-        if header.sequence == self.open.sequence {
-            self.open.count_seal(view, header, seal);
+        if let Some(open) = self.find_mut(header.sequence) {
+            open.count_seal(view, header, seal);
         }
     }
 
-    /// `nodes` have sealed a later header, which descends from a ledger that gives the open slot this value.
-    pub fn count_as_externalized(&mut self, nodes: NodeSet, value: Hash) {
+    /// `nodes` have sealed a later header, which descends from a ledger that gives `slot` this value.
+    pub fn count_as_externalized(&mut self, slot: u64, nodes: NodeSet, value: Hash) {
         for node in nodes.iter() {
-            self.open.count_as_externalized(node, value);
+            self.slot_mut(slot).count_as_externalized(node, value);
         }
     }
 
@@ -81,20 +101,18 @@ impl Consensus {
     }
 
     /// Signs our statement if it has changed. It reaches the journal at the end of the turn, before it leaves.
-    pub(super) fn send_statement(&mut self, cx: &mut Context) {
-        let open = &mut self.open;
+    pub(super) fn send_statement(&mut self, cx: &mut Context, slot: u64) {
+        let index = self.index(slot);
+        let open = &mut self.slots[index];
         let Some(saved) = open.scp.take_statement() else {
             return;
         };
-        let serial = self
-            .journal
-            .vote_in(open.sequence)
-            .map_or(0, |vote| vote.envelope.serial + 1);
-        let envelope = Envelope::sign(
+        let position = self.journal.next_position(slot);
+        let envelope = Envelope::sign_at(
             cx.network,
             &cx.config.key,
-            open.sequence,
-            serial,
+            slot,
+            position,
             saved.statement.clone(),
         );
         // Anyone may be following us as a leader: in our first statement after proposing, or in a later round.
@@ -107,7 +125,7 @@ impl Consensus {
             cx.membership.audience
         };
         cx.send_to(to, Message::Statement(envelope.clone()));
-        if serial == 0 {
+        if position.serial == 0 {
             self.journal
                 .record(JournalEntry::Closed(Box::new(cx.state.tip().clone())));
         }
@@ -116,17 +134,19 @@ impl Consensus {
         cx.counters.statements_signed += 1;
     }
 
-    /// Sends one peer again all that we have said in the open slot.
-    pub fn repeat_to(&self, cx: &mut Context, to: PublicKey) {
-        if let Some(value) = self.open.proposed {
-            self.serve_proposal(cx, to, &value);
-        }
-        if let Some(vote) = self
-            .journal
-            .vote_in(self.open.sequence)
-            .filter(|_| self.open.voting)
+    /// Sends one peer again all that we have said in those of `slots` that are open.
+    pub fn repeat_to(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
+        for open in self
+            .slots
+            .iter()
+            .filter(|open| slots.contains(&open.sequence))
         {
-            cx.send(to, Message::Statement(vote.envelope.clone()));
+            if let Some(value) = open.proposed {
+                self.serve_proposal(cx, to, &value);
+            }
+            if let Some(vote) = self.journal.vote_in(open.sequence).filter(|_| open.voting) {
+                cx.send(to, Message::Statement(vote.envelope.clone()));
+            }
         }
     }
 

@@ -32,7 +32,7 @@ impl Cost {
             Message::Statement(_)
             | Message::Closed { .. }
             | Message::Seals { .. }
-            | Message::Pong(_) => 0,
+            | Message::Pong { .. } => 0,
             // We asked for these, and they are checked against headers that we trust.
             Message::HistoryReply(_) => 0,
             Message::Batch(_)
@@ -43,6 +43,8 @@ impl Cost {
             | Message::Spread(_)
             | Message::WantDirect { .. }
             | Message::LeavingOut
+            | Message::Due(_)
+            | Message::WantSeal(_)
             | Message::Overload(_) => 1,
             Message::Edit(signed) | Message::NewerSet(signed) => 1 + signed.approvals.len() as u64,
             Message::Proposal(_)

@@ -1,5 +1,7 @@
 //! What every component may read.
 
+use std::ops::Range;
+
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Charter, Genesis, Hash, PublicKey, State};
 use trellis_quorum::{NodeId, NodeSet};
@@ -32,6 +34,22 @@ impl<'a> View<'a> {
         self.state.tip().sequence
     }
 
+    /// How many slots may be open at once.
+    pub fn window(&self) -> u64 {
+        self.state.window()
+    }
+
+    /// The ledgers in `count` windows. A window of ledgers takes about as long as one slot does from start to end, or a
+    /// little longer, however many slots overlap. So limits that stand for "a few slots' time" are given in windows.
+    pub fn windows(&self, count: u64) -> u64 {
+        count * self.window()
+    }
+
+    /// The slots that a peer may have open, if `slot` is its first.
+    pub fn window_from(&self, slot: u64) -> Range<u64> {
+        slot..slot.saturating_add(self.window())
+    }
+
     pub fn charter(&self) -> &'a Charter {
         &self.genesis.charter
     }
@@ -49,10 +67,15 @@ impl<'a> View<'a> {
         self.membership.me.is_some() && self.has_all_outputs
     }
 
-    /// The validators that keep up with the ledgers. Everyone sends everyone a seal, so this costs no message.
-    /// Asking for the ledger before the tip leaves a whole slot for seals to arrive, so that nodes agree on the answer.
+    /// The validators that keep up with the ledgers.
     pub fn present(&self) -> NodeSet {
-        let others = self.peers.at_least(self.tip().saturating_sub(1));
+        self.present_for(self.tip() + 1)
+    }
+
+    /// Those that are near enough to `slot` to take part. Every validator tells every node of its tip twice in a window,
+    /// and going back two windows leaves time for that to arrive, so that nodes agree on the answer.
+    pub fn present_for(&self, slot: u64) -> NodeSet {
+        let others = self.peers.at_least(slot.saturating_sub(self.windows(2)));
         (others | self.membership.only_me()) & self.roster().validators()
     }
 
@@ -62,9 +85,9 @@ impl<'a> View<'a> {
             .heard_since(self.now.steady_ms.saturating_sub(UNHEARD_MS))
     }
 
-    /// Whether a blocking set is this many ledgers ahead. Liars alone cannot make it so.
-    pub fn is_behind_by(&self, ledgers: u64) -> bool {
-        let ahead = self.peers.at_least(self.tip() + ledgers);
+    /// Whether a blocking set is this many windows ahead. Liars alone cannot make it so.
+    pub fn is_behind_by(&self, windows: u64) -> bool {
+        let ahead = self.peers.at_least(self.tip() + self.windows(windows));
         !ahead.is_empty() && self.membership.is_blocking(&ahead)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trellis_ledger::trust::{EditError, MAX_LANE_EDITS, SignedEdit};
 use trellis_ledger::{Hash, State};
 
-use super::limits::RESEND_LEDGERS;
+use super::limits::RESEND_WINDOWS;
 use crate::TryLater;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +35,9 @@ struct Waiting {
 }
 
 impl EditQueue {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
     /// Takes one edit of a firm for each ledger, which bounds the signatures that a firm can make this node check.
     pub fn submit(&mut self, state: &State, signed: SignedEdit) -> Result<(), EditNotTaken> {
         let (governance, sequence, firm) = (
@@ -96,7 +99,7 @@ impl EditQueue {
         let on_its_way = |waiting: &Waiting| {
             waiting
                 .sent_in
-                .is_some_and(|then| sequence < then + RESEND_LEDGERS)
+                .is_some_and(|then| sequence < then + RESEND_WINDOWS * state.window())
         };
         let (sent, mut due): (Vec<_>, Vec<_>) = self
             .waiting

@@ -9,7 +9,7 @@ use trellis_ledger::trust::{Governance, Motion, Notice, Refusal, Stage, Verdict}
 use trellis_ledger::{Charter, Hash, MAX_NOTICES, PublicKey, State};
 use trellis_quorum::NodeSet;
 
-use super::limits::{FIRST_CHECK_MS, MAX_CHECKS, RESEND_LEDGERS};
+use super::limits::{FIRST_CHECK_MS, MAX_CHECKS, RESEND_WINDOWS};
 use super::{CheckTier, SafetyCheck, SafetyResult};
 
 #[derive(Default)]
@@ -147,7 +147,7 @@ impl Endorser {
             let due = review.verdict == Verdict::Endorse
                 && review
                     .endorsed_in
-                    .is_none_or(|then| then + RESEND_LEDGERS <= sequence);
+                    .is_none_or(|then| then + RESEND_WINDOWS * state.window() <= sequence);
             due.then(|| {
                 (review.endorsed_in, self.endorsed_in) = (Some(sequence), sequence);
                 Notice::Endorsement {

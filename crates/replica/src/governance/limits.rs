@@ -1,7 +1,7 @@
 //! The limits and timers for trust edits.
 
 /// An edit or an endorsement that is not in a ledger after this many was passed over, and is sent again.
-pub(super) const RESEND_LEDGERS: u64 = 3;
+pub(super) const RESEND_WINDOWS: u64 = 3;
 /// The time for an edit's first safety check. One of a network with a top tier takes a few milliseconds.
 pub(super) const FIRST_CHECK_MS: u64 = 250;
 /// Each further check gets twice as long as the last, so the seventh has 16 s. After that the edit is left to lapse.

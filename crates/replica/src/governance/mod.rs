@@ -9,7 +9,7 @@ use trellis_ledger::trust::{Motion, Notice, SignedEdit, Verdict};
 
 use self::edit_queue::EditQueue;
 use self::endorser::Endorser;
-use self::limits::RESEND_LEDGERS;
+use self::limits::RESEND_WINDOWS;
 use crate::Effect;
 use crate::context::{Context, View};
 
@@ -23,6 +23,10 @@ pub(crate) struct Governance {
 }
 
 impl Governance {
+    /// Whether an edit that we took on has yet to get into a ledger.
+    pub fn wants_ledgers(&self) -> bool {
+        !self.queue.is_empty()
+    }
     pub fn submit(&mut self, view: &View, signed: SignedEdit) -> Result<(), EditNotTaken> {
         self.queue.submit(view.state, signed)
     }
@@ -35,7 +39,7 @@ impl Governance {
     /// Starts safety checks of the ledger's pending edits, and returns the endorsements that should go into a batch now.
     /// Watchers check too, so that they can show why an edit is refused.
     pub fn review_pending(&mut self, cx: &mut Context) -> Vec<Notice> {
-        if cx.state.governance().pending().is_empty() || cx.is_behind_by(RESEND_LEDGERS) {
+        if cx.state.governance().pending().is_empty() || cx.is_behind_by(RESEND_WINDOWS) {
             return Vec::new();
         }
         // Watchers count as present, so that a firm can warm a node up before it makes it a validator.

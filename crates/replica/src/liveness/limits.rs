@@ -17,7 +17,7 @@ pub(super) const PROBE_TIMEOUT_MS: u64 = 150;
 /// A poll gets this long, and two round trips.
 pub(super) const POLL_TIMEOUT_MS: u64 = 300;
 /// What we sent before we were cut off is in a ledger this soon, if ever.
-pub(super) const IN_FLIGHT_LEDGERS: u64 = 2;
+pub(super) const IN_FLIGHT_WINDOWS: u64 = 2;
 
 const _: () = assert!(INITIAL_ROUND_TRIP_MS <= MAX_MEAN_ROUND_TRIP_MS);
 // A false alarm makes clients send everything twice, so a poll gets more time than a probe.

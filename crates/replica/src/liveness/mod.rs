@@ -13,7 +13,7 @@ use trellis_ledger::{Ledger, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use self::limits::{
-    IN_FLIGHT_LEDGERS, INITIAL_ROUND_TRIP_MS, MAX_MEAN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS,
+    IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_MEAN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS,
     POLL_TIMEOUT_MS, PROBE_BACKOFF_MS, PROBE_INTERVAL_MS, PROBE_TIMEOUT_MS,
     SUSPENDED_AFTER_PAUSE_MS,
 };
@@ -102,7 +102,7 @@ impl Liveness {
             .batches
             .iter()
             .filter_map(|batch| view.roster().id(&batch.lane()));
-        if ledger.header.sequence > since + IN_FLIGHT_LEDGERS
+        if ledger.header.sequence > since + view.windows(IN_FLIGHT_WINDOWS)
             && lanes.any(|lane| our_lanes.contains(lane))
         {
             self.connectivity = Connectivity::Relayed;

@@ -8,7 +8,7 @@ use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
 use super::Mempool;
-use super::limits::EXCLUSION_NOTICE_LEDGERS;
+use super::limits::EXCLUSION_NOTICE_WINDOWS;
 use crate::context::{Context, View};
 use crate::{Effect, Message, TryLater};
 
@@ -39,7 +39,7 @@ impl Mempool {
 
     /// It takes a blocking set, so liars alone cannot make us turn clients away.
     pub fn on_leaving_out(&mut self, cx: &mut Context, from: &PublicKey) {
-        let until = cx.tip() + EXCLUSION_NOTICE_LEDGERS;
+        let until = cx.tip() + cx.windows(EXCLUSION_NOTICE_WINDOWS);
         if cx.peers.is_linked(from) {
             self.exclusion.notices.insert(*from, until);
         }

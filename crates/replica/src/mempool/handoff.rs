@@ -6,7 +6,7 @@ use trellis_ledger::{Hash, Payment, PaymentView, PublicKey, check_payments};
 use trellis_quorum::NodeSet;
 
 use super::Mempool;
-use super::limits::{BYTES_PER_PACKER, PACKER_BACKOFF_LEDGERS, PACKER_LAG_MS};
+use super::limits::{BYTES_PER_PACKER, PACKER_BACKOFF_WINDOWS, PACKER_LAG_MS};
 use super::pending::Place;
 use crate::context::{Context, View};
 use crate::{Answer, Message, TryLater};
@@ -20,12 +20,13 @@ pub(super) struct Packers {
 }
 
 impl Packers {
-    pub fn back_off(&mut self, failed: BTreeSet<PublicKey>, tip: u64) {
+    pub fn back_off(&mut self, failed: BTreeSet<PublicKey>, view: &View) {
+        let tip = view.tip();
         self.backoff.retain(|_, until| *until > tip);
         self.backoff.extend(
             failed
                 .into_iter()
-                .map(|packer| (packer, tip + PACKER_BACKOFF_LEDGERS)),
+                .map(|packer| (packer, tip + view.windows(PACKER_BACKOFF_WINDOWS))),
         );
     }
 }
@@ -42,7 +43,9 @@ impl Mempool {
             .filter_map(|key| roster.id(key));
         let mut packers = view.present() & colleagues;
         if packers.is_empty() {
-            let since_ms = view.state.tip().close_time_ms.saturating_sub(PACKER_LAG_MS);
+            // A validator's news of its tip is a ledger older, at times, than it is behind.
+            let lag_ms = PACKER_LAG_MS + view.charter().ledger_ms;
+            let since_ms = view.state.tip().close_time_ms.saturating_sub(lag_ms);
             packers = view.peers.closed_since(since_ms) & colleagues & roster.validators();
         }
         packers - unfit.collect()

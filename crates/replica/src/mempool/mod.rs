@@ -14,10 +14,11 @@ mod spreading;
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::{Batch, Checked, Hash, Payment, PaymentView, PublicKey};
+use trellis_ledger::{Batch, BatchRef, Checked, Hash, Payment, PaymentView, PublicKey};
 
 use self::exclusion::Exclusion;
 use self::handoff::Packers;
+use self::limits::LOST_MS;
 use self::own_lane::Lane;
 use self::pending::{Pending, Place};
 use self::spreading::Spreading;
@@ -35,6 +36,8 @@ pub(crate) struct Mempool {
     packers: Packers,
     spreading: Spreading,
     exclusion: Exclusion,
+    /// Since when no pending payment has had an answer.
+    last_settled_ms: u64,
 }
 
 impl Mempool {
@@ -96,6 +99,9 @@ impl Mempool {
 
     /// Takes a payment on. An [`Effect::Answers`] will follow.
     pub fn insert(&mut self, view: &View, id: Hash, payment: Payment) {
+        if self.pending.len() == 0 {
+            self.last_settled_ms = view.now.steady_ms;
+        }
         self.lane.push(view.now, id, &payment);
         self.pending.insert(id, payment);
     }
@@ -117,12 +123,35 @@ impl Mempool {
         self.pool.authenticate(view.network);
     }
 
-    /// Has the payments of `manifest` checked without delay, since a ledger is about to need them.
-    pub fn check_now(&mut self, cx: &mut Context, manifest: &[Hash]) {
-        for batch in self.pool.take_deferred(manifest) {
-            cx.emit(Effect::Check(batch));
+    /// We are about to vote for `manifest` in `slot`. Its batches must stay until that is over, and their payments are
+    /// checked while the votes go round.
+    pub fn on_listed(
+        &mut self,
+        cx: &mut Context,
+        slot: u64,
+        manifest: &[BatchRef],
+    ) -> Result<(), Halt> {
+        for entry in manifest {
+            let Some(listed) = self.pool.list(cx.state, slot, &entry.hash) else {
+                continue;
+            };
+            if listed.needs_keeping {
+                cx.disk.keep_batch(listed.batch)?;
+            }
+            if listed.needs_checking {
+                cx.emit(Effect::Check(listed.batch.clone()));
+            }
         }
         cx.emit(Effect::HurryChecks);
+        Ok(())
+    }
+
+    /// Whether we have a use for more ledgers: to take waiting batches, to show that a payment was lost, or to let our
+    /// lane back in.
+    pub fn wants_ledgers(&self, cx: &mut Context) -> bool {
+        self.pool.has_unlisted(cx.state)
+            || self.is_left_out(cx)
+            || self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
     }
 
     /// The bytes that have come from each lane since the last call.
@@ -136,7 +165,7 @@ impl Mempool {
         let withholders = self
             .spreading
             .find_withholders(cx, self.pool.undelivered_lanes(listed));
-        self.pool.judge_lanes(withholders);
+        self.pool.judge_lanes(cx.state, withholders);
     }
 
     /// The lanes that we leave out of our proposals, and why.

@@ -1,31 +1,19 @@
 //! Our own lane: when to cut a batch.
 //!
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
-//! proposal waits a whole ledger. So a lane cuts at leisure, and once more just in time to reach the leader.
+//! proposal waits a whole ledger. So a lane cuts just in time to reach each leader.
 
 use trellis_ledger::trust::{Notice, SignedEdit};
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 use trellis_quorum::NodeSet;
 
 use super::Mempool;
-use super::limits::{
-    EARLY_CUT_MS, HANDOFF_MS, PING_AHEAD_MS, SHORT_LEDGER_CUT_MS, SHORT_LEDGER_MS,
-};
+use super::limits::{EARLY_CUT_MS, GATHER_MS, LONG_LEDGER_MS, SHORT_LEDGER_CUT_MS};
 use super::pending::Place;
-use crate::context::Context;
+use crate::context::{Context, View};
 use crate::pool::Held;
-use crate::progress::NextProposal;
+use crate::progress::Forecast;
 use crate::{Halt, Message, Now};
-
-/// The cuts that a lane times for the proposals of one slot, in order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum TimedCut {
-    /// A little earlier than need be. If the next is held up and misses, only what came after this one waits.
-    Early,
-    FirstLeader,
-    /// The first leader has not been heard from.
-    SecondLeader,
-}
 
 #[derive(Default)]
 pub(super) struct Lane {
@@ -35,9 +23,6 @@ pub(super) struct Lane {
     oldest_ms: u64,
     /// The number of our last batch.
     last_number: u64,
-    /// The last one in the open slot.
-    timed_cut: Option<TimedCut>,
-    has_pinged_leader: bool,
 }
 
 impl Lane {
@@ -53,73 +38,45 @@ impl Lane {
         self.last_number = self.last_number.max(number);
     }
 
-    pub fn begin_slot(&mut self) {
-        self.timed_cut = None;
-        self.has_pinged_leader = false;
-    }
-
-    /// Measures the delay to the leader, at a quiet moment shortly before it proposes.
-    fn ping_leader(&mut self, cx: &mut Context, next: NextProposal) {
-        if !self.has_pinged_leader && cx.is_due(next.due_ms.saturating_sub(PING_AHEAD_MS)) {
-            self.has_pinged_leader = true;
-            cx.send_to(
-                NodeSet::EMPTY.with(next.first_leader),
-                Message::Ping(cx.now.wall_ms),
-            );
-        }
-    }
-
-    /// True once for each proposal that we expect, at the last moment at which a batch can still reach its leader.
-    fn take_timed_cut(&mut self, cx: &mut Context, next: NextProposal) -> bool {
-        let tuning = cx.config.tuning;
-        let (cut, leader, proposal_ms) = match self.timed_cut {
-            _ if next.has_arrived => return false,
-            None => (
-                TimedCut::Early,
-                next.first_leader,
-                next.due_ms.saturating_sub(EARLY_CUT_MS),
-            ),
-            Some(TimedCut::Early) => (TimedCut::FirstLeader, next.first_leader, next.due_ms),
-            Some(TimedCut::FirstLeader) => (
-                TimedCut::SecondLeader,
-                next.second_leader,
-                next.due_ms + tuning.timing.first_round_ms,
-            ),
-            Some(TimedCut::SecondLeader) => return false,
+    /// When the queued payments must go out: at the next moment that is just in time for some proposal, and otherwise
+    /// once the oldest has waited long enough.
+    fn cut_ms(&self, view: &View, forecast: &Forecast) -> u64 {
+        let tuning = view.config.tuning;
+        let is_leisurely = view.charter().ledger_ms >= LONG_LEDGER_MS;
+        let deadlines = forecast.proposals.iter().flat_map(|coming| {
+            let lead_ms = view.peers.one_way_ms(&view.key_of(coming.leader)) + tuning.cut_margin_ms;
+            // If the last cut is held up and misses, only what came after the early one waits for another ledger.
+            [0, if is_leisurely { EARLY_CUT_MS } else { 0 }]
+                .map(|early_ms| coming.due_ms.saturating_sub(lead_ms + early_ms))
+        });
+        let next_ms = deadlines.filter(|at_ms| *at_ms >= self.oldest_ms).min();
+        let longest_ms = match next_ms {
+            _ if is_leisurely => tuning.cut_age_ms,
+            _ if forecast.is_resting => GATHER_MS,
+            Some(_) if view.window() > 1 => tuning.cut_age_ms,
+            _ => forecast
+                .interval_ms
+                .min(SHORT_LEDGER_CUT_MS * view.window())
+                .max(SHORT_LEDGER_CUT_MS),
         };
-        let lead_ms = cx.peers.one_way_ms(&cx.key_of(leader)) + tuning.cut_margin_ms;
-        let is_now = cx.is_due(proposal_ms.saturating_sub(lead_ms));
-        if is_now {
-            self.timed_cut = Some(cut);
-            // The next one has no timer yet.
-            cx.wake_at(cx.now.steady_ms + 1);
-        }
-        is_now
+        next_ms.unwrap_or(u64::MAX).min(self.oldest_ms + longest_ms)
     }
 }
 
 impl Mempool {
     /// Whether the queued payments should go out now: from a validator by [`Mempool::cut`], and from a watcher by
     /// [`Mempool::hand_off`].
-    pub fn is_cut_due(&mut self, cx: &mut Context, next: NextProposal) -> bool {
-        let (lane, tuning, is_validator) = (
-            &mut self.lane,
-            cx.config.tuning,
-            cx.membership.is_validator(),
-        );
-        if is_validator {
-            lane.ping_leader(cx, next);
+    pub fn is_cut_due(&self, cx: &mut Context, forecast: impl FnOnce(&View) -> Forecast) -> bool {
+        let lane = &self.lane;
+        if lane.queue.is_empty() {
+            return false;
         }
-        let is_timed = is_validator && lane.take_timed_cut(cx, next);
-        let longest_ms = match cx.charter().ledger_ms {
-            _ if !is_validator => HANDOFF_MS,
-            ..SHORT_LEDGER_MS => SHORT_LEDGER_CUT_MS,
-            _ => tuning.cut_age_ms,
+        let at_ms = if cx.membership.is_validator() {
+            lane.cut_ms(cx, &forecast(cx))
+        } else {
+            lane.oldest_ms + GATHER_MS
         };
-        !lane.queue.is_empty()
-            && (is_timed
-                || lane.bytes >= tuning.cut_bytes
-                || cx.is_due(lane.oldest_ms + longest_ms))
+        lane.bytes >= cx.config.tuning.cut_bytes || cx.is_due(at_ms)
     }
 
     /// Empties the queue into runs of payments that each fit a batch, leaving out any that were answered meanwhile.

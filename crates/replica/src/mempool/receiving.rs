@@ -3,7 +3,7 @@
 use trellis_ledger::{Batch, Hash, PublicKey};
 
 use super::Mempool;
-use super::limits::{FAR_BEHIND_LEDGERS, FIRM_POOL_LEDGERS, POOL_LEDGERS};
+use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, POOL_LEDGERS};
 use crate::context::{Cause, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::pool::Held;
@@ -56,7 +56,8 @@ impl Mempool {
             held.delivered_ms = held.delivered_ms.or(delivered_ms);
             return Ok(());
         }
-        let is_welcome = asked_for || self.has_room_for(cx, &batch);
+        let is_stale = cx.state.is_stale(&batch.lane(), batch.number());
+        let is_welcome = !is_stale && (asked_for || self.has_room_for(cx, &batch));
         // From anyone but its author, an unchecked batch could use up that author's budget.
         if !is_welcome || !(is_direct || batch.is_signed_by_its_author(cx.network)) {
             return Ok(());
@@ -71,7 +72,6 @@ impl Mempool {
             cx.emit(Effect::Check(batch.clone()));
         }
         self.pool.insert(Held {
-            is_outdated: batch.number() <= cx.state.lane_tip(&batch.lane()),
             check_deferred,
             authentic: (!is_direct).then_some(true),
             delivered_ms,
@@ -98,8 +98,7 @@ impl Mempool {
             pool_bytes / roster.map().firms.len() as u64 / 2
         };
         firm_bytes < budget.min(FIRM_POOL_LEDGERS * charter.max_firm_bytes)
-            && batch.number() > view.state.lane_tip(&batch.lane())
-            && !view.is_behind_by(FAR_BEHIND_LEDGERS)
+            && !view.is_behind_by(FAR_BEHIND_WINDOWS)
     }
 
     pub fn serve_batches(&self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Batch, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
-use super::limits::{LAST_PACKER_TRIES, LOST_CROWDED_LEDGERS, LOST_LEDGERS, LOST_MS};
+use super::limits::{LAST_PACKER_TRIES, LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
 use super::pending::Place;
 use crate::context::{Context, View};
 use crate::{Answer, Effect, Halt, TryLater};
@@ -30,7 +30,7 @@ impl Mempool {
     /// Drops the batches that the new tip has used up, and queues again the payments that it has passed over.
     pub fn on_ledger(&mut self, cx: &mut Context, ledger: &Ledger) -> Result<Settlement, Halt> {
         self.pool.sweep(cx.state);
-        self.lane.begin_slot();
+
         let is_crowded = is_crowded(cx, ledger);
         let on_last_packer = !cx.membership.is_validator() && self.fit_packers(cx).len() == 1;
         let (mut settlement, doubtful) = self.review_pending(cx, is_crowded);
@@ -48,30 +48,31 @@ impl Mempool {
             self.queue_again(cx, id, &payment);
         }
         if !is_crowded {
-            self.packers.back_off(failed_packers, cx.tip());
+            self.packers.back_off(failed_packers, cx);
         }
         Ok(settlement)
     }
 
     /// Finds the payments that the tip confirmed, and those that must be judged again.
     fn review_pending(&self, view: &View, is_crowded: bool) -> (Settlement, Vec<Doubtful>) {
-        let lane_tip = view.state.lane_tip(&view.key);
+        let is_stale = |number| view.state.is_stale(&view.key, number);
         let patience = if is_crowded {
-            LOST_CROWDED_LEDGERS
+            LOST_CROWDED_WINDOWS
         } else {
-            LOST_LEDGERS
+            LOST_WINDOWS
         };
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         for (id, entry) in self.pending.iter() {
             let waited = view.tip().saturating_sub(entry.placed_at);
-            let is_lost = waited >= patience && view.now.steady_ms >= entry.placed_ms + LOST_MS;
+            let is_lost =
+                waited >= view.windows(patience) && view.now.steady_ms >= entry.placed_ms + LOST_MS;
             let needs_packing = match entry.place {
                 Place::Queue => false,
-                Place::Batch(number) => number <= lane_tip || is_lost,
+                Place::Batch(number) => is_stale(number) || is_lost,
                 Place::HandedTo(_) | Place::Aside => is_lost,
             };
             batch_lost |=
-                is_lost && matches!(entry.place, Place::Batch(number) if number > lane_tip);
+                is_lost && matches!(entry.place, Place::Batch(number) if !is_stale(number));
             match view.chain.confirmed_by_tip(id) {
                 Some(confirmed) => answers.push((*id, confirmed)),
                 // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
@@ -101,6 +102,7 @@ impl Mempool {
             self.pending.conclude(id, *answer);
         }
         if !answers.is_empty() {
+            self.last_settled_ms = cx.now.steady_ms;
             cx.emit(Effect::Answers(answers));
         }
     }

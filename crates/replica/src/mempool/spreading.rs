@@ -10,8 +10,8 @@ use trellis_ledger::{Batch, PublicKey};
 use trellis_quorum::NodeSet;
 
 use super::limits::{
-    DIRECT_LEDGERS, MAX_FORWARDED_PER_SECOND, MISSES_APART_LEDGERS, RATE_WINDOW_MS,
-    SPREAD_IN_FLIGHT_LEDGERS,
+    DIRECT_WINDOWS, MAX_FORWARDED_PER_SECOND, MISSES_APART_WINDOWS, RATE_WINDOW_MS,
+    SPREAD_IN_FLIGHT_WINDOWS,
 };
 use crate::context::{Cause, Context, Cost, View};
 use crate::{Message, Now};
@@ -107,8 +107,10 @@ impl Spreading {
 
     pub fn send_directly_to(&mut self, view: &View, node: PublicKey, until: u64) {
         if view.roster().id(&node).is_some() {
-            self.direct_until
-                .insert(node, until.min(view.tip() + 2 * DIRECT_LEDGERS));
+            self.direct_until.insert(
+                node,
+                until.min(view.tip() + view.windows(2 * DIRECT_WINDOWS)),
+            );
         }
     }
 
@@ -122,9 +124,9 @@ impl Spreading {
         let tip = cx.tip();
         self.direct_until.retain(|_, until| *until > tip);
         self.asked_since
-            .retain(|_, since| *since + DIRECT_LEDGERS > tip);
+            .retain(|_, since| *since + cx.windows(DIRECT_WINDOWS) > tip);
         self.last_missed
-            .retain(|_, last| *last + MISSES_APART_LEDGERS >= tip);
+            .retain(|_, last| *last + cx.windows(MISSES_APART_WINDOWS) >= tip);
         lanes.retain(|lane| cx.peers.is_linked(lane));
         if cx.membership.colleagues.len() > 1 {
             lanes.retain(|lane| self.ask_for_direct(cx, *lane));
@@ -144,9 +146,9 @@ impl Spreading {
         cx.send(
             lane,
             Message::WantDirect {
-                until: since + DIRECT_LEDGERS,
+                until: since + cx.windows(DIRECT_WINDOWS),
             },
         );
-        tip > since + SPREAD_IN_FLIGHT_LEDGERS
+        tip > since + cx.windows(SPREAD_IN_FLIGHT_WINDOWS)
     }
 }

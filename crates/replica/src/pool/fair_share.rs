@@ -4,20 +4,22 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use trellis_ledger::{Batch, Charter, Hash, MAX_MANIFEST_BATCHES, PublicKey, State};
+use trellis_ledger::{Batch, BatchRef, Charter, MAX_MANIFEST_BATCHES, PublicKey, State};
 
 use super::{Pool, weight};
 
 impl Pool {
-    /// A lane in `stops` is taken only below that number. `tie_break` is random, so that no firm always goes last.
+    /// For `slot`, leaving out what earlier slots have listed. A lane in `stops` is
+    /// taken only below that number. `tie_break` is random, so that no firm always goes last.
     pub fn choose(
         &self,
         state: &State,
         charter: &Charter,
+        slot: u64,
         stops: &BTreeMap<PublicKey, u64>,
         tie_break: u64,
-    ) -> Vec<Hash> {
-        let mut queues = self.queues_by_firm(state);
+    ) -> Vec<BatchRef> {
+        let mut queues = self.queues_by_firm(state, slot);
         for queue in &mut queues {
             queue.retain(|batch| {
                 stops
@@ -41,7 +43,7 @@ impl Pool {
                 && served <= charter.max_firm_bytes
                 && manifest.len() < MAX_MANIFEST_BATCHES
             {
-                manifest.push(batch.hash());
+                manifest.extend(state.refer_to(batch));
                 room -= size;
                 least_served.push(Reverse((served, turn, firm)));
             }
@@ -50,20 +52,18 @@ impl Pool {
     }
 
     /// For each firm, its batches with the oldest last.
-    fn queues_by_firm(&self, state: &State) -> Vec<Vec<&Batch>> {
+    fn queues_by_firm(&self, state: &State, slot: u64) -> Vec<Vec<&Batch>> {
         let roster = state.roster();
         let mut queues = vec![Vec::new(); roster.map().firms.len()];
-        for batch in self
+        for held in self
             .held
             .values()
             .filter(|held| held.authentic == Some(true))
-            .map(|held| &held.batch)
         {
-            let lane = batch.lane();
-            let usable =
-                batch.number() > state.lane_tip(&lane) && !self.reputation.passes_over(&lane);
-            if let Some(author) = roster.validator(&lane).filter(|_| usable) {
-                queues[roster.firm_index(author)].push(batch);
+            let is_wanted = held.listed_in.is_none_or(|listed_in| listed_in >= slot)
+                && self.may_list(state, held);
+            if let Some(author) = roster.validator(&held.batch.lane()).filter(|_| is_wanted) {
+                queues[roster.firm_index(author)].push(&held.batch);
             }
         }
         for queue in &mut queues {

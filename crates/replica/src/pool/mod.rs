@@ -1,5 +1,5 @@
-//! The batches that are in our log, and in no ledger yet. One leaves only when a ledger closes, so whatever we have
-//! voted for stays until its slot is over.
+//! The batches that are in our log, and in no ledger yet. One that we have voted for stays until it is stale, or
+//! that slot is over.
 //!
 //! The mempool owns the pool and alone changes it. Consensus and admission control are lent it to read.
 
@@ -9,15 +9,23 @@ mod reputation;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey, State, check_authors};
+use trellis_ledger::{Batch, BatchRef, Checked, Hash, Ledger, PublicKey, State, check_authors};
 
 use self::limits::MIN_WEIGHT_BYTES;
 use self::reputation::LaneReputation;
-use crate::LOOSE_BATCH_LEDGERS;
+use crate::LOOSE_BATCH_WINDOWS;
 
 /// What a batch counts as in budgets and shares.
 fn weight(batch: &Batch) -> u64 {
     (batch.size() as u64).max(MIN_WEIGHT_BYTES)
+}
+
+/// The hashes of those of `manifest`'s batches that the next ledger would take.
+fn fresh<'a>(state: &State, manifest: &'a [BatchRef]) -> impl Iterator<Item = &'a Hash> {
+    manifest
+        .iter()
+        .filter(|entry| state.is_fresh(entry))
+        .map(|entry| &entry.hash)
 }
 
 pub(crate) struct Held {
@@ -34,8 +42,8 @@ pub(crate) struct Held {
     pub kept_at: u64,
     /// When it reached us, unless we had to ask for it, or had it from our disk.
     pub delivered_ms: Option<u64>,
-    /// Some ledger had taken it or passed it by before it came. Only a liar lists one, so it counts against nobody.
-    pub is_outdated: bool,
+    /// The first open slot with a valid proposal that lists it.
+    pub listed_in: Option<u64>,
 }
 
 impl Held {
@@ -49,21 +57,35 @@ impl Held {
             forwarded: false,
             kept_at,
             delivered_ms: None,
-            is_outdated: false,
+            listed_in: None,
         }
     }
 
     /// Whether a ledger after `state` could take it, and the log would still bring it back after a restart.
     pub fn is_current(&self, state: &State) -> bool {
-        state.tip().sequence < self.kept_at + LOOSE_BATCH_LEDGERS
-            && self.batch.number() > state.lane_tip(&self.batch.lane())
+        state.tip().sequence < self.kept_until(state)
+            && !state.is_stale(&self.batch.lane(), self.batch.number())
+    }
+
+    /// The last slot for which the log brings it back.
+    fn kept_until(&self, state: &State) -> u64 {
+        self.kept_at + LOOSE_BATCH_WINDOWS * state.window()
     }
 }
 
-/// A manifest's batches.
+/// A manifest's fresh batches.
 pub(crate) struct Lookup {
     pub held: Vec<Batch>,
     pub missing: Vec<Hash>,
+}
+
+/// A batch that we are about to vote for.
+pub(crate) struct Listed<'a> {
+    pub batch: &'a Batch,
+    /// The log would forget it before its slot is over, so it must be appended again.
+    pub needs_keeping: bool,
+    /// The check of its payments was deferred, and must begin now.
+    pub needs_checking: bool,
 }
 
 #[derive(Default)]
@@ -88,9 +110,9 @@ impl Pool {
         self.held.values().map(|held| &held.batch)
     }
 
-    pub fn look_up(&self, manifest: &[Hash]) -> Lookup {
+    pub fn look_up(&self, state: &State, manifest: &[BatchRef]) -> Lookup {
         let (mut held, mut missing) = (Vec::new(), Vec::new());
-        for hash in manifest {
+        for hash in fresh(state, manifest) {
             match self.get(hash) {
                 Some(batch) => held.push(batch.clone()),
                 None => missing.push(*hash),
@@ -99,41 +121,60 @@ impl Pool {
         Lookup { held, missing }
     }
 
-    /// `manifest`'s batches, if we hold them all and have found them authentic.
-    pub fn batches(&self, manifest: &[Hash]) -> Option<Vec<Batch>> {
+    /// `manifest`'s fresh batches, if we hold them all and have found them authentic.
+    pub fn batches(&self, state: &State, manifest: &[BatchRef]) -> Option<Vec<Batch>> {
         let authentic = |hash| {
             self.held
                 .get(hash)
                 .filter(|held| held.authentic == Some(true))
         };
-        manifest
-            .iter()
+        fresh(state, manifest)
             .map(|hash| authentic(hash).map(|held| held.batch.clone()))
             .collect()
     }
 
-    /// The checks of all of `manifest`'s payments in order, once they are all done.
-    pub fn checks(&self, manifest: &[Hash]) -> Option<Vec<Checked>> {
-        let lists: Option<Vec<&[Checked]>> = manifest
-            .iter()
+    /// The checks of all of their payments in order, once they are all done.
+    pub fn checks(&self, state: &State, manifest: &[BatchRef]) -> Option<Vec<Checked>> {
+        let lists: Option<Vec<&[Checked]>> = fresh(state, manifest)
             .map(|hash| self.held.get(hash)?.checked.as_deref())
             .collect();
         lists.map(|lists| lists.concat())
     }
 
-    /// The batches that `ledger` left out, of good lanes, that had reached us by `since_ms`.
-    pub fn overlooked(&self, ledger: &Ledger, since_ms: u64) -> impl Iterator<Item = &Batch> {
-        let taken: BTreeSet<Hash> = ledger.proposal.manifest.iter().copied().collect();
-        let sequence = ledger.header.sequence;
-        let waiting = self.held.iter().filter(move |(hash, held)| {
-            // Only a batch's first ledger counts. Otherwise a lane that leaders rightly pass over would count against them.
-            let is_new =
-                held.kept_at + 1 == sequence && !self.reputation.has_strikes(&held.batch.lane());
-            let was_waiting =
-                !held.is_outdated && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms);
-            is_new && was_waiting && !taken.contains(hash)
+    /// The batches of good lanes that had reached us by `since_ms`, and that `ledger`, which `state` has applied, left out.
+    pub fn overlooked(
+        &self,
+        state: &State,
+        ledger: &Ledger,
+        since_ms: u64,
+    ) -> impl Iterator<Item = &Batch> {
+        // Only a batch's first window counts. Otherwise a lane that leaders rightly pass over would count against them.
+        let new_since = ledger
+            .header
+            .sequence
+            .saturating_sub(2 * state.window() - 1);
+        let waiting = self.held.values().filter(move |held| {
+            held.kept_at >= new_since
+                && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms)
+                && !self.reputation.has_strikes(&held.batch.lane())
+                && held.is_current(state)
         });
-        waiting.map(|(_, held)| &held.batch)
+        waiting.map(|held| &held.batch)
+    }
+
+    /// Whether a leader would list some batch that no open slot has listed yet.
+    pub fn has_unlisted(&self, state: &State) -> bool {
+        self.held
+            .values()
+            .any(|held| held.listed_in.is_none() && self.may_list(state, held))
+    }
+
+    fn may_list(&self, state: &State, held: &Held) -> bool {
+        let lane = held.batch.lane();
+        held.authentic != Some(false)
+            && !self.reputation.passes_over(&lane)
+            && state.roster().validator(&lane).is_some()
+            && held.is_current(state)
     }
 }
 
@@ -207,13 +248,19 @@ impl Pool {
         self.reputation.defers_check(batch)
     }
 
-    /// Those of `manifest`'s batches whose checks were deferred, and must begin now.
-    pub fn take_deferred(&mut self, manifest: &[Hash]) -> Vec<Batch> {
-        let deferred = |hash| {
-            let held = self.held.get_mut(hash)?;
-            std::mem::take(&mut held.check_deferred).then(|| held.batch.clone())
-        };
-        manifest.iter().filter_map(deferred).collect()
+    /// Notes that a valid proposal for `slot` lists `hash`. Returns what must be done before we vote for it.
+    pub fn list(&mut self, state: &State, slot: u64, hash: &Hash) -> Option<Listed<'_>> {
+        let held = self.held.get_mut(hash)?;
+        held.listed_in = Some(held.listed_in.map_or(slot, |earlier| earlier.min(slot)));
+        let needs_keeping = held.kept_until(state) < slot;
+        if needs_keeping {
+            held.kept_at = state.tip().sequence;
+        }
+        Some(Listed {
+            needs_keeping,
+            needs_checking: std::mem::take(&mut held.check_deferred),
+            batch: &held.batch,
+        })
     }
 
     pub fn take_arrivals(&mut self) -> BTreeMap<PublicKey, u64> {
@@ -222,12 +269,16 @@ impl Pool {
 
     /// Drops what the tip's ledger took or passed by, and what has waited longer than the log would remember it.
     pub fn sweep(&mut self, state: &State) {
-        self.lane_bytes.clear();
-        self.bytes = 0;
-        for held in std::mem::take(&mut self.held).into_values() {
-            if held.is_current(state) {
-                self.hold(held);
-            }
+        for (_, gone) in self.held.extract_if(.., |_, held| !held.is_current(state)) {
+            let (lane, size) = (gone.batch.lane(), weight(&gone.batch));
+            self.lane_bytes
+                .entry(lane)
+                .and_modify(|bytes| *bytes -= size);
+            self.bytes -= size;
+        }
+        self.lane_bytes.retain(|_, bytes| *bytes > 0);
+        for held in self.held.values_mut() {
+            held.listed_in.take_if(|slot| *slot <= state.tip().sequence);
         }
     }
 
@@ -237,13 +288,16 @@ impl Pool {
         listed: impl Iterator<Item = &'a Hash>,
     ) -> BTreeSet<PublicKey> {
         let held = listed.filter_map(|hash| self.held.get(hash));
-        let undelivered = held.filter(|held| held.delivered_ms.is_none() && !held.is_outdated);
+        let undelivered = held.filter(|held| held.delivered_ms.is_none());
         undelivered.map(|held| held.batch.lane()).collect()
     }
 
     /// Updates the lanes' reputations after a ledger.
-    pub fn judge_lanes(&mut self, withholders: BTreeSet<PublicKey>) {
-        self.reputation.judge(withholders);
+    pub fn judge_lanes(&mut self, state: &State, withholders: BTreeSet<PublicKey>) {
+        self.reputation.strike(withholders);
+        if state.tip().sequence.is_multiple_of(state.window()) {
+            self.reputation.end_window();
+        }
     }
 
     /// The lanes that we leave out of our proposals.

@@ -14,9 +14,11 @@ pub(super) struct LaneReputation {
     strikes: BTreeMap<PublicKey, u32>,
     /// Lanes that carried a bad signature since the last ledger.
     spoiled: BTreeSet<PublicKey>,
+    /// Lanes that were struck for withholding in this window of ledgers.
+    withheld: BTreeSet<PublicKey>,
     /// How often each lane has done so again after it was let back in.
     relapses: BTreeMap<PublicKey, u32>,
-    /// The payments of each lane that were spot-checked since the last ledger.
+    /// The payments of each lane that were spot-checked in this window.
     spot_checked: BTreeMap<PublicKey, usize>,
 }
 
@@ -25,9 +27,13 @@ impl LaneReputation {
         self.spoiled.insert(lane);
     }
 
-    /// After each ledger, strikes `withholders` and each lane that carried a bad signature.
-    pub fn judge(&mut self, withholders: BTreeSet<PublicKey>) {
-        for lane in withholders {
+    /// After each ledger, strikes `withholders` and each lane that carried a bad signature. A lane is struck for
+    /// withholding once in a window, and gets two strikes, since the window's end takes one away.
+    pub fn strike(&mut self, withholders: BTreeSet<PublicKey>) {
+        for lane in withholders
+            .into_iter()
+            .filter(|lane| self.withheld.insert(*lane))
+        {
             let strikes = self.strikes.entry(lane).or_default();
             *strikes += 1 + u32::from(*strikes < MAX_WITHHOLDING_STRIKES);
         }
@@ -39,6 +45,10 @@ impl LaneReputation {
             let strikes = self.strikes.entry(lane).or_default();
             *strikes = (*strikes).max(STRIKES_FOR_A_BAD_SIGNATURE << (2 * relapses));
         }
+    }
+
+    pub fn end_window(&mut self) {
+        self.withheld.clear();
         self.spot_checked.clear();
         self.strikes.retain(|_, strikes| {
             *strikes -= 1;

@@ -25,8 +25,8 @@ impl Recovery {
         let overridden_up_to = cx
             .config
             .override_amnesia_from
-            .map_or(0, |slot| slot.saturating_add(1));
-        let is_known = shown.slot
+            .map_or(0, |slot| slot.saturating_add(cx.window()));
+        let is_known = shown.frontier()
             <= journal
                 .fence()
                 .max(overridden_up_to)
@@ -35,7 +35,7 @@ impl Recovery {
         let is_newest = held.is_none_or(|held| held.position() < shown.position());
         if is_remembered
             || (is_known && !is_newest)
-            || self.handshake.is_impossible_slot(cx, shown.slot)
+            || self.handshake.is_impossible_slot(cx, shown.frontier())
             || !shown.is_signed(cx.network)
         {
             return Vec::new();
@@ -44,11 +44,11 @@ impl Recovery {
         let mut entries = Vec::from_iter(is_newest.then(|| JournalEntry::Heard(shown.clone())));
         if !is_known {
             tracing::warn!(
-                slot = shown.slot,
+                slot = shown.frontier(),
                 "a peer holds a statement of ours that our journal lacks; not voting until past it"
             );
             self.handshake
-                .found_amnesia(shown.slot, cx.rng.next_hash(), cx.now);
+                .found_amnesia(shown.frontier(), cx.rng.next_hash(), cx.now);
             entries.push(JournalEntry::Amnesia);
         }
         entries

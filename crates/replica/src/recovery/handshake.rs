@@ -2,8 +2,8 @@
 //!
 //! Any ledger that we ever applied had a quorum accept its commit. That quorum shares an honest node with the one that
 //! responds now, so the *height*, the least that some whole quorum has not gone beyond, is at or past that ledger.
-//! Reads wait until we have applied as far. We sign only in the slot after our tip, so whatever we have forgotten is at
-//! the height plus one or below: that is the *fence*. A liar who inflates its own height is simply not in that quorum.
+//! Reads wait until we have applied as far. We sign only in the window after our tip, so whatever we have forgotten is at
+//! most a window past the height: that is the *fence*. A liar who inflates its own height is simply not in that quorum.
 
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
@@ -72,7 +72,7 @@ impl Handshake {
         self.cached = None;
     }
 
-    /// Once we serve, all that we ever signed is at most one slot past our tip. A statement far beyond that is a forgery
+    /// Once we serve, all that we ever signed is at most a window past our tip. A statement far beyond that is a forgery
     /// with our key. Keeping silent until its slot would protect nobody, and might mean for ever.
     ///
     /// An old disk that went unnoticed may be serving too, so this allows for every slot that could have closed since
@@ -199,7 +199,9 @@ impl Handshake {
                 "this node's key signed for a slot that no ledger is near; replace the key"
             );
         }
-        Ok((height + 1).max(self.forgotten_slot).max(journal.fence()))
+        Ok((height + view.window())
+            .max(self.forgotten_slot)
+            .max(journal.fence()))
     }
 
     fn keep(&mut self, response: &RecoveryResponse) {

@@ -2,7 +2,7 @@
 
 use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, OUTPUT_BYTES};
 
-use crate::chain::LAST_LEDGERS;
+use crate::chain::LAST_WINDOWS;
 use crate::context::OVERDUE_MS;
 
 // The start-up handshake.
@@ -19,7 +19,7 @@ pub(super) const OVERRIDE_ADVICE_MS: u64 = 5 * OVERDUE_MS;
 // Getting headers.
 
 /// Nearer than this, peers still have the bodies in memory, and the open slot finishes by their seals.
-pub(super) const FAR_LEDGERS: u64 = LAST_LEDGERS as u64;
+pub(super) const FAR_WINDOWS: u64 = LAST_WINDOWS;
 /// How long the open slot gets to finish by seals, before we ask for headers.
 pub(super) const SLOT_PATIENCE_MS: u64 = 1_500;
 /// How long a peer gets to send headers, and then how long seals get to prove them.

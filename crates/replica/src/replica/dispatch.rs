@@ -35,7 +35,8 @@ impl Replica {
         self.seals.send_tip(cx, peer, self.consensus.can_lead());
         cx.send(peer, Message::Ping(cx.now.wall_ms));
         self.recovery.on_link_up(cx, self.consensus.journal(), peer);
-        self.consensus.repeat_to(cx, peer);
+        self.consensus
+            .repeat_to(cx, peer, self.consensus.open_slots());
         self.mempool.on_link_up(cx, peer);
     }
 
@@ -78,11 +79,16 @@ impl Replica {
             } => {
                 consensus.reconsider_leaders();
                 seals.compare_tips(cx, from, &header)?;
+                consensus.on_activity(cx, header.sequence);
                 self.shared.peers_mut().closed(&from, &header, can_lead);
                 self.on_seals(&from, &header, seal.as_slice())?;
             }
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
             Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
+            Message::WantSeal(sequence) => {
+                seals.serve_own(cx, from, sequence, consensus.can_lead())?
+            }
+            Message::Due(slot) => consensus.on_activity(cx, slot),
 
             Message::Batch(batch) => {
                 mempool.on_batch(cx, &from, consensus.is_missing(&batch), batch)?
@@ -106,13 +112,23 @@ impl Replica {
                 }
             }
 
-            Message::Ping(sent_ms) => {
-                cx.send(from, Message::Pong(cx.now.wall_ms.saturating_sub(sent_ms)))
-            }
             Message::Clock(wall_ms) => self.clock_monitor.on_report(cx, from, wall_ms),
-            Message::Pong(delay_ms) => {
-                self.liveness.on_pong(cx.now, &from);
-                self.shared.peers_mut().measured(&from, delay_ms);
+            Message::Ping(sent_ms) => cx.send(
+                from,
+                Message::Pong {
+                    sent_ms,
+                    answered_ms: cx.now.wall_ms,
+                },
+            ),
+            Message::Pong {
+                sent_ms,
+                answered_ms,
+            } => {
+                let now = cx.now;
+                self.liveness.on_pong(now, &from);
+                self.shared
+                    .peers_mut()
+                    .measured(now, &from, sent_ms, answered_ms);
             }
 
             Message::RecoveryRequest {
@@ -145,7 +161,7 @@ impl Replica {
                 value.proposer != *from && !self.consensus.is_fetching(value)
             }
             Message::Batch(batch) => batch.lane() != *from && !self.consensus.is_missing(batch),
-            Message::WantSeals(_) => true,
+            Message::WantSeals(_) | Message::WantSeal(_) => true,
             Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
             _ => false,
         };
@@ -168,9 +184,8 @@ impl Replica {
             return;
         }
         if envelope.node == *from {
-            self.shared
-                .peers_mut()
-                .reached(from, envelope.slot.saturating_sub(1));
+            let applied = envelope.frontier().saturating_sub(self.state().window());
+            self.shared.peers_mut().reached(from, applied);
         }
         self.consensus
             .on_statement(&mut self.shared.context(), from, envelope);
@@ -225,14 +240,21 @@ impl Replica {
             .peers_mut()
             .reached(&from, slot.saturating_sub(1));
         let cx = &mut self.shared.context();
+        if !cx.charge(
+            &from,
+            Cost::of_passing_on(2 * (cx.window() as usize - 1)),
+            Cause::Sender,
+        ) {
+            return Ok(());
+        }
+        self.consensus.on_activity(cx, slot);
         self.seals
             .on_waiting(cx, from, slot, self.consensus.can_lead())?;
         let has_sealed = self
             .seals
             .seal_from_journal(cx, self.consensus.journal(), from, slot);
-        if !has_sealed && slot == self.consensus.sequence() {
-            self.consensus.repeat_to(cx, from);
-        }
+        let unsealed = slot.saturating_add(has_sealed.into())..cx.window_from(slot).end;
+        self.consensus.repeat_to(cx, from, unsealed);
         if self.consensus.relay_unheard(cx, from, slot, unheard) {
             self.seals.relay_unheard(cx, from, slot, unheard)?;
         }
@@ -287,7 +309,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Gives the open slot the proposal and batches of a ledger from history. They are checked like any others.
+    /// Gives an open slot the proposal and batches of a ledger from history. They are checked like any others.
     pub(super) fn take_body(&mut self, from: &PublicKey, ledger: &Ledger) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
         if self.consensus.take_proposal_of(cx, ledger) {

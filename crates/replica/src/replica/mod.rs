@@ -61,7 +61,7 @@ impl Replica {
         let cx = &mut shared.context();
         cx.emit(Effect::Roster(cx.membership.roster.clone()));
         Ok(Replica {
-            consensus: Consensus::new(cx, VoteJournal::new(journal), proposals),
+            consensus: Consensus::new(cx, VoteJournal::new(journal, cx.window()), proposals),
             seals: Seals::new(cx),
             mempool: Mempool::new(cx, batches),
             admission: Admission::default(),
@@ -117,7 +117,8 @@ impl Replica {
     /// The value that the open slot may be closed on. A validator that does not vote in the slot needs seals for it too.
     fn decided_value(&self) -> Option<Hash> {
         let (value, view) = (self.consensus.externalized()?, &self.shared.view());
-        let needs_proof = view.membership.is_validator() && !self.consensus.is_voting();
+        let needs_proof = view.membership.is_validator()
+            && !self.consensus.is_voting(self.consensus.open_slots().start);
         (!needs_proof || self.recovery.is_value_proved(view, self.records(), value))
             .then_some(value)
     }
@@ -223,9 +224,31 @@ impl Replica {
         self.shared.chain().genesis()
     }
 
-    /// Whether we can be sure of not contradicting ourselves in the open slot.
+    /// Whether we can be sure of not contradicting ourselves in the slot after the tip.
     pub fn may_vote(&self) -> bool {
-        self.recovery.has_heard_quorum() && self.consensus.may_vote(&self.shared.view())
+        self.may_vote_in(self.consensus.open_slots().start)
+    }
+
+    fn may_vote_in(&self, slot: u64) -> bool {
+        self.recovery.has_heard_quorum() && self.consensus.may_vote(&self.shared.view(), slot)
+    }
+
+    /// The time from one slot to the next while the network is busy.
+    pub fn slot_interval_ms(&self) -> u64 {
+        self.consensus.interval_ms(&self.shared.view())
+    }
+
+    /// How long ago the next ledger was due to be proposed. It is 0 while the network rests.
+    pub fn overdue_ms(&self, now: Now) -> u64 {
+        now.steady_ms.saturating_sub(self.slot_progress().due_ms)
+    }
+
+    /// What our journal holds for `slot`.
+    pub fn vote_in(&self, slot: u64) -> Option<&Envelope> {
+        self.consensus
+            .journal()
+            .vote_in(slot)
+            .map(|vote| &vote.envelope)
     }
 
     /// The newest statement in our journal.

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::liveness::Partition;
 use crate::mempool::Settlement;
 use crate::recovery::{LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted};
+use crate::seals::Seals;
 use crate::{Effect, Halt, Now, TryLater};
 
 impl Replica {
@@ -17,7 +18,7 @@ impl Replica {
         self.step_catch_up()?;
         loop {
             self.step_handshake()?;
-            let Some(decided) = self.step_slot()? else {
+            let Some(decided) = self.step_slots()? else {
                 break;
             };
             self.close(decided)?;
@@ -26,6 +27,7 @@ impl Replica {
         self.step_liveness()?;
         self.step_lane()?;
         self.step_governance()?;
+        self.end_rest_if_needed();
         self.seals
             .gather_on_map_changes(&mut self.shared.context())?;
         self.step_reminders();
@@ -75,7 +77,7 @@ impl Replica {
         if self.replay(Recovery::next_stranded)? {
             let cx = &mut self.shared.context();
             cx.wake_at(cx.now.steady_ms);
-            self.announce_tip()?;
+            self.announce_tip(Seals::announce_tip)?;
         }
         if !self.recovery.is_replaying() {
             self.prove_headers();
@@ -138,7 +140,7 @@ impl Replica {
         // These seals may be the only proof of a change of map that a later node will get from us.
         let cx = &mut self.shared.context();
         self.seals.save_on(cx, cx.state.tip())?;
-        self.announce_tip()?;
+        self.announce_tip(Seals::announce_tip)?;
         let cx = &mut self.shared.context();
         if self.recovery.finish_if_level(cx) {
             // What was said in the slot that we have reached went by while we were not listening.
@@ -147,98 +149,119 @@ impl Replica {
         Ok(())
     }
 
-    /// Takes the open slot as far as it can go.
-    fn step_slot(&mut self) -> Result<Option<Decided>, Halt> {
+    /// Takes the open slots as far as they can go, but stops as soon as the first can be applied.
+    fn step_slots(&mut self) -> Result<Option<Decided>, Halt> {
         self.consensus.forget_missing();
-        // Once seals have proved this slot's ledger we say no more in it, since that proof may have counted on us.
+        // Once seals have proved a slot's ledger we say no more in it, since that proof may have counted on us.
         if !self.shared.view().can_follow_slots() || self.recovery.is_replaying() {
             return Ok(None);
         }
-        if self.consensus.is_voting() != self.may_vote() {
-            self.restart_scp();
+        for slot in self.consensus.open_slots() {
+            if self.consensus.is_voting(slot) != self.may_vote_in(slot) {
+                self.restart_scp(slot);
+            }
         }
-        self.consensus.update_leaders(&mut self.shared.context());
-        if let Some(LaterSeals { value, sealers }) = self
-            .recovery
-            .later_seals(&self.shared.view(), self.seals.book())
+        let cx = &mut self.shared.context();
+        let wants_ledgers = self.mempool.wants_ledgers(cx) || self.governance.wants_ledgers();
+        self.consensus.plan(cx, wants_ledgers);
+        if let Some(LaterSeals { value, sealers }) =
+            self.recovery.later_seals(cx, self.seals.book())
         {
-            self.consensus.count_as_externalized(sealers, value);
+            self.consensus
+                .count_as_externalized(self.consensus.open_slots().start, sealers, value);
         }
+        for slot in self.consensus.open_slots() {
+            if let Some(decided) = self.step_slot(slot)? {
+                return Ok(Some(decided));
+            }
+        }
+        Ok(None)
+    }
+
+    fn step_slot(&mut self, slot: u64) -> Result<Option<Decided>, Halt> {
         loop {
-            self.consensus.advance_scp(&self.shared.view());
-            let prefetched = self.recovery.lockstep_ledger(self.consensus.sequence());
+            self.consensus.advance_scp(&self.shared.view(), slot);
+            let prefetched = self.recovery.lockstep_ledger(slot);
             if let Some(ledger) =
-                prefetched.filter(|it| self.consensus.wanted().contains(&it.header.value))
+                prefetched.filter(|it| self.consensus.wanted(slot).contains(&it.header.value))
             {
                 self.take_body(&self.shared.key(), &ledger.clone())?;
             }
-            if !(self.gather_bodies()? || self.propose()?) {
+            if !(self.gather_bodies(slot)? || self.propose(slot)?) {
                 break;
             }
         }
-        let decided = self.decided_value();
+        let is_next = slot == self.consensus.open_slots().start;
+        let decided = is_next.then(|| self.decided_value()).flatten();
         let cx = &mut self.shared.context();
-        Ok(self.consensus.finish_step(cx, self.mempool.pool(), decided))
+        Ok(self
+            .consensus
+            .finish_step(cx, slot, self.mempool.pool(), decided))
     }
 
-    fn restart_scp(&mut self) {
-        let (voting, seals) = (self.may_vote(), self.seals.book());
+    fn restart_scp(&mut self, slot: u64) {
+        let (voting, seals) = (self.may_vote_in(slot), self.seals.book());
         self.consensus
-            .restart_scp(&mut self.shared.context(), voting, seals);
+            .restart_scp(&mut self.shared.context(), slot, voting, seals);
     }
 
     /// Works on every body that SCP is waiting for. Returns whether one became valid.
-    fn gather_bodies(&mut self) -> Result<bool, Halt> {
+    fn gather_bodies(&mut self, slot: u64) -> Result<bool, Halt> {
         let (in_lockstep, mut validated) = (self.recovery.is_in_lockstep(), false);
-        for value in self.consensus.wanted() {
+        for value in self.consensus.wanted(slot) {
             let cx = &mut self.shared.context();
             if self
                 .consensus
-                .gather_body(cx, self.mempool.pool(), value, in_lockstep)
+                .gather_body(cx, self.mempool.pool(), slot, value, in_lockstep)
             {
-                validated |= self.validate(&value)?;
+                validated |= self.validate(slot, &value)?;
             }
         }
         Ok(validated)
     }
 
     /// Returns whether the body has now been found valid.
-    fn validate(&mut self, value: &Hash) -> Result<bool, Halt> {
-        if !self.consensus.awaits_validation(value) {
+    fn validate(&mut self, slot: u64, value: &Hash) -> Result<bool, Halt> {
+        if !self.consensus.awaits_validation(slot, value) {
             return Ok(false);
         }
         let cx = &mut self.shared.context();
         self.mempool.authenticate(cx);
-        let Some(manifest) = self.consensus.validate(cx, self.mempool.pool(), value)? else {
+        let Some(manifest) = self
+            .consensus
+            .validate(cx, self.mempool.pool(), slot, value)?
+        else {
             return Ok(false);
         };
-        // The payments' signatures get checked while the votes go round.
-        self.mempool.check_now(cx, manifest);
+        self.mempool.on_listed(cx, slot, manifest)?;
         Ok(true)
     }
 
     /// Returns whether we proposed.
-    fn propose(&mut self) -> Result<bool, Halt> {
+    fn propose(&mut self, slot: u64) -> Result<bool, Halt> {
         let cx = &mut self.shared.context();
-        if !self.consensus.is_time_to_propose(cx) {
+        if !self.consensus.is_time_to_propose(cx, slot) {
             return Ok(false);
         }
-        let proposal = match self.consensus.earlier_proposal(cx, self.mempool.pool()) {
+        let proposal = match self
+            .consensus
+            .earlier_proposal(cx, slot, self.mempool.pool())
+        {
             Some(earlier) => earlier,
             None => {
                 self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
                 self.mempool.authenticate(cx);
-                self.consensus.sign_proposal(cx, self.mempool.pool())
+                self.consensus.sign_proposal(cx, slot, self.mempool.pool())
             }
         };
         let value = self.consensus.adopt_own_proposal(cx, proposal);
-        self.validate(&value)?;
+        self.validate(slot, &value)?;
         self.consensus
-            .announce_own_proposal(&mut self.shared.context());
+            .announce_own_proposal(&mut self.shared.context(), slot);
         Ok(true)
     }
 
-    /// Turns the open slot's decision into the next ledger.
+    /// Turns the first open slot's decision into the next ledger.
     fn close(&mut self, decided: Decided) -> Result<(), Halt> {
         let Decided {
             proposal,
@@ -253,17 +276,17 @@ impl Replica {
         self.mempool
             .judge_lanes(cx, self.consensus.listed_batches());
         self.append(ledger, applied, Some(arrived_ms))?;
-        self.announce_tip()?;
+        self.announce_tip(Seals::announce_agreed)?;
         let cx = &mut self.shared.context();
         if self.recovery.is_serving(cx) {
             self.consensus.forget_forgeries(cx);
         }
         self.mempool.tell_lanes_left_out(cx);
-        self.consensus.update_leaders(cx);
+
         Ok(())
     }
 
-    /// Tells every component of a ledger that was just applied, agreed or fetched, and opens the next slot.
+    /// Tells every component of a ledger that was just applied, agreed or fetched, and moves the window on.
     fn append(
         &mut self,
         ledger: Ledger,
@@ -288,19 +311,33 @@ impl Replica {
             self.consensus.ask_for_relays(cx);
         }
         self.mempool.give_answers(cx, answers);
+        let opened = self.consensus.on_ledger(cx, &ledger.header);
         cx.emit(Effect::Closed(ledger));
-        self.consensus.open_next(cx, proposed_ms);
-        self.restart_scp();
+        opened.for_each(|slot| self.restart_scp(slot));
         Ok(())
     }
 
-    fn announce_tip(&mut self) -> Result<(), Halt> {
+    /// Seals the tip, and has `announce` tell peers of it.
+    fn announce_tip(&mut self, announce: fn(&mut Seals, &mut Context, bool)) -> Result<(), Halt> {
         let (key, tip) = (self.shared.key(), self.state().tip().clone());
         let own = self.seals.own_seal(&self.shared.view(), &tip);
         self.on_seals(&key, &tip, own.as_slice())?;
-        self.seals
-            .announce_tip(&mut self.shared.context(), self.consensus.can_lead());
+        announce(
+            &mut self.seals,
+            &mut self.shared.context(),
+            self.consensus.can_lead(),
+        );
         Ok(())
+    }
+
+    /// A batch that we have just cut may give the network something to do.
+    fn end_rest_if_needed(&mut self) {
+        let cx = &mut self.shared.context();
+        let is_following = cx.can_follow_slots() && !self.recovery.is_replaying();
+        if is_following && self.consensus.is_resting() && self.mempool.wants_ledgers(cx) {
+            self.consensus.plan(cx, true);
+            cx.wake_at(cx.now.steady_ms);
+        }
     }
 
     fn step_reminders(&mut self) {
@@ -343,7 +380,10 @@ impl Replica {
 
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
-        if !self.mempool.is_cut_due(cx, self.consensus.next_proposal()) {
+        if !self
+            .mempool
+            .is_cut_due(cx, |view| self.consensus.forecast(view))
+        {
             return Ok(());
         }
         if cx.membership.is_validator() {

@@ -7,13 +7,13 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use trellis_ledger::PublicKey;
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Header, PublicKey};
 
 use super::Seals;
-use super::limits::{GATHERING_INTERVAL_MS, GATHERING_LEDGERS, MAX_GATHERED_CHANGES};
+use super::limits::{GATHERING_INTERVAL_MS, GATHERING_WINDOWS, MAX_GATHERED_CHANGES};
 use crate::context::{Context, View};
-use crate::{Effect, Halt, History, Message};
+use crate::{Effect, Halt, Message};
 
 struct Change {
     sequence: u64,
@@ -29,9 +29,13 @@ pub(super) struct MapChanges {
 
 impl MapChanges {
     /// It looks no further back than it can read. A damaged ledger is for the repair to find.
-    pub fn load(history: &dyn History, tip: &Header) -> MapChanges {
+    pub fn load(view: &View) -> MapChanges {
+        let (history, tip) = (view.chain.history(), view.state.tip());
         let (mut lacking, mut map) = (VecDeque::new(), tip.trust_map);
-        for sequence in (1..=tip.sequence).rev().take(GATHERING_LEDGERS as usize) {
+        for sequence in (1..=tip.sequence)
+            .rev()
+            .take(view.windows(GATHERING_WINDOWS) as usize)
+        {
             let Ok(Some(parent)) = history.header(sequence - 1) else {
                 break;
             };
@@ -81,7 +85,7 @@ impl Seals {
         }
         self.map_changes.next_request_ms = cx.now.steady_ms + GATHERING_INTERVAL_MS;
         for change in std::mem::take(&mut self.map_changes.lacking) {
-            if cx.tip() <= change.sequence + GATHERING_LEDGERS
+            if cx.tip() <= change.sequence + cx.windows(GATHERING_WINDOWS)
                 && self.request_missing(cx, &change)?
             {
                 self.map_changes.lacking.push_back(change);
@@ -111,11 +115,8 @@ impl Seals {
             .collect();
         if !to.is_empty() {
             self.book.want_under(change.sequence, change.before.clone());
-            // This brings each one's own seal, where `WantSeals` would bring all that it holds.
-            let message = Message::Waiting {
-                slot: change.sequence,
-                unheard: Vec::new(),
-            };
+
+            let message = Message::WantSeal(change.sequence);
             cx.emit(Effect::Send { to, message });
         }
         Ok(!missing.is_empty())

@@ -16,7 +16,7 @@ use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use self::limits::{RECEIPT_REQUEST_GAP_MS, SAVE_INTERVAL_MS};
 use self::map_changes::MapChanges;
 use crate::context::{Cause, Context, Cost, View};
-use crate::seal_book::{KEPT_LEDGERS, SealBook};
+use crate::seal_book::{KEPT_WINDOWS, SealBook};
 use crate::{Evidence, Halt, Message};
 
 pub(crate) struct Seals {
@@ -25,6 +25,8 @@ pub(crate) struct Seals {
     saved_ms: u64,
     /// When clients may next make us ask our peers for seals.
     next_receipt_request_ms: u64,
+    /// What we last told every peer about our readiness to lead.
+    announced_can_lead: bool,
 }
 
 /// What a seal from a peer turned out to be.
@@ -40,15 +42,16 @@ impl Seals {
     pub fn new(view: &View) -> Seals {
         Seals {
             book: SealBook::default(),
-            map_changes: MapChanges::load(view.chain.history(), view.state.tip()),
+            map_changes: MapChanges::load(view),
             saved_ms: 0,
             next_receipt_request_ms: 0,
+            announced_can_lead: false,
         }
     }
 
     /// Whether we collect seals on this ledger at all.
     pub fn accepts(&self, view: &View, sequence: u64) -> bool {
-        self.book.accepts(view.tip(), sequence)
+        self.book.accepts(view, sequence)
     }
 
     /// Takes in one seal on `header`, whose hash is `hash`, and relays it.
@@ -169,13 +172,7 @@ impl Seals {
             self.next_receipt_request_ms = cx.now.steady_ms + RECEIPT_REQUEST_GAP_MS;
             self.book.want_under(sequence, Some(roster));
             self.request(cx, sequence);
-            // A receipt needs a whole quorum, and after keys have changed only each signer has its seal on an old
-            // ledger. This brings those of the validators on whom we rely indirectly.
-            let message = Message::Waiting {
-                slot: sequence,
-                unheard: Vec::new(),
-            };
-            cx.send_to(cx.membership.closure - cx.membership.trusted(), message);
+            self.request_from_outsiders(cx, sequence);
         }
     }
 
@@ -207,14 +204,14 @@ impl Seals {
                 self.save_on(cx, &header)?;
             }
         }
-        self.book.prune(cx.tip());
+        self.book.prune(cx);
         Ok(())
     }
 
     pub fn save_on(&mut self, cx: &mut Context, header: &Header) -> Result<(), Halt> {
         let mut seals = self.book.take_unsaved(header);
         // We forget which seals of an old ledger we saved, so a liar could make us append the same ones again and again.
-        if !seals.is_empty() && header.sequence + KEPT_LEDGERS < cx.tip() {
+        if !seals.is_empty() && header.sequence + cx.windows(KEPT_WINDOWS) < cx.tip() {
             let saved = cx.chain.history().seals_at_hand(header.sequence)?;
             seals.retain(|seal| saved.iter().all(|saved| saved.signer != seal.signer));
         }

@@ -22,13 +22,66 @@ impl Seals {
         cx.send(to, self.tip_message(cx, can_lead));
     }
 
+    /// Sends our seal on a new tip to those whose slots depend on us. The others need only know that we keep up, and
+    /// hear of that twice in a window, at a ledger that differs from node to node.
+    pub fn announce_agreed(&mut self, cx: &mut Context, can_lead: bool) {
+        let (membership, every) = (cx.membership, cx.window().div_ceil(2));
+        let is_our_turn =
+            (cx.tip() + membership.me.map_or(0, |me| me.0.into())).is_multiple_of(every);
+        if is_our_turn || cx.chain.has_just_changed_map() || can_lead != self.announced_can_lead {
+            return self.announce_tip(cx, can_lead);
+        }
+        let message = self.tip_message(cx, can_lead);
+        cx.send_to(membership.audience | membership.colleagues, message);
+    }
+
     /// Tells every linked peer, in our map or not.
-    pub fn announce_tip(&self, cx: &mut Context, can_lead: bool) {
+    pub fn announce_tip(&mut self, cx: &mut Context, can_lead: bool) {
+        self.announced_can_lead = can_lead;
         let (to, message) = (
             cx.peers.keys_at_least(0).collect(),
             self.tip_message(cx, can_lead),
         );
         cx.emit(Effect::Send { to, message });
+    }
+
+    /// A receipt needs a whole quorum, and after keys have changed only each signer has its seal on an old ledger. With
+    /// overlapping slots its reader may also rely on validators that we do not, which send us only some of their seals.
+    pub(super) fn request_from_outsiders(&self, cx: &mut Context, sequence: u64) {
+        let wanted = if cx.window() > 1 {
+            cx.roster().validators()
+        } else {
+            cx.membership.closure
+        };
+        cx.send_to(
+            wanted - cx.membership.trusted(),
+            Message::WantSeal(sequence),
+        );
+    }
+
+    /// Sends our own seal on a ledger. A watcher seals it too: it may have been a validator then, and one that the peer
+    /// cannot do without. If it was not, its seal counts for nothing.
+    pub fn serve_own(
+        &self,
+        cx: &mut Context,
+        to: PublicKey,
+        sequence: u64,
+        can_lead: bool,
+    ) -> Result<(), Halt> {
+        if sequence <= cx.tip()
+            && let Some(header) = cx.chain.header(sequence)?
+        {
+            let seal = Some(self.sign(cx, &header));
+            cx.send(
+                to,
+                Message::Closed {
+                    header,
+                    seal,
+                    can_lead,
+                },
+            );
+        }
+        Ok(())
     }
 
     pub fn serve(&self, cx: &mut Context, to: PublicKey, sequence: u64) -> Result<(), Halt> {
@@ -42,7 +95,7 @@ impl Seals {
         Ok(())
     }
 
-    /// Answers a peer whose `slot` is overdue with our tip, and with our seal on that slot's ledger if we have it.
+    /// Answers a peer whose `slot` is overdue with our tip, and with our seals on the ledgers of its window.
     pub fn on_waiting(
         &self,
         cx: &mut Context,
@@ -54,22 +107,8 @@ impl Seals {
         if slot != cx.tip() {
             self.send_tip(cx, from, can_lead);
         }
-        if slot <= cx.tip()
-            && let Some(header) = cx.chain.header(slot)?
-        {
-            // A watcher seals it too: it may have been a validator then, and one that the peer cannot do without. If it
-            // was not, its seal counts for nothing.
-            let seal = Some(self.sign(cx, &header));
-            cx.send(
-                from,
-                Message::Closed {
-                    header,
-                    seal,
-                    can_lead,
-                },
-            );
-        }
-        Ok(())
+        cx.window_from(slot)
+            .try_for_each(|sequence| self.serve_own(cx, from, sequence, can_lead))
     }
 
     /// Sends our seal on the ledger of `slot`, if our log has lost that ledger but our journal has its header. Peers that are
@@ -98,7 +137,7 @@ impl Seals {
         header.is_some()
     }
 
-    /// Gets a peer the seals on `slot`'s ledger of the nodes that it cannot hear.
+    /// Gets a peer the seals that it cannot hear, on the ledgers of its window.
     pub fn relay_unheard(
         &mut self,
         cx: &mut Context,
@@ -106,13 +145,23 @@ impl Seals {
         slot: u64,
         unheard: &[PublicKey],
     ) -> Result<(), Halt> {
-        self.serve(cx, to, slot)?;
-        if slot > cx.tip() {
-            self.pass_on_early_seals(cx, to, slot, unheard);
-            Ok(())
-        } else {
-            self.fetch_late_seals(cx, slot, unheard)
+        let mut late = NodeSet::EMPTY;
+        for sequence in cx.window_from(slot) {
+            self.serve(cx, to, sequence)?;
+            if sequence > cx.tip() {
+                self.pass_on_early_seals(cx, to, sequence, unheard);
+            } else {
+                late = late | self.expect_late_seals(cx, sequence, unheard)?;
+            }
         }
+        cx.send_to(
+            late,
+            Message::Waiting {
+                slot,
+                unheard: Vec::new(),
+            },
+        );
+        Ok(())
     }
 
     /// A node that has closed a slot that we are still in says no more in it, so its seal is all that there is to relay.
@@ -137,13 +186,13 @@ impl Seals {
     }
 
     /// A node that closed a ledger long after us sent its seal when we no longer kept them. The peer may need just
-    /// that one, so we ask for it again, and it is relayed when it comes.
-    fn fetch_late_seals(
+    /// that one, and it is relayed when it comes. Returns whom to ask.
+    fn expect_late_seals(
         &mut self,
-        cx: &mut Context,
+        cx: &View,
         slot: u64,
         unheard: &[PublicKey],
-    ) -> Result<(), Halt> {
+    ) -> Result<NodeSet, Halt> {
         let roster = cx.roster();
         let sealed: NodeSet = self
             .on_our_ledger(cx, slot)?
@@ -154,14 +203,7 @@ impl Seals {
         let late = (unheard & cx.recently_heard()) - sealed;
         if !late.is_empty() {
             self.book.want(slot);
-            cx.send_to(
-                late,
-                Message::Waiting {
-                    slot,
-                    unheard: Vec::new(),
-                },
-            );
         }
-        Ok(())
+        Ok(late)
     }
 }

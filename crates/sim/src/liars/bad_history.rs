@@ -56,9 +56,13 @@ fn alter_ledgers(voice: &mut Voice, ledgers: &mut Vec<Ledger>) {
         return;
     };
     match voice.rng.random_range(0..6) {
-        0 => ledger.results.0.push(1),
+        0 => ledger.results.applied.push(1),
         1 => {
-            ledger.results.0.iter_mut().for_each(|bits| *bits ^= 1);
+            ledger
+                .results
+                .applied
+                .iter_mut()
+                .for_each(|bits| *bits ^= 1);
             ledger.header.results = ledger.results.hash();
         }
         2 => ledger.batches.extend(voice.batch(Vec::new())),

@@ -1,16 +1,26 @@
 //! Tells half of its peers the truth, and the other half the same about a rival proposal of its own.
 
+use std::collections::VecDeque;
+
 use trellis_ledger::{Proposal, PublicKey};
 use trellis_replica::Message;
 use trellis_scp::Value;
 
 use super::swap::{exchanged, value_of};
+use super::voice::remember;
 use super::{Liar, Voice};
 
 #[derive(Default)]
 pub(super) struct Equivocator {
-    /// The slot, the first value that the replica named in it, and the rival.
-    pair: Option<(u64, Value, Value)>,
+    pairs: VecDeque<Pair>,
+}
+
+#[derive(Clone, Copy)]
+struct Pair {
+    slot: u64,
+    /// The first value that the replica named in the slot.
+    first: Value,
+    rival: Value,
 }
 
 impl Equivocator {
@@ -20,23 +30,31 @@ impl Equivocator {
         slot: u64,
         first: Value,
         like: Option<&Proposal>,
-    ) -> Option<(Value, Value)> {
-        if self.pair.is_none_or(|(paired, ..)| paired < slot) {
-            let rival = match like {
-                Some(own) => voice.proposal(
-                    slot,
-                    own.value.close_time_ms.wrapping_add(1),
-                    own.manifest.clone(),
-                ),
-                None => voice.proposal(slot, voice.parent_of(slot)?.close_time_ms + 1, Vec::new()),
-            }?;
-            self.pair = Some((slot, first, value_of(&rival)));
-            let (_, deceived) = voice.halves(&voice.peers(), slot);
-            voice.publish(&deceived, Message::Proposal(rival));
+    ) -> Option<Pair> {
+        if let Some(pair) = self.pairs.iter().find(|pair| pair.slot == slot) {
+            return Some(*pair);
         }
-        self.pair
-            .filter(|(paired, ..)| *paired == slot)
-            .map(|(_, first, rival)| (first, rival))
+        let rival = match like {
+            Some(own) => voice.proposal(
+                slot,
+                own.value.close_time_ms.wrapping_add(1),
+                own.manifest.clone(),
+            ),
+            None => voice.proposal(
+                slot,
+                voice.header_before(slot)?.close_time_ms + 1,
+                Vec::new(),
+            ),
+        }?;
+        let pair = Pair {
+            slot,
+            first,
+            rival: value_of(&rival),
+        };
+        remember(&mut self.pairs, pair);
+        let (_, deceived) = voice.halves(&voice.peers(), slot);
+        voice.publish(&deceived, Message::Proposal(rival));
+        Some(pair)
     }
 }
 
@@ -49,17 +67,13 @@ impl Liar for Equivocator {
             }
             Message::Statement(said) if said.node == voice.me() => {
                 let first = said.statement.values().next();
-                let Some((first, rival)) =
+                let Some(Pair { first, rival, .. }) =
                     first.and_then(|first| self.pair(voice, said.slot, first, None))
                 else {
                     return voice.send(to, message);
                 };
                 let (trusting, deceived) = voice.halves(to, said.slot);
-                let other = voice.statement(
-                    said.slot,
-                    said.serial,
-                    exchanged(&said.statement, first, rival),
-                );
+                let other = voice.instead_of(said, exchanged(&said.statement, first, rival));
                 voice.send(&deceived, other);
                 voice.send(&trusting, message);
             }

@@ -4,14 +4,14 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::{PublicKey, Seal};
-use trellis_replica::Message;
+use trellis_replica::{Message, Position};
 
 use super::{Liar, Voice};
 
 #[derive(Default)]
 pub(super) struct Flatterer {
     /// The last statement of each peer that it has echoed, so that two flatterers do not echo each other for ever.
-    echoed: BTreeMap<PublicKey, (u64, u32)>,
+    echoed: BTreeMap<PublicKey, Position>,
     sealed: BTreeMap<PublicKey, u64>,
 }
 
@@ -31,7 +31,7 @@ impl Liar for Flatterer {
                 if said.node == from && self.echoed.get(&from) < Some(&said.position()) =>
             {
                 self.echoed.insert(from, said.position());
-                let echo = voice.statement(said.slot, said.serial, said.statement.clone());
+                let echo = voice.instead_of(said, said.statement.clone());
                 voice.send(&[from], echo);
             }
             Message::Closed { header, .. } if self.sealed.get(&from) < Some(&header.sequence) => {

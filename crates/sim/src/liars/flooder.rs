@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use trellis_ledger::PublicKey;
-use trellis_replica::{HistoryRequest, Message};
+use trellis_replica::{HistoryRequest, Message, Position};
 
 use super::swap::exchanged;
 use super::voice::remember;
@@ -15,16 +15,16 @@ pub(super) struct Flooder {
     /// Old statements, its own and others'.
     stale: VecDeque<Message>,
     /// The replica's last statement to draw a flood. Resending draws none, or two flooders would feed each other.
-    flooded: (u64, u32),
+    flooded: Option<Position>,
 }
 
 impl Liar for Flooder {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
         if let Message::Statement(said) = &message
             && said.node == voice.me()
-            && said.position() > self.flooded
+            && Some(said.position()) > self.flooded
         {
-            self.flooded = said.position();
+            self.flooded = Some(said.position());
             let (peers, far) = (voice.peers(), voice.rng.random_range(2..1_000_000));
             let made_up = voice.made_up_hash();
             let first = said
@@ -52,7 +52,12 @@ impl Liar for Flooder {
                 Message::WantProposal(made_up),
                 Message::WantBatches(vec![made_up]),
                 Message::WantSeals(u64::MAX),
-                Message::Pong(u64::MAX),
+                Message::Pong {
+                    sent_ms: u64::MAX,
+                    answered_ms: far,
+                },
+                Message::Due(said.slot.saturating_add(1)),
+                Message::WantSeal(said.slot),
                 Message::HistoryRequest(HistoryRequest::Headers { from: u64::MAX }),
                 Message::HistoryRequest(HistoryRequest::Ledgers {
                     from: u64::MAX,

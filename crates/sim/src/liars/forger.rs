@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::{
-    Genesis, Hash, Header, Ledger, Proposal, PublicKey, Results, Seal, SecretKey,
+    Genesis, Hash, Header, Ledger, Proposal, PublicKey, Results, Seal, SecretKey, SlotId,
 };
 use trellis_replica::{HistoryReply, HistoryRequest, Message};
 
@@ -16,7 +16,7 @@ pub(super) struct Forger {
 }
 
 /// An empty ledger leaves the state as it was, so its header can be written without knowing that state.
-pub(super) fn empty_ledger_after(parent: &Header) -> Option<Ledger> {
+pub(super) fn empty_ledger_after(network: Hash, parent: &Header) -> Option<Ledger> {
     let (sequence, close_time_ms) = (
         parent.sequence.checked_add(1)?,
         parent.close_time_ms.checked_add(1)?,
@@ -24,7 +24,7 @@ pub(super) fn empty_ledger_after(parent: &Header) -> Option<Ledger> {
     let (proposal, results) = (
         Proposal::sign(
             &SecretKey::from_seed([0; 32]),
-            parent,
+            SlotId::after(network, parent),
             close_time_ms,
             Vec::new(),
         ),
@@ -62,7 +62,7 @@ impl Liar for Forger {
             (Message::Closed { header, .. }, _)
                 if told.is_none_or(|told| told.header.sequence <= header.sequence) =>
             {
-                let Some(ledger) = empty_ledger_after(header) else {
+                let Some(ledger) = empty_ledger_after(voice.network, header) else {
                     return;
                 };
                 let (header, slot) = (

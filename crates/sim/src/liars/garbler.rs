@@ -80,7 +80,7 @@ impl Liar for Garbler {
         let (some, others) = voice.halves(to, occasion);
         for peers in [some, others] {
             let garbled = self.garble(voice, &said.statement);
-            let mut forgery = voice.statement(said.slot, said.serial, garbled);
+            let mut forgery = voice.instead_of(said, garbled);
             // What it relays, it garbles under the name of the true sender.
             if let Message::Statement(forgery) = &mut forgery {
                 forgery.node = said.node;

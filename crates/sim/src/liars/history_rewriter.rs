@@ -64,7 +64,10 @@ impl Attack {
     fn strike_if_ready(&mut self, voice: &mut Voice, said: &Envelope) {
         let is_ready = !self.waits_for_commit || said.statement.accepted_commit().is_some();
         if is_ready && said.slot == self.slot && self.forgery.is_none() {
-            self.forgery = voice.parent_of(self.slot).and_then(empty_ledger_after);
+            self.forgery = voice
+                .header_before(self.slot)
+                .filter(|parent| parent.sequence + 1 == self.slot)
+                .and_then(|parent| empty_ledger_after(voice.network, parent));
             let claim = Message::Waiting {
                 slot: self.slot.saturating_add(CLAIMED_LEAD),
                 unheard: Vec::new(),

@@ -25,6 +25,9 @@ mod swap;
 mod voice;
 mod withholder;
 
+use std::sync::Arc;
+
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 use trellis_replica::Message;
 
@@ -118,10 +121,10 @@ pub struct Lying {
 }
 
 impl Lying {
-    pub fn new(lie: Lie, network: Hash, key: SecretKey, seed: u64) -> Lying {
+    pub fn new(lie: Lie, network: Hash, roster: Arc<Roster>, key: SecretKey, seed: u64) -> Lying {
         Lying {
             liar: lie.liar(),
-            voice: Voice::new(network, key, seed),
+            voice: Voice::new(network, roster, key, seed),
         }
     }
 

@@ -68,7 +68,12 @@ impl Liar for Polluter {
         }
         self.substitute.say(voice, to, message, |voice, own| {
             let batch = bad_batch(voice, &self.overheard)?;
-            let manifest = own.manifest.iter().copied().chain([batch.hash()]).collect();
+            let manifest = own
+                .manifest
+                .iter()
+                .copied()
+                .chain(voice.refer_to(&batch))
+                .collect();
             let forgery = voice.proposal(own.value.sequence, own.value.close_time_ms, manifest)?;
             voice.publish(to, Message::Batch(batch));
             voice.publish(to, Message::Proposal(forgery.clone()));

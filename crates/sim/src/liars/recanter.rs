@@ -30,7 +30,7 @@ impl Liar for Recanter {
                 commit_counter: 0,
                 high_counter: 0,
             });
-            let forgery = voice.statement(said.slot, said.serial, recanted);
+            let forgery = voice.instead_of(said, recanted);
             return voice.send(to, forgery);
         }
         voice.send(to, message);

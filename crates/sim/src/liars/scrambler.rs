@@ -19,7 +19,7 @@ pub(super) struct Scrambler {
 fn signed_anew(voice: &Voice, message: Message) -> Option<Message> {
     Some(match message {
         Message::Statement(said) if said.node == voice.me() => {
-            voice.statement(said.slot, said.serial, said.statement)
+            voice.instead_of(&said, said.statement.clone())
         }
         Message::Proposal(proposal) => Message::Proposal(voice.proposal(
             proposal.value.sequence,

@@ -1,10 +1,13 @@
 //! Putting one value in the place of another.
 
+use std::collections::VecDeque;
+
 use trellis_ledger::{Proposal, PublicKey};
 use trellis_replica::Message;
 use trellis_scp::{Ballot, BallotStatement, Statement, Value};
 
 use super::Voice;
+use super::voice::remember;
 
 pub(super) fn value_of(proposal: &Proposal) -> Value {
     Value(proposal.value.hash().0)
@@ -49,7 +52,12 @@ pub(super) fn ballots_of(statement: &mut BallotStatement) -> Vec<&mut Ballot> {
 
 /// Replaces the replica's own proposal with a forged one, and has its statements back the forgery instead.
 #[derive(Default)]
-pub(super) struct Substitute(Option<(Value, Value)>);
+pub(super) struct Substitute(VecDeque<Swap>);
+
+struct Swap {
+    real: Value,
+    forged: Value,
+}
 
 impl Substitute {
     /// `forge` is called once for each proposal of the replica's, and sends what it makes as it sees fit.
@@ -60,24 +68,31 @@ impl Substitute {
         message: Message,
         forge: impl FnOnce(&mut Voice, &Proposal) -> Option<Proposal>,
     ) {
-        match (&message, self.0) {
-            (Message::Proposal(own), Some((real, _))) if value_of(own) == real => {}
-            (Message::Proposal(own), _) if own.value.proposer == voice.me() => {
-                match forge(voice, own) {
-                    Some(forgery) => self.0 = Some((value_of(own), value_of(&forgery))),
-                    None => voice.send(to, message),
+        let swap_of = |value: Value| self.0.iter().find(|swap| swap.real == value);
+        match &message {
+            Message::Proposal(own) if swap_of(value_of(own)).is_some() => {}
+            Message::Proposal(own) if own.value.proposer == voice.me() => match forge(voice, own) {
+                Some(forgery) => remember(
+                    &mut self.0,
+                    Swap {
+                        real: value_of(own),
+                        forged: value_of(&forgery),
+                    },
+                ),
+                None => voice.send(to, message),
+            },
+            Message::Statement(said) if said.node == voice.me() => {
+                let swap = said.statement.values().find_map(swap_of);
+                match swap {
+                    Some(&Swap { real, forged })
+                        if said.statement.values().all(|value| value != forged) =>
+                    {
+                        let message =
+                            voice.instead_of(said, exchanged(&said.statement, real, forged));
+                        voice.send(to, message);
+                    }
+                    _ => voice.send(to, message),
                 }
-            }
-            (Message::Statement(said), Some((real, forged)))
-                if said.node == voice.me()
-                    && said.statement.values().all(|value| value != forged) =>
-            {
-                let message = voice.statement(
-                    said.slot,
-                    said.serial,
-                    exchanged(&said.statement, real, forged),
-                );
-                voice.send(to, message);
             }
             _ => voice.send(to, message),
         }

@@ -1,16 +1,19 @@
 //! What every liar has at hand: its key, a seeded RNG, a short memory, and a way to speak.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use trellis_ledger::trust::Notice;
-use trellis_ledger::{Batch, Domain, Hash, Header, Proposal, PublicKey, SecretKey};
+use trellis_ledger::trust::{Notice, Roster};
+use trellis_ledger::{
+    Batch, BatchRef, Domain, Hash, Header, Proposal, PublicKey, SecretKey, SlotId,
+};
 use trellis_replica::{Envelope, Message};
 use trellis_scp::Statement;
 
 /// How many headers, and how many forgeries, a liar remembers.
-const MEMORY: usize = 32;
+const MEMORY: usize = 64;
 const HALVES: Domain = Domain::new("trellis-lab/halves");
 
 #[derive(Clone, Debug)]
@@ -23,6 +26,7 @@ pub struct Voice {
     pub network: Hash,
     pub key: SecretKey,
     pub rng: ChaCha8Rng,
+    roster: Arc<Roster>,
     peers: BTreeSet<PublicKey>,
     headers: VecDeque<Header>,
     /// The highest batch number seen in any lane. Numbers follow the clock, so one above it is fresh.
@@ -33,11 +37,12 @@ pub struct Voice {
 }
 
 impl Voice {
-    pub(super) fn new(network: Hash, key: SecretKey, seed: u64) -> Voice {
+    pub(super) fn new(network: Hash, roster: Arc<Roster>, key: SecretKey, seed: u64) -> Voice {
         Voice {
             network,
             key,
             rng: ChaCha8Rng::seed_from_u64(seed),
+            roster,
             peers: BTreeSet::new(),
             headers: VecDeque::new(),
             batch_number: 0,
@@ -87,21 +92,46 @@ impl Voice {
         ))
     }
 
-    /// The header that `slot` builds on, if the replica has announced it.
-    pub fn parent_of(&self, slot: u64) -> Option<&Header> {
-        self.headers
-            .iter()
-            .rev()
-            .find(|header| header.sequence + 1 == slot)
+    /// `statement` in the place of `said`, under its own key.
+    pub fn instead_of(&self, said: &Envelope, statement: Statement) -> Message {
+        Message::Statement(Envelope::sign_at(
+            &self.network,
+            &self.key,
+            said.slot,
+            said.position(),
+            statement,
+        ))
     }
 
-    pub fn proposal(&self, slot: u64, close_time_ms: u64, manifest: Vec<Hash>) -> Option<Proposal> {
-        Some(Proposal::sign(
-            &self.key,
-            self.parent_of(slot)?,
-            close_time_ms,
-            manifest,
-        ))
+    /// The last header before `slot` that the replica has announced.
+    pub fn header_before(&self, slot: u64) -> Option<&Header> {
+        self.headers
+            .iter()
+            .filter(|header| header.sequence < slot)
+            .max_by_key(|header| header.sequence)
+    }
+
+    pub fn proposal(
+        &self,
+        sequence: u64,
+        close_time_ms: u64,
+        manifest: Vec<BatchRef>,
+    ) -> Option<Proposal> {
+        let slot = SlotId {
+            sequence,
+            ..SlotId::after(self.network, self.header_before(sequence)?)
+        };
+        Some(Proposal::sign(&self.key, slot, close_time_ms, manifest))
+    }
+
+    /// How a manifest names `batch`, if the lanes are still numbered as they were when it began to lie.
+    pub fn refer_to(&self, batch: &Batch) -> Option<BatchRef> {
+        let lane = self.roster.id(&batch.lane())?.0;
+        Some(BatchRef {
+            lane,
+            number: batch.number(),
+            hash: batch.hash(),
+        })
     }
 
     /// A batch for its own lane, numbered above all before it.

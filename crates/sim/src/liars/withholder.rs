@@ -19,7 +19,8 @@ impl Liar for Withholder {
         }
         self.0.say(voice, to, message, |voice, own| {
             let mut manifest = own.manifest.clone();
-            manifest.push(voice.made_up_hash());
+            let never_sent = voice.batch(Vec::new())?;
+            manifest.extend(voice.refer_to(&never_sent));
             let forgery = voice.proposal(own.value.sequence, own.value.close_time_ms, manifest)?;
             if voice.rng.random_bool(0.5) {
                 voice.publish(to, Message::Proposal(forgery.clone()));

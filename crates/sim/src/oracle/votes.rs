@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trellis_replica::{Envelope, Journal};
+use trellis_replica::{Envelope, Journal, Position};
 use trellis_scp::Value;
 
 use super::{Verdict, ensure};
@@ -16,7 +16,7 @@ pub struct Votes {
     /// In this life, a peer has shown it a statement that its old disk knows nothing of.
     exposed: bool,
     /// Where its journal ended when this life began.
-    kept: Option<(u64, u32)>,
+    kept: Option<Position>,
     /// The fence that it began with, for a loss that it had already got over. What it forgot then is no news to it.
     fence: u64,
 }
@@ -71,7 +71,7 @@ impl Votes {
         } in earlier.iter()
         {
             let commit = before.statement.accepted_commit();
-            let consistent = before.serial < envelope.serial
+            let consistent = before.position() < envelope.position()
                 && commit.is_none_or(|value| envelope.statement.accepted_commit() == Some(value))
                 && !before.statement.contradicts(&envelope.statement);
             let unaware = *memory == Memory::RolledBack && !self.exposed;
@@ -128,9 +128,7 @@ impl Votes {
 
     /// Unless its disk is `damaged`, its journal must hold the newest statement that it let out.
     pub fn restart(&mut self, journal: Option<&Journal>, damaged: bool) -> Verdict {
-        let kept = journal
-            .and_then(|journal| journal.vote.as_ref())
-            .map(|vote| vote.envelope.position());
+        let kept = journal.and_then(Journal::last_vote).map(Envelope::position);
         let sent = self.newest_held();
         (self.exposed, self.kept) = (false, kept);
         self.fence = journal
@@ -144,7 +142,7 @@ impl Votes {
         Ok(())
     }
 
-    fn newest_held(&self) -> Option<(u64, u32)> {
+    fn newest_held(&self) -> Option<Position> {
         let held = self
             .said
             .values()

@@ -2,7 +2,9 @@
 
 use trellis_ledger::{Hash, Ledger};
 use trellis_quorum::NodeSet;
-use trellis_replica::{Answer, Counters, Effect, Halt, History, Input, Message, Recovered, Stage};
+use trellis_replica::{
+    Answer, Counters, Effect, Envelope, Halt, History, Input, Message, Recovered, Stage,
+};
 use trellis_scp::Value;
 
 use super::World;
@@ -156,11 +158,13 @@ impl World {
         // After any other ledger in the same turn, the tip's slot may have run under another map or fence.
         let agreed_one = counters.ledgers_agreed == before.1.ledgers_agreed + 1
             && counters.ledgers_fetched == before.1.ledgers_fetched;
-        let journaled = replica.last_vote().is_some_and(|vote| {
-            let commit = vote.statement.accepted_commit();
-            vote.slot > tip.sequence
-                || vote.slot == tip.sequence && commit == Some(Value(tip.value.0))
-        });
+        let accepted = replica
+            .vote_in(tip.sequence)
+            .and_then(|vote| vote.statement.accepted_commit());
+        // A vote that is a whole window later shows that the ledger was applied, and closes its slot for good.
+        let is_shut = |vote: &Envelope| vote.frontier() >= tip.sequence + replica.state().window();
+        let journaled =
+            accepted == Some(Value(tip.value.0)) || replica.last_vote().is_some_and(is_shut);
         ensure!(
             journaled || !agreed_one,
             Durability,

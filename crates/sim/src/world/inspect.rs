@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use trellis_ledger::Hash;
+use trellis_ledger::{Batch, BatchRef, Hash, Header, SlotId};
 use trellis_replica::{Replica, Status};
 
 use super::World;
@@ -16,6 +16,20 @@ impl World {
     /// The last ledger that any intertwined node has closed.
     pub fn height(&self) -> u64 {
         self.chain.tip().sequence
+    }
+
+    /// What a proposal must name to follow `parent`.
+    pub fn slot_after(&self, parent: &Header) -> SlotId {
+        SlotId::after(self.chain.network, parent)
+    }
+
+    /// How a manifest names `batches`, under the map that `machine` has.
+    pub fn manifest(&self, machine: usize, batches: &[Batch]) -> Vec<BatchRef> {
+        let state = self.replica(machine).map(Replica::state);
+        batches
+            .iter()
+            .filter_map(|batch| state?.refer_to(batch))
+            .collect()
     }
 
     pub fn machine_count(&self) -> usize {

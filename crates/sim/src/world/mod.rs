@@ -307,7 +307,7 @@ impl World {
 
 fn machines(
     plan: &Plan,
-    roster: &Roster,
+    roster: &Arc<Roster>,
     network: Hash,
     blank_disk: &SimDisk,
     rng: &mut SeededRng,
@@ -323,9 +323,13 @@ fn machines(
         trellis_store::Store::init(Arc::new(disk.clone()), key.public())
             .expect("a sound disk takes a first journal");
         let lying = plan.liars.iter().find_map(|(liar, conduct)| match conduct {
-            Conduct::Lies(lie) if *liar == node => {
-                Some(Lying::new(*lie, network, key.clone(), rng.seed()))
-            }
+            Conduct::Lies(lie) if *liar == node => Some(Lying::new(
+                *lie,
+                network,
+                roster.clone(),
+                key.clone(),
+                rng.seed(),
+            )),
             _ => None,
         });
         let (public, fault_state, record) = (key.public(), Default::default(), Default::default());

@@ -49,7 +49,12 @@ fn offer_a_forged_child(world: &mut World, parent: &Header) -> Result<(), Broken
         test_key("f1-1"),
         world.replica(0).unwrap().state().network(),
     );
-    let proposal = Proposal::sign(&liar, parent, parent.close_time_ms + 1, Vec::new());
+    let proposal = Proposal::sign(
+        &liar,
+        world.slot_after(parent),
+        parent.close_time_ms + 1,
+        Vec::new(),
+    );
     let header = Header {
         sequence: parent.sequence + 1,
         parent: parent.hash(),

@@ -109,6 +109,7 @@ fn a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for() {
                 let said = Envelope {
                     node: keys[6],
                     slot: u64::MAX,
+                    lead: 0,
                     serial,
                     statement,
                     signature,

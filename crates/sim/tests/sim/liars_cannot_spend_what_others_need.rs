@@ -94,8 +94,13 @@ fn until_a_liar_leads(world: &mut World) -> Result<usize, Broken> {
 
 fn propose(world: &mut World, leader: usize, batches: &[Batch]) {
     let tip = world.status(0).unwrap().tip;
-    let manifest = batches.iter().map(Batch::hash).collect();
-    let proposal = Proposal::sign(&key(leader), &tip, tip.close_time_ms + 1, manifest);
+    let manifest = world.manifest(0, batches);
+    let proposal = Proposal::sign(
+        &key(leader),
+        world.slot_after(&tip),
+        tip.close_time_ms + 1,
+        manifest,
+    );
     let nomination = Some(Nomination {
         voted: vec![Value(proposal.value.hash().0)],
         accepted: Vec::new(),

@@ -1,7 +1,7 @@
 //! Nodes that pass over different leaders split ballots, and a lane that is passed over turns its clients away. So no
 //! liar may bring either about for an honest node, and no accident may.
 
-use trellis_ledger::{Batch, Header, Proposal};
+use trellis_ledger::{Batch, Proposal};
 use trellis_replica::{Envelope, Message};
 use trellis_scp::{Nomination, Statement, Value};
 use trellis_sim::liars::Lie;
@@ -36,9 +36,9 @@ fn liars_proposal(world: &World, after_ms: u64, batches: &[Batch]) -> Proposal {
     let tip = world.replica(1).unwrap().state().tip();
     Proposal::sign(
         &test_key("f0-1"),
-        tip,
+        world.slot_after(tip),
         tip.close_time_ms + after_ms,
-        batches.iter().map(Batch::hash).collect(),
+        world.manifest(1, batches),
     )
 }
 
@@ -65,18 +65,15 @@ fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
 
 /// An honest key may have signed it on another network, and those who were not shown it would refuse it as proof.
 #[test]
-fn a_proposal_on_another_parent_convicts_nobody() {
+fn a_proposal_for_another_network_convicts_nobody() {
     play(plan(0, 5, 7), |world| {
         world.run_for(500)?;
         let tip = world.replica(1).unwrap().state().tip().clone();
-        let elsewhere = Header {
-            close_time_ms: tip.close_time_ms + 1,
-            ..tip
-        };
+        let elsewhere = trellis_ledger::SlotId::after(trellis_ledger::Hash([1; 32]), &tip);
         let foreign = Proposal::sign(
             &test_key("f0-1"),
-            &elsewhere,
-            elsewhere.close_time_ms + 1,
+            elsewhere,
+            tip.close_time_ms + 2,
             Vec::new(),
         );
         for proposal in [foreign, liars_proposal(world, LEDGER_MS, &[])] {

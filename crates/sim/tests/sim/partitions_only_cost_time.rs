@@ -158,7 +158,7 @@ fn a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue() 
             match message {
                 Message::Batch(batch) if batch.lane() == lane => batches.push(batch.hash()),
                 Message::Proposal(proposal) if proposal.value.proposer == leader => {
-                    listed.extend(proposal.manifest)
+                    listed.extend(proposal.manifest.iter().map(|listed| listed.hash))
                 }
                 _ => {}
             }

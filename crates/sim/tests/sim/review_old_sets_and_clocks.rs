@@ -127,7 +127,7 @@ fn one_liar_cannot_fork_a_map_thwith_edit_safety_holds_safe_against_one() {
 
             let proposal = Proposal::sign(
                 &test_key("f1-1"),
-                &parent,
+                world.slot_after(&parent),
                 parent.close_time_ms + 1,
                 Vec::new(),
             );

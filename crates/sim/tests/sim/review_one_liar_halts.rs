@@ -118,8 +118,14 @@ fn attack(
         })
     };
 
-    let mut proposals = [1, 2, 3]
-        .map(|ms| Proposal::sign(&test_key(&name), &tip, tip.close_time_ms + ms, Vec::new()));
+    let mut proposals = [1, 2, 3].map(|ms| {
+        Proposal::sign(
+            &test_key(&name),
+            world.slot_after(&tip),
+            tip.close_time_ms + ms,
+            Vec::new(),
+        )
+    });
     proposals.sort_by_key(|proposal| Value(proposal.value.hash().0));
     let [z, x, y] = proposals
         .each_ref()

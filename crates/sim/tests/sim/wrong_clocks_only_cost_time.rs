@@ -79,7 +79,12 @@ fn a_ballot_that_wrong_clocks_left_half_done_is_finished_after_they_are_mended()
 
 #[test]
 fn payments_still_expire_on_time_while_ledger_time_is_ahead() {
-    play(plan(0), |world| {
+    // The drawn clients send copies of any payment that was made, and this one must stay unsent.
+    let plan = Plan {
+        payment_gap_ms: None,
+        ..plan(0)
+    };
+    play(plan, |world| {
         jump_ahead_and_back(world)?;
         world.run_for(2_000)?;
         let (before_ms, lifetime_ms) = (close_time_ms(world), 150_000);

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use trellis_ledger::{Applied, Batch, Hash, Header, Ledger, Output, Proposal, Seal, State};
 use trellis_replica::{
-    History, Journal, JournalEntry, LOOSE_BATCH_LEDGERS, Missing, Storage, StorageError,
+    History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError,
 };
 
 use crate::Name;
 use crate::checkpoint::{Checkpoint, Due};
 use crate::journal::VoteJournal;
-use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, SealsRecord, Writer};
+use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, Position, SealsRecord, Writer};
 use crate::outputs::{Created, First, Recreated};
 use crate::shared_store::SharedStore;
 use crate::task_queue::Task;
@@ -26,8 +26,8 @@ pub(crate) struct Loose {
 }
 
 impl Loose {
-    pub fn outlasts(&self, sequence: u64) -> bool {
-        self.kept_at + LOOSE_BATCH_LEDGERS >= sequence
+    pub fn outlasts(&self, sequence: u64, window: u64) -> bool {
+        self.kept_at + LOOSE_BATCH_WINDOWS * window >= sequence
     }
 }
 
@@ -48,6 +48,8 @@ pub struct Store {
     /// The last ledger appended.
     pub(crate) tip: Header,
     pub(crate) loose: BTreeMap<Hash, Loose>,
+    /// For each slot after the tip, where the first proposal that was kept for it begins.
+    pub(crate) proposals: BTreeMap<u64, Position>,
     pub(crate) unsynced: Unsynced,
     pub(crate) checkpoint_due: Due,
     /// The outputs that were last made again, since damage seldom takes only one.
@@ -63,6 +65,7 @@ impl Store {
             .loose
             .values()
             .map(|loose| loose.place.start)
+            .chain(self.proposals.values().copied())
             .fold(self.log.end(), Ord::min);
         self.unsynced.checkpoint = Some(Box::new(Checkpoint {
             tail,
@@ -144,7 +147,11 @@ impl Storage for Store {
     }
 
     fn keep_proposal(&mut self, proposal: &Proposal) -> Result<(), StorageError> {
-        self.log.append(Kind::Proposal, proposal).map(drop)
+        let place = self.log.append(Kind::Proposal, proposal)?;
+        self.proposals
+            .entry(proposal.value.sequence)
+            .or_insert(place.start);
+        Ok(())
     }
 
     fn append_ledger(
@@ -173,7 +180,9 @@ impl Storage for Store {
         self.created
             .write(self.tip.output_count, &applied.created)?;
         self.tip = ledger.header.clone();
-        self.loose.retain(|_, loose| loose.outlasts(sequence));
+        self.loose
+            .retain(|_, loose| loose.outlasts(sequence, state.window()));
+        self.proposals.retain(|slot, _| *slot > sequence);
         if self.is_checkpoint_due() {
             self.checkpoint(state);
         }

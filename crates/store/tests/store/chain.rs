@@ -4,12 +4,12 @@ use std::convert::Infallible;
 
 use trellis_ledger::trust::NetworkFile;
 use trellis_ledger::{
-    Applied, Asset, Batch, Checked, Genesis, Ledger, Output, PaymentBuilder, Proposal, Seal,
-    SecretKey, State,
+    Applied, Asset, Batch, Checked, Genesis, Ledger, Output, PaymentBuilder, Seal, SecretKey, State,
 };
 
 const NETWORK: &str = r#"
 [charter]
+ledger_ms = 3000
 [[firm]]
 name = "alone"
 validators = 1
@@ -146,12 +146,7 @@ impl Chain {
                 funded: false,
             })
             .collect();
-        let proposal = Proposal::sign(
-            &key(),
-            state.tip(),
-            sequence,
-            batches.iter().map(Batch::hash).collect(),
-        );
+        let proposal = state.propose(&key(), sequence, &batches);
         let read = |number: u64| Ok::<_, Infallible>(self.outputs[number as usize]);
         let Ok((ledger, applied)) = state.close(&self.genesis, proposal, batches, &checked, read);
         assert_eq!(applied.confirmations.len(), 6);

@@ -1,4 +1,4 @@
-use trellis_replica::{LOOSE_BATCH_LEDGERS, Storage, StorageError};
+use trellis_replica::{LOOSE_BATCH_WINDOWS, Storage, StorageError};
 
 use crate::chain::Chain;
 use crate::node::{Node, finished, founded};
@@ -57,7 +57,7 @@ fn assert_kept(chain: &Chain, node: &mut Node, promise: &Promise) {
             is_loose(&ledger.batches[0]) && node.recovered.proposals.contains(&ledger.proposal)
         );
     }
-    for sequence in (tip + 1).saturating_sub(LOOSE_BATCH_LEDGERS).max(1)..=promise.closed {
+    for sequence in (tip + 1).saturating_sub(LOOSE_BATCH_WINDOWS).max(1)..=promise.closed {
         assert!(
             is_loose(&chain.step(sequence).passed_over)
                 && !is_loose(&chain.step(sequence).ledger.batches[0])

@@ -14,7 +14,7 @@ fn broken_by(doctor: impl FnOnce(&mut Run)) -> Vec<Promise> {
 /// What the checker says once the last ledger has changed its mind about one payment.
 fn said_of_flipped(position: usize, promise: Promise) -> String {
     let mut run = Run::sound();
-    run.ledgers.last_mut().unwrap().results.0[position / 8] ^= 1 << (position % 8);
+    run.ledgers.last_mut().unwrap().results.applied[position / 8] ^= 1 << (position % 8);
     run.findings()
         .broken
         .get(&promise)

@@ -1,8 +1,6 @@
 //! A short run in which nothing went wrong, made by the ledger's own code, for tests to doctor.
 
-use trellis_ledger::{
-    Batch, Genesis, Header, Ledger, Output, Proposal, Rejection, State, check_batches,
-};
+use trellis_ledger::{Batch, Genesis, Header, Ledger, Output, Rejection, State, check_batches};
 
 use crate::check::{
     Examined, Findings, Promise, Replay, check_answers, check_headers, check_reads,
@@ -155,7 +153,7 @@ impl Run {
             .flat_map(|signed| signed.bytes.to_vec())
             .collect();
         let batches = vec![Batch::sign(&network, &key, sequence, Vec::new(), payments).unwrap()];
-        let proposal = Proposal::sign(&key, state.tip(), now, vec![batches[0].hash()]);
+        let proposal = state.propose(&key, now, &batches);
         let checked = check_batches(&network, &batches).concat();
         let read = |number: u64| Ok::<_, ()>(outputs[number as usize]);
         let (ledger, applied) = state

@@ -39,7 +39,7 @@ fn rotate_every_key(small: &mut Small) -> Vec<MapChange> {
         small.sequence += 1;
         small
             .governance
-            .apply(&NETWORK, small.sequence, small.now_ms, &batches);
+            .apply(&NETWORK, small.sequence, small.now_ms, &batches, 1);
         let header = Header {
             sequence: small.sequence,
             trust_map: small.roster().hash(),

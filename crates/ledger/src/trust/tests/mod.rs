@@ -80,6 +80,7 @@ impl Small {
             self.sequence,
             self.now_ms,
             &notices.into_iter().map(batch).collect::<Vec<_>>(),
+            1,
         );
     }
 

@@ -9,7 +9,7 @@ use crate::context::{Context, View};
 use crate::history::MAX_HEADERS;
 use crate::progress::SlotProgress;
 use crate::recovery::Recovery;
-use crate::recovery::limits::{FAR_LEDGERS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
+use crate::recovery::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
 use crate::recovery::proof::Records;
 use crate::{HistoryRequest, Message};
 
@@ -73,7 +73,7 @@ impl Recovery {
             .get_or_insert(cx.now.steady_ms);
         // One peer's claim is worth acting on only when our own slot is getting nowhere, since it may be a lie.
         let is_stuck = !slot.is_decided && cx.is_due(since_ms.max(slot.due_ms) + SLOT_PATIENCE_MS);
-        is_stuck || cx.is_behind_by(FAR_LEDGERS) || is_left_behind || !cx.can_follow_slots()
+        is_stuck || cx.is_behind_by(FAR_WINDOWS) || is_left_behind || !cx.can_follow_slots()
     }
 
     fn ask_for_headers(&mut self, cx: &mut Context) {

@@ -16,7 +16,7 @@ use trellis_ledger::{Header, Ledger, PublicKey};
 use self::lockstep::Lockstep;
 use super::Recovery;
 use super::downloads::Downloads;
-use super::limits::FAR_LEDGERS;
+use super::limits::FAR_WINDOWS;
 use super::sources::Sources;
 use crate::context::{Context, View};
 use crate::{CatchUpStatus, Message};
@@ -124,12 +124,14 @@ impl Recovery {
         let began = self
             .catch_up
             .began
-            .filter(|_| self.is_replaying() || view.is_behind_by(FAR_LEDGERS))?;
+            .filter(|_| self.is_replaying() || view.is_behind_by(FAR_WINDOWS))?;
         let target = self
             .catch_up
             .proved
             .back()
-            .map_or(view.tip() + FAR_LEDGERS, |header| header.sequence);
+            .map_or(view.tip() + view.windows(FAR_WINDOWS), |header| {
+                header.sequence
+            });
         let left_ms = ((view.now.steady_ms - began.at_ms) * (target - view.tip()))
             .checked_div(view.tip() - began.tip);
         Some(CatchUpStatus {

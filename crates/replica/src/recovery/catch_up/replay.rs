@@ -7,7 +7,7 @@ use super::{CatchUp, UnprovedRun};
 use crate::context::{Context, View};
 use crate::recovery::Recovery;
 use crate::recovery::limits::{
-    FALLBACK_MS, FAR_LEDGERS, PREPARED_BYTES, REPLAY_BYTES_PER_TURN, STARVED_MS,
+    FALLBACK_MS, FAR_WINDOWS, PREPARED_BYTES, REPLAY_BYTES_PER_TURN, STARVED_MS,
 };
 use crate::{Effect, Halt};
 
@@ -75,7 +75,7 @@ impl Recovery {
 
     /// After a run has been replayed. Returns whether that was the last.
     pub fn finish_if_level(&mut self, view: &View) -> bool {
-        let is_level = !view.is_behind_by(FAR_LEDGERS);
+        let is_level = !view.is_behind_by(FAR_WINDOWS);
         if is_level {
             self.catch_up.began = None;
         }

@@ -33,7 +33,7 @@ fn ledger(sequence: u64) -> Ledger {
     };
     let proposal = Proposal::sign(
         &SecretKey::from_seed([1; 32]),
-        &header,
+        trellis_ledger::SlotId::after(none, &header),
         sequence,
         Vec::new(),
     );
@@ -112,7 +112,7 @@ fn fetch(odd_ms: u64, alter: impl Fn(&mut Ledger)) -> (u64, BTreeSet<PublicKey>)
 fn one_that_dawdles_is_silent_or_alters_ledgers_is_named_and_costs_little() {
     let (prompt_ms, named) = fetch(PROMPT_MS, |_| ());
     assert_eq!(named, BTreeSet::new());
-    let altered = fetch(PROMPT_MS, |ledger| ledger.results.0.push(1));
+    let altered = fetch(PROMPT_MS, |ledger| ledger.results.applied.push(1));
     for (took_ms, named) in [
         fetch(DAWDLING_MS, |_| ()),
         fetch(1_000_000, |_| ()),

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use trellis_ledger::trust::{Firm, NamedQuorumSet, Node, Role, TrustMap};
 use trellis_ledger::{
     Asset, AssetId, Batch, Charter, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, Header, Ledger,
-    OUTPUT_BYTES, Output, PaymentBuilder, Proposal, PublicKey, Seal, SecretKey, Signature, State,
+    OUTPUT_BYTES, Output, PaymentBuilder, PublicKey, Seal, SecretKey, Signature, State,
 };
 use trellis_replica::{History, StorageError};
 
@@ -128,7 +128,10 @@ impl Chain {
         let mut genesis = Genesis {
             name: "test".into(),
             close_time_ms: 1_000,
-            charter: Charter::default(),
+            charter: Charter {
+                ledger_ms: 3_000,
+                ..Charter::default()
+            },
             assets: ["A", "B"]
                 .map(|code| Asset {
                     code: code.into(),
@@ -202,12 +205,10 @@ impl Chain {
                 funded: false,
             })
             .collect();
-        let proposal = Proposal::sign(
-            &key,
-            &self.tip(),
-            self.tip().close_time_ms + 1_000,
-            vec![batch.hash()],
-        );
+        let close_time_ms = self.tip().close_time_ms + 1_000;
+        let proposal = self
+            .state
+            .propose(&key, close_time_ms, std::slice::from_ref(&batch));
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
         let Ok((ledger, _)) =
             self.state
