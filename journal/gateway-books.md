@@ -1,4 +1,4 @@
-# The gateway's books: one lock, and large batches
+# The gateway's books: two locks, and large batches
 
 **The problem.** We tried to build a back end for 10,000 customers as a new firm would. It needed key derivation, a journal in a
 database, and a deposit scanner. Watching the addresses one by one with `incoming()` failed for 5,903 of them, and nothing could
@@ -12,15 +12,18 @@ The options below were weighed by argument, unless they have numbers. Only the c
 | --- | --- |
 | A transaction for each payment, with row locks on outputs | About eight round trips and a sync each, 1,400 times a second. Deadlocks with the follower. SQLite would behave differently from PostgreSQL, so a test on one would say little of the other |
 | An elected leader that keeps the books in memory | Needs leases and fencing, and a takeover must load a million customers |
-| **One row lock, taken by every transaction on money; many payments in each** | Nothing runs in parallel |
+| One row lock, taken by every transaction on money; many payments in each | Built first. At 1,400 a second the lock was never free: transactions waited 13 s for it in 25 s |
+| **One lock for signing, and one for posting** | It needs an argument that the two touch different rows, which `books/mod.rs` gives |
 
-With one lock, every transaction sees the books as of exactly one ledger. That is what lets a signer check that an input named by a
-partner "exists already, and is not mine". Two gateways need no protocol: both follow, and the second finds the cursor moved.
-A gateway that freezes with the lock is cut off by `idle_in_transaction_session_timeout`; the fault test freezes them. On SQLite
+A signer reads the cursor before the outputs, so it knows every output up to that ledger. That is what lets it check that an input
+named by a partner "exists already, and is not mine". Two gateways need no protocol: both follow, and the second finds the cursor moved.
+A gateway that freezes with a lock is cut off by `idle_in_transaction_session_timeout`; the fault test freezes them. On SQLite
 nothing cuts it off, and its twin waits.
 
 Batches go to the database as one JSON parameter. `VALUES` lists would need a prepared statement for each length, and arrays
-exist only in PostgreSQL.
+exist only in PostgreSQL. We first joined each table to the batch. Once autovacuum had seen the queue of webhooks empty, the planner
+turned that join round: deleting 300 events took 18 ms on average and up to 564, and leasing them up to 717. With
+`= ANY (ARRAY (…))` the worst were 11 and 15.
 
 ## What settles a payment
 

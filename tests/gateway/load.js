@@ -50,7 +50,8 @@ class DirectPayer {
 
   /** Shares out an output of `amount` for each of `owners`, and returns their outputs' numbers. */
   async share(input, owners, amount) {
-    const size = Math.ceil(owners.length / OUTPUTS_IN_A_PAYMENT);
+    let size = 1;
+    while (size * OUTPUTS_IN_A_PAYMENT < owners.length) size *= OUTPUTS_IN_A_PAYMENT;
     const groups = Array.from({ length: Math.ceil(owners.length / size) }, (_, place) => owners.slice(place * size, (place + 1) * size));
     const first = await this.pay(input, groups.map((group) => [size > 1 ? this.owner : group[0], amount * BigInt(group.length)]));
     if (size === 1) return owners.map((_, place) => first + place);

@@ -24,7 +24,7 @@ const REPORT_TIME: Duration = Duration::from_secs(3_600);
 const GENERAL_CONNECTIONS: u32 = 16;
 const REPORT_CONNECTIONS: u32 = 2;
 
-/// A commit must be on disk before a payment is sent. A gateway that freezes while it holds the lock on the books must
+/// A commit must be on disk before a payment is sent. A gateway that freezes while it holds a lock must
 /// not stop the others. And every statement has an index made for it, which the planner must use even when its
 /// statistics date from when a table was small.
 const POSTGRES_SETTINGS: &str = "
@@ -302,8 +302,14 @@ impl Session {
             keys.into_iter()
                 .map(|key| std::collections::BTreeMap::from([(column, key)])),
         );
-        let sql =
-            format!("{head} FROM {table} WHERE {column} IN (SELECT {column} FROM given) {tail}");
+        // As a join, PostgreSQL would read all of a queue for each key, whenever its statistics say that the queue is empty.
+        let keys = self.either(
+            "= ANY (ARRAY (SELECT * FROM keys))",
+            "IN (SELECT * FROM keys)",
+        );
+        let sql = format!(
+            ", keys AS (SELECT {column} FROM given) {head} FROM {table} WHERE {column} {keys} {tail}"
+        );
         self.query_given(table, &rows, &sql, vec![]).await
     }
 

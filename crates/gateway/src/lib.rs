@@ -5,7 +5,7 @@
 //!
 //! 1. A payment's signed bytes are committed to the database, under its idempotency key, before anyone else sees them.
 //! 2. Only the follower decides what became of a payment, and only from ledgers that seals prove.
-//! 3. Whatever touches money is one transaction that holds the lock on the books. No gateway keeps anything in memory
+//! 3. Whatever touches money is one transaction, under a lock in the database. No gateway keeps anything in memory
 //!    that it needs after a restart, so several can share a database.
 //!
 //! | module | does |

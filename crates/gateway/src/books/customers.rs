@@ -1,4 +1,4 @@
-//! Customers, their balances and their history, and the other small things that need no lock on the books.
+//! Customers, their balances and their history, and the other small things that need no lock.
 
 use serde::Deserialize;
 use trellis_client::api::Address;

@@ -1,8 +1,13 @@
 //! The books: everything that a gateway knows, and every transaction on it.
 //!
 //! Two kinds of transaction touch money. [`orders`] signs payments and holds their inputs, and [`posting`] applies
-//! ledgers. Each begins by locking the row of `progress`, so they happen one after another, also across gateways, and
-//! each sees the books exactly as of one ledger. Batching makes that fast enough (`journal/gateway-books.md`).
+//! ledgers. Each kind has one lock, so transactions of a kind happen one after another, also across gateways. Batching
+//! makes that fast enough (`journal/gateway-books.md`).
+//!
+//! On PostgreSQL one of each kind may run at once, since they change different rows. Signing adds payments, and holds
+//! outputs that are free. Posting settles payments that were committed before their ledger closed, removes or frees the
+//! outputs that those held, and adds new ones. Only a spend by someone else with the seed takes a free output away, and
+//! a payment signed for that output then simply expires. On SQLite every transaction excludes all others.
 
 mod coins;
 mod customers;
@@ -149,7 +154,7 @@ impl Books {
     /// How far the books have come, and the trust map at that point.
     pub async fn bookmark(&self) -> Result<(Progress, Trust)> {
         let mut session = self.database.transaction().await?;
-        let progress = lock(&mut session).await?;
+        let progress = lock_for_posting(&mut session).await?;
         let TrustRow { ledger, map } = session.one("SELECT * FROM trust", vec![]).await?;
         session.commit().await?;
         Ok((
@@ -162,8 +167,18 @@ impl Books {
     }
 }
 
-/// Takes the lock on the books until the transaction ends. An SQLite transaction has it from its beginning.
-async fn lock(session: &mut Session) -> Result<Progress> {
+/// Excludes other transactions that sign, until this one ends. Ledgers may be posted meanwhile, so whatever it reads
+/// from now on is at least as new as the progress that it returns.
+async fn lock_for_signing(session: &mut Session) -> Result<Progress> {
+    let sql = session.either(
+        "SELECT progress.* FROM progress, owner FOR UPDATE OF owner",
+        "SELECT * FROM progress",
+    );
+    session.one(sql, vec![]).await
+}
+
+/// Excludes other transactions that post, until this one ends.
+async fn lock_for_posting(session: &mut Session) -> Result<Progress> {
     let sql = session.either(
         "SELECT * FROM progress FOR UPDATE",
         "SELECT * FROM progress",

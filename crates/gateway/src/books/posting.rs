@@ -10,7 +10,7 @@ use trellis_client::api::{Address, Amount};
 use trellis_ledger::{AssetId, Hash, Header, Payment, PublicKey};
 
 use super::rows::*;
-use super::{Books, Trust, lock, save_trust};
+use super::{Books, Trust, lock_for_posting, save_trust};
 use crate::clock::timestamp;
 use crate::database::{DatabaseError, Result, Session};
 use crate::model::{Day, EntryKind, Event, PaymentKind, PaymentStatus};
@@ -62,7 +62,7 @@ impl Books {
     /// if it differs from the one before. Returns how far the books have come, which is further if another gateway leads.
     pub async fn post(&self, run: &[AppliedLedger], trust: Option<&Trust>) -> Result<Progress> {
         let mut session = self.database.transaction().await?;
-        let before = lock(&mut session).await?;
+        let before = lock_for_posting(&mut session).await?;
         let run = &run[run.partition_point(|ledger| ledger.header.sequence <= before.ledger)..];
         let (Some(first), Some(last)) = (run.first(), run.last()) else {
             session.commit().await?;
@@ -309,9 +309,8 @@ impl<'a> Posting<'a> {
                 .values()
                 .filter(|row| row.ledger.is_some()),
         );
-        let mark = "UPDATE announcements SET ledger = given.ledger
-            FROM given WHERE announcements.reference = given.reference";
-        session.execute_given("announcements", &paid, mark).await?;
+        let mark = "ON CONFLICT (reference) DO UPDATE SET ledger = excluded.ledger";
+        session.upsert("announcements", &paid, mark).await?;
         let forget = "DELETE FROM announcements WHERE ledger IS NULL AND expires_ms < $1";
         session
             .execute(forget, vec![last.close_time_ms.into()])

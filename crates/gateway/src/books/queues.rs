@@ -1,7 +1,6 @@
 //! The two queues in the database: payments to send, and webhooks to deliver. Any gateway may work on either.
 
 use serde::Deserialize;
-use serde_json::json;
 
 use super::Books;
 use super::rows::{EVENT_ID, EventRow, OutboxRow};
@@ -38,8 +37,9 @@ impl Books {
         let mut session = self.database.write().await?;
         let sql = format!(
             "WITH due AS MATERIALIZED (SELECT id FROM events WHERE due_ms <= $1 ORDER BY due_ms LIMIT $3 {})
-             UPDATE events SET due_ms = $2, attempts = attempts + 1 WHERE id IN (SELECT id FROM due) RETURNING *",
-            session.either("FOR UPDATE SKIP LOCKED", "")
+             UPDATE events SET due_ms = $2, attempts = attempts + 1 WHERE id {} RETURNING *",
+            session.either("FOR UPDATE SKIP LOCKED", ""),
+            session.either("= ANY (ARRAY (SELECT id FROM due))", "IN (SELECT id FROM due)")
         );
         session
             .query(
@@ -55,13 +55,13 @@ impl Books {
         session
             .delete(EVENT_ID, taken.iter().map(|row| &row.id).collect())
             .await?;
-        let failed = Vec::from_iter(
-            failed
-                .iter()
-                .map(|row| json!({ "id": row.id, "due_ms": row.due_ms })),
-        );
-        let sql = "UPDATE events SET due_ms = given.due_ms FROM given WHERE events.id = given.id";
-        session.execute_given("events", &failed, sql).await
+        session
+            .upsert(
+                "events",
+                failed,
+                "ON CONFLICT (id) DO UPDATE SET due_ms = excluded.due_ms",
+            )
+            .await
     }
 
     pub async fn backlog(&self) -> Result<Backlog> {

@@ -1,11 +1,11 @@
 -- The first version of the books. Amounts count an asset's smallest unit, times are milliseconds since 1970, and a
 -- day is YYYY-MM-DD in UTC, by the ledgers' close times.
 
--- One row: whose books these are.
+-- One row: whose books these are. A transaction that signs locks it.
 CREATE TABLE owner (network TEXT NOT NULL, firm TEXT NOT NULL, gateway_key TEXT NOT NULL, genesis TEXT NOT NULL);
 CREATE TABLE assets (asset BIGINT PRIMARY KEY, code TEXT NOT NULL, decimals BIGINT NOT NULL);
 
--- One row: the last ledger posted. Locking it is the lock on the books.
+-- One row: the last ledger posted. A transaction that posts locks it.
 CREATE TABLE progress (ledger BIGINT NOT NULL, hash TEXT, close_time_ms BIGINT NOT NULL, output_count BIGINT NOT NULL);
 -- One row: the trust map that the last ledger left.
 CREATE TABLE trust (ledger BIGINT NOT NULL, map TEXT NOT NULL);

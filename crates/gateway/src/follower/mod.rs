@@ -30,7 +30,7 @@ const SEALS_POLL: Duration = Duration::from_millis(10);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const DOWNLOADS_AT_ONCE: usize = 8;
 const READ_AHEAD_LEDGERS: usize = 32;
-/// A transaction takes no more ledgers once it has this many payments, so that it does not hold up new orders for long.
+/// A transaction takes no more ledgers once it has this many payments, so that it stays short while catching up.
 const POSTING_PAYMENTS: usize = 2_000;
 const FEED_LENGTH: usize = 256;
 

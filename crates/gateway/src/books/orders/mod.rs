@@ -12,7 +12,7 @@ use trellis_ledger::{AssetId, Hash, Output, Payment, PublicKey};
 
 use self::batch::Batch;
 use super::rows::{OutboxRow, PAYMENT_ID, PaymentRow, REFUSAL_ID, RefusalRow};
-use super::{Books, lock};
+use super::{Books, lock_for_signing};
 use crate::database::Result;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::PaymentKind;
@@ -168,7 +168,7 @@ impl Books {
     /// committed; sending the same orders again finds out.
     pub async fn decide(&self, orders: &[(&Order, bool)], now_ms: u64) -> Result<Decided> {
         let mut session = self.database.transaction().await?;
-        let progress = lock(&mut session).await?;
+        let progress = lock_for_signing(&mut session).await?;
         let all = Vec::from_iter(orders.iter().map(|(order, _)| *order));
         let mut batch = Batch::load(self, &mut session, &all, progress, now_ms).await?;
         let decisions = orders
