@@ -35,14 +35,14 @@ func main() {
 	flag.IntVar(&o.reads, "reads", 300, "reads a second")
 	flag.IntVar(&o.outputs, "outputs", 120_000, "outputs in the genesis; at 131,072 the state hash takes a second page")
 	flag.IntVar(&o.atOnce, "at-once", 2, "firms under a fault together; fewer than can split or halt the network")
-	flag.IntVar(&o.ledgerMs, "ledger-ms", 0, "replaces the charter's time between ledgers")
+	flag.IntVar(&o.ledgerMs, "ledger-ms", 0, "the charter's least time between ledgers, whatever the network's file says")
 	flag.DurationVar(&o.hold, "hold", 7*time.Second, "how long a fault lasts")
 	flag.DurationVar(&o.cutOffWithin, "cut-off-within", 4*time.Second,
 		"how long a request may wait at a node that is cut off: the two seconds of docs/api.md, and two for a busy machine")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1<<32), "draws the firms that faults strike")
 	path := flag.String("record", "", "judge this record, and run nothing")
 	flag.Parse()
-	if flag.NArg() > 0 || min(o.rate, o.reads, o.outputs, o.atOnce) < 1 {
+	if flag.NArg() > 0 || min(o.rate, o.reads, o.outputs, o.atOnce) < 1 || o.ledgerMs < 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -102,9 +102,7 @@ func run(o options, dir string, writer *record.Writer) (err error) {
 	file.Charter["max_lifetime_ms"] = 20_000
 	// The least allowed, so that a rush which one machine can make overloads a firm.
 	file.Charter["max_firm_bytes"] = 1 << 20
-	if o.ledgerMs > 0 {
-		file.Charter["ledger_ms"] = o.ledgerMs
-	}
+	file.Charter["ledger_ms"] = o.ledgerMs
 	wallets := clients.NewWallets(max(o.outputs/10, 10))
 	network, err := testnet.Found(file, o.bin, dir, wallets.Terms(o.outputs))
 	if err != nil {

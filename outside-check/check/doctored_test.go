@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"trellis/outside-check/protocol"
@@ -18,12 +19,24 @@ type specimen struct {
 	t *testing.T
 }
 
+var original = sync.OnceValues(func() (*record.Record, error) { return record.Read("testdata/record.jsonl.gz") })
+
+// load copies every part that a test changes in place.
 func load(t *testing.T) specimen {
-	r, err := record.Read("testdata/record.jsonl.gz")
+	shared, err := original()
 	if err != nil {
 		t.Fatal(err)
 	}
-	return specimen{r, t}
+	r := *shared
+	r.Exchanges, r.Faults = slices.Clone(r.Exchanges), slices.Clone(r.Faults)
+	r.Disks, r.Submissions = slices.Clone(r.Disks), slices.Clone(r.Submissions)
+	for i := range r.Exchanges {
+		r.Exchanges[i].Bytes = bytes.Clone(r.Exchanges[i].Bytes)
+	}
+	for i := range r.Submissions {
+		r.Submissions[i].Lines = slices.Clone(r.Submissions[i].Lines)
+	}
+	return specimen{&r, t}
 }
 
 type exchange = record.Exchange
@@ -106,9 +119,9 @@ func applyAnyway(reason string) func(specimen) {
 		for _, batch := range l.Batches {
 			payments, _ := protocol.ParsePayments(batch.Payments)
 			for _, p := range payments {
-				if faults := c.Faults(p, c.Tip(), c.Tip(), l.Value.CloseTime); faults != nil && faults[0].Reason == reason &&
+				if faults := c.Faults(p, c.Tip(), c.Tip(), c.CloseTimeOf(l.Value)); faults != nil && faults[0].Reason == reason &&
 					p.WellSigned(p.ID(c.Network)) {
-					l.Results[i/8] |= 1 << (i % 8)
+					l.Results.Applied.Set(i)
 					return true
 				}
 				i++
@@ -162,9 +175,24 @@ var doctorings = []doctoring{
 	})},
 	{Rules, "an expired payment is applied", applyAnyway("expired")},
 	{Rules, "a valid payment is passed over", inLedger(func(l *protocol.Ledger, _ *protocol.Chain) bool {
-		clear(l.Results)
+		clear(l.Results.Applied)
 		return l.Header.ConfirmedCount > 0
 	})},
+	{Rules, "a fresh batch is left out", inLedger(func(l *protocol.Ledger, _ *protocol.Chain) bool {
+		if len(l.Batches) == 0 {
+			return false
+		}
+		clear(l.Results.Taken)
+		l.Batches, l.Results.Applied = nil, nil
+		return true
+	})},
+	{Rules, "a stale entry is taken again", inLedger(func(l *protocol.Ledger, _ *protocol.Chain) bool {
+		for i := range l.Manifest {
+			l.Results.Taken.Set(i)
+		}
+		return len(l.Batches) < len(l.Manifest)
+	})},
+	{Headers, "a wrong close time", inHeader(func(h *protocol.Header) { h.CloseTime++ })},
 	{Headers, "a wrong state hash", inHeader(func(h *protocol.Header) { h.State[0]++ })},
 	{Headers, "a wrong Merkle root", inHeader(func(h *protocol.Header) { h.Confirmed[0]++ })},
 	{Headers, "a wrong trust map", inHeader(func(h *protocol.Header) { h.TrustMap[0]++ })},

@@ -158,6 +158,9 @@ func (j *judge) replay() bool {
 		j.digests = append(j.digests, record.Digest(h.Bytes))
 	}
 	j.Counts["ledgers"], j.Counts["payments applied"] = int(chain.Tip()), len(chain.Applied)
+	j.Counts["overlap: stale entries"] = chain.Overlap.StaleEntries
+	j.Counts["overlap: batches taken after a later one of their lane"] = chain.Overlap.TakenOutOfOrder
+	j.Counts["overlap: close times later than proposed"] = chain.Overlap.CloseTimesRaised
 	for reason, count := range chain.PassedOver {
 		j.Counts["passed over in ledgers: "+reason] = count
 	}

@@ -47,7 +47,7 @@ type mapChange struct {
 // from the genesis' map to the last.
 func (j *judge) edits() {
 	asked := false
-	for _, motion := range j.chain.Motions {
+	for _, motion := range j.chain.Edits.Motions {
 		set := motion.Edit.Change.Trust
 		asked = asked || set != nil && j.chain.Maps[0].Satisfies(j.chain.Maps[0].Firm(motion.Edit.Firm).ValidatorKeys(), *set)
 	}

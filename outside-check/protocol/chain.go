@@ -3,7 +3,6 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -20,13 +19,20 @@ type Chain struct {
 
 	Outputs []Output
 	Applied map[Hash]*Applied
-	Motions Motions
+	Edits   Edits
 	// How many payments ledgers passed over, by the first rule that they broke.
 	PassedOver map[string]int
+	Overlap    Overlap
 
 	spentIn map[uint64]uint64
-	lanes   map[Key]uint64
+	spent   Bits
+	// The total of each asset's unspent outputs.
+	unspent map[uint16]uint64
+	lanes   lanes
 }
+
+// Overlap counts the cases that arise only because validators agree on several ledgers at once.
+type Overlap struct{ StaleEntries, TakenOutOfOrder, CloseTimesRaised int }
 
 type Applied struct {
 	*Payment
@@ -43,8 +49,8 @@ var (
 
 // NewChain checks the genesis against the network's hash, and makes ledger 0.
 func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
-	c := &Chain{Network: network, Applied: map[Hash]*Applied{}, Motions: Motions{}, PassedOver: map[string]int{},
-		spentIn: map[uint64]uint64{}, lanes: map[Key]uint64{}}
+	c := &Chain{Network: network, Applied: map[Hash]*Applied{}, Edits: Edits{Motions: Motions{}}, PassedOver: map[string]int{},
+		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}}
 	g := &c.Genesis
 	if HashBytes("genesis", genesis) != network || Decode(genesis, g) != nil || len(chunks) != len(g.Chunks) || !g.Map.wellFormed() {
 		return nil, errors.New("the genesis is not the network's, or not well formed")
@@ -54,7 +60,7 @@ func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
 		if err != nil || HashBytes("outputs", chunk) != g.Chunks[i] || i+1 < len(chunks) && len(outputs) != 16384 {
 			return nil, fmt.Errorf("chunk %d is not the genesis'", i)
 		}
-		c.Outputs = append(c.Outputs, outputs...)
+		c.create(outputs)
 	}
 	var supplies []uint64
 	for _, asset := range g.Assets {
@@ -62,20 +68,26 @@ func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
 	}
 	c.Maps, c.Supplies, c.Payments = []*TrustMap{&g.Map}, [][]uint64{supplies}, [][]*Applied{nil}
 	state, err := c.state(0)
-	c.Headers = []Header{{Parent: network, CloseTime: g.CloseTime, Results: H("results"), Created: H("outputs"),
+	c.Headers = []Header{{Parent: network, CloseTime: g.CloseTime, Results: H("results", Results{}), Created: H("outputs"),
 		OutputCount: g.OutputCount, State: state, TrustMap: g.Map.Hash()}}
 	return c, err
 }
 
 func (c *Chain) Tip() uint64 { return uint64(len(c.Headers) - 1) }
 
-func (c *Chain) HasBatchOf(lane Key) bool { return c.lanes[lane] > 0 }
+func (c *Chain) HasBatchOf(lane Key) bool {
+	_, has := c.lanes[lane]
+	return has
+}
 
 // Spent says whether a ledger up to `asOf` has spent the output.
 func (c *Chain) Spent(output, asOf uint64) bool {
 	ledger, spent := c.spentIn[output]
 	return spent && ledger <= asOf
 }
+
+// CloseTimeOf gives the close time of the next ledger, if it has this value.
+func (c *Chain) CloseTimeOf(v Value) uint64 { return max(v.CloseTime, c.Headers[c.Tip()].CloseTime+1) }
 
 // Append closes the next ledger anew from its body. After an error the chain is of no further use.
 func (c *Chain) Append(raw []byte) error {
@@ -86,22 +98,30 @@ func (c *Chain) Append(raw []byte) error {
 	if err := c.admitValue(&ledger); err != nil {
 		return err
 	}
-	payments, err := c.admitBatches(&ledger)
+	fresh, err := c.admitManifest(&ledger)
 	if err != nil {
 		return err
 	}
-	parent := c.Headers[c.Tip()]
-	c.Supplies, c.Payments = append(c.Supplies, slices.Clone(c.Supplies[parent.Sequence])), append(c.Payments, nil)
-	if err := c.apply(payments, &ledger); err != nil {
+	payments, err := c.admitBatches(ledger.Batches, fresh)
+	if err != nil {
 		return err
 	}
-	c.Maps = append(c.Maps, c.Motions.advance(c.Network, c.Maps[parent.Sequence], &ledger))
+	parent, closeTime := c.Headers[c.Tip()], c.CloseTimeOf(ledger.Value)
+	c.Supplies, c.Payments = append(c.Supplies, slices.Clone(c.Supplies[parent.Sequence])), append(c.Payments, nil)
+	if err := c.apply(payments, ledger.Results.Applied, closeTime); err != nil {
+		return err
+	}
+	at := moment{ledger.Value.Sequence, closeTime}
+	c.Maps = append(c.Maps, c.Edits.advance(c.Network, c.Maps[parent.Sequence], ledger.Batches, at, c.Genesis.Charter.Window()))
 	header, err := c.header(parent, &ledger)
 	if err != nil {
 		return err
 	}
 	if header != ledger.Header {
 		return fmt.Errorf("%w: it has %+v, and should have %+v", ErrHeader, ledger.Header, header)
+	}
+	if closeTime > ledger.Value.CloseTime {
+		c.Overlap.CloseTimesRaised++
 	}
 	c.Headers = append(c.Headers, header)
 	return nil
@@ -110,68 +130,114 @@ func (c *Chain) Append(raw []byte) error {
 func (c *Chain) admitValue(ledger *Ledger) error {
 	v, parent := ledger.Value, c.Headers[c.Tip()]
 	_, byValidator := c.Maps[c.Tip()].Validators()[v.Proposer]
+	signed := H("value-signed", v.Network, v.TrustMap, v.Sequence, v.CloseTime, v.Interval, v.Manifest, v.Proposer)
 	switch {
-	case v.Sequence != parent.Sequence+1 || v.Parent != parent.Hash() || v.CloseTime <= parent.CloseTime:
+	case v.Network != c.Network || v.Sequence != parent.Sequence+1 || v.TrustMap != parent.TrustMap:
 		return errors.New("its value does not follow the header before")
-	case !byValidator || !Verify(v.Proposer, H("value-signed", v.Sequence, v.Parent, v.CloseTime, v.Manifest, v.Proposer), v.Signature):
+	case !byValidator || !Verify(v.Proposer, signed, v.Signature):
 		return errors.New("no validator signed its value")
-	case v.Manifest != H("manifest", ledger.Manifest) || len(ledger.Manifest) != len(ledger.Batches) || len(ledger.Batches) > 8192:
-		return errors.New("its manifest is not that of its value and its batches")
+	case v.Manifest != H("manifest", ledger.Manifest) || len(ledger.Manifest) > 8192:
+		return errors.New("its manifest is not that of its value, or is too long")
 	}
 	return nil
 }
 
-func (c *Chain) admitBatches(ledger *Ledger) (all []*Payment, err error) {
-	validators, charter, total, byFirm := c.Maps[c.Tip()].Validators(), c.Genesis.Charter, uint64(0), map[*Firm]uint64{}
-	for i, b := range ledger.Batches {
-		p, size := HashBytes("batch-payments", b.Payments), uint64(len(Encode(b)))
-		author, byValidator := validators[b.Lane]
+// admitManifest gives the entries that the ledger must take.
+func (c *Chain) admitManifest(ledger *Ledger) (fresh []Entry, err error) {
+	nodes, last, taken := c.Maps[c.Tip()].Nodes(), map[uint16]uint64{}, newBits(len(ledger.Manifest))
+	for i, entry := range ledger.Manifest {
+		if int(entry.Lane) >= len(nodes) || nodes[entry.Lane].Role != Validator || entry.Number <= last[entry.Lane] {
+			return nil, fmt.Errorf("entry %d is of no validator, or its number does not rise", i)
+		}
+		if last[entry.Lane] = entry.Number; c.lanes.stale(nodes[entry.Lane].Key, entry.Number) {
+			c.Overlap.StaleEntries++
+			continue
+		}
+		if above := c.lanes[nodes[entry.Lane].Key].Above; len(above) > 0 && entry.Number < slices.Max(above) {
+			c.Overlap.TakenOutOfOrder++
+		}
+		taken.Set(i)
+		fresh = append(fresh, entry)
+	}
+	if !slices.Equal(taken, ledger.Results.Taken) {
+		return nil, fmt.Errorf("%w: it takes the entries %x, and should take %x", ErrResults, ledger.Results.Taken, taken)
+	}
+	return fresh, nil
+}
+
+func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []*Payment, err error) {
+	if len(batches) != len(fresh) {
+		return nil, fmt.Errorf("it has %d batches for %d fresh entries", len(batches), len(fresh))
+	}
+	nodes, charter, total, byFirm := c.Maps[c.Tip()].Nodes(), c.Genesis.Charter, uint64(0), map[*Firm]uint64{}
+	for i, b := range batches {
+		p, size, author := HashBytes("batch-payments", b.Payments), uint64(len(Encode(b))), nodes[fresh[i].Lane]
 		total, byFirm[author.Firm] = total+size, byFirm[author.Firm]+size
 		payments, err := ParsePayments(b.Payments)
 		switch {
-		case err != nil || H("batch", b.Lane, b.Number, b.Notices, p, b.Signature) != ledger.Manifest[i]:
+		case err != nil || b.Lane != author.Key || b.Number != fresh[i].Number ||
+			H("batch", b.Lane, b.Number, b.Notices, p, b.Signature) != fresh[i].Hash:
 			return nil, fmt.Errorf("batch %d is malformed, or not the manifest's", i)
-		case !byValidator || !Verify(b.Lane, H("batch-signed", c.Network, b.Lane, b.Number, b.Notices, p), b.Signature):
-			return nil, fmt.Errorf("no validator signed batch %d", i)
-		case b.Number <= c.lanes[b.Lane]:
-			return nil, fmt.Errorf("the number of batch %d does not rise", i)
+		case !Verify(b.Lane, H("batch-signed", c.Network, b.Lane, b.Number, b.Notices, p), b.Signature):
+			return nil, fmt.Errorf("its validator did not sign batch %d", i)
 		case len(b.Notices) > 64 || len(b.Payments)+len(EndToEnd(b.Notices)) > 262144 ||
 			total > charter.MaxLedgerBytes || byFirm[author.Firm] > charter.MaxFirmBytes:
 			return nil, fmt.Errorf("batch %d goes over a limit", i)
 		}
-		c.lanes[b.Lane], all = b.Number, append(all, payments...)
+		c.lanes.take(b.Lane, b.Number, charter.Window())
+		all = append(all, payments...)
 	}
 	return all, nil
 }
 
-func (c *Chain) apply(payments []*Payment, ledger *Ledger) error {
-	n, results := ledger.Value.Sequence, make([]byte, (len(payments)+7)/8)
+// apply judges the next ledger's payments, and compares the outcome with the one that the ledger claims.
+func (c *Chain) apply(payments []*Payment, claimed Bits, closeTime uint64) error {
+	n, applied := c.Tip()+1, newBits(len(payments))
 	for i, p := range payments {
-		id, faults := p.ID(c.Network), c.Faults(p, n-1, n, ledger.Value.CloseTime)
+		id, faults := p.ID(c.Network), c.Faults(p, n-1, n, closeTime)
 		if !p.WellSigned(id) {
 			faults = slices.Insert(faults, 0, Rejection{Reason: "bad_signature"})
 		}
 		if len(faults) > 0 {
-			if claimed := i/8 < len(ledger.Results) && ledger.Results[i/8]>>(i%8)&1 == 1; claimed && faults[0].Reason == "spent_input" {
+			if claimed.Has(i) && faults[0].Reason == "spent_input" {
 				return fmt.Errorf("%w: payment %s, output %d", ErrDoubleSpend, id, faults[0].Input)
 			}
 			c.PassedOver[faults[0].Reason]++
 			continue
 		}
-		results[i/8] |= 1 << (i % 8)
+		applied.Set(i)
 		c.Applied[id] = &Applied{p, id, n, uint64(len(c.Outputs))}
-		c.Payments[n], c.Outputs = append(c.Payments[n], c.Applied[id]), append(c.Outputs, p.Outputs...)
+		c.Payments[n] = append(c.Payments[n], c.Applied[id])
+		c.create(p.Outputs)
 		for _, input := range p.Inputs {
-			c.spentIn[input] = n
+			c.spend(input, n)
 		}
 		for _, change := range p.Changes {
 			c.Supplies[n][change.Asset] += change.Issued - change.Redeemed
 		}
 	}
-	if !slices.Equal(results, ledger.Results) {
-		return fmt.Errorf("%w: it has %x, and should have %x", ErrResults, ledger.Results, results)
+	if !slices.Equal(applied, claimed) {
+		return fmt.Errorf("%w: it applies the payments %x, and should apply %x", ErrResults, claimed, applied)
 	}
 	return nil
+}
+
+const spentPageBytes = 16384
+
+func (c *Chain) create(outputs []Output) {
+	c.Outputs = append(c.Outputs, outputs...)
+	for _, output := range outputs {
+		c.unspent[output.Asset] += output.Amount
+	}
+	for 8*len(c.spent) < len(c.Outputs) {
+		c.spent = append(c.spent, make(Bits, spentPageBytes)...)
+	}
+}
+
+func (c *Chain) spend(number, ledger uint64) {
+	c.spentIn[number] = ledger
+	c.spent.Set(int(number))
+	c.unspent[c.Outputs[number].Asset] -= c.Outputs[number].Amount
 }
 
 func (c *Chain) header(parent Header, ledger *Ledger) (Header, error) {
@@ -181,36 +247,25 @@ func (c *Chain) header(parent Header, ledger *Ledger) (Header, error) {
 		leaves = append(leaves, H("merkle-leaf", p.ID, p.FirstOutput))
 	}
 	state, err := c.state(n)
-	return Header{n, parent.Hash(), H("value", ledger.Value), ledger.Value.CloseTime, HashBytes("results", ledger.Results),
+	trustMap := parent.TrustMap
+	if c.Maps[n] != c.Maps[n-1] {
+		trustMap = c.Maps[n].Hash()
+	}
+	return Header{n, parent.Hash(), H("value", ledger.Value), c.CloseTimeOf(ledger.Value), H("results", ledger.Results),
 		uint32(len(leaves)), merkleRoot(leaves), HashBytes("outputs", EndToEnd(c.Outputs[parent.OutputCount:])),
-		uint64(len(c.Outputs)), state, c.Maps[n].Hash()}, err
+		uint64(len(c.Outputs)), state, trustMap}, err
 }
 
-// state is section 8. On the way it adds up the unspent outputs, which must come to the supplies.
+// state is section 8. The unspent outputs must come to the supplies, which only issuing and redeeming change.
 func (c *Chain) state(n uint64) (Hash, error) {
-	const page = 16384
-	bits, totals := make([]byte, (len(c.Outputs)+8*page-1)/(8*page)*page), make([]uint64, len(c.Genesis.Assets))
-	for i, output := range c.Outputs {
-		if c.Spent(uint64(i), n) {
-			bits[i/8] |= 1 << (i % 8)
-		} else if int(output.Asset) < len(totals) {
-			totals[output.Asset] += output.Amount
+	for asset, supply := range c.Supplies[n] {
+		if total := c.unspent[uint16(asset)]; total != supply {
+			return Hash{}, fmt.Errorf("the unspent outputs of asset %d come to %d, but its supply is %d", asset, total, supply)
 		}
 	}
-	if !slices.Equal(totals, c.Supplies[n]) {
-		return Hash{}, fmt.Errorf("the unspent outputs come to %v, but the supplies are %v", totals, c.Supplies[n])
-	}
 	var pages []Hash
-	for bytes := range slices.Chunk(bits, page) {
+	for bytes := range slices.Chunk(c.spent, spentPageBytes) {
 		pages = append(pages, HashBytes("spent-page", bytes))
 	}
-	type lane struct {
-		Key  Key
-		Last uint64
-	}
-	var lanes []lane
-	for _, key := range slices.SortedFunc(maps.Keys(c.lanes), compareKeys) {
-		lanes = append(lanes, lane{key, c.lanes[key]})
-	}
-	return H("state", HashBytes("spent", EndToEnd(pages)), totals, lanes, c.Motions.hash()), nil
+	return H("state", HashBytes("spent", EndToEnd(pages)), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()), nil
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/hex"
 	"fmt"
+	"sync"
 
 	"github.com/hdevalence/ed25519consensus"
 	"lukechampine.com/blake3"
@@ -39,9 +40,24 @@ func HashBytes(name string, bytes []byte) Hash {
 // H is H(name, x) for a structure with these fields.
 func H(name string, fields ...any) Hash { return HashBytes(name, Encode(fields...)) }
 
+type signedMessage struct {
+	key       Key
+	message   Hash
+	signature Signature
+}
+
+// verdicts saves checking a signature again: a record has each payment as it was sent and as a ledger took it.
+var verdicts sync.Map
+
 // Verify follows ZIP 215.
 func Verify(key Key, message Hash, signature Signature) bool {
-	return ed25519consensus.Verify(key[:], message[:], signature[:])
+	signed := signedMessage{key, message, signature}
+	valid, known := verdicts.Load(signed)
+	if !known {
+		valid = ed25519consensus.Verify(key[:], message[:], signature[:])
+		verdicts.Store(signed, valid)
+	}
+	return valid.(bool)
 }
 
 // Address is the key in Bech32m.

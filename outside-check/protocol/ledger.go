@@ -14,6 +14,16 @@ type Charter struct {
 	LedgerMs                                  uint64
 	SafetyMargin, LivenessMargin              uint32
 	MaxLifetime, MaxLedgerBytes, MaxFirmBytes uint64
+	MaxOpenSlots                              uint32
+}
+
+// Window is W of section 4: how many ledgers validators may agree on at once.
+func (c Charter) Window() uint64 {
+	window := uint64(c.MaxOpenSlots)
+	if c.LedgerMs > 0 {
+		window = min(window, 1000/c.LedgerMs)
+	}
+	return max(window, 1)
 }
 
 type Asset struct {
@@ -32,20 +42,41 @@ type Batch struct {
 }
 
 type Value struct {
-	Sequence  uint64
-	Parent    Hash
+	Network, TrustMap Hash
+	Sequence          uint64
+	// The proposer's. The ledger's own close time may be later.
 	CloseTime uint64
+	Interval  uint32
 	Manifest  Hash
 	Proposer  Key
 	Signature Signature
 }
 
+// Entry lists a batch in a manifest. Lane is a node's number in the trust map.
+type Entry struct {
+	Lane   uint16
+	Number uint64
+	Hash   Hash
+}
+
+// Results has a bit for each entry of the manifest, and one for each payment of the batches that were taken.
+type Results struct{ Taken, Applied Bits }
+
+// Bits counts from the lowest bit of the first byte.
+type Bits []byte
+
+func newBits(count int) Bits { return make(Bits, (count+7)/8) }
+
+func (b Bits) Has(i int) bool { return i/8 < len(b) && b[i/8]>>(i%8)&1 == 1 }
+
+func (b Bits) Set(i int) { b[i/8] |= 1 << (i % 8) }
+
 type Ledger struct {
 	Header   Header
 	Value    Value
-	Manifest []Hash
+	Manifest []Entry
 	Batches  []Batch
-	Results  []byte
+	Results  Results
 }
 
 type Header struct {

@@ -47,6 +47,16 @@ type Motion struct {
 // Motions holds each firm's latest edit.
 type Motions map[string]*Motion
 
+// Edits is the part of the state that section 9 moves.
+type Edits struct {
+	Motions Motions
+	// The ledger that is to enact a motion, or 0 for none.
+	changesAt uint64
+}
+
+// moment is the ledger that is being closed.
+type moment struct{ sequence, closeTime uint64 }
+
 var lapsed = Stage{Lapsed: &struct{}{}}
 
 func (motion *Motion) end(stage Stage) {
@@ -55,12 +65,15 @@ func (motion *Motion) end(stage Stage) {
 
 func compareKeys(a, b Key) int { return bytes.Compare(a[:], b[:]) }
 
-func (motions Motions) hash() Hash {
-	encoded := Encode(uint32(len(motions)))
-	for _, firm := range slices.Sorted(maps.Keys(motions)) {
-		encoded = append(encoded, Encode(firm, *motions[firm])...)
+func (e *Edits) hash() Hash {
+	encoded := Encode(uint32(len(e.Motions)))
+	for _, firm := range slices.Sorted(maps.Keys(e.Motions)) {
+		encoded = append(encoded, Encode(firm, *e.Motions[firm])...)
 	}
-	return HashBytes("trust-motions", encoded)
+	if e.changesAt == 0 {
+		return HashBytes("trust-motions", append(encoded, 0))
+	}
+	return HashBytes("trust-motions", append(encoded, Encode(uint8(1), e.changesAt)...))
 }
 
 // pending gives the oldest first, and among equals that of the firm whose name sorts first.
@@ -74,21 +87,31 @@ func (motions Motions) pending() (found []*Motion) {
 	return found
 }
 
-// advance takes the four steps of section 9, and gives the map that the ledger leaves.
-func (motions Motions) advance(network Hash, m *TrustMap, ledger *Ledger) *TrustMap {
-	for _, motion := range motions.pending() {
-		if motion.Lapses < ledger.Value.CloseTime {
+// advance takes the five steps of section 9, and gives the map that the ledger leaves.
+func (e *Edits) advance(network Hash, m *TrustMap, batches []Batch, at moment, window uint64) *TrustMap {
+	for _, motion := range e.Motions.pending() {
+		if motion.Lapses < at.closeTime {
 			motion.end(lapsed)
 		}
 	}
-	motions.takeEdits(network, m, ledger)
-	motions.takeEndorsements(m, ledger)
-	return motions.enact(m, ledger.Value.Sequence, ledger.Value.CloseTime)
+	e.Motions.takeEdits(network, m, batches, at)
+	e.Motions.takeEndorsements(m, batches)
+	chosen := e.Motions.firstReady(m, at.closeTime)
+	if chosen != nil && e.changesAt == 0 {
+		e.changesAt = at.sequence + window - 1
+	}
+	if e.changesAt != at.sequence {
+		return m
+	}
+	if e.changesAt = 0; chosen == nil {
+		return m
+	}
+	return e.Motions.enact(chosen, m, at)
 }
 
-func (motions Motions) takeEdits(network Hash, m *TrustMap, ledger *Ledger) {
-	now, lookedAt := ledger.Value.CloseTime, map[Key]int{}
-	for _, batch := range ledger.Batches {
+func (motions Motions) takeEdits(network Hash, m *TrustMap, batches []Batch, at moment) {
+	now, lookedAt := at.closeTime, map[Key]int{}
+	for _, batch := range batches {
 		for _, notice := range batch.Notices {
 			if notice.Edit == nil {
 				continue
@@ -102,16 +125,20 @@ func (motions Motions) takeEdits(network Hash, m *TrustMap, ledger *Ledger) {
 			}
 			lookedAt[batch.Lane]++
 			if signers := m.authorizers(notice.Edit); signers != nil && lookedAt[batch.Lane] <= 2 && len(Encode(edit)) <= 49152 {
-				motions[edit.Firm] = &Motion{H("trust-edit", edit), edit, ledger.Value.Sequence, min(edit.Expiry, now+600_000),
+				motions[edit.Firm] = &Motion{H("trust-edit", edit), edit, at.sequence, min(edit.Expiry, now+600_000),
 					Stage{Pending: &struct{}{}}, signers, nil, bucketFull}
 			}
 		}
 	}
 }
 
-func (motions Motions) takeEndorsements(m *TrustMap, ledger *Ledger) {
-	inForce, validators, pending := m.Hash(), m.Validators(), motions.pending()
-	for _, batch := range ledger.Batches {
+func (motions Motions) takeEndorsements(m *TrustMap, batches []Batch) {
+	pending := motions.pending()
+	if len(pending) == 0 {
+		return
+	}
+	inForce, validators := m.Hash(), m.Validators()
+	for _, batch := range batches {
 		for _, notice := range batch.Notices {
 			for _, motion := range pending {
 				if e := notice.Endorsement; e != nil && e.Edit == motion.ID && e.Map == inForce {
@@ -124,34 +151,37 @@ func (motions Motions) takeEndorsements(m *TrustMap, ledger *Ledger) {
 	}
 }
 
-func (motions Motions) enact(m *TrustMap, sequence, now uint64) *TrustMap {
-	nodes := m.Nodes()
-	for _, chosen := range motions.pending() {
-		endorsers := Keys{}
-		for _, number := range chosen.Endorsers {
+// firstReady is nil if no motion is ready.
+func (motions Motions) firstReady(m *TrustMap, now uint64) *Motion {
+	for _, motion := range motions.pending() {
+		nodes, endorsers := m.Nodes(), Keys{}
+		for _, number := range motion.Endorsers {
 			endorsers[nodes[number].Key] = true
 		}
-		if len(m.LargestQuorum(endorsers)) == 0 || chosen.BucketFull > now+900_000 {
-			continue
+		if len(m.LargestQuorum(endorsers)) > 0 && motion.BucketFull <= now+900_000 {
+			return motion
 		}
-		next := m.Changed(chosen.Edit)
-		if next == nil {
-			chosen.end(lapsed)
-			return m
-		}
-		chosen.end(Stage{Enacted: &sequence})
-		if next.Hash() == m.Hash() {
-			return m
-		}
-		chosen.BucketFull = max(chosen.BucketFull, now) + 60_000
-		for _, other := range motions.pending() {
-			if other.Endorsers = nil; !next.hasNeededKeys(other.Edit, other.Signers) {
-				other.end(lapsed)
-			}
-		}
-		return next
 	}
-	return m
+	return nil
+}
+
+func (motions Motions) enact(chosen *Motion, m *TrustMap, at moment) *TrustMap {
+	next := m.Changed(chosen.Edit)
+	if next == nil {
+		chosen.end(lapsed)
+		return m
+	}
+	chosen.end(Stage{Enacted: &at.sequence})
+	if next.Hash() == m.Hash() {
+		return m
+	}
+	chosen.BucketFull = max(chosen.BucketFull, at.closeTime) + 60_000
+	for _, other := range motions.pending() {
+		if other.Endorsers = nil; !next.hasNeededKeys(other.Edit, other.Signers) {
+			other.end(lapsed)
+		}
+	}
+	return next
 }
 
 // ownKeys are the admin keys that an edit needs by name. Its firm is in the map.

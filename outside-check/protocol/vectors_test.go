@@ -9,6 +9,15 @@ import (
 
 type vectors struct {
 	Genesis struct {
+		Bytes   string
+		Hash    Hash
+		Outputs []struct {
+			Owner  string
+			Asset  uint16
+			Amount uint64 `json:",string"`
+		}
+	}
+	Ledgers []struct {
 		Bytes string
 		Hash  Hash
 	}
@@ -39,10 +48,7 @@ type vectors struct {
 	}
 }
 
-// A run makes only one kind of edit, and hears of no bad receipt. The vectors have the rest.
-func TestTheVectorsAgreeWithTheText(t *testing.T) {
-	var v vectors
-	var genesis Genesis
+func readVectors(t *testing.T) (v vectors, genesis Genesis) {
 	text, err := os.ReadFile("../../docs/vectors.json")
 	if err == nil {
 		err = json.Unmarshal(text, &v)
@@ -50,6 +56,34 @@ func TestTheVectorsAgreeWithTheText(t *testing.T) {
 	if bytes, _ := hex.DecodeString(v.Genesis.Bytes); err != nil || Decode(bytes, &genesis) != nil {
 		t.Fatal("cannot read the vectors or their genesis: ", err)
 	}
+	return v, genesis
+}
+
+func TestTheVectorsLedgersReplayByTheText(t *testing.T) {
+	v, genesis := readVectors(t)
+	keys := map[string]Key{}
+	for _, k := range v.Keys {
+		keys[k.Address] = k.Public
+	}
+	var outputs []Output
+	for _, output := range v.Genesis.Outputs {
+		outputs = append(outputs, Output{keys[output.Owner], output.Asset, output.Amount})
+	}
+	chain, err := NewChain(v.Genesis.Hash, Encode(genesis), [][]byte{EndToEnd(outputs)})
+	if err != nil || len(v.Ledgers) == 0 {
+		t.Fatal("no genesis, or no ledgers: ", err)
+	}
+	for i, ledger := range v.Ledgers {
+		raw, _ := hex.DecodeString(ledger.Bytes)
+		if err := chain.Append(raw); err != nil || chain.Headers[chain.Tip()].Hash() != ledger.Hash {
+			t.Fatalf("ledger %d is refused, or has another hash: %v", i+1, err)
+		}
+	}
+}
+
+// A run makes only one kind of edit, and hears of no bad receipt. The vectors have the rest.
+func TestTheVectorsAgreeWithTheText(t *testing.T) {
+	v, genesis := readVectors(t)
 	if min(len(v.Keys), len(v.Signatures), len(v.Receipts), len(v.Proofs), len(v.Edits)) == 0 {
 		t.Fatal("some kind of vector is missing")
 	}
