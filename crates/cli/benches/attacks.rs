@@ -1,6 +1,7 @@
 //! What each attack on a node's ports does to another client's waits, and to the node's memory.
 //!
 //! `cargo bench -p trellis-cli --bench attacks [-- NAME...]` runs all the attacks, or those named, for a minute each.
+//! Where other work shares the disk, set `TMPDIR=/dev/shm`.
 //!
 //! Each gets three real nodes on loopback. A well-behaved client pays and reads at a steady rate throughout, while the
 //! attack is switched off and on in turn, so that whatever else the machine does falls on both alike. Each figure is the

@@ -20,6 +20,22 @@ fn in_these_crates() {
     assert!(found.is_empty(), "modules that use each other:\n{found}");
 }
 
+/// Each liar uses the trait in the module that lists them all.
+#[test]
+fn in_the_simulator_apart_from_among_its_liars() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sim/src/lib.rs");
+    let mut cycles = module_cycles(&root);
+    cycles.retain(|cycle| {
+        !cycle
+            .split(" -> ")
+            .all(|module| module.starts_with("crate::liars"))
+    });
+    assert!(
+        cycles.is_empty(),
+        "modules that use each other: {cycles:#?}"
+    );
+}
+
 fn cycles_in(source: &str) -> Vec<String> {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path().join("lib.rs");
