@@ -72,6 +72,7 @@ export async function startNetwork(site, { file = "quick.toml", edit = (text) =>
   const child = spawn(TRELLIS, words.map(String), { stdio: ["ignore", "pipe", "inherit"] });
   const [ended, printed] = [once(child, "exit"), []];
   site.onClose(() => (child.kill("SIGINT"), ended));
+  process.on("exit", () => child.kill("SIGINT"));
   await new Promise((started, failed) => {
     createInterface(child.stdout).on("line", (line) => (printed.push(line), line.includes("Ctrl-C") && started()));
     ended.then(() => failed(new Error("the devnet ended before it had started")));
@@ -98,6 +99,8 @@ export class Process {
   constructor(site, name, program, words, options = {}) {
     Object.assign(this, { name, program, words, options, log: join(site.folder, `${name}.log`) });
     site.onClose(() => this.kill());
+    // If the test itself crashes. A PostgreSQL server takes this signal to mean: stop at once, with all your processes.
+    process.setMaxListeners(0).on("exit", () => this.isRunning && (this.signal("SIGCONT"), this.signal("SIGQUIT")));
   }
 
   get isRunning() {

@@ -1,23 +1,28 @@
-//! Listening for HTTP/1.1 and HTTP/2, with TLS or without, and the client for partners and webhooks.
+//! Listening for HTTP/1.1 and HTTP/2, with TLS or without; what both APIs' routes share; and the client for partners and webhooks.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::{Json, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use crate::SetupError;
 use crate::config::Tls;
+use crate::error::{ApiError, ErrorCode, SetupError};
 
 /// A request that waits for its payment keeps an HTTP/1.1 connection to itself, so there can be many.
 const MAX_CONNECTIONS: usize = 16_384;
@@ -134,4 +139,34 @@ pub fn client(roots_pem: Option<&[u8]>) -> Result<reqwest::Client, SetupError> {
             builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem).map_err(unusable)?);
     }
     builder.build().map_err(unusable)
+}
+
+/// A request's body in JSON, with a typed error if it is not.
+pub struct InBody<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for InBody<T> {
+    type Rejection = ApiError;
+    async fn from_request(request: Request, state: &S) -> Result<InBody<T>, ApiError> {
+        match tokio::time::timeout(REPLY_TIME, Json::from_request(request, state)).await {
+            Ok(Ok(Json(value))) => Ok(InBody(value)),
+            Ok(Err(error)) => Err(ErrorCode::BadRequest.because(error.body_text())),
+            Err(_) => {
+                Err(ErrorCode::TryLater.because("the request's body took too long to arrive"))
+            }
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status =
+            StatusCode::from_u16(self.code.http_status()).unwrap_or(StatusCode::BAD_REQUEST);
+        let retry = self.retry.then_some([(RETRY_AFTER, "1")]);
+        // Basic, so that a browser asks for the token.
+        let challenge = (self.code == ErrorCode::Unauthorized).then_some(AppendHeaders([
+            (WWW_AUTHENTICATE, "Bearer"),
+            (WWW_AUTHENTICATE, "Basic realm=\"gateway\""),
+        ]));
+        (status, retry, challenge, Json(self)).into_response()
+    }
 }

@@ -15,7 +15,8 @@
 //! | `intake` | Gathers orders, so that many share one transaction (group commit) |
 //! | `submitter` | Sends signed payments to nodes and desks until they are settled (a transactional outbox) |
 //! | `follower` | Reads ledgers, checks their seals, and posts them to the books |
-//! | `partners` | Talks with other firms' gateways, as a sender, as a payee's firm and as an exchange desk |
+//! | `partners` | Asks other firms' gateways, and checks who answers |
+//! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
 //! | `webhooks` | Delivers events |
 //! | `office` | Reconciles the books with the ledger |
 //! | `books` | Every transaction and query |
@@ -36,6 +37,7 @@ mod metrics;
 mod model;
 mod money;
 mod office;
+mod partner_api;
 mod partners;
 mod payments;
 mod service;

@@ -4,11 +4,12 @@ use axum::Json;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::extract::{Caller, InBody, InPath, InQuery};
-use super::{Api, Reply, Shared};
+use super::extract::{Caller, InPath, InQuery};
+use super::state::{Api, Reply, Shared};
 use crate::books::CustomerRow;
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
+use crate::http::InBody;
 use crate::model::{Balances, Customer, CustomerDetails, HistoryPage};
 
 const DEFAULT_PAGE: u32 = 100;

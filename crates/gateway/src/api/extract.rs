@@ -2,18 +2,16 @@
 
 use std::sync::Arc;
 
-use axum::Json;
-use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::DeserializeOwned;
 
-use super::Api;
+use super::state::Api;
 use crate::config::{Scope, Token};
 use crate::error::{ApiError, ErrorCode};
-use crate::http::REPLY_TIME;
 
 /// The scopes of the token that came with the request.
 pub struct Caller(Vec<Scope>);
@@ -99,20 +97,5 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for InQuery<T> {
         query
             .map(|Query(value)| InQuery(value))
             .map_err(|error| ErrorCode::BadRequest.because(error.body_text()))
-    }
-}
-
-pub struct InBody<T>(pub T);
-
-impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for InBody<T> {
-    type Rejection = ApiError;
-    async fn from_request(request: Request, state: &S) -> Result<InBody<T>, ApiError> {
-        match tokio::time::timeout(REPLY_TIME, Json::from_request(request, state)).await {
-            Ok(Ok(Json(value))) => Ok(InBody(value)),
-            Ok(Err(error)) => Err(ErrorCode::BadRequest.because(error.body_text())),
-            Err(_) => {
-                Err(ErrorCode::TryLater.because("the request's body took too long to arrive"))
-            }
-        }
     }
 }

@@ -7,13 +7,11 @@ mod office;
 mod operations;
 mod pages;
 mod payments;
+mod state;
 
 use std::sync::Arc;
 
-use axum::extract::State;
-use axum::http::StatusCode;
-use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
-use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -21,26 +19,10 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::extract::InBody;
-use crate::books::Books;
-use crate::config::Token;
+pub use self::state::Api;
+use self::state::Shared;
 use crate::error::{ApiError, ErrorCode};
-use crate::metrics::Metrics;
 use crate::model::Day;
-use crate::office::Office;
-use crate::payments::Payments;
-
-pub struct Api {
-    pub firm: String,
-    pub tokens: Vec<Token>,
-    pub books: Arc<Books>,
-    pub payments: Payments,
-    pub office: Office,
-    pub metrics: Arc<Metrics>,
-}
-
-type Shared = State<Arc<Api>>;
-type Reply<T> = Result<Json<T>, ApiError>;
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
@@ -124,18 +106,4 @@ pub fn openapi() -> OpenApi {
         );
     }
     document
-}
-
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        let status =
-            StatusCode::from_u16(self.code.http_status()).unwrap_or(StatusCode::BAD_REQUEST);
-        let retry = self.retry.then_some([(RETRY_AFTER, "1")]);
-        // Basic, so that a browser asks for the token.
-        let challenge = (self.code == ErrorCode::Unauthorized).then_some(AppendHeaders([
-            (WWW_AUTHENTICATE, "Bearer"),
-            (WWW_AUTHENTICATE, "Basic realm=\"gateway\""),
-        ]));
-        (status, retry, challenge, Json(self)).into_response()
-    }
 }

@@ -5,7 +5,7 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 
 use super::extract::{Caller, InPath};
-use super::{Reply, Shared};
+use super::state::{Reply, Shared};
 use crate::config::Scope;
 use crate::error::ApiError;
 use crate::model::{Day, Positions, Reconciliation};

@@ -4,11 +4,12 @@ use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 
-use super::extract::{Caller, InBody, InPath};
-use super::{Api, Reply, Shared};
+use super::extract::{Caller, InPath};
+use super::state::{Api, Reply, Shared};
 use crate::clock::now_ms;
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
+use crate::http::InBody;
 use crate::model::{Rate, RateRequest, Rates, Status};
 
 /// The rates at which this firm's desk trades

@@ -10,7 +10,8 @@ use maud::{DOCTYPE, Markup, html};
 use serde::Deserialize;
 
 use super::extract::{Caller, InQuery};
-use super::{Api, Shared, operations};
+use super::operations;
+use super::state::{Api, Shared};
 use crate::clock::timestamp;
 use crate::config::Scope;
 use crate::error::ApiError;

@@ -6,9 +6,10 @@ use axum::Json;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::extract::{Caller, IdempotencyKey, InBody, InPath, InQuery};
-use super::{Reply, Shared};
+use super::extract::{Caller, IdempotencyKey, InPath, InQuery};
+use super::state::{Reply, Shared};
 use crate::config::Scope;
+use crate::http::InBody;
 use crate::model::{Payee, Payment, PaymentRequest, Quote, QuoteRequest, RemittanceRequest};
 
 const DEFAULT_WAIT_MS: u64 = 10_000;

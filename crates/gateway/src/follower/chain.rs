@@ -10,7 +10,7 @@ use trellis_client::{Client, ClientError};
 use trellis_ledger::trust::{self, Roster, SealedMap};
 use trellis_ledger::{Hash, Header, Seal};
 
-use super::FollowError;
+use super::error::FollowError;
 use crate::books::{AppliedLedger, Progress, Trust};
 
 /// Bounds on what a node can make the gateway hold without proof.

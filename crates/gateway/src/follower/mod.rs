@@ -5,6 +5,7 @@
 //! whichever is first posts.
 
 mod chain;
+mod error;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -14,13 +15,13 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
-use trellis_client::{Client, ClientError};
+use trellis_client::Client;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, Header};
 
 use self::chain::{Chain, Run};
+use self::error::FollowError;
 use crate::books::{Applied, AppliedLedger, Books};
-use crate::database::DatabaseError;
 use crate::metrics::Metrics;
 
 /// A node that shows no new ledger, or no seals, for this long may be cut off, so the next is tried.
@@ -33,22 +34,6 @@ const READ_AHEAD_LEDGERS: usize = 32;
 /// A transaction takes no more ledgers once it has this many payments, so that it stays short while catching up.
 const POSTING_PAYMENTS: usize = 2_000;
 const FEED_LENGTH: usize = 256;
-
-#[derive(Debug, thiserror::Error)]
-enum FollowError {
-    #[error(transparent)]
-    Node(#[from] ClientError),
-    #[error(transparent)]
-    Database(#[from] DatabaseError),
-    #[error("it showed no new ledger")]
-    Quiet,
-    #[error("it has too few seals on the ledgers after {0}")]
-    Unsealed(u64),
-    #[error(
-        "its ledger {0} is not the one that follows from those before, or not the one in its header"
-    )]
-    Forged(u64),
-}
 
 /// Says that the books have moved on.
 pub enum Posting {

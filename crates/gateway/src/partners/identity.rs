@@ -106,7 +106,7 @@ impl Identity {
         &self.certificate.firm
     }
 
-    pub(super) fn seal(&self, context: Context, message: &impl Serialize, now_ms: u64) -> Envelope {
+    pub fn seal(&self, context: Context, message: &impl Serialize, now_ms: u64) -> Envelope {
         let message = serde_json::to_string(message).expect("a message has only strings for keys");
         let signature = self
             .key
@@ -120,7 +120,7 @@ impl Identity {
     }
 
     /// Whether the envelope is from the firm that its certificate names.
-    pub(super) fn verify(
+    pub fn verify(
         &self,
         envelope: &Envelope,
         context: Context,

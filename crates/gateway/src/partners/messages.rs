@@ -1,5 +1,7 @@
 //! The requests between gateways. Each reply is `{"Ok": …}` or `{"Err": an ApiError}`.
 
+use std::time::Duration;
+
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 use trellis_ledger::{AssetId, Domain, Hash, Payment};
@@ -9,6 +11,8 @@ use crate::model::Details;
 use crate::money::Money;
 
 pub const PATH: &str = "/partner/v1";
+/// How long a sender has to sign, before the desk offers the same outputs to others.
+pub const LEASE_TIME: Duration = Duration::from_secs(5);
 const REFERENCE: Domain = Domain::new("trellis/remittance");
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! What gateways of different firms say to each other. A remittance goes:
+//! What gateways of different firms say to each other, and asking them. `partner_api` answers. A remittance goes:
 //!
 //! | the sender's gateway | to | which |
 //! | --- | --- | --- |
@@ -11,15 +11,9 @@
 //! ties up the desk's money only until the lease lapses.
 
 mod client;
-mod desk;
 mod identity;
 mod messages;
-mod payee;
-mod server;
 
 pub use self::client::Partners;
-pub use self::desk::{Desk, LEASE_TIME};
-pub use self::identity::{Certificate, Identity};
-pub use self::messages::{Announcement, DeskQuote};
-pub use self::payee::Payees;
-pub use self::server::PartnerServer;
+pub use self::identity::{Certificate, Context, Envelope, Identity};
+pub use self::messages::{Announcement, DeskQuote, LEASE_TIME, PATH, Request};

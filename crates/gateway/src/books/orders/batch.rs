@@ -6,7 +6,9 @@ use serde::Serialize;
 use trellis_client::api::Amount;
 use trellis_ledger::{Output, Payment, PaymentBuilder, PublicKey, Signature};
 
-use super::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Precedent, Recipient};
+use super::order::{
+    Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Precedent, Recipient,
+};
 use crate::books::Books;
 use crate::books::coins::{Account, Coins, MAX_INPUTS, Selection, Shortage};
 use crate::books::rows::*;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use serde_json::json;
 use trellis_client::api::Address;
 
-use super::Announcement;
 use crate::books::{AnnouncementRow, Books, CustomerRow};
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Payee, check_details};
+use crate::partners::Announcement;
 use crate::webhooks::Webhooks;
 
 pub struct Payees {

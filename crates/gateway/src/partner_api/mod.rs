@@ -1,4 +1,7 @@
-//! Answering other firms' gateways.
+//! Answering other firms' gateways, as a payee's firm and as an exchange desk.
+
+mod desk;
+mod payee;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,13 +11,13 @@ use axum::routing::post;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 
-use super::identity::{Context, Envelope, Identity};
-use super::messages::{PATH, Request};
-use super::{Desk, Payees};
-use crate::api::InBody;
+pub use self::desk::Desk;
+pub use self::payee::Payees;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
+use crate::http::InBody;
+use crate::partners::{Context, Envelope, Identity, PATH, Request};
 
 pub struct PartnerServer {
     pub identity: Arc<Identity>,

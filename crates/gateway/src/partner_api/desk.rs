@@ -5,17 +5,15 @@ use std::time::Duration;
 
 use trellis_ledger::{AssetId, Hash, Payment};
 
-use super::DeskQuote;
 use crate::books::{Books, Claim, Countersign, Decision, DeskLeg, Lease, Order};
 use crate::clock::{millis, now_ms};
 use crate::error::{ApiError, ErrorCode};
 use crate::intake::Intake;
 use crate::keys::Keys;
 use crate::money::Money;
+use crate::partners::{DeskQuote, LEASE_TIME};
 
 const QUOTE_TIME: Duration = Duration::from_secs(60);
-/// How long a sender has to sign, before the desk offers the same outputs to others.
-pub const LEASE_TIME: Duration = Duration::from_secs(5);
 /// How long a partner's request may wait for free outputs, or for this gateway to see the sender's.
 const PATIENCE: Duration = Duration::from_secs(5);
 

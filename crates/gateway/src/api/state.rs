@@ -1,0 +1,25 @@
+//! What every route works with.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+
+use crate::books::Books;
+use crate::config::Token;
+use crate::error::ApiError;
+use crate::metrics::Metrics;
+use crate::office::Office;
+use crate::payments::Payments;
+
+pub struct Api {
+    pub firm: String,
+    pub tokens: Vec<Token>,
+    pub books: Arc<Books>,
+    pub payments: Payments,
+    pub office: Office,
+    pub metrics: Arc<Metrics>,
+}
+
+pub type Shared = State<Arc<Api>>;
+pub type Reply<T> = Result<Json<T>, ApiError>;

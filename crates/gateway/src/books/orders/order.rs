@@ -1,0 +1,155 @@
+//! What the books can be asked to sign or set aside, and what they decide.
+
+use serde::{Deserialize, Serialize};
+use trellis_client::api::{Address, Amount};
+use trellis_ledger::{AssetId, Hash, Output, Payment, PublicKey};
+
+use crate::books::coins::{MAX_CHANGE_OUTPUTS, MAX_INPUTS};
+use crate::books::rows::{OutboxRow, PaymentRow, RefusalRow};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::PaymentKind;
+use crate::money::Money;
+
+/// An idempotency key, with the request that uses it. The first final decision under a key stands for ever.
+#[derive(Clone, Debug)]
+pub struct Claim {
+    /// The payment's id, which follows from the key.
+    pub id: String,
+    pub idempotency_key: Option<String>,
+    pub request_hash: Hash,
+}
+
+#[derive(Clone, Debug)]
+pub enum Order {
+    Pay(Pay),
+    /// Records that a request was refused, so that a delayed copy of it cannot pay after the client was told so.
+    Refuse(Claim, ApiError),
+    Lease(Lease),
+    Countersign(Countersign),
+}
+
+#[derive(Clone, Debug)]
+pub struct Pay {
+    pub claim: Claim,
+    pub kind: PaymentKind,
+    /// A customer's id or phone number.
+    pub from: String,
+    pub price: Money,
+    pub recipient: Recipient,
+    /// The payee as the request named it.
+    pub payee: String,
+    pub firm: Option<String>,
+    pub reference: Vec<u8>,
+    pub expires_ms: u64,
+    pub exchange: Option<DeskLeg>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Recipient {
+    Address(PublicKey),
+    /// The customer that `payee` names.
+    Customer,
+}
+
+/// The desk's part in a payment that changes one asset for another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeskLeg {
+    /// The quote, which the desk needs to see again before it signs.
+    pub quote: String,
+    /// What the payee gets.
+    pub received: Money,
+    pub address: Address,
+    pub inputs: Vec<u64>,
+    pub change: Vec<Amount>,
+}
+
+/// Sets some of the desk's outputs aside for a moment, while a sender writes them into a payment. Nothing is signed,
+/// so the lease can simply lapse.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    /// The id that the desk's payment would have, which shows whether the quote has been used.
+    pub payment: String,
+    pub quote: String,
+    pub customer: String,
+    pub gives: Money,
+    pub duration_ms: u64,
+}
+
+/// Adds the desk's signature to a payment that its sender has signed, if it makes exactly the quoted trade.
+#[derive(Clone, Debug)]
+pub struct Countersign {
+    pub claim: Claim,
+    pub customer: String,
+    pub firm: String,
+    pub gives: Money,
+    pub gets: Money,
+    pub payment: Payment,
+}
+
+#[derive(Clone, Debug)]
+pub enum Decision {
+    /// The payment under the order's key: a new one, or the one made before.
+    Payment(Box<PaymentRow>),
+    Leased(DeskLeg),
+    Refused(ApiError),
+    /// Nothing was decided. The order may succeed once more ledgers have been posted.
+    Blocked,
+}
+
+pub struct Decided {
+    /// One for each order.
+    pub decisions: Vec<Decision>,
+    /// The payments that were signed, and are now safe to send.
+    pub signed: Vec<OutboxRow>,
+}
+
+impl Order {
+    /// The id of the payment that it is about.
+    pub(super) fn payment_id(&self) -> &str {
+        match self {
+            Order::Pay(Pay { claim, .. })
+            | Order::Refuse(claim, _)
+            | Order::Countersign(Countersign { claim, .. }) => &claim.id,
+            Order::Lease(lease) => &lease.payment,
+        }
+    }
+}
+
+impl DeskLeg {
+    pub(super) fn change_outputs(&self) -> impl Iterator<Item = Output> {
+        let (owner, asset): (PublicKey, AssetId) = (self.address.0, self.received.asset);
+        self.change.iter().map(move |amount| Output {
+            owner,
+            asset,
+            amount: amount.0,
+        })
+    }
+
+    /// Whether it fits in a payment beside the sender's part.
+    pub fn is_within_bounds(&self) -> bool {
+        self.inputs.len() <= MAX_INPUTS && self.change.len() as u64 <= MAX_CHANGE_OUTPUTS
+    }
+}
+
+/// What was decided under a key before.
+#[derive(Clone)]
+pub enum Precedent {
+    Paid(Box<PaymentRow>),
+    Refused(RefusalRow),
+}
+
+impl Precedent {
+    pub fn answer(&self, claim: &Claim) -> Decision {
+        match self {
+            Precedent::Paid(row) if row.request_hash == claim.request_hash => {
+                Decision::Payment(row.clone())
+            }
+            Precedent::Refused(row) if row.request_hash == claim.request_hash => {
+                Decision::Refused(row.code.because(&row.message))
+            }
+            _ => Decision::Refused(ErrorCode::KeyReused.because(
+                "that idempotency key was used for a different request; choose a new one",
+            )),
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! Why the follower leaves one node for the next.
+
+use trellis_client::ClientError;
+
+use crate::database::DatabaseError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FollowError {
+    #[error(transparent)]
+    Node(#[from] ClientError),
+    #[error(transparent)]
+    Database(#[from] DatabaseError),
+    #[error("it showed no new ledger")]
+    Quiet,
+    #[error("it has too few seals on the ledgers after {0}")]
+    Unsealed(u64),
+    #[error(
+        "its ledger {0} is not the one that follows from those before, or not the one in its header"
+    )]
+    Forged(u64),
+}
