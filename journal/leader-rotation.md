@@ -32,6 +32,8 @@ five delays, an even split seven delays, and the worst of 512 splits 1,660 ms. B
   leader dropped out. It now gets a stand-in, and a small network has fewer shares, or the stand-ins repeat the liars (3,053 ms).
 - **A lock can be crowded out.** With three values, liars can have nodes accept two higher ballots each, and then no quorum shows the locked one.
   Two accepted ballots abort everything below the second, so a statement now counts for those too, if the value's body is at hand.
+- **Four liars in a row took 8.7 s** on `meridian.toml`, too near the 10 s allowed, since each could use all the time that an honest leader may wait
+  and then a whole ballot. Time past the wait now comes out of the ballot's.
 
 ## What it costs against liars that do not adapt
 

@@ -18,6 +18,9 @@ control, which times ledgers by their close times, think them twice as frequent.
 starts no sooner than we would have voted for it. And a slot that was locked on a far-future value when the clocks were mended could never finish
 after a restart, since each node checked the time anew. A value that is confirmed as prepared now skips that check.
 
+**A third was found by a drawn run** (seed 1918, at the time). Every leader had proposed while the clocks were ahead, nothing was prepared, and a
+leader kept to its one proposal for the whole slot. Now it replaces one that its own clock would refuse, and such a pair is no equivocation.
+
 **Naming the clock.** Close times cannot tell whose clock is wrong, and pings go only to leaders, which a wrong clock soon stops being. So each node
 tells its peers the time every five seconds. When most are wrong together the median is too, so `trellis status` also compares the last close
 time with the clock of the machine that it runs on.

@@ -167,13 +167,22 @@ impl Pacemaker {
         Some(self.entered_ms?.saturating_add(round_ms))
     }
 
+    /// An honest leader has spoken by the end of its wait. Any later time that a liar takes comes out of its ballot's,
+    /// up to half of that. The first ballot always has its whole time, since it is late mostly for want of a body.
+    fn end_of_ballot(&self, voted_ms: u64) -> u64 {
+        let ballot_ms = self.timing.ballot_ms(self.round);
+        let settled_ms = self.settled_ms().filter(|_| self.round > 1);
+        let late_ms = settled_ms.map_or(0, |at_ms| voted_ms.saturating_sub(at_ms));
+        voted_ms.saturating_add(ballot_ms - late_ms.min(ballot_ms / 2))
+    }
+
     /// When we give up on this round's ballot, or, if we have none, on its leader.
     pub fn deadline(&self, leader_may_wait: bool) -> Option<u64> {
         if !self.is_hopeful() {
             return None;
         }
         if let Some(voted_ms) = self.voted_ms {
-            return Some(voted_ms.saturating_add(self.timing.ballot_ms(self.round)));
+            return Some(self.end_of_ballot(voted_ms));
         }
         let round_ms = self.timing.round_ms(self.round);
         let since_ms = if leader_may_wait {

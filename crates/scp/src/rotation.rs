@@ -18,6 +18,7 @@ use trellis_quorum::NodeId;
 
 use crate::balloting::Balloting;
 use crate::pacemaker::Pacemaker;
+use crate::rounds::leader_in;
 use crate::trust::Trust;
 use crate::{Ballot, INFINITY, Path, Paths, Phase, Statement, Timing, Value};
 
@@ -56,8 +57,8 @@ impl Rotation {
         self.pacemaker.time_first_round_from(start_ms);
     }
 
-    pub fn set_proposal(&mut self, value: Value) {
-        self.proposal = Some(value);
+    pub fn set_proposal(&mut self, value: Option<Value>) {
+        self.proposal = value;
     }
 
     pub fn record(&mut self, trust: &Trust, from: NodeId, statement: &Statement) {
@@ -254,8 +255,7 @@ impl Rotation {
     }
 
     fn leader_of(&self, round: u32) -> Option<NodeId> {
-        let place = (round as usize - 1).checked_rem(self.schedule.len())?;
-        Some(self.schedule[place])
+        leader_in(&self.schedule, round)
     }
 }
 

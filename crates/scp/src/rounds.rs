@@ -6,6 +6,14 @@ use trellis_quorum::NodeId;
 
 use crate::Timing;
 
+/// After its last round, a schedule starts over.
+pub(crate) fn leader_in(schedule: &[NodeId], round: u32) -> Option<NodeId> {
+    let place = (round as usize)
+        .checked_sub(1)?
+        .checked_rem(schedule.len())?;
+    Some(schedule[place])
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Rounds {
     timing: Timing,
@@ -41,6 +49,10 @@ impl Rounds {
 
     pub fn leaders(&self) -> &[NodeId] {
         &self.leaders
+    }
+
+    pub fn schedule(&self) -> &[NodeId] {
+        &self.schedule
     }
 
     pub fn next_leader(&self) -> Option<NodeId> {

@@ -8,6 +8,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use crate::balloting::Balloting;
 use crate::nominating::Nominating;
 use crate::rotation::Rotation;
+use crate::rounds::leader_in;
 use crate::trust::Trust;
 use crate::{Ballot, Config, Insane, Paths, Phase, Statement, Value};
 
@@ -135,8 +136,15 @@ impl Slot {
         if !self.is_over() {
             self.nominating.propose(&self.trust, value);
             if let Some(rotation) = &mut self.rotation {
-                rotation.set_proposal(value);
+                rotation.set_proposal(Some(value));
             }
+        }
+    }
+
+    /// Others cannot vote for what we proposed after all, so our next turn to lead will want a new proposal.
+    pub fn withdraw_proposal(&mut self) {
+        if let Some(rotation) = &mut self.rotation {
+            rotation.set_proposal(None);
         }
     }
 
@@ -293,6 +301,16 @@ impl Slot {
             Some(rotation) => rotation.requested(),
             None => self.nominating.rounds().round(),
         }
+    }
+
+    /// Who leads `round`, once the schedule is known.
+    pub fn leader_of(&self, round: u32) -> Option<NodeId> {
+        leader_in(self.nominating.rounds().schedule(), round)
+    }
+
+    /// The ballot that we stand on.
+    pub fn ballot(&self) -> Option<Ballot> {
+        self.balloting.ballot()
     }
 
     /// The current ballot's counter: 0 before the first, and the lowest that was committed once the slot is over.

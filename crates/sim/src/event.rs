@@ -42,6 +42,7 @@ pub enum Event {
     NextPayment,
     NextEdit,
     NextFault,
+    Adversary,
     EndFault(FaultId),
 }
 

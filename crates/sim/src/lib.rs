@@ -9,6 +9,7 @@
 pub mod liars;
 pub mod network;
 
+mod adversary;
 mod campaign;
 mod clients;
 mod disk;

@@ -1,5 +1,6 @@
 //! The network between machines: how long a message takes, if it arrives, and which links are up.
 
+use trellis_quorum::NodeId;
 use trellis_replica::Message;
 
 use super::fault::Fault;
@@ -39,6 +40,18 @@ impl Links {
         &mut self.links[from * self.machine_count + to]
     }
 
+    /// Whether what is sent this way now gets through.
+    pub fn is_open(&self, from: usize, to: usize) -> bool {
+        let link = &self.links[from * self.machine_count + to];
+        link.cuts == 0 && link.known == Some(link.connection)
+    }
+
+    /// Where there is no fault.
+    pub fn longest_delay_ms(&self, from: NodeId, to: NodeId) -> u64 {
+        let link = &self.links[from.index() * self.machine_count + to.index()];
+        link.one_way_ms + link.most_jitter_ms()
+    }
+
     /// Whatever connection there is between the two is over. Each has yet to learn of that.
     pub fn reset(&mut self, a: usize, b: usize) {
         self.link(a, b).connection += 1;
@@ -65,12 +78,12 @@ impl Links {
         (from, to): (usize, usize),
         message: &Message,
     ) -> [Option<u64>; 2] {
-        let link = self.link(from, to);
-        if link.cuts > 0 || link.known != Some(link.connection) {
+        if !self.is_open(from, to) {
             return [None; 2];
         }
+        let link = self.link(from, to);
         let mut delays = [
-            Some(link.one_way_ms + rng.within(0..=link.one_way_ms / 8 + 1)),
+            Some(link.one_way_ms + rng.within(0..=link.most_jitter_ms())),
             None,
         ];
         for fault in faults {
@@ -106,6 +119,10 @@ impl Links {
 }
 
 impl Link {
+    fn most_jitter_ms(&self) -> u64 {
+        self.one_way_ms / 8 + 1
+    }
+
     pub fn one_way_ms(&self) -> u64 {
         self.one_way_ms
     }

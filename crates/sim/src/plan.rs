@@ -18,6 +18,8 @@ use crate::liars::Lie;
 /// Only this many firms, the first ones, add a watcher that no machine runs.
 pub const MOST_UNRUN: usize = 3;
 const RECANTING_PERCENT: u64 = 5;
+/// Of the runs that have liars.
+const ADAPTIVE_PERCENT: u64 = 25;
 /// No drawn graph bears more.
 const HIGHEST_MARGIN: u32 = 2;
 /// How many firms have a spare machine in a run that changes its members.
@@ -28,6 +30,8 @@ pub enum Conduct {
     Lies(Lie),
     /// Two honest machines under one key, each linked to a part of the network.
     Twins,
+    /// One of the liars that act together, see every ballot and timer, and choose their moments.
+    Adapts,
 }
 
 #[derive(Clone)]
@@ -37,6 +41,8 @@ pub struct Plan {
     pub charter: Charter,
     pub tuning: Tuning,
     pub liars: Vec<(NodeId, Conduct)>,
+    /// Liars that adapt are honest before this slot.
+    pub first_attacked_slot: u64,
     /// The nodes of the graph that the genesis leaves out, for edits to bring in. So it does a firm that has no others.
     pub newcomers: Vec<String>,
     /// The kinds that this run draws from. Leaving most out makes the rest meet each other more often.
@@ -72,6 +78,7 @@ impl Plan {
                 ..Tuning::default()
             },
             liars: Vec::new(),
+            first_attacked_slot: 1,
             newcomers: Vec::new(),
             faults: Vec::new(),
             fault_gap_ms: 1_000,
@@ -144,6 +151,11 @@ impl Plan {
         plan.ledgers *= plan.charter.window().min(4);
         if edits {
             plan.draw_edits(rng);
+        }
+        if !recants && rng.percent(ADAPTIVE_PERCENT) {
+            for (_, conduct) in &mut plan.liars {
+                *conduct = Conduct::Adapts;
+            }
         }
         plan
     }
@@ -258,7 +270,7 @@ fn draw_tuning(rng: &mut SeededRng) -> Tuning {
             ballot_increment_ms,
             ..tuning.timing
         };
-        // With fewer led rounds, more slots fall back on nomination and the timers.
+        // With fewer led rounds, more slots come to leaders that may be absent.
         tuning.timing.led_rounds =
             rng.one_of([1, 2, tuning.timing.led_rounds, tuning.timing.led_rounds]);
     }

@@ -44,8 +44,14 @@ impl LedgerClock {
 
     /// We wait to vote for a close time that is later than this. It rises no faster than real time.
     pub fn latest_acceptable_ms(&self, now: Now) -> u64 {
-        let by_tip_ms = self.tip_close_time_ms.saturating_add(self.elapsed_ms(now));
+        let by_tip_ms = self
+            .tip_close_time_ms
+            .saturating_add(self.elapsed_ms(now).max(1));
         by_tip_ms.max(now.wall_ms + MAX_CLOSE_TIME_LEAD_MS)
+    }
+
+    pub fn is_acceptable(&self, close_time_ms: u64, now: Now) -> bool {
+        close_time_ms <= self.latest_acceptable_ms(now)
     }
 
     fn elapsed_ms(&self, now: Now) -> u64 {

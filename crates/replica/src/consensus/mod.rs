@@ -117,6 +117,10 @@ impl Consensus {
             .then(|| self.slot_mut(slot))
     }
 
+    pub fn scp_of(&self, slot: u64) -> Option<&trellis_scp::Slot> {
+        self.find(slot).map(|open| &open.scp)
+    }
+
     /// The value that SCP has externalized in the slot after the tip.
     pub fn externalized(&self) -> Option<Hash> {
         self.first().scp.externalized().map(|value| Hash(value.0))

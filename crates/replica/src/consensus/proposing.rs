@@ -9,6 +9,17 @@ use crate::context::{Context, View};
 use crate::pool::Pool;
 
 impl Consensus {
+    /// If our clock has been put back since we proposed, nobody can vote for that proposal. Were it so for every
+    /// leader, the slot could not end without new ones.
+    pub fn withdraw_untimely_proposal(&mut self, view: &View, slot: u64) {
+        let open = self.slot_mut(slot);
+        let own = open.proposed.and_then(|value| open.bodies.get(&value));
+        if own.is_some_and(|body| !view.is_timely(&body.proposal.value)) {
+            (open.proposed, open.announced) = (None, false);
+            open.scp.withdraw_proposal();
+        }
+    }
+
     pub fn is_time_to_propose(&self, view: &View, slot: u64) -> bool {
         let (open, round) = (self.slot(slot), self.slot(slot).scp.round());
         // SCP would also let us lead if we once took those ahead of us for absent, and they have since turned up.
@@ -30,6 +41,7 @@ impl Consensus {
         };
         self.slot(slot)
             .proposals_by(view.key)
+            .filter(|earlier| view.is_timely(&earlier.value))
             .find(is_whole)
             .cloned()
     }

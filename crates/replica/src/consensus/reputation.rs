@@ -151,7 +151,7 @@ impl Consensus {
         } else {
             self.reputation.forgive(&winner, sequence);
         }
-        for pair in self.rival_proposals(ledger.proposal.value.slot()) {
+        for pair in self.rival_proposals(cx, ledger.proposal.value.slot()) {
             if !self
                 .reputation
                 .is_known_equivocator(&pair[0].proposer, sequence)
@@ -165,13 +165,14 @@ impl Consensus {
     }
 
     /// Two values of each proposer that has shown us more than one for `slot`.
-    fn rival_proposals(&self, slot: SlotId) -> Vec<[Value; 2]> {
+    fn rival_proposals(&self, view: &View, slot: SlotId) -> Vec<[Value; 2]> {
         let mut first_of = BTreeMap::new();
         let values = self
             .first()
             .proposals()
             .map(|proposal| &proposal.value)
-            .filter(|value| value.slot() == slot);
+            // One that was made by a wrong clock can split no ballot, and an honest leader replaces it.
+            .filter(|value| value.slot() == slot && view.is_timely(value));
         values
             .filter_map(|value| {
                 Some([
@@ -222,8 +223,10 @@ impl Consensus {
                 .reputation
                 .is_known_equivocator(&first.proposer, first.sequence);
         let turn_of = |value: &Value| (value.slot(), value.proposer);
-        let are_rivals =
-            first.network == *cx.network && turn_of(first) == turn_of(second) && first != second;
+        let are_rivals = first.network == *cx.network
+            && turn_of(first) == turn_of(second)
+            && first != second
+            && pair.iter().all(|value| cx.is_timely(value));
         let is_of_a_leader = cx.roster().validator(&first.proposer).is_some();
         if is_news && is_of_a_leader && are_rivals && first.is_signed() && second.is_signed() {
             self.reputation.penalize_equivocation(cx.roster(), first);

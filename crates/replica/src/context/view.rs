@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Charter, Genesis, Hash, PublicKey, State};
+use trellis_ledger::{Charter, Genesis, Hash, PublicKey, State, Value};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::UNHEARD_MS;
@@ -60,6 +60,13 @@ impl<'a> View<'a> {
 
     pub fn key_of(&self, node: NodeId) -> PublicKey {
         self.roster().node(node).key
+    }
+
+    /// Whether a proposal with this value is not too far ahead of our clock to vote for.
+    pub fn is_timely(&self, value: &Value) -> bool {
+        self.chain
+            .clock()
+            .is_acceptable(value.close_time_ms, self.now)
     }
 
     /// Whether we can take part in slots, voting or not. Otherwise we can only replay what others have sealed.

@@ -264,6 +264,11 @@ impl Replica {
         self.shared.counters()
     }
 
+    /// SCP's state in a slot that is open, for a simulated liar to watch.
+    pub fn slot(&self, sequence: u64) -> Option<&trellis_scp::Slot> {
+        self.consensus.scp_of(sequence)
+    }
+
     /// The rarely taken branches of SCP that have run since the start.
     pub fn paths(&self) -> Paths {
         self.consensus.paths()

@@ -240,6 +240,7 @@ impl Replica {
     /// Returns whether we proposed.
     fn propose(&mut self, slot: u64) -> Result<bool, Halt> {
         let cx = &mut self.shared.context();
+        self.consensus.withdraw_untimely_proposal(cx, slot);
         if !self.consensus.is_time_to_propose(cx, slot) {
             return Ok(false);
         }

@@ -136,6 +136,18 @@ fn a_ballot_has_its_whole_timeout_from_our_vote() {
 }
 
 #[test]
+fn a_later_leader_that_dawdles_shortens_its_own_ballot() {
+    for (named_ms, deadline_ms) in [(1_000, 3_000), (1_900, 3_000)] {
+        follower_in(3, "PREPARE 1x p=1x")
+            .is_quiet()
+            .at_time(named_ms)
+            .hears_at_once(&[2], "PREPARE 3y")
+            .says("PREPARE 3y p=1x + ROUND 3")
+            .has_deadline(Some(deadline_ms));
+    }
+}
+
+#[test]
 fn a_leader_gets_half_a_round_at_least_however_long_ago_we_requested_it() {
     for (entered_ms, deadline_ms) in [(100, 800), (5_000, 5_400)] {
         follower("ROUND 2")

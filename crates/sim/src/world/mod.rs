@@ -1,5 +1,6 @@
 //! A whole network in one thread, moved on one event at a time.
 
+mod attacks;
 mod checks;
 mod edits;
 mod faults;
@@ -22,6 +23,7 @@ use trellis_ledger::{Checked, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Message;
 
+use crate::adversary::Attack;
 use crate::clients::{Clients, genesis_of};
 use crate::disk::SimDisk;
 use crate::event::{Event, EventQueue, Incarnation};
@@ -62,6 +64,8 @@ pub struct World {
     /// By sequence, when each ledger was first closed. Close times would do only if all clocks were true.
     closed_ms: Vec<u64>,
     clients: Clients,
+    /// What the liars that adapt are doing to each open slot.
+    attacks: BTreeMap<u64, Attack>,
     /// The outcome of checking a batch is the same on every machine, so it is worked out once.
     checked: BTreeMap<Hash, Vec<Checked>>,
     /// The nodes that are held to the promises.
@@ -123,6 +127,7 @@ impl World {
             machines_of,
             links,
             clients: Clients::new(),
+            attacks: BTreeMap::new(),
             overheard: None,
             chain,
             maps,
@@ -149,6 +154,9 @@ impl World {
         let first_fault_ms =
             self.rng.one_of([0, 2_000, 2_000]) + self.rng.within(0..=2 * self.plan.pace_ms());
         self.events.add(first_fault_ms, Event::NextFault);
+        if !self.adaptive_liars().is_empty() {
+            self.events.add(0, Event::Adversary);
+        }
     }
 
     /// Each peer reaches one twin, or now and then both.
@@ -263,6 +271,7 @@ impl World {
             Event::NextPayment => self.next_payment(),
             Event::Found(incarnation, finding) => self.input(incarnation, *finding),
             Event::NextEdit => self.next_edit(),
+            Event::Adversary => self.tick_adversary(),
             Event::NextFault => self.next_fault(),
             Event::EndFault(fault) => self.end_within_margins(fault),
         }

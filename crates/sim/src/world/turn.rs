@@ -222,6 +222,9 @@ impl World {
     }
 
     pub(super) fn send(&mut self, from: Incarnation, to: Vec<PublicKey>, message: Message) {
+        if self.is_silenced(from.machine, &message) {
+            return;
+        }
         match self.machines[from.machine].lying.as_mut() {
             Some(lying) => lying
                 .outgoing(&to, message)

@@ -1,6 +1,7 @@
 //! Named scenarios in the simulator. Every promise is checked throughout each, whatever else it asserts.
 
 mod a_slice_alone_proves_nothing;
+mod adaptive_liars_cost_only_their_rounds;
 mod answers_stay_true;
 mod blackouts_end;
 mod consortium;

@@ -126,3 +126,29 @@ fn every_node_names_a_wrong_clock_until_it_is_mended() {
         });
     }
 }
+
+/// Found by a drawn run. A leader otherwise keeps to one proposal for the whole slot.
+#[test]
+fn leaders_whose_proposals_were_all_made_by_wrong_clocks_propose_again() {
+    for restarted in [0..0, 0..4] {
+        play(plan(0), |world| {
+            world.close_ledgers(1)?;
+            let wrong = set_clocks(world, &[0, 1, 2, 3], DAY_MS);
+            let deaf = world.begin(Fault::Deaf {
+                machines: (0..4).collect(),
+                to: Topic::Proposals,
+            });
+            world.run_for(10_000)?;
+            world.end(wrong);
+            world.restart(restarted, Aftermath::Kept);
+            world.end(deaf);
+            every_node_confirms_a_payment_within_30_s(world)?;
+            let passed_over = world.status(0).unwrap().passed_over;
+            let is_accused = passed_over
+                .iter()
+                .any(|(_, why)| why.contains("two proposals"));
+            assert!(!is_accused, "{passed_over:?}");
+            Ok(())
+        });
+    }
+}

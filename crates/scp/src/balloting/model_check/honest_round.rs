@@ -72,7 +72,7 @@ impl<'a> Round<'a> {
             let mut balloting = position.restore(trust, LED);
             let mut rotation = Rotation::new(trust, LED, number, 0);
             rotation.set_leaders(vec![trusts[leader].node], 0);
-            rotation.set_proposal(proposal);
+            rotation.set_proposal(Some(proposal));
             for peer in trusts {
                 rotation.record(trust, peer.node, &request);
             }

@@ -1,0 +1,59 @@
+//! Liars that see every ballot and timer. `examples/adaptive_liars.rs` does the same on a network of full size.
+
+use trellis_ledger::Charter;
+use trellis_quorum::NodeId;
+use trellis_sim::{Conduct, Graph, Plan, World};
+
+use crate::stage::nodes;
+
+/// The first `firms - need` firms lie. Firms are 100 ms apart, and ledgers are back to back.
+fn plan(seed: u64, need: usize, firms: usize) -> Plan {
+    let graph = Graph {
+        one_way_ms: vec![vec![100; firms]; firms],
+        ..Graph::flat(need, firms)
+    };
+    let mut plan = Plan::calm(seed, graph);
+    let liars = (0..firms - need).map(|liar| (NodeId(liar as u16), Conduct::Adapts));
+    (plan.liars, plan.first_attacked_slot) = (liars.collect(), 3);
+    // The leaders' schedule is drawn from the genesis, so this gives each seed another.
+    (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (0, 150_000 + seed);
+    plan
+}
+
+fn slowest_slot_ms(plan: Plan) -> u64 {
+    let honest = nodes(plan.liars.len() as u16..plan.graph.node_count() as u16);
+    let mut world = World::new(plan);
+    // The first two show how nodes start.
+    match world.time_slots_at(honest, 3..13) {
+        Ok(times) => times.into_iter().max().unwrap(),
+        Err(broken) => panic!("{}{broken}", world.account()),
+    }
+}
+
+#[test]
+fn as_many_as_the_network_can_bear_keep_no_slot_open_for_ten_seconds() {
+    for (need, firms) in [(3, 4), (5, 7), (9, 13)] {
+        for seed in 0..16 {
+            let mut plan = plan(seed, need, firms);
+            if seed % 2 == 1 {
+                plan.charter.max_open_slots = Charter::default().max_open_slots;
+            }
+            let slowest_ms = slowest_slot_ms(plan);
+            assert!(
+                slowest_ms < 10_000,
+                "{need} of {firms}, seed {seed}: {slowest_ms} ms"
+            );
+        }
+    }
+}
+
+/// The control. About one seed in ten gives the liars a turn to lead with the right tactics.
+#[test]
+fn the_same_liars_halt_scp_as_published() {
+    let halts = |seed| {
+        let mut plan = plan(seed, 5, 7);
+        plan.tuning.timing.led_rounds = 0;
+        slowest_slot_ms(plan) >= 60_000
+    };
+    assert!((0..200).any(halts));
+}
