@@ -46,3 +46,18 @@ Seven firms that need five, 100 ms apart, two of them lying; 800 slots for each 
 
 Equivocation costs more than it did, because a leader now sometimes waits. The slowest slots under `withhold` were spent asking a liar for a batch, and
 now and then broke the test's 2,000 ms, with either design. A small request now goes to two peers, which took that column to 1,288 and 1,612.
+
+## Liars that adapt
+
+The simulator's adversary sees every ballot and timer, and its own messages arrive at once. It took three tries to make it halt published SCP: the
+few must lack the lesser value's body so that they confirm the greater first, and must get the liars' acceptance last, since that is also a vote.
+It then halts 5 of 7 and 9 of 13 in about one seed of twelve. It does not halt 3 of 4 at equal distances, where it loses a race every second counter.
+
+| | |
+| --- | --- |
+| `meridian.toml`, four top firms, one slot at a time; 24 seeds, half with the liars leading in a row | slowest slot 6,653 ms |
+| The same with twelve slots open; 4 seeds | 4,904 ms |
+| Drawn runs with rotation taken out (`led_rounds = 0`) and no wrong clocks: the 903 of 6,000 seeds that have such liars | 3 halted by them, at counters 22 to 42 |
+
+Seven more of those 903 stalled at counter 0 or 1, for reasons that were not looked into. All ten pass with rotation. So `led_rounds = 0` is
+a control, and no setting to run a network on.

@@ -5,7 +5,8 @@
 ## The model
 
 There are two values and one liar. In one step, one honest node is rebuilt from what it would keep across a restart, and
-either leaves its counter, whether or not a timer is due, or runs the rules on:
+either leaves its counter, whether or not a timer is due; or follows a leader to any ballot; or runs the rules, with leaders or
+without and in any round, on:
 
 - for each honest peer, nothing, or one of that peer's last *window* statements;
 - from the liar, nothing, or any sane statement with counters up to *counters* (and infinite ones, if *infinity*);
@@ -19,28 +20,32 @@ Checked in every state:
 1. No two nodes externalize different values.
 2. Intact nodes never accept commit for different values.
 3. Intact nodes can finish: with the liar silent and nomination agreed on either value, exchanging statements and letting
-   timers fire makes all of them externalize. That is tried twice: with no led rounds, and with six whose leaders are silent.
+   timers fire makes all of them externalize.
 4. Every statement is sane, sorts after its sender's last, and does not contradict it.
+5. A round with an honest leader decides. All enter the next round or the one after, each in turn leads it with either value, and
+   the liar completes any one ballot for any one node at any of the round's first five message delays. A leader that has confirmed nothing
+   while others are locked is left out: that is the exception in [`safety.md`](../docs/safety.md).
 
 Each value must also be decided by everyone in some state.
 
 ## What was covered
 
 Every run in the table went through its whole state space and found nothing. Most times are from a busy machine.
+Only the rows in CI have been run since [leader rotation](leader-rotation.md), and together they take 30 to 50 s.
 
 | Graph | Counters | Window | Infinity | States | Time | In CI |
 | --- | --- | --- | --- | --- | --- | --- |
-| Three of four | 1 | 2 | no | 10,949 | 1 s | yes |
-| | 1 | 1 | yes | 6,173 | 7 s | yes |
+| Three of four | 1 | 2 | no | 10,949 | under 50 s | yes |
+| | 1 | 1 | yes | 6,355 | under 50 s | yes |
 | | 1 | 4 | no | 1,316,523 | 21 s | |
 | | 1 | 2 | yes | 1,164,329 | 58 s | |
 | | 2 | 1 | no | 59,697 | 66 s | |
-| Lopsided pair: one node forms a quorum with the liar | 2 | 1 | no | 2,391 | 6 s | yes |
+| Lopsided pair: one node forms a quorum with the liar | 2 | 1 | no | 2,739 | under 50 s | yes |
 | | 1 | all | yes | 129,787 | 1 s | |
 | | 2 | 3 | no | 723,909 | 5 s | |
 | | 2 | 2 | yes | 198,330 | 16 s | |
 | | 3 | 1 | no | 25,293 | 93 s | |
-| Befouled pair: three of three (claims 1 and 4 only) | 1 | 2 | no | 26,602 | under 1 s | yes |
+| Befouled pair: three of three (claims 1 and 4 only) | 1 | 2 | no | 26,678 | under 50 s | yes |
 | | 1 | 1 | yes | 27,105 | 16 s | |
 | | 2 | 1 | no | 35,399 | 24 s | |
 | | 1 | all | no | 26,620,550 | 96 s | |
@@ -48,7 +53,7 @@ Every run in the table went through its whole state space and found nothing. Mos
 To repeat a row: `SCP_MODEL=2,1,false cargo test --release -p trellis-scp --lib three_of_four_withstand -- --nocapture`.
 A window of 99 means all. Where the honest nodes are interchangeable, states that differ only in who is who count once.
 
-**Not covered:** nomination, a third value, a second liar, nested quorum sets, holding one body but not the other, and
+**Not covered:** nomination, the requests that keep rounds in step, more than one lie within claim 5's round, a third value, a second liar, nested quorum sets, holding one body but not the other, and
 anything beyond the bounds above. Three of four with 2 counters and a window of 2 did not finish in ten minutes. The
 random networks in `crates/scp/tests/network` sample all of those.
 
@@ -64,6 +69,10 @@ hand, one at a time:
 | Confirm as prepared on a blocking set | Claim 3 fails |
 | Drop the high counter when a lower rival is confirmed (a real bug, once) | Claim 4 fails |
 | A CONFIRM votes only from its commit counter up, as published | Claim 3 fails, but only with infinity |
+| Cast commit votes for a round that we have left | Claim 5 fails |
+| The leader never waits | Claim 5 fails |
+| A value confirmed as prepared outranks the leader's, as it once did | Claim 5 fails |
+| Follow a leader in spite of a lock | Claim 2 fails |
 | Vote to commit below our own ballot | **Not seen** in CI's runs without infinity, nor on three of four with 2 counters |
 | Never withdraw a commit vote | **Not seen** in CI's runs without infinity; the run with 2 counters was cut short |
 

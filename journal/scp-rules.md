@@ -3,6 +3,8 @@
 `crates/scp` follows Mazières's paper and stellar-core except in the points below. None touches the reason that there
 is no fork: a node accepts commit for one value at most, and externalizes only what a quorum has accepted.
 
+The largest departure, a leader for every ballot, has [its own page](leader-rotation.md). Where it differs from what follows, it is the later.
+
 ## Nomination
 
 **A follower echoes one value of each leader, its favourite.** Lists must be bounded, and they only grow. If followers
