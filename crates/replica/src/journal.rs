@@ -42,8 +42,7 @@ impl Fork {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JournalEntry {
     Vote(Box<Vote>),
-    /// The newest statement of a peer, to show it if it comes back with an old disk. Under our own key, the newest that
-    /// we had forgotten.
+    /// The newest statement of a peer, to show it if it comes back with an old disk.
     Heard(Envelope),
     /// This node may have signed things that it cannot remember.
     Amnesia,
@@ -54,10 +53,13 @@ pub enum JournalEntry {
     Retired(PublicKey),
     /// The statement held under this key was for a slot that no ledger is near.
     Forged(PublicKey),
-    /// The node's tip when it first voted in a slot. Should its log be damaged, this proves the way back to that vote.
+    /// A ledger that the node had applied when it voted. Should its log be damaged, this proves the way back
+    /// to that vote, and lets it seal the ledger for peers that are still in that slot.
     Closed(Box<Header>),
     /// The node must never run on this folder again.
     Fork(Box<Fork>),
+    /// A statement of this node's own that it had forgotten, as a peer showed it. An override of amnesia goes on from there.
+    Forgotten(Envelope),
 }
 
 /// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
@@ -70,7 +72,10 @@ pub struct Journal {
     pub fence: u64,
     /// One piece against a node is enough.
     pub evidence: BTreeMap<PublicKey, Evidence>,
-    pub closed: Option<Header>,
+    /// By sequence, for a window of ledgers at least.
+    pub closed: BTreeMap<u64, Header>,
+    /// By slot, for two windows at least.
+    pub forgotten: BTreeMap<u64, Envelope>,
     pub fork: Option<Fork>,
 }
 
@@ -82,13 +87,18 @@ impl Journal {
             .map(|vote| &vote.envelope)
             .max_by_key(|envelope| envelope.position())
     }
+
     pub fn apply(&mut self, entry: JournalEntry) {
         match entry {
             JournalEntry::Vote(vote) => {
-                let frontier = vote.envelope.frontier();
+                self.forgotten
+                    .retain(|slot, _| slot.saturating_add(MAX_WINDOW) > vote.envelope.slot);
                 self.votes.insert(vote.envelope.slot, *vote);
-                self.votes
-                    .retain(|slot, _| slot.saturating_add(MAX_WINDOW) > frontier);
+                keep_last(&mut self.votes, MAX_WINDOW);
+            }
+            JournalEntry::Forgotten(envelope) => {
+                self.forgotten.insert(envelope.slot, envelope);
+                keep_last(&mut self.forgotten, 2 * MAX_WINDOW);
             }
             JournalEntry::Heard(envelope) => drop(self.heard.insert(envelope.node, envelope)),
             JournalEntry::Amnesia => self.amnesia = true,
@@ -100,8 +110,17 @@ impl Journal {
                 drop((self.heard.remove(&key), self.evidence.remove(&key)))
             }
             JournalEntry::Forged(key) => drop(self.heard.remove(&key)),
-            JournalEntry::Closed(header) => self.closed = Some(*header),
+            JournalEntry::Closed(header) => {
+                self.closed.insert(header.sequence, *header);
+                keep_last(&mut self.closed, MAX_WINDOW);
+            }
             JournalEntry::Fork(fork) => self.fork = Some(*fork),
         }
     }
+}
+
+/// Drops the entries that are `count` slots or more before the last.
+fn keep_last<T>(by_slot: &mut BTreeMap<u64, T>, count: u64) {
+    let last = by_slot.last_key_value().map_or(0, |(slot, _)| *slot);
+    by_slot.retain(|slot, _| last - slot < count);
 }

@@ -15,6 +15,8 @@ pub struct RecoveryResponse {
     pub nonce: Hash,
     /// The highest slot in which the responder has accepted commit or has applied a ledger. `None` if it has amnesia.
     pub height: Option<u64>,
+    /// The slots below that in which it has done neither, since overlapping slots are decided in any order.
+    pub gaps: Vec<u64>,
     /// The responder has not yet heard a quorum itself, so its own disk may be old.
     pub starting: bool,
     /// The newest statement that the responder holds under the requester's key.
@@ -41,6 +43,7 @@ impl RecoveryResponse {
             self.requester,
             self.nonce,
             self.height,
+            &self.gaps,
             self.starting,
             &self.heard,
         ))

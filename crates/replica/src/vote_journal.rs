@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Hash, Header, PublicKey};
+use trellis_scp::Saved;
 
 use crate::{Envelope, Evidence, Journal, JournalEntry, Position, Vote};
 
@@ -53,7 +54,7 @@ impl VoteJournal {
         self.journal.fence
     }
 
-    /// Each peer's newest statement, and the newest of our own that we had forgotten.
+    /// Each peer's newest statement.
     pub fn heard(&self) -> &BTreeMap<PublicKey, Envelope> {
         &self.journal.heard
     }
@@ -88,17 +89,44 @@ impl VoteJournal {
         self.vote_in(slot)?.envelope.statement.accepted_commit()
     }
 
-    /// Our tip when we first voted in the last slot that we voted in.
-    pub fn closed(&self) -> Option<&Header> {
-        self.journal.closed.as_ref()
+    /// The header of a ledger that we had applied lately, whether or not our log still has it.
+    pub fn closed(&self, sequence: u64) -> Option<&Header> {
+        self.journal.closed.get(&sequence)
+    }
+
+    /// The sequences after `tip` that [`VoteJournal::closed`] knows. There are none unless our log has lost ledgers.
+    pub fn closed_after(&self, tip: u64) -> impl Iterator<Item = &u64> {
+        self.journal
+            .closed
+            .range(tip + 1..)
+            .map(|(sequence, _)| sequence)
+    }
+
+    /// Whether `shown`, a statement under our key, is newer than all that we know we said in its slot.
+    pub fn lacks(&self, shown: &Envelope) -> bool {
+        let remembered = self.vote_in(shown.slot).map(|vote| &vote.envelope);
+        let known = remembered
+            .into_iter()
+            .chain(self.journal.forgotten.get(&shown.slot));
+        known.map(Envelope::position).max() < Some(shown.position())
+    }
+
+    /// Makes the newest statement that peers have shown us in `slot` our vote again. They ignore any that is behind one
+    /// that they hold, so to begin the slot afresh would leave us unheard.
+    pub fn resume_forgotten(&mut self, slot: u64) {
+        let ours = self.vote_in(slot).map(|vote| vote.envelope.position());
+        let shown = self.journal.forgotten.get(&slot);
+        if let Some(envelope) = shown.filter(|shown| Some(shown.position()) > ours).cloned() {
+            let saved = Saved::recovered_from(envelope.statement.clone());
+            self.record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));
+        }
     }
 
     /// Whether we have accepted or closed another value in `slot`.
     pub fn contradicts(&self, slot: u64, value: Hash) -> bool {
-        let closed = self.closed().filter(|header| header.sequence == slot);
         self.accepted_commit(slot)
             .is_some_and(|ours| ours.0 != value.0)
-            || closed.is_some_and(|ours| ours.value != value)
+            || self.closed(slot).is_some_and(|ours| ours.value != value)
     }
 
     /// The highest slot in which we have signed.
@@ -128,6 +156,13 @@ impl VoteJournal {
             .find(|slot| self.accepted_commit(*slot).is_some());
         let height = tip.max(self.once_applied()).max(accepted.unwrap_or(0));
         Some(height).filter(|height| !self.has_amnesia() && *height >= self.fence())
+    }
+
+    /// The slots below our height in which we have neither accepted a commit nor applied a ledger.
+    pub fn gaps(&self, tip: u64) -> Vec<u64> {
+        (tip.max(self.once_applied()) + 1..self.height(tip).unwrap_or(0))
+            .filter(|slot| self.accepted_commit(*slot).is_none())
+            .collect()
     }
 
     pub fn record(&mut self, entry: JournalEntry) {

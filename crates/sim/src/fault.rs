@@ -90,6 +90,10 @@ pub enum Topic {
     Seals,
     RecoveryResponses,
     History,
+    /// Every statement in this slot.
+    Slot(u64),
+    /// Whatever could close this slot: acceptances of its commit, and seals on its ledger or a later one.
+    Decision(u64),
 }
 
 impl Topic {
@@ -102,6 +106,15 @@ impl Topic {
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
             | (Topic::RecoveryResponses, Message::RecoveryResponse(_))
             | (Topic::History, Message::HistoryReply(_)) => true,
+            (Topic::Slot(slot), Message::Statement(said)) => said.slot == slot,
+            (Topic::Decision(slot), Message::Statement(said)) => {
+                said.slot == slot && Topic::AcceptedCommits.covers(message)
+            }
+            (
+                Topic::Decision(slot),
+                Message::Closed { header, .. } | Message::Seals { header, .. },
+            ) => header.sequence >= slot,
+            (Topic::Decision(_), Message::HistoryReply(_)) => true,
             (
                 Topic::AcceptedPrepares | Topic::CommitVotes | Topic::AcceptedCommits,
                 Message::Statement(said),

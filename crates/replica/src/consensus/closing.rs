@@ -84,7 +84,7 @@ impl Consensus {
             .valid_body(&header.value)
             .filter(|_| closed.scp.externalized().is_some());
         self.pacer.on_ledger(view, agreed.map(|body| body.start));
-        self.heard.forget_up_to(header.sequence);
+
         self.are_leaders_stale = true;
         self.slots.iter_mut().for_each(OpenSlot::reconsider_bodies);
         self.fill_window(view)

@@ -1,4 +1,4 @@
-//! What peers have said about the slots after our tip, whether or not those are open here yet.
+//! What peers have said: about the slots after our tip, and about those that they themselves may still have open.
 
 use std::collections::BTreeMap;
 
@@ -10,34 +10,69 @@ use crate::context::View;
 
 #[derive(Default)]
 pub(super) struct Heard {
-    /// For each slot, each validator's newest statement.
-    statements: BTreeMap<u64, BTreeMap<PublicKey, Envelope>>,
+    /// For each validator, its newest statement in each slot.
+    statements: BTreeMap<PublicKey, BTreeMap<u64, Envelope>>,
     /// For each proposer, its proposals for slots that are not open yet: a window's worth at most.
     proposals: BTreeMap<PublicKey, BTreeMap<u64, Proposal>>,
 }
 
+/// Whether a statement in `slot` is worth keeping, from a node whose highest is in slot `last`.
+///
+/// We need those of the slots after our tip. A node's last window is kept however far behind it is: it may be stuck
+/// there with a peer that hears it only through us, or be about to lose its disk.
+fn is_worth_keeping(view: &View, slot: u64, last: u64) -> bool {
+    (view.tip() + 1..=view.tip() + view.windows(HEARD_WINDOWS)).contains(&slot)
+        || view.window_from(slot).end > last
+}
+
+fn last_slot(said: &BTreeMap<u64, Envelope>) -> u64 {
+    said.last_key_value().map_or(0, |(slot, _)| *slot)
+}
+
 impl Heard {
-    /// Whether we keep statements of this slot.
-    pub fn covers(view: &View, slot: u64) -> bool {
-        (view.tip() + 1..=view.tip() + view.windows(HEARD_WINDOWS)).contains(&slot)
+    /// Whether we would keep a statement of `node` in `slot`.
+    pub fn has_room_for(&self, view: &View, slot: u64, node: &PublicKey) -> bool {
+        is_worth_keeping(view, slot, self.statements.get(node).map_or(0, last_slot))
     }
 
     pub fn statement(&self, slot: u64, node: &PublicKey) -> Option<&Envelope> {
-        self.statements.get(&slot)?.get(node)
+        self.statements.get(node)?.get(&slot)
     }
 
     pub fn statements(&self, slot: u64) -> impl Iterator<Item = &Envelope> {
         self.statements
-            .get(&slot)
+            .values()
+            .filter_map(move |said| said.get(&slot))
+    }
+
+    /// In the order of their slots.
+    pub fn statements_by(&self, node: &PublicKey) -> impl Iterator<Item = &Envelope> {
+        self.statements
+            .get(node)
             .into_iter()
             .flat_map(BTreeMap::values)
     }
 
-    pub fn keep_statement(&mut self, envelope: Envelope) {
-        self.statements
-            .entry(envelope.slot)
-            .or_default()
-            .insert(envelope.node, envelope);
+    pub fn keep_statement(&mut self, view: &View, envelope: Envelope) {
+        let said = self.statements.entry(envelope.node).or_default();
+        if said.insert(envelope.slot, envelope).is_none() {
+            let last = last_slot(said);
+            said.retain(|slot, _| is_worth_keeping(view, *slot, last));
+        }
+    }
+
+    /// Drops the statements for slots after `last_slot`.
+    pub fn forget_beyond(&mut self, last_slot: u64) {
+        for said in self.statements.values_mut() {
+            while let Some(last) = said.last_entry().filter(|last| *last.key() > last_slot) {
+                last.remove();
+            }
+        }
+    }
+
+    pub fn forget_retired(&mut self, is_member: impl Fn(&PublicKey) -> bool) {
+        self.statements.retain(|key, _| is_member(key));
+        self.proposals.retain(|key, _| is_member(key));
     }
 
     pub fn keep_proposal(&mut self, view: &View, proposal: Proposal) {
@@ -53,10 +88,5 @@ impl Heard {
             .values_mut()
             .filter_map(|kept| kept.remove(&slot))
             .collect()
-    }
-
-    pub fn forget_up_to(&mut self, tip: u64) {
-        self.statements = self.statements.split_off(&(tip + 1));
-        self.proposals.retain(|_, kept| !kept.is_empty());
     }
 }

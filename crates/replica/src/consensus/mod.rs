@@ -62,10 +62,14 @@ pub(crate) struct Consensus {
 impl Consensus {
     /// `proposals` are those that the log holds for slots after the tip.
     pub fn new(view: &View, journal: VoteJournal, proposals: Vec<Proposal>) -> Consensus {
+        let mut heard = Heard::default();
+        for envelope in journal.heard().values() {
+            heard.keep_statement(view, envelope.clone());
+        }
         let mut consensus = Consensus {
             slots: VecDeque::new(),
             journal,
-            heard: Heard::default(),
+            heard,
             pacer: Pacer::new(view),
             reminders: Reminders::default(),
             reputation: LeaderReputation::new(view.window()),
@@ -231,15 +235,14 @@ impl Consensus {
 
     /// Begins SCP anew for `slot`, from our journal if we vote, and tells it all that we have heard.
     pub fn restart_scp(&mut self, cx: &mut Context, slot: u64, voting: bool, seals: &SealBook) {
+        if voting && cx.overridden_slots().contains(&slot) {
+            self.journal.resume_forgotten(slot);
+        }
         let (index, vote) = (
             self.index(slot),
             self.journal.vote_in(slot).filter(|_| voting),
         );
-        // A peer's newest statement is in the journal even if we had no room for its slot.
-        let heard = self
-            .heard
-            .statements(slot)
-            .chain(self.journal.heard().values());
+        let heard = self.heard.statements(slot);
         self.slots[index].restart_scp(cx, voting, vote, heard, seals);
         if let Some(vote) = vote {
             // We may have stopped between syncing this and sending it.

@@ -107,7 +107,7 @@ impl OpenSlot {
         };
         self.voting = voting;
         self.leaders_untold = true;
-        for envelope in heard.filter(|envelope| envelope.slot == self.sequence) {
+        for envelope in heard {
             if let Some(node) = view.roster().validator(&envelope.node) {
                 self.scp.receive(node, &envelope.statement).ok();
             }

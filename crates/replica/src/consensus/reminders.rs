@@ -150,17 +150,13 @@ impl Consensus {
             };
             let both_ways = heard.contains(id) && *node != from;
             cx.subscriptions().subscribe(now, from, *node, both_ways);
+            // Beyond the peer's window, only the newest: it shows how far that node has come.
+            let newest = self.journal.heard().get(node);
             let of_window = cx
                 .window_from(slot)
                 .filter_map(|slot| self.heard.statement(slot, node));
-            let newest = self.journal.heard().get(node).filter(|it| {
-                it.slot >= slot
-                    && self
-                        .heard
-                        .statement(it.slot, node)
-                        .is_none_or(|_| !cx.window_from(slot).contains(&it.slot))
-            });
-            for envelope in of_window.chain(newest) {
+            for envelope in of_window.chain(newest.filter(|it| it.slot >= cx.window_from(slot).end))
+            {
                 if cx.subscriptions().pay(now, &from) {
                     cx.send(from, Message::Statement(envelope.clone()));
                 }

@@ -6,7 +6,7 @@ use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
 use super::Consensus;
-use super::heard::Heard;
+
 use crate::context::{Cause, Context, Cost, View};
 use crate::{Envelope, Evidence, JournalEntry, Message, Vote};
 
@@ -21,15 +21,12 @@ impl Consensus {
             open.spoke.insert(node);
         }
         let (slot, newest) = (envelope.slot, self.journal.heard().get(&envelope.node));
-        let rival = self
-            .heard
-            .statement(slot, &envelope.node)
-            .or(newest.filter(|newest| newest.slot == slot));
+        let rival = self.heard.statement(slot, &envelope.node);
         let is_newer_than =
             |held: Option<&Envelope>| held.is_none_or(|held| held.position() < envelope.position());
         let (is_newest, is_newest_in_slot) = (
             is_newer_than(newest),
-            Heard::covers(cx, slot) && is_newer_than(rival),
+            self.heard.has_room_for(cx, slot, &envelope.node) && is_newer_than(rival),
         );
         let is_open = self.open_slots().contains(&slot);
         if rival == Some(&envelope)
@@ -66,7 +63,7 @@ impl Consensus {
             });
         }
         if is_newest_in_slot {
-            self.heard.keep_statement(envelope.clone());
+            self.heard.keep_statement(cx, envelope.clone());
         }
         if is_newest {
             self.journal.hear(envelope);
@@ -125,13 +122,31 @@ impl Consensus {
             cx.membership.audience
         };
         cx.send_to(to, Message::Statement(envelope.clone()));
-        if position.serial == 0 {
-            self.journal
-                .record(JournalEntry::Closed(Box::new(cx.state.tip().clone())));
-        }
+        self.record_last_headers(cx);
         self.journal
             .record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));
         cx.counters.statements_signed += 1;
+    }
+
+    /// Records the headers of the last window that the journal lacks. Peers may still be in any of those slots.
+    fn record_last_headers(&mut self, view: &View) {
+        for sequence in view.tip().saturating_sub(view.window() - 1)..=view.tip() {
+            // One that cannot be read is for the repair to find.
+            if self.journal.closed(sequence).is_none()
+                && let Ok(Some(header)) = view.chain.header(sequence)
+            {
+                self.journal.record(JournalEntry::Closed(Box::new(header)));
+            }
+        }
+    }
+
+    /// Shows a node that has just started what it last said in each slot, in case it has forgotten.
+    pub fn show_own_statements(&self, cx: &mut Context, to: PublicKey) {
+        for envelope in self.heard.statements_by(&to) {
+            if cx.charge(&to, Cost::of_passing_on(1), Cause::ThirdParty) {
+                cx.send(to, Message::Statement(envelope.clone()));
+            }
+        }
     }
 
     /// Sends one peer again all that we have said in those of `slots` that are open.
@@ -155,12 +170,14 @@ impl Consensus {
     /// our peers' silence about later ledgers to drop one.
     pub fn forget_forgeries(&mut self, view: &View) {
         if !self.is_left_behind(view) {
-            self.journal
-                .forget_beyond(view.chain.furthest_possible_slot(view.now));
+            let last_slot = view.chain.furthest_possible_slot(view.now);
+            self.journal.forget_beyond(last_slot);
+            self.heard.forget_beyond(last_slot);
         }
     }
 
     pub fn on_map_change(&mut self, view: &View) {
+        self.heard.forget_retired(|key| view.chain.is_member(key));
         self.journal
             .forget_retired(view.tip(), |key| view.chain.is_member(key));
     }

@@ -131,7 +131,9 @@ impl Mempool {
         slot: u64,
         manifest: &[BatchRef],
     ) -> Result<(), Halt> {
-        for entry in manifest {
+        // A stale entry is never checked against its batch, so a liar could put any hash there.
+        let state = cx.state;
+        for entry in manifest.iter().filter(|entry| state.is_fresh(entry)) {
             let Some(listed) = self.pool.list(cx.state, slot, &entry.hash) else {
                 continue;
             };

@@ -6,9 +6,8 @@
 //! most a window past the height: that is the *fence*. A liar who inflates its own height is simply not in that quorum.
 
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
 
-use trellis_ledger::{Hash, PublicKey, Signature};
+use trellis_ledger::{Hash, MAX_WINDOW, PublicKey, Signature};
 use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::Recovery;
@@ -20,6 +19,7 @@ use crate::{Halt, JournalEntry, Message, Now, RecoveryResponse};
 /// What we keep of a [`RecoveryResponse`].
 struct Response {
     height: Option<u64>,
+    gaps: Vec<u64>,
     starting: bool,
 }
 
@@ -93,11 +93,12 @@ impl Handshake {
         }
     }
 
-    /// The validators that have responded with a height within `heights`.
-    pub fn responders_at(&self, view: &View, heights: impl RangeBounds<u64>) -> NodeSet {
+    /// The validators that say they have accepted a commit in `slot`, or with `accepted` false, that they have not.
+    pub fn responders(&self, view: &View, slot: u64, accepted: bool) -> NodeSet {
+        let has_accepted = |it: &Response| Some(it.height? >= slot && !it.gaps.contains(&slot));
         self.responses
             .iter()
-            .filter(|(_, it)| it.height.is_some_and(|height| heights.contains(&height)))
+            .filter(|(_, it)| has_accepted(it) == Some(accepted))
             .filter_map(|(key, _)| view.roster().validator(key))
             .collect()
     }
@@ -217,6 +218,12 @@ impl Handshake {
         {
             let kept = Response {
                 height: response.height,
+                gaps: response
+                    .gaps
+                    .iter()
+                    .copied()
+                    .take(MAX_WINDOW as usize)
+                    .collect(),
                 starting: response.starting,
             };
             self.responses.insert(response.responder, kept);
@@ -315,6 +322,7 @@ impl Recovery {
             requester,
             nonce,
             height: journal.height(cx.tip()),
+            gaps: journal.gaps(cx.tip()),
             starting: !self.has_heard_quorum(),
             heard: journal.heard().get(&requester).cloned(),
             signature: Signature([0; 64]),

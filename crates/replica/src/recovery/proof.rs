@@ -75,7 +75,7 @@ impl Recovery {
         let (journal, last) = (records.journal, &run[count - 1]);
         let sealers = records.seals.sealers(last, view.roster());
         // We closed this very ledger before our log was damaged.
-        if journal.closed() == Some(last) {
+        if journal.closed(last.sequence) == Some(last) {
             return true;
         }
         if run

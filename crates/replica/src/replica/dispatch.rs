@@ -135,7 +135,12 @@ impl Replica {
                 requester,
                 nonce,
                 unreached,
-            } => recovery.on_request(cx, consensus.journal(), from, requester, nonce, &unreached),
+            } => {
+                recovery.on_request(cx, consensus.journal(), from, requester, nonce, &unreached);
+                if requester == from {
+                    consensus.show_own_statements(cx, from);
+                }
+            }
             Message::RecoveryResponse(response) => {
                 consensus.record(recovery.on_response(cx, consensus.journal(), &from, *response))
             }
@@ -250,11 +255,9 @@ impl Replica {
         self.consensus.on_activity(cx, slot);
         self.seals
             .on_waiting(cx, from, slot, self.consensus.can_lead())?;
-        let has_sealed = self
-            .seals
+        self.seals
             .seal_from_journal(cx, self.consensus.journal(), from, slot);
-        let unsealed = slot.saturating_add(has_sealed.into())..cx.window_from(slot).end;
-        self.consensus.repeat_to(cx, from, unsealed);
+        self.consensus.repeat_to(cx, from, cx.window_from(slot));
         if self.consensus.relay_unheard(cx, from, slot, unheard) {
             self.seals.relay_unheard(cx, from, slot, unheard)?;
         }

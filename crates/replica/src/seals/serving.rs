@@ -111,30 +111,20 @@ impl Seals {
             .try_for_each(|sequence| self.serve_own(cx, from, sequence, can_lead))
     }
 
-    /// Sends our seal on the ledger of `slot`, if our log has lost that ledger but our journal has its header. Peers that are
-    /// still in that slot may be unable to close it without us, and we cannot fetch the ledger until they have. Returns
-    /// whether it did.
+    /// Sends our seals on those ledgers of a peer's window that our log has lost, but whose headers our journal has. The peer
+    /// may be unable to close them without us, and we cannot fetch them until it has.
     pub fn seal_from_journal(
         &self,
         cx: &mut Context,
         journal: &VoteJournal,
         to: PublicKey,
         slot: u64,
-    ) -> bool {
-        let header = journal
-            .closed()
-            .filter(|header| header.sequence == slot && slot > cx.tip());
-        if let Some(header) = header {
-            let seals = vec![self.sign(cx, header)];
-            cx.send(
-                to,
-                Message::Seals {
-                    header: header.clone(),
-                    seals,
-                },
-            );
+    ) {
+        let lost = slot.max(cx.tip() + 1)..cx.window_from(slot).end;
+        for header in lost.filter_map(|sequence| journal.closed(sequence)) {
+            let (seals, header) = (vec![self.sign(cx, header)], header.clone());
+            cx.send(to, Message::Seals { header, seals });
         }
-        header.is_some()
     }
 
     /// Gets a peer the seals that it cannot hear, on the ledgers of its window.

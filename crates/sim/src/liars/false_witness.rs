@@ -47,6 +47,7 @@ impl Liar for FalseWitness {
             height,
             heard,
             starting: false,
+            gaps: Vec::new(),
             ..*truth
         };
         for responder in voice.peers().into_iter().take(8).chain([voice.me()]) {

@@ -179,8 +179,9 @@ impl World {
     /// The slot that the node names. One that cannot prove the newest ledger names none, and gets the slot after that.
     fn slot_to_override(&self, at: usize) -> Option<u64> {
         let status = self.status(at)?;
-        let is_stuck_behind = status.tip.sequence + 1 == self.height()
-            && status.slot.open_ms >= 2 * OPERATOR_PATIENCE_MS;
+        let open = status.tip.sequence + 1..=status.tip.sequence + self.plan.charter.window();
+        let is_stuck_behind =
+            open.contains(&self.height()) && status.slot.open_ms >= 2 * OPERATOR_PATIENCE_MS;
         status
             .slot
             .override_amnesia_from

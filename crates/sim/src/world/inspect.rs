@@ -18,6 +18,11 @@ impl World {
         self.chain.tip().sequence
     }
 
+    /// Of a ledger up to the height.
+    pub fn header(&self, sequence: u64) -> &Header {
+        &self.chain.headers[sequence as usize]
+    }
+
     /// What a proposal must name to follow `parent`.
     pub fn slot_after(&self, parent: &Header) -> SlotId {
         SlotId::after(self.chain.network, parent)

@@ -31,6 +31,20 @@ pub struct Consortium<'a> {
 /// Plays `scenario` among `core` firms that each need `need`, and firm number `core`.
 pub fn play_among(
     seed: u64,
+    need_of_core: (u32, usize),
+    with_spares: &[usize],
+    scenario: impl FnOnce(&mut Consortium) -> Result<(), Broken>,
+) {
+    play_among_with(
+        |graph| Plan::calm(seed, graph),
+        need_of_core,
+        with_spares,
+        scenario,
+    )
+}
+
+pub fn play_among_with(
+    plan: impl FnOnce(Graph) -> Plan,
     (need, core): (u32, usize),
     with_spares: &[usize],
     scenario: impl FnOnce(&mut Consortium) -> Result<(), Broken>,
@@ -44,7 +58,7 @@ pub fn play_among(
     play(
         Plan {
             payment_gap_ms: Some(400),
-            ..Plan::calm(seed, graph)
+            ..plan(graph)
         },
         |world| {
             let mut it = Consortium {

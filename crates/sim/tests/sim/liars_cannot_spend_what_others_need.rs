@@ -138,6 +138,7 @@ fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
     let errands = |responder| {
         let (height, heard, signature) = (None, None, Signature([0; 64]));
         let response = RecoveryResponse {
+            gaps: Vec::new(),
             responder,
             requester: victim,
             nonce,

@@ -5,32 +5,16 @@
 //! vote to prepare one and a half delays before their timers fire. The few then confirm that ballot just before the
 //! timeout, and the many just after. So the two groups swap values, at every counter.
 
-use trellis_ledger::{Domain, Hash, Proposal};
+use trellis_ledger::Proposal;
 use trellis_replica::{Envelope, Message};
 use trellis_scp::{Ballot, BallotStatement, Nomination, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, with_liars};
+use crate::stage::{Scene, schedule, with_liars};
 
 const WAY_MS: u64 = 100;
-
-/// The public order of leaders, among firms of one validator and equal weight.
-fn schedule(network: &Hash, sequence: u64, firms: usize) -> Vec<usize> {
-    let (mut left, weight) = (Vec::from_iter(0..firms), firms as u64 + 1);
-    let draw = |place| {
-        Domain::new("trellis/leaders")
-            .hash_of(&(network, sequence, place as u64))
-            .0
-    };
-    let word = |place| u64::from_le_bytes(draw(place)[..8].try_into().unwrap());
-    (0..firms)
-        .map(|place| {
-            left.remove(((word(place) >> 16) % (weight * left.len() as u64) / weight) as usize)
-        })
-        .collect()
-}
 
 /// Returns for how long the slot stayed open under attack, and whether it was still open when the liar gave up.
 fn attack(

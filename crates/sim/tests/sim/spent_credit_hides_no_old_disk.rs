@@ -41,6 +41,7 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
                 Statement::externalized(Value([0; 32])),
             );
             let response = RecoveryResponse {
+                gaps: Vec::new(),
                 responder: responder.public(),
                 requester: requester.public(),
                 nonce,

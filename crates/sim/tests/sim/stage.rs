@@ -1,5 +1,6 @@
 //! What the scenarios share.
 
+use trellis_ledger::{Domain, Hash};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Stage;
 use trellis_sim::liars::Lie;
@@ -17,6 +18,19 @@ pub fn with_liars(seed: u64, graph: Graph, liars: &[(u16, Lie)]) -> Plan {
         liars,
         ..Plan::calm(seed, graph)
     }
+}
+
+/// The window of a network that is founded with the default charter.
+pub const WINDOW: u64 = 12;
+
+/// Lets the network set its own pace, over links that are long enough for several slots to be under way at once.
+pub fn overlapping(mut plan: Plan) -> Plan {
+    (plan.charter.ledger_ms, plan.charter.max_open_slots) = (0, WINDOW as u32);
+    plan.graph
+        .one_way_ms
+        .iter_mut()
+        .for_each(|from| from.fill(40));
+    plan
 }
 
 pub fn nodes(numbers: impl IntoIterator<Item = u16>) -> NodeSet {
@@ -87,4 +101,20 @@ impl Scene for World {
         self.status(machine)
             .is_some_and(|status| status.stage == stage)
     }
+}
+
+/// The public order of leaders, among firms of one validator and equal weight.
+pub fn schedule(network: &Hash, sequence: u64, firms: usize) -> Vec<usize> {
+    let (mut left, weight) = (Vec::from_iter(0..firms), firms as u64 + 1);
+    let draw = |place| {
+        Domain::new("trellis/leaders")
+            .hash_of(&(network, sequence, place as u64))
+            .0
+    };
+    let word = |place| u64::from_le_bytes(draw(place)[..8].try_into().unwrap());
+    (0..firms)
+        .map(|place| {
+            left.remove(((word(place) >> 16) % (weight * left.len() as u64) / weight) as usize)
+        })
+        .collect()
 }

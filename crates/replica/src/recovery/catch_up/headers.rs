@@ -158,7 +158,7 @@ impl Recovery {
             .as_ref()
             .filter(|run| !is_fallback(run))?
             .headers;
-        let remembered = records.journal.closed().map(|header| &header.sequence);
+        let remembered = records.journal.closed_after(view.tip());
         let ends = records.seals.proving().iter().chain(remembered);
         let counts = ends.map(|end| end.saturating_sub(view.tip()) as usize);
         counts
