@@ -27,11 +27,6 @@
 //! queues messages, writes and timers on a `Context`. What another component must hear of, it returns to the router
 //! in `replica`, which alone knows them all and alone syncs the disk. Each keeps its constants in a `limits.rs`.
 
-#![expect(
-    clippy::large_enum_variant,
-    reason = "the large variant is a statement, and most messages are"
-)]
-
 // The router.
 mod replica;
 
