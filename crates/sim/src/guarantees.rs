@@ -38,6 +38,7 @@ pub struct MapInForce {
     pub fbas: Fbas,
     /// The nodes whose keys are in the map.
     pub members: NodeSet,
+    pub validators: NodeSet,
     firms: Parties,
     safety_margin: usize,
 }
@@ -52,6 +53,7 @@ impl MapInForce {
         MapInForce {
             fbas: Fbas::new(fbas.nodes().iter().map(set_of).collect()),
             members,
+            validators: roster.validators(),
             firms: roster.parties(),
             safety_margin: safety_margin as usize,
         }

@@ -95,7 +95,9 @@ impl World {
         let change = of_members
             .then(|| self.draw_membership_change(firm))
             .flatten();
-        let change = change.unwrap_or_else(|| self.draw_change(firm));
+        let change = change
+            .or_else(|| self.drop_departed_firms(firm))
+            .unwrap_or_else(|| self.draw_change(firm));
         let lifetime_ms = self.plan.pace_ms() * self.rng.one_of([3, 10, 1_000]);
         let signed = self.sign_edit(firm, change, lifetime_ms);
         for machine in self.rng.some_of(0..self.machines.len(), 2) {
@@ -105,6 +107,25 @@ impl World {
             self.now_ms + self.rng.within(0..=2 * gap_ms),
             Event::NextEdit,
         );
+    }
+
+    /// What the guide advises a firm that relies on one that has left: two thirds of those who are still there.
+    fn drop_departed_firms(&mut self, index: usize) -> Option<Change> {
+        let (chain, departed) = (self.maps.state.roster().clone(), self.losses().down);
+        let has_left = |firm: &Firm| {
+            self.roster
+                .id(&firm.nodes[0].key)
+                .is_some_and(|node| departed.contains(node))
+        };
+        let own = chain
+            .quorum_set_of(&chain.map().firms[index].name)?
+            .members();
+        let relies_on_departed = own.iter().any(|node| has_left(chain.firm(node)));
+        let staying = chain.map().firms.iter().filter(|firm| !has_left(firm));
+        let staying: Vec<&String> = staying.map(|firm| &firm.name).collect();
+        let need = 2 * staying.len() as u32 / 3 + 1;
+        (relies_on_departed && !staying.is_empty() && self.rng.percent(50))
+            .then(|| Change::Trust(NamedQuorumSet::of_firms(need, staying)))
     }
 
     fn draw_change(&mut self, index: usize) -> Change {
@@ -188,7 +209,7 @@ impl World {
         } else {
             RarePath::MapChangedInFault
         });
-        self.count_membership_change(ledger.header.sequence);
+        self.note_enacted_edit(ledger.header.sequence);
         let unaware = self.losses().unaware;
         self.follow_map();
         let liars = self.with_the_misled(self.unprotected());
@@ -203,13 +224,14 @@ impl World {
         Ok(())
     }
 
-    fn count_membership_change(&mut self, sequence: u64) {
+    fn note_enacted_edit(&mut self, sequence: u64) {
         let motions = self.maps.state.governance().motions();
         let enacted = motions
             .values()
             .filter(|motion| motion.stage == Stage::Enacted { ledger: sequence });
         for motion in enacted {
             match &motion.edit.change {
+                Change::RotateAdmin(_) => _ = self.rotated_admins.insert(motion.edit.firm.clone()),
                 Change::Admit(_) => self.tally.reach(RarePath::FirmAdmitted),
                 Change::Expel(_) => self.tally.reach(RarePath::FirmExpelled),
                 Change::PutNode(node)

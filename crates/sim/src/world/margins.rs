@@ -130,7 +130,8 @@ impl World {
                 let past: NodeSet = (left - losses.damaged).iter().filter(has_closed).collect();
                 if past != left {
                     let sealed = past | self.sealers_known_to(past, change);
-                    left = past | map.working(left, liars, losses, sealed);
+                    let working = map.working(left, liars, losses, sealed);
+                    left = past | working | (left & self.freed_by_own_edit(map, change, sealed));
                 }
             }
             // A key that has left the map closes no more ledgers, but can still seal the old ones.
@@ -141,6 +142,28 @@ impl World {
             }
             able = left;
         }
+    }
+
+    /// The nodes that get past `map`, which ledger `change` ended, by a quorum set that their firm has chosen since.
+    fn freed_by_own_edit(&self, map: &MapInForce, change: u64, sealed: NodeSet) -> NodeSet {
+        let current = self.current_map();
+        if map.validators != current.validators
+            || map
+                .fbas
+                .greatest_quorum(&sealed, &NodeSet::EMPTY)
+                .is_empty()
+        {
+            return NodeSet::EMPTY;
+        }
+        let is_freed = |node: &NodeId| {
+            let firm = &self.roster.firm(*node).name;
+            let chosen = self.maps.state.governance().chosen_set(firm);
+            // A node checks that edit against the admin key that it knows.
+            chosen.is_some_and(|chosen| chosen.enacted_in >= change)
+                && !self.rotated_admins.contains(firm)
+                && current.fbas.satisfies(*node, &sealed)
+        };
+        map.members.iter().filter(is_freed).collect()
     }
 
     /// The nodes whose seals on a ledger some running node among `holders` has.
