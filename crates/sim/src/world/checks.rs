@@ -52,6 +52,17 @@ impl World {
         Ok(())
     }
 
+    /// A turn that ends in a halt lets out no effects, but a ledger that it closed may have changed who is promised anything.
+    pub(super) fn check_unannounced_ledgers(&mut self, at: usize) -> Verdict {
+        while self.is_held_to_promises(at)
+            && let Some(process) = &self.machines[at].process
+            && let Ok(Some(ledger)) = process.history.ledger(self.height() + 1)
+        {
+            self.check_ledger(at, &ledger)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn check_input(&mut self, at: usize, input: &Input) {
         let Input::Message { from, message } = input else {
             return;

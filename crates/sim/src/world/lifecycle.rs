@@ -107,6 +107,9 @@ impl World {
     pub(super) fn halted(&mut self, at: usize, halt: Halt, if_crashed: RarePath) -> Verdict {
         self.log
             .record(self.now_ms, format_args!("node {at} stops: {halt}"));
+        if !matches!(halt, Halt::Storage(_)) {
+            self.check_unannounced_ledgers(at)?;
+        }
         let (machine, misled) = (&self.machines[at], !self.is_held_to_promises(at));
         let (crashed, mut aftermath) = (machine.disk.has_blown(), Aftermath::Kept);
         match halt {
