@@ -6,7 +6,7 @@
 
 use trellis_ledger::trust::Roster;
 use trellis_quorum::analysis::{Parties, find_split};
-use trellis_quorum::{Fbas, NodeSet, QuorumSet};
+use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
 
 /// What the honest nodes have lost.
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,7 +60,8 @@ impl MapInForce {
     }
 
     /// As [`intertwined`], less those who could be given false history. A node takes that from any of its slices that has
-    /// more firms than the safety margin. One outside the map has no slices, and takes it from any quorum.
+    /// more firms than the safety margin. From a whole quorum it takes it without its own firm, and if it is outside the
+    /// map, without anyone else.
     pub fn intertwined(&self, liars: NodeSet) -> NodeSet {
         let exceed_margin = self.firms.among(&(liars & self.members)).len() > self.safety_margin;
         let deceived = if exceed_margin {
@@ -69,9 +70,19 @@ impl MapInForce {
             NodeSet::EMPTY
         };
         let safe = intertwined(&self.fbas, liars | deceived);
-        match holds_a_quorum(&self.fbas, self.fbas.nodes() - safe) {
-            true => safe & self.members,
-            false => safe,
+        let faulty = self.fbas.nodes() - safe;
+        if !holds_a_quorum(&self.fbas, faulty) {
+            return safe;
+        }
+        let needs_others = |node: &NodeId| {
+            let own_firm = self.firms.members(self.firms.party_of(*node));
+            !self.fbas.satisfies(*node, &(faulty | own_firm))
+        };
+        let still_safe: NodeSet = (safe & self.members).iter().filter(needs_others).collect();
+        if still_safe == safe {
+            safe
+        } else {
+            self.intertwined(self.fbas.nodes() - still_safe)
         }
     }
 
@@ -98,11 +109,14 @@ impl MapInForce {
         let mut voters = (sound - forgetful) | sealed;
         loop {
             let quorum = fbas.greatest_quorum(&voters, &sealed);
-            let can_rejoin =
-                |node: &_| !quorum.is_empty() && fbas.satisfies(*node, &quorum.with(*node));
+            // A node counts itself toward its own set only beside a whole quorum of others.
+            let is_whole = holds_a_quorum(fbas, quorum);
+            let can_rejoin = |node: &NodeId| {
+                fbas.satisfies(*node, &if is_whole { quorum.with(*node) } else { quorum })
+            };
             let rejoining: NodeSet = (forgetful - voters).iter().filter(can_rejoin).collect();
             if rejoining.is_empty() {
-                let newcomers = if holds_a_quorum(fbas, quorum) {
+                let newcomers = if is_whole {
                     present - self.members
                 } else {
                     NodeSet::EMPTY
