@@ -32,7 +32,7 @@ Each has a named test in `crates/sim/tests/sim`. A seed repeats its failure only
 
 ## Once the simulator went by the gate
 
-All but the last were hidden by cases that it used to write off. These seeds came from draws that were still being built, so no commit repeats them.
+All but the last two were hidden by cases that it used to write off. These seeds came from draws that were still being built, so no commit repeats them.
 
 | What it was | Found by | Test |
 | --- | --- | --- |
@@ -42,6 +42,7 @@ All but the last were hidden by cases that it used to write off. These seeds cam
 | With two of three, one node closed a slot with the help of a second, which then died. The third was not blocked by the first alone, and tried its own value for ever. A leader that has closed the slot now names its value. | 1 seed of 3,000 | `two_of_three_go_on_when_the_third_dies_having_closed_a_ledger_with_only_one_of_them` |
 | A liar that satisfied the quorum set of a node that everyone needs claimed to have externalized a value with no body. That node believed it, everyone followed, and the slot could never close. Such a node now counts no quorum that lacks its own word. | 3 seeds of 2,000 | `a_liar_that_alone_satisfies_a_needed_node_cannot_make_it_decide_a_made_up_value` |
 | Two prepared ballots imply that all below them are prepared, whatever the value. One honest node's implication and one liar's claim made a blocking set, so everyone accepted, and then confirmed, a value with no body. Every later leader named it, and nobody could vote to commit it. An implication now counts only for a value whose body the node holds. | 1 seed of 3,000 | `a_value_that_nobody_holds_is_never_accepted_by_implication`, in `scp` |
+| With several slots open, a relay that had closed a slot dropped any statement for it that was not its node's newest. Two nodes with no link, each lacking the other's acceptance, stayed one window behind for ever. A waiting node now repeats its statements to such a relay, which passes them on. | 9 seeds of 3,000 | `relays_that_are_a_window_ahead_still_pass_on_statements_of_the_slots_that_they_have_closed` |
 
 ## Alarms that were the simulator's own fault
 
@@ -61,3 +62,7 @@ All but the last were hidden by cases that it used to write off. These seeds cam
   ledgers, and a flooder's own messages, 77% of all, passed the limit (seed 20059413 at `0583d8a`). Such a run now ends at its planned height
   too. Someone else read the trace and the change: as strict for every promise, though those runs had drawn faults for longer by accident.
   One stuck machine can still keep such a run going.
+- A node closed a ledger that changed the map, and under the new map was misled and halted, all in one turn. A halt lets out no effects, so the
+  oracles judged it under the old map. They now read such a ledger from its log first. Two runs, both with more liars than the margin.
+- Its first model of recovery let a node count itself beside any sealers, and protected one that needs only its own firm besides a whole quorum
+  of liars. `docs/safety.md` promises neither.

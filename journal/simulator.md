@@ -2,9 +2,8 @@
 
 ## Choices
 
-**Faults are drawn as the run goes, and a disk is lost only if the graph can bear it then.** Fixing the faulty nodes beforehand
-would allow one lost disk in most runs. Instead a node counts as faulty until everyone is past the slots that it forgot, so a run
-can lose every disk in turn. One with a damaged file counts as faulty for good, since the damage may be found at any time.
+**Faults are drawn as the run goes, and a disk is lost only if a quorum is left then.** Fixing the faulty nodes beforehand
+would allow one lost disk in most runs. Instead a node with amnesia is out of the quorum until it votes again, so a run can lose every disk in turn.
 
 **Faults thin out while no ledger closes.** At first they came at a fixed rate, and 9 of the first 40 seeds ended with five
 ledgers or fewer: the start-up handshake never got its second and a half. Now five faults come at the drawn rate, and one every
@@ -26,6 +25,37 @@ that blocks just one node, gives 95 of 2,000.
 
 On a busy machine a drawn seed takes about 0.2 core-seconds, for about 16 ledgers, 22 faults and 13,000 messages. A seed on
 `meridian.toml` takes 0.5 GB, or 2.7 GB in the worst of nine.
+
+## What must survive comes from the gate
+
+200,000 clean seeds had missed a fork and several halts, which were then found from outside. The simulator had its own idea of a fair case,
+narrower than what the gate accepts:
+
+| It used to | Now |
+| --- | --- |
+| give up on any node whose quorum set the liars satisfy | ask, as the gate does, whether there is a split |
+| count a node that is down as a liar, so that two of three never had to show progress | ask only whether a quorum is left |
+| count a node with any damaged file as faulty for good | count it toward the quorum, unless the file was its vote journal |
+| take no disk that a quorum needs, nor one of a node that needs itself | take it, and override amnesia where the node asks |
+| skip those losses silently in scenarios too, unless `expect_too_much` was set | give a scenario all that it asks for |
+| draw margins without asking the gate, and graphs that it refuses | draw only what could be founded |
+
+One option was to demand nothing beyond the charter's two numbers. That is simpler, but most drawn maps bear particular liars that their margins
+do not, and `docs/safety.md` promises those runs something too. So the gate's tests are put to the nodes that are in fact faulty. A test checks, for
+every choice of firms within the margins of 1,000 drawn charters, that this excuses nobody.
+
+Before any fix, the new draws failed 37 of the first 1,000 seeds. Besides the known bugs they showed [seven new ones](bugs-found.md#once-the-simulator-went-by-the-gate).
+A wrong guess on the way: with 2% of all losses allowed to leave no quorum, 16% of runs never had to show progress, since a run draws many losses.
+Allowing them in 3% of runs gives 11%.
+
+**With a fix taken out**, by a throwaway patch just after `1cc87c3`, of seeds 0..2000:
+
+| Taken out | Failed | Seeds |
+| --- | --- | --- |
+| An honest sealer, and a whole quorum against a node's own acceptance ([proving history](proving-history.md)) | 3, all `Agreement` | 568 forks; in 489 and 887 one liar stops the node for good |
+| The header in the journal, proving a run short of its end, and history under an override | 6, all `Progress` | 67, 496, 707, 808, 1423, 1871 |
+
+With one slot at a time, a seed took 0.17 to 0.19 core-seconds on a busy machine, much as before.
 
 ## Planted bugs
 
@@ -93,7 +123,7 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `88669e3` | **70,000** from 64000000 | **none** | 58 s |
 | `88669e3` | **32** from 65000000 on `meridian.toml` | **none** | 11 s |
 
-Between `4006d7d` and `99cc234` the replica changed once, for keys that leave the map, which drawn runs do not have. The first 20,000 of those seeds gave the same digest
+Between `4006d7d` and `99cc234` the replica changed once, for keys that leave the map, which drawn runs did not have then. The first 20,000 of those seeds gave the same digest
 afterwards. 200,000 seeds take about 17 minutes on 32 cores.
 
 **Bent draws.** All four stalls at `fc3bfd9` came in runs with trust edits. So about 100,000 more runs were made with a throwaway

@@ -348,3 +348,24 @@ fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_coul
         world.demand_progress(nodes(0..4)).map(drop)
     });
 }
+
+/// Nodes 0 and 1 each lack the other's acceptance, which is older than its newest statement. Their relays have closed that slot.
+#[test]
+fn relays_that_are_a_window_ahead_still_pass_on_statements_of_the_slots_that_they_have_closed() {
+    for seed in 0..4 {
+        let mut plan = Plan::calm(seed, Graph::flat(3, 4));
+        (plan.charter.ledger_ms, plan.charter.max_open_slots) = (0, 5);
+        play(plan, |world| {
+            world.begin(crash([3], Aftermath::Synced));
+            world.close_ledgers(10)?;
+            let deafness = world.begin(Fault::Deaf {
+                machines: vec![0, 1],
+                to: Topic::AcceptedCommits,
+            });
+            world.run_for(1_000)?;
+            world.begin(apart(0, [1], true));
+            world.end(deafness);
+            world.demand_progress(nodes(0..3)).map(drop)
+        });
+    }
+}
