@@ -32,7 +32,7 @@ Each has a named test in `crates/sim/tests/sim`. A seed repeats its failure only
 
 ## Once the simulator went by the gate
 
-All but the last two were hidden by cases that it used to write off. These seeds came from draws that were still being built, so no commit repeats them.
+All but the last three were hidden by cases that it used to write off. These seeds came from draws that were still being built, so no commit repeats them.
 
 | What it was | Found by | Test |
 | --- | --- | --- |
@@ -43,6 +43,7 @@ All but the last two were hidden by cases that it used to write off. These seeds
 | A liar that satisfied the quorum set of a node that everyone needs claimed to have externalized a value with no body. That node believed it, everyone followed, and the slot could never close. Such a node now counts no quorum that lacks its own word. | 3 seeds of 2,000 | `a_liar_that_alone_satisfies_a_needed_node_cannot_make_it_decide_a_made_up_value` |
 | Two prepared ballots imply that all below them are prepared, whatever the value. One honest node's implication and one liar's claim made a blocking set, so everyone accepted, and then confirmed, a value with no body. Every later leader named it, and nobody could vote to commit it. An implication now counts only for a value whose body the node holds. | 1 seed of 3,000 | `a_value_that_nobody_holds_is_never_accepted_by_implication`, in `scp` |
 | With several slots open, a relay that had closed a slot dropped any statement for it that was not its node's newest. Two nodes with no link, each lacking the other's acceptance, stayed one window behind for ever. A waiting node now repeats its statements to such a relay, which passes them on. | 9 seeds of 3,000 | `relays_that_are_a_window_ahead_still_pass_on_statements_of_the_slots_that_they_have_closed` |
+| With many slow slots open, the oldest is always seconds past its due time. A node that heard part of its slice only through relays took that for a stall, and refused every payment while ledgers kept closing. Lateness now counts from the last ledger too, and relayed statements count as heard. | 1 seed of 2,000 | `a_node_whose_overlapping_slots_are_slow_but_keep_closing_takes_payments` |
 
 ## Alarms that were the simulator's own fault
 

@@ -17,6 +17,8 @@ mod shares;
 #[cfg(test)]
 mod tests;
 
+use trellis_quorum::NodeSet;
+
 use self::detector::OverloadDetector;
 use self::limits::{LISTENING_MS, STALLED_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::overload::{Finishing, Overload};
@@ -48,6 +50,7 @@ pub(crate) struct Health {
     pub is_serving: bool,
     pub slot: SlotProgress,
     pub is_partitioned: bool,
+    pub heard_through_relays: NodeSet,
     /// Leaders leave our lane out of their proposals.
     pub is_left_out: bool,
     /// We are a watcher with no validator to hand payments to.
@@ -107,7 +110,7 @@ impl Admission {
                 .saturating_sub(health.pending_bytes),
         };
         health
-            .unfitness(view, submitter)
+            .unfitness(view, submitter, self.closed_ms)
             .or_else(|| (room() == 0).then_some(TryLater::Overloaded))
     }
 
@@ -134,7 +137,7 @@ impl Admission {
         view: View,
         health: Health,
     ) -> impl FnMut(Try, u64) -> Option<TryLater> {
-        let unfit = health.unfitness(&view, Submitter::Client(Try::First));
+        let unfit = health.unfitness(&view, Submitter::Client(Try::First), self.closed_ms);
         let [first, again] =
             [Try::First, Try::Again].map(|which| self.room_for(&view, &health, which));
         let mut let_through = 0;
@@ -179,15 +182,17 @@ impl Admission {
 }
 
 impl Health {
-    /// Why no payment would get from here into a ledger soon.
-    fn unfitness(&self, view: &View, submitter: Submitter) -> Option<TryLater> {
+    /// Why no payment would get from here into a ledger soon. The last ledger closed here at `closed_ms`.
+    fn unfitness(&self, view: &View, submitter: Submitter, closed_ms: u64) -> Option<TryLater> {
+        // Among overlapping slots, the oldest may be long past its due time although ledgers keep closing.
+        let awaited_ms = self.slot.due_ms.max(closed_ms);
         let ledger_time_ms = view.chain.clock().now_ms(view.now);
         let tip_is_old = ledger_time_ms.saturating_sub(view.state.tip().close_time_ms) > TOO_OLD_MS;
         if !self.is_serving || tip_is_old && view.is_behind_by(TOO_FAR_BEHIND_WINDOWS) {
             Some(TryLater::NotInSync)
-        } else if view.now.steady_ms >= self.slot.due_ms + STALLED_MS
+        } else if view.now.steady_ms >= awaited_ms + STALLED_MS
             || self.is_partitioned
-            || self.misses_its_quorum(view)
+            || self.misses_its_quorum(view, awaited_ms)
         {
             Some(TryLater::Stalled)
         } else if submitter != Submitter::Watcher && self.is_left_out {
@@ -202,15 +207,16 @@ impl Health {
     /// Whether the open slot is overdue, and no slice of ours has said anything since it was due. A node that is cut off
     /// finds out this way well before the slot counts as stalled, and every payment that it takes meanwhile costs its
     /// client a timeout.
-    fn misses_its_quorum(&self, view: &View) -> bool {
-        let (now_ms, due_ms) = (view.now.steady_ms, self.slot.due_ms);
+    fn misses_its_quorum(&self, view: &View, due_ms: u64) -> bool {
+        let now_ms = view.now.steady_ms;
         let has_listened = self
             .resumed_ms
             .is_none_or(|at_ms| now_ms >= at_ms + LISTENING_MS);
         let hears_a_slice = |me| {
-            view.roster()
-                .fbas()
-                .satisfies(me, &view.peers.heard_since(due_ms).with(me))
+            view.roster().fbas().satisfies(
+                me,
+                &(view.peers.heard_since(due_ms).with(me) | self.heard_through_relays),
+            )
         };
         now_ms >= due_ms + OVERDUE_MS
             && has_listened

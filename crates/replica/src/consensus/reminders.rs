@@ -3,6 +3,8 @@
 //! Nothing is resent or relayed in a slot that goes well. A node that is waiting pulls what it lacks, and asks a peer
 //! to carry statements, seals, proposals and batches both ways between it and those whom it cannot hear.
 
+use std::collections::BTreeMap;
+
 use trellis_ledger::PublicKey;
 use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 
@@ -21,12 +23,18 @@ pub(super) struct Reminders {
     missed_up_to: u64,
     /// The furthest slot of any statement that was relayed to us, true or not.
     highest_relayed_slot: u64,
+    /// When a new statement of each validator last reached us through a relay.
+    relayed_ms: BTreeMap<PublicKey, u64>,
 }
 
 impl Reminders {
     /// Whether nothing more of `slot` will come unless we ask for it.
     pub fn has_missed(&self, slot: u64) -> bool {
         slot <= self.missed_up_to
+    }
+
+    pub fn note_relayed_news(&mut self, node: PublicKey, now_ms: u64) {
+        self.relayed_ms.insert(node, now_ms);
     }
 
     pub fn note_relayed(&mut self, slot: u64) {
@@ -80,9 +88,25 @@ impl Consensus {
         view.membership.is_blocking(&ahead) || roster.holds_a_quorum(&ahead)
     }
 
+    /// The validators that we have lately heard through a relay.
+    pub fn heard_through_relays(&self, view: &View) -> NodeSet {
+        let is_recent = |at_ms: u64| view.now.steady_ms < at_ms + 2 * OVERDUE_MS;
+        let recent = self
+            .reminders
+            .relayed_ms
+            .iter()
+            .filter(|(_, at_ms)| is_recent(**at_ms));
+        recent
+            .filter_map(|(node, _)| view.roster().id(node))
+            .collect()
+    }
+
     /// Tells every peer that we are waiting in the slot after our tip.
     pub fn remind(&mut self, cx: &mut Context) {
         self.reminders.last_ms = cx.now.steady_ms;
+        self.reminders
+            .relayed_ms
+            .retain(|node, _| cx.roster().id(node).is_some());
         self.reminders.covered_up_to = self.open_slots().end - 1;
         cx.wake_at(cx.now.steady_ms + OVERDUE_MS);
         let (slot, relays) = (self.first().sequence, self.ask_for_relays(cx));

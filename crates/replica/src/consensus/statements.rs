@@ -53,6 +53,10 @@ impl Consensus {
                 return;
             }
             self.reminders.note_relayed(envelope.frontier());
+            if is_newest {
+                self.reminders
+                    .note_relayed_news(envelope.node, cx.now.steady_ms);
+            }
         }
         if let Some(evidence) = evidence {
             self.weigh_evidence(cx, from, evidence);

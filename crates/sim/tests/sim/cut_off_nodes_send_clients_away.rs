@@ -238,3 +238,31 @@ fn late_turns_do_not_make_a_node_forget_that_relays_carry_its_payments() {
         assert_serves(world, 3)
     });
 }
+
+/// Every slot takes seconds through the relay, so with many open the oldest is always long past its due time.
+#[test]
+fn a_node_whose_overlapping_slots_are_slow_but_keep_closing_takes_payments() {
+    for seed in 0..4 {
+        let mut plan = Plan {
+            payment_gap_ms: None,
+            ..Plan::calm(seed, Graph::flat(3, 4))
+        };
+        (plan.charter.ledger_ms, plan.charter.max_open_slots) = (0, 12);
+        plan.graph.one_way_ms = vec![vec![200; 4]; 4];
+        play(plan, |world| {
+            world.begin(crate::stage::crash([3], trellis_sim::Aftermath::Synced));
+            world.begin(crate::stage::apart(0, [1], true));
+            world.run_for(20_000)?;
+            for _ in 0..40 {
+                let payment = world.sound_payment();
+                world.submit(0, payment.clone());
+                world.run_for(500)?;
+                assert_ne!(
+                    world.last_answer(0, &payment),
+                    Some(Answer::TryLater(TryLater::Stalled))
+                );
+            }
+            Ok(())
+        });
+    }
+}
