@@ -46,7 +46,12 @@ impl Mempool {
             // A validator's news of its tip is a ledger older, at times, than it is behind.
             let lag_ms = PACKER_LAG_MS + view.charter().ledger_ms;
             let since_ms = view.state.tip().close_time_ms.saturating_sub(lag_ms);
-            packers = view.peers.closed_since(since_ms) & colleagues & roster.validators();
+            // The ledger after a slow slot follows at once, so then that news is two ledgers old, and seconds.
+            let near = view
+                .peers
+                .at_least(view.tip().saturating_sub(view.windows(2)))
+                & view.recently_heard();
+            packers = (view.peers.closed_since(since_ms) | near) & colleagues & roster.validators();
         }
         packers - unfit.collect()
     }
