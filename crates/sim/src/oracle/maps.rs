@@ -117,12 +117,16 @@ impl Maps {
                 "after {edit:?}, the nodes {liars:b} can split {split:?} off"
             );
         }
-        // An expulsion may spend the liveness margin. A newcomer is owed it if every member has it.
-        let margin = match edit.change {
+        // Each firm is owed as much of the liveness margin as it had, and a newcomer as much as every member has.
+        // An expulsion may spend it.
+        let most = match edit.change {
             Change::Expel(_) => 0,
             _ => self.charter.liveness_margin,
         };
-        for (index, firm) in new.map.firms.iter().enumerate() {
+        let firms = new.map.firms.iter().enumerate();
+        for ((index, firm), margin) in
+            firms.flat_map(|firm| (0..=most).map(move |margin| (firm, margin)))
+        {
             let owed = match old.map.firms.iter().position(|old| old.name == firm.name) {
                 Some(before) => old.is_live(before, margin),
                 None => (0..old.nodes.len()).all(|member| old.is_live(member, margin)),

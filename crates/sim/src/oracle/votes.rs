@@ -126,8 +126,8 @@ impl Votes {
             forgotten && Some(shown.position()) > newest_held && shown.slot > self.fence;
     }
 
-    /// Unless its disk is `damaged`, its journal must hold the newest statement that it let out.
-    pub fn restart(&mut self, journal: Option<&Journal>, damaged: bool) -> Verdict {
+    /// Unless its disk is `damaged`, its journal must hold the newest statement that it let out in each slot that can still be open.
+    pub fn restart(&mut self, journal: Option<&Journal>, damaged: bool, window: u64) -> Verdict {
         let kept = journal.and_then(Journal::last_vote).map(Envelope::position);
         let sent = self.newest_held();
         (self.exposed, self.kept) = (false, kept);
@@ -139,6 +139,26 @@ impl Votes {
             Durability,
             "it had sent statement {sent:?}, but its journal ends at {kept:?}"
         );
+        let Some((journal, newest)) = journal.zip(sent).filter(|_| !damaged) else {
+            return Ok(());
+        };
+        let open = self
+            .said
+            .range(newest.frontier.saturating_sub(window) + 1..);
+        for Said { envelope, .. } in open
+            .flat_map(|(_, said)| said)
+            .filter(|said| said.memory == Memory::Held)
+        {
+            let kept = journal
+                .votes
+                .get(&envelope.slot)
+                .map(|vote| vote.envelope.position());
+            ensure!(
+                kept >= Some(envelope.position()),
+                Durability,
+                "it had sent {envelope:?}, but in that slot its journal ends at {kept:?}"
+            );
+        }
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! Where the oracles look: at each start, each input, each effect and each answer of an intertwined node.
 
-use trellis_ledger::{Hash, Ledger};
+use trellis_ledger::{Hash, Header, Ledger};
 use trellis_quorum::NodeSet;
 use trellis_replica::{
     Answer, Counters, Effect, Envelope, Halt, History, Input, Message, Recovered, Stage,
@@ -27,10 +27,11 @@ impl World {
                 Durability,
                 "it had closed ledger {closed}, and has lost it"
             );
-            machine
-                .record
-                .votes
-                .restart(recovered.journal.as_ref(), damaged)?;
+            machine.record.votes.restart(
+                recovered.journal.as_ref(),
+                damaged,
+                self.plan.charter.window(),
+            )?;
             // It may have died between making a ledger durable and saying so.
             for sequence in self.height() + 1..=tip.sequence {
                 match history.ledger(sequence) {
@@ -161,27 +162,40 @@ impl World {
     /// keeps it from accepting another. `before` tells whether it could vote when the turn began, and what it had done.
     pub(super) fn check_acceptance(&mut self, at: usize, before: (bool, Counters)) -> Verdict {
         let checked = self.is_held_to_promises(at);
-        let replica = &self.running(at).replica;
-        if !(checked && before.0 && replica.may_vote()) {
+        let Some(replica) = self
+            .replica(at)
+            .filter(|it| checked && before.0 && it.may_vote())
+        else {
+            return Ok(());
+        };
+        let (counters, state) = (replica.counters(), replica.state());
+        if counters.ledgers_fetched > before.1.ledgers_fetched {
             return Ok(());
         }
-        let (counters, tip) = (replica.counters(), replica.state().tip());
-        // After any other ledger in the same turn, the tip's slot may have run under another map or fence.
-        let agreed_one = counters.ledgers_agreed == before.1.ledgers_agreed + 1
-            && counters.ledgers_fetched == before.1.ledgers_fetched;
-        let accepted = replica
-            .vote_in(tip.sequence)
-            .and_then(|vote| vote.statement.accepted_commit());
-        // A vote that is a whole window later shows that the ledger was applied, and closes its slot for good.
-        let is_shut = |vote: &Envelope| vote.frontier() >= tip.sequence + replica.state().window();
-        let journaled =
-            accepted == Some(Value(tip.value.0)) || replica.last_vote().is_some_and(is_shut);
-        ensure!(
-            journaled || !agreed_one,
-            Durability,
-            "it sealed {}, but its journal holds no acceptance",
-            tip.sequence
+        let (tip, agreed) = (
+            state.tip().sequence,
+            counters.ledgers_agreed - before.1.ledgers_agreed,
         );
+        let headers = &self.chain.headers[(tip - agreed) as usize..=tip as usize];
+        // Once the map has changed, later slots of this turn may have had no use for its vote.
+        let under_first_map = |pair: &&[Header]| pair[0].trust_map == headers[0].trust_map;
+        for header in headers
+            .windows(2)
+            .take_while(under_first_map)
+            .map(|pair| &pair[1])
+        {
+            let accepted = replica
+                .vote_in(header.sequence)
+                .and_then(|vote| vote.statement.accepted_commit());
+            // A vote that is a whole window later shows that the ledger was applied, and closes its slot for good.
+            let is_shut = |vote: &Envelope| vote.frontier() >= header.sequence + state.window();
+            ensure!(
+                accepted == Some(Value(header.value.0)) || replica.last_vote().is_some_and(is_shut),
+                Durability,
+                "it sealed {}, but its journal holds no acceptance",
+                header.sequence
+            );
+        }
         Ok(())
     }
 
