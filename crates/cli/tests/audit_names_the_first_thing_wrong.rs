@@ -27,6 +27,8 @@ enum Cheat {
     ForgedValue,
     Header,
     NoMoreSeals,
+    /// No cheat: where slots overlap, that many ledgers can close before any of their seals arrives.
+    SealsTrail,
 }
 
 fn key(name: &str) -> SecretKey {
@@ -49,6 +51,7 @@ fn genesis(cheat: Cheat) -> (Genesis, Vec<u8>, Output) {
         output_count: 0,
         chunks: Vec::new(),
     };
+    genesis.charter.max_open_slots = if cheat == Cheat::SealsTrail { 2 } else { 1 };
     let coin = Output {
         owner,
         asset: 0,
@@ -122,7 +125,7 @@ fn write_history(cheat: Cheat) -> TempDir {
         let Ok((mut ledger, applied)) = state.close(&genesis, proposal, batches, &checked, read);
         ledger.header.confirmed_count += u32::from(now(Cheat::Header));
         store.append_ledger(&ledger, &applied, &state).unwrap();
-        if cheat != Cheat::NoMoreSeals || sequence < CHEAT_AT {
+        if !matches!(cheat, Cheat::NoMoreSeals | Cheat::SealsTrail) || sequence < CHEAT_AT {
             store
                 .append_seals(
                     sequence,
@@ -180,6 +183,13 @@ fn an_honest_history_is_sound_but_only_for_its_own_network() {
         &["not that of the network"],
     );
     assert_eq!(audit(&tempfile::tempdir().unwrap(), &[]).0, Some(2));
+}
+
+#[test]
+fn seals_may_trail_further_where_slots_overlap() {
+    let (code, report) = audit(&write_history(Cheat::SealsTrail), &[]);
+    assert_eq!(code, Some(0), "{report}");
+    assert_eq!(report["sealed_through"], CHEAT_AT - 1);
 }
 
 #[test]

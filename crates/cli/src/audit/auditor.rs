@@ -11,8 +11,8 @@ use trellis_ledger::{
 
 use super::outputs::Outputs;
 
-/// A node may have stopped before it saved the seals on its last few ledgers.
-const UNSEALED_LEDGERS: u64 = 4;
+/// A node may have stopped before it saved the seals on its last few windows of ledgers.
+const UNSEALED_WINDOWS: u64 = 4;
 /// Fewer signatures than this are not worth a thread.
 const LEAST_SHARE: usize = 256;
 
@@ -192,7 +192,7 @@ impl<'a> Auditor<'a> {
             sealed_through,
             ..
         } = *self.tally;
-        if ledgers - sealed_through > UNSEALED_LEDGERS {
+        if ledgers - sealed_through > UNSEALED_WINDOWS * self.state.window() {
             Err(Flaw::Unsealed(sealed_through + 1).into())
         } else {
             Ok(())
