@@ -146,6 +146,11 @@ impl Peers {
             .is_some_and(|peer| peer.closed >= sequence)
     }
 
+    /// The last ledger that each peer claims to have closed.
+    pub fn tips(&self) -> impl Iterator<Item = u64> {
+        self.by_key.values().map(|peer| peer.closed)
+    }
+
     /// The furthest ledger that any peer claims, truly or not.
     pub fn highest(&self) -> u64 {
         self.highest

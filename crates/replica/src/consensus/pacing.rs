@@ -148,7 +148,7 @@ impl Pacer {
 
     /// Sets the due time of each slot that has not begun. `wants_ledgers` is whether we have a use for them ourselves.
     pub fn plan(&mut self, cx: &mut Context, slots: &mut VecDeque<OpenSlot>, wants_ledgers: bool) {
-        let (now_ms, rest_ms) = (cx.now.steady_ms, cx.config.tuning.rest_ms);
+        let (now_ms, rest_ms) = (cx.now.steady_ms, rest_ms(cx));
         let may_rest = cx.charter().ledger_ms == 0 && rest_ms > 0;
         let mut before = self.tip;
         for slot in slots {
@@ -206,6 +206,14 @@ impl Pacer {
             cx.send_to(leader, Message::Due(slot.sequence));
         }
     }
+}
+
+/// Wallets give a payment half of the longest lifetime from the latest close time, and a rest may use up only half of that.
+fn rest_ms(view: &View) -> u64 {
+    view.config
+        .tuning
+        .rest_ms
+        .min(view.charter().max_lifetime_ms / 4)
 }
 
 fn least_interval_ms(view: &View) -> u64 {

@@ -175,7 +175,9 @@ impl Consensus {
             return false;
         }
         let (now, heard) = (cx.now, cx.recently_heard());
-        for node in unheard.iter().take(MAX_NODES) {
+        // We may hold a statement of ours that we have forgotten. From us, it would say that we still have its ledgers.
+        let me = cx.key;
+        for node in unheard.iter().take(MAX_NODES).filter(|node| **node != me) {
             // A watcher of our map may be a validator of the peer's.
             let Some(id) = cx.roster().id(node) else {
                 continue;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::{Hash, Payment, PaymentView, PublicKey, check_payments};
+use trellis_ledger::{Hash, Ledger, Payment, PaymentView, PublicKey, check_payments};
 use trellis_quorum::NodeSet;
 
 use super::Mempool;
@@ -70,6 +70,21 @@ impl Mempool {
     /// Whether we are a watcher with nobody to hand payments to.
     pub fn lacks_packer(&self, view: &View) -> bool {
         !view.membership.is_validator() && self.packer(view).is_none()
+    }
+
+    /// Whether we lack a packer that only more ledgers would bring back.
+    pub(super) fn has_given_up_on_packers(&self, view: &View) -> bool {
+        let mut unfit = self.packers.backoff.keys().chain(self.pool.passed_over());
+        unfit.any(|lane| view.membership.is_colleague(lane)) && self.lacks_packer(view)
+    }
+
+    /// Rather than turn all clients away, we go back to a validator whose lane has reached `ledger`.
+    pub(super) fn reconsider_packers(&mut self, view: &View, ledger: &Ledger) {
+        if self.has_given_up_on_packers(view) {
+            for batch in &ledger.batches {
+                self.packers.backoff.remove(&batch.lane());
+            }
+        }
     }
 
     /// Sends all queued payments to the packer.

@@ -149,10 +149,11 @@ impl Mempool {
     }
 
     /// Whether we have a use for more ledgers: to take waiting batches, to show that a payment was lost, or to let our
-    /// lane back in.
+    /// lane or a watcher's last packer back in.
     pub fn wants_ledgers(&self, cx: &mut Context) -> bool {
         self.pool.has_unlisted(cx.state)
             || self.is_left_out(cx)
+            || self.has_given_up_on_packers(cx)
             || self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
     }
 

@@ -30,6 +30,7 @@ impl Mempool {
     /// Drops the batches that the new tip has used up, and queues again the payments that it has passed over.
     pub fn on_ledger(&mut self, cx: &mut Context, ledger: &Ledger) -> Result<Settlement, Halt> {
         self.pool.sweep(cx.state);
+        self.reconsider_packers(cx, ledger);
 
         let is_crowded = is_crowded(cx, ledger);
         let on_last_packer = !cx.membership.is_validator() && self.fit_packers(cx).len() == 1;

@@ -1,5 +1,7 @@
 //! Finding out that the vote journal lacks something that we signed, and the operator's way to vote regardless.
 
+use std::collections::BTreeSet;
+
 use super::Recovery;
 use super::limits::OVERRIDE_ADVICE_MS;
 use crate::context::{Context, View};
@@ -59,7 +61,7 @@ impl Recovery {
             && view.membership.validator().is_some_and(completes_a_quorum)
     }
 
-    /// The slot to give `override_amnesia_from`. There is none if our votes could replace a ledger of that window.
+    /// The slot to give `override_amnesia_from`. There is none if our votes could replace a ledger.
     pub fn slot_to_override(
         &self,
         view: &View,
@@ -70,11 +72,14 @@ impl Recovery {
             .then_some(view.tip() + 1)
     }
 
-    /// The first open slot that a peer has closed, and in which we have a quorum of nodes that do not remember its value.
+    /// The first slot that a peer has closed, and in which we have a quorum of nodes that do not remember its value.
     /// Absent validators do not count, since an override is for when they cannot return.
     fn ledger_at_risk(&self, view: &View) -> Option<u64> {
         let present = view.peers.linked() | view.membership.only_me();
-        (view.tip() + 1..=view.state.last_open_slot()).find(|slot| {
+        // An override frees the slots beyond the window too. Of those, the fewest nodes remember some peer's tip.
+        let last_open = view.state.last_open_slot();
+        let beyond: BTreeSet<u64> = view.peers.tips().filter(|tip| *tip > last_open).collect();
+        (view.tip() + 1..=last_open).chain(beyond).find(|slot| {
             let closed = view.peers.at_least(*slot);
             let remembering = closed | self.handshake.responders(view, *slot, true);
             // If a blocking set has accepted no commit in the slot then no quorum has, and that peer is lying.

@@ -3,7 +3,7 @@
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, crash, play};
+use crate::stage::{Scene, crash, play, play_at_both_paces};
 
 const SEEDS: std::ops::Range<u64> = 0..6;
 
@@ -52,10 +52,12 @@ fn override_as_advised(world: &mut World, wiped: std::ops::Range<usize>) -> Resu
 #[test]
 fn needed_nodes_with_rotten_logs_catch_up_while_a_firm_stays_down() {
     for (seed, rotten) in SEEDS.flat_map(|seed| [(seed, 0..1), (seed, 0..2)]) {
-        play(five_firms(seed, [1; 5]), |world| {
+        play_at_both_paces(five_firms(seed, [1; 5]), |world| {
             world.begin(crash([4], Aftermath::Synced));
             blackout(world, seed, |world| {
-                rotten.for_each(|machine| world.rot_log(machine, 20))
+                rotten
+                    .clone()
+                    .for_each(|machine| world.rot_log(machine, 20))
             })?;
             world.close_ledgers(5)
         });
@@ -91,14 +93,14 @@ fn wiped_firms_name_the_slot_to_override_and_the_network_goes_on_with_it() {
     let cases = [([1; 5], 0..2), ([3, 2, 1, 1, 1], 0..5)];
     for (seed, (validators, wiped)) in SEEDS.flat_map(|seed| cases.clone().map(|case| (seed, case)))
     {
-        play(five_firms(seed, validators), |world| {
+        play_at_both_paces(five_firms(seed, validators), |world| {
             blackout(world, seed, |world| {
                 world.restart(wiped.clone(), Aftermath::Empty)
             })?;
             // A node that votes despite amnesia may contradict itself.
             world.waive_promises();
             let height = world.height();
-            override_as_advised(world, wiped)?;
+            override_as_advised(world, wiped.clone())?;
             all_serve_beyond(world, height + 5)
         });
     }
@@ -107,7 +109,7 @@ fn wiped_firms_name_the_slot_to_override_and_the_network_goes_on_with_it() {
 #[test]
 fn the_slot_after_the_intact_nodes_last_ledger_is_a_good_override_too() {
     for seed in SEEDS {
-        play(five_firms(seed, [3, 2, 1, 1, 1]), |world| {
+        play_at_both_paces(five_firms(seed, [3, 2, 1, 1, 1]), |world| {
             blackout(world, seed, |world| world.restart(0..5, Aftermath::Empty))?;
             world.waive_promises();
             world.run_for(5_000)?;
@@ -137,6 +139,55 @@ fn no_override_is_advised_that_could_replace_a_confirmed_ledger() {
             Ok(())
         });
     }
+}
+
+/// Whichever slots the wiped nodes name are given to them. The newest ledgers have no seals, and node 3 falls behind just
+/// before the blackout, so that node 4 can be alone in remembering them.
+#[test]
+fn following_the_advice_never_replaces_a_confirmed_ledger() {
+    let overrides = std::cell::Cell::new(0);
+    for (seed, wiped) in (8..16).flat_map(|seed| [(seed, 0..3), (seed, 0..4)]) {
+        play_at_both_paces(five_firms(seed, [1; 5]), |world| {
+            world.close_ledgers(15)?;
+            let seals = world.begin(Fault::Deaf {
+                machines: (0..5).collect(),
+                to: Topic::Seals,
+            });
+            world.close_ledgers(1 + seed % 2)?;
+            let behind = world.begin(match seed / 2 % 2 {
+                0 => Fault::Deaf {
+                    machines: vec![3],
+                    to: Topic::AcceptedCommits,
+                },
+                _ => Fault::partition(&[3], 5, false),
+            });
+            world.run_for(50 + 100 * (seed / 4))?;
+            let outage = world.begin(crash(0..5, Aftermath::Synced));
+            world.restart(wiped.clone(), Aftermath::Empty);
+            [seals, behind, outage]
+                .into_iter()
+                .for_each(|fault| world.end(fault));
+            world.waive_promises();
+            for _ in 0..2 {
+                world.run_for(20_000)?;
+                for machine in wiped.clone() {
+                    if let Some(slot) = advice(world, machine) {
+                        world.override_amnesia(machine, slot);
+                        overrides.set(overrides.get() + 1);
+                        world.restart([machine], Aftermath::Kept);
+                    }
+                }
+            }
+            world.run_for(5_000)?;
+            assert!(
+                (0..5).all(|machine| world.replica(machine).is_some()),
+                "{}seed {seed}: a node has met another chain",
+                world.account()
+            );
+            Ok(())
+        });
+    }
+    assert!(overrides.get() > 0, "no advice was ever given");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use trellis_sim::{Aftermath, Damage, Fault, Graph, Plan, RarePath, Topic, World};
 
-use crate::stage::{Scene, TWO_SEEDS, crash, play};
+use crate::stage::{Scene, TWO_SEEDS, crash, play, play_at_both_paces};
 
 fn statements(world: &World) -> u64 {
     (0..world.machine_count())
@@ -13,7 +13,7 @@ fn power_lost_everywhere_between_any_two_statements_of_a_slot() {
     for seed in TWO_SEEDS {
         // Four nodes make at most seven statements each in a slot that goes well.
         for count in 0..=28 {
-            play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+            play_at_both_paces(Plan::calm(seed, Graph::flat(3, 4)), |world| {
                 let target = statements(world) + count;
                 world.wait_for("the statements", |world| statements(world) >= target)?;
                 world.restart(
@@ -29,7 +29,7 @@ fn power_lost_everywhere_between_any_two_statements_of_a_slot() {
 #[test]
 fn every_node_crashes_at_each_write_of_a_slot() {
     for writes in 0..30 {
-        play(Plan::calm(writes, Graph::flat(3, 4)), |world| {
+        play_at_both_paces(Plan::calm(writes, Graph::flat(3, 4)), |world| {
             world.begin(Fault::Crash {
                 machines: (0..4).collect(),
                 fuse: Some(writes),
@@ -47,7 +47,7 @@ fn every_node_crashes_at_each_write_of_a_slot() {
 #[test]
 fn a_value_that_was_committed_keeps_its_body_when_its_proposer_never_comes_back() {
     for gone in 0..4 {
-        play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+        play_at_both_paces(Plan::calm(0, Graph::flat(3, 4)), |world| {
             let deaf = [Topic::AcceptedCommits, Topic::Seals].map(|to| {
                 world.begin(Fault::Deaf {
                     machines: (0..4).collect(),
@@ -79,7 +79,7 @@ fn a_full_disk_stops_a_node_and_with_room_it_goes_on() {
 #[test]
 fn damage_to_any_file_costs_a_node_only_time() {
     for seed in 0..12 {
-        play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+        play_at_both_paces(Plan::calm(seed, Graph::flat(3, 4)), |world| {
             world.close_ledgers(6)?;
             for damage in [Damage::FlippedBit, Damage::BlankStretch, Damage::LostFile] {
                 world.begin(Fault::Damage(0, damage));

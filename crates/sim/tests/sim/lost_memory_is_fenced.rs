@@ -4,7 +4,7 @@ use trellis_replica::{Message, Stage};
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath, Topic, World};
 
-use crate::stage::{Scene, TWO_SEEDS, crash, play, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, crash, play, play_at_both_paces, with_liars};
 
 #[test]
 fn a_disk_lost_after_any_statement_of_a_slot_leads_to_no_second_word_in_it() {
@@ -37,7 +37,7 @@ fn a_disk_lost_after_any_statement_of_a_slot_leads_to_no_second_word_in_it() {
 
 #[test]
 fn an_old_disk_is_exposed_by_peers_that_have_themselves_restarted() {
-    play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+    play_at_both_paces(Plan::calm(0, Graph::flat(3, 4)), |world| {
         let backup = world.begin(Fault::OldDisk(0));
         world.close_ledgers(2)?;
         world.begin(Fault::Deaf {
@@ -59,7 +59,7 @@ fn an_old_disk_is_exposed_by_peers_that_have_themselves_restarted() {
 #[test]
 fn a_liar_in_the_start_up_handshake_neither_lowers_the_fence_nor_mutes_a_node() {
     for seed in 0..8 {
-        play(
+        play_at_both_paces(
             with_liars(seed, Graph::flat(5, 7), &[(6, Lie::FalseWitness)]),
             |world| {
                 let reached = world.tip_of(0).unwrap();

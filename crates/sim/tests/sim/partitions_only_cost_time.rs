@@ -3,7 +3,9 @@ use trellis_replica::Answer;
 use trellis_replica::Message;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, TWO_SEEDS, apart, crash, nodes, play};
+use crate::stage::{
+    Scene, TWO_SEEDS, apart, at_default_pace, crash, nodes, play, play_at_both_paces,
+};
 
 #[test]
 fn with_no_quorum_for_an_hour_nothing_closes_and_then_all_goes_on() {
@@ -20,7 +22,7 @@ fn with_no_quorum_for_an_hour_nothing_closes_and_then_all_goes_on() {
 #[test]
 fn a_minority_that_is_cut_off_stalls_while_the_rest_go_on() {
     for noticed in [true, false] {
-        play(Plan::calm(0, Graph::flat(5, 7)), |world| {
+        play_at_both_paces(Plan::calm(0, Graph::flat(5, 7)), |world| {
             world.begin(Fault::partition(&[0, 1], 7, noticed));
             world.run_for(1_000)?;
             let tip = world.tip_of(0);
@@ -34,7 +36,7 @@ fn a_minority_that_is_cut_off_stalls_while_the_rest_go_on() {
 #[test]
 fn a_quorum_that_is_connected_only_through_one_node_goes_on() {
     for (seed, noticed) in TWO_SEEDS.into_iter().zip([true, false]) {
-        play(Plan::calm(seed, Graph::flat(4, 4)), |world| {
+        play_at_both_paces(Plan::calm(seed, Graph::flat(4, 4)), |world| {
             world.begin(apart(1, [2, 3], noticed));
             world.begin(apart(2, [3], noticed));
             world.restart([3], Aftermath::Synced);
@@ -70,6 +72,27 @@ fn the_lane_of_a_validator_with_one_link_left_reaches_the_next_few_ledgers() {
     );
 }
 
+/// The oldest open slot is always long past its due time here, while ledgers keep closing.
+#[test]
+fn slow_slots_that_overlap_are_not_taken_for_a_stall() {
+    let mut plan = at_default_pace(Plan::calm(0, Graph::flat(4, 4)));
+    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (100, vec![vec![900; 4]; 4]);
+    plan.payment_gap_ms = None;
+    play(plan, |world| {
+        world.close_ledgers(40)?;
+        for machine in 0..4 {
+            world.close_ledgers(3)?;
+            let height = world.height();
+            world.wait_for("its ledger", |world| world.tip_of(machine) >= Some(height))?;
+            let payment = world.sound_payment();
+            world.submit(machine, payment.clone());
+            world.run_for(20)?;
+            assert_eq!(world.last_answer(machine, &payment), Some(Answer::Pending));
+        }
+        Ok(())
+    });
+}
+
 /// Three firms that need only each other, and three that need everyone.
 fn dependent_firms() -> Graph {
     let (top, outer) = (
@@ -89,7 +112,7 @@ fn dependent_firms() -> Graph {
 #[test]
 fn nodes_that_need_each_other_catch_up_together_also_through_relays() {
     for (seed, noticed) in (0..4).zip([true, false].repeat(2)) {
-        play(Plan::calm(seed, dependent_firms()), |world| {
+        play_at_both_paces(Plan::calm(seed, dependent_firms()), |world| {
             let away = world.begin(crash(3..6, Aftermath::Synced));
             world.close_ledgers(30)?;
             world.begin(apart(3, [4, 5], noticed));
@@ -108,7 +131,7 @@ fn a_node_that_those_ahead_cannot_block_does_not_hold_back_one_that_needs_it() {
         of(2, &["f0", "f3", "f5"]),
         of(3, &["f0", "f1", "f2"]),
     ]);
-    play(Plan::calm(0, Graph::new("dependent", firms)), |world| {
+    play_at_both_paces(Plan::calm(0, Graph::new("dependent", firms)), |world| {
         world.begin(crash([5], Aftermath::Synced));
         let away = world.begin(crash(3..5, Aftermath::Synced));
         world.close_ledgers(30)?;
@@ -120,7 +143,7 @@ fn a_node_that_those_ahead_cannot_block_does_not_hold_back_one_that_needs_it() {
 #[test]
 fn nodes_that_need_each_other_catch_up_together() {
     for seed in TWO_SEEDS {
-        play(Plan::calm(seed, dependent_firms()), |world| {
+        play_at_both_paces(Plan::calm(seed, dependent_firms()), |world| {
             world.begin(crash(3..6, Aftermath::Synced));
             world.close_ledgers(30)?;
             world.heal()

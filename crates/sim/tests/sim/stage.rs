@@ -2,7 +2,7 @@
 
 use trellis_ledger::{Domain, Hash};
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_replica::Stage;
+use trellis_replica::{Stage, Tuning};
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Broken, Conduct, Fault, Graph, Plan, World};
 
@@ -61,6 +61,19 @@ pub fn play(plan: Plan, scenario: impl FnOnce(&mut World) -> Result<(), Broken>)
     if let Err(broken) = world.close_ledgers(3).and_then(|()| scenario(&mut world)) {
         panic!("{}{broken}", world.account());
     }
+}
+
+/// `plan` at the pace that networks have by default: slots overlap, and ledgers rest while there is nothing to do.
+pub fn at_default_pace(plan: Plan) -> Plan {
+    let mut plan = overlapping(plan);
+    plan.tuning.rest_ms = Tuning::default().rest_ms;
+    plan
+}
+
+/// Plays `scenario` with one slot at a time, as `plan` has it, and then with slots that overlap.
+pub fn play_at_both_paces(plan: Plan, scenario: impl Fn(&mut World) -> Result<(), Broken>) {
+    play(plan.clone(), &scenario);
+    play(at_default_pace(plan), &scenario);
 }
 
 pub trait Scene {

@@ -1,0 +1,96 @@
+//! A network with nothing to do closes a ledger only every few seconds. That must not keep a client from paying.
+
+use trellis_ledger::Payment;
+use trellis_replica::{Answer, TryLater};
+use trellis_sim::{Broken, Graph, Plan, World};
+
+use crate::stage::{Scene, TWO_SEEDS, apart, at_default_pace, play};
+
+const VALIDATOR: usize = 0;
+const WATCHER: usize = 1;
+
+fn idle_network(seed: u64) -> Plan {
+    at_default_pace(Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(seed, Graph::flat(3, 4).with_watcher(0))
+    })
+}
+
+fn answer_to(world: &mut World, machine: usize, payment: &Payment) -> Result<Answer, Broken> {
+    world.submit(machine, payment.clone());
+    let answer = |world: &World| {
+        world
+            .last_answer(machine, payment)
+            .filter(|it| *it != Answer::Pending)
+    };
+    world.wait_for("an answer", |world| answer(world).is_some())?;
+    Ok(answer(world).unwrap())
+}
+
+/// Leaves the watcher refusing payments, since its validator lost those that it was handed. The validator is back by then.
+fn make_the_watcher_give_up(world: &mut World) -> Result<(), Broken> {
+    let cut = world.begin(apart(VALIDATOR, 1..5, false));
+    let lost = world.sound_payment();
+    assert_eq!(
+        answer_to(world, WATCHER, &lost)?,
+        Answer::TryLater(TryLater::NoValidator)
+    );
+    world.end(cut);
+    let height = world.height();
+    world.wait_for("the validator's return", |world| {
+        world.tip_of(VALIDATOR) >= Some(height)
+    })
+}
+
+#[test]
+fn a_watcher_that_gave_up_on_its_validator_soon_tries_again_though_nobody_else_pays() {
+    for seed in TWO_SEEDS {
+        play(idle_network(seed), |world| {
+            make_the_watcher_give_up(world)?;
+            world.run_for(15_000)?;
+            let payment = world.sound_payment();
+            assert!(matches!(
+                answer_to(world, WATCHER, &payment)?,
+                Answer::Confirmed { .. }
+            ));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_watcher_goes_back_to_its_only_validator_once_a_ledger_has_taken_its_lane() {
+    for seed in TWO_SEEDS {
+        play(idle_network(seed), |world| {
+            make_the_watcher_give_up(world)?;
+            let payment = world.sound_payment();
+            while !matches!(
+                answer_to(world, VALIDATOR, &payment)?,
+                Answer::Confirmed { .. }
+            ) {
+                world.run_for(100)?;
+            }
+            world.run_for(200)?;
+            let payment = world.sound_payment();
+            assert!(matches!(
+                answer_to(world, WATCHER, &payment)?,
+                Answer::Confirmed { .. }
+            ));
+            Ok(())
+        });
+    }
+}
+
+/// Wallets reckon an expiry from the latest close time, and give a payment half of the longest lifetime.
+#[test]
+fn the_latest_close_time_stays_fresh_enough_to_reckon_an_expiry_from() {
+    let mut plan = idle_network(0);
+    plan.charter.max_lifetime_ms = 10_000;
+    play(plan, |world| {
+        for _ in 0..3 {
+            let next = world.height() + 1;
+            assert!(world.run_until(3_000, |world| world.height() >= next)?);
+        }
+        Ok(())
+    });
+}
