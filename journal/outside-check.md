@@ -222,6 +222,29 @@ losses of power, which made the check less strict. It is back before them, and t
 - `max_lifetime_ms` could be set at the founding, but that and its default were written nowhere.
 - The `edits` vectors apply one after another, not each to the genesis.
 
+## With overlapping slots
+
+The new formats came out byte for byte from the page at the first try, stale entries and delayed edits included. The vectors have a
+window of one, so only live records show those. With `ledger_ms = 0` the five promises held in every run. Two lesser ones broke:
+
+- **`trellis audit` called healthy folders unsound** after a loss of power, 4 times in one run: it allowed four unsealed ledgers, and
+  twelve had closed at once. It now allows four windows.
+- **A watcher refused every payment** for 72 ledgers after its only validator had been cut off. At rest that would be ten minutes, since
+  its own refusals keep the network idle. It now asks for ledgers meanwhile, and goes back as soon as one takes that validator's lane.
+
+The named scenarios of the simulator all ran with a window of one. Giving them twelve failed 27, most because they count ledgers. Reading
+those failures, and following the advice to override rather than only looking at it, found more:
+
+| Found | Cause | Now |
+| --- | --- | --- |
+| An advised override replaced a confirmed ledger, in 6 of 16 runs with four disks of five lost | A wiped node relayed its own forgotten statement, from which peers took it to hold that ledger | It relays only others' |
+| The same, in 4 of 16 with three lost | The advice looked only at the open slots, and an override frees all later ones | It looks at every peer's tip too. 256 runs were clean |
+| Nodes said `stalled` for good while ledgers closed each second | Where slots take over 3 s, the oldest open one is always that overdue | The time counts from the last ledger |
+| A rest of 8 s outlasted short lifetimes | The charter allows a lifetime of one second | A rest is at most a quarter of it |
+
+The scenarios of crashes, partitions and blackouts now run at both paces. One does not: an hour without a quorum goes over the
+simulator's limit of 320,000 messages, since each reminder is answered with a window of statements.
+
 ## What is weak
 
 - Runs take about six minutes, so checkpoints, packed outputs and long catch-ups are hardly reached. No file is damaged.

@@ -20,7 +20,7 @@ const patience = 2 * time.Minute
 
 const mostInARush = 30_000
 
-// A storm does every kind of fault once. It goes on to the next when all nodes are back, not by the clock, so a slow
+// A storm does every kind of fault. It goes on to the next when all nodes are back, not by the clock, so a slow
 // machine makes it longer and never piles up more than the network is meant to bear.
 type storm struct {
 	options
@@ -51,7 +51,8 @@ func (s *storm) run() error {
 	if err := s.awaitAll("the start"); err != nil {
 		return err
 	}
-	for _, act := range []func() error{s.cutOff, s.editTrust, s.rounds, s.loseQuorum, s.losePower, s.rush, s.rushSilently, s.changeMembers} {
+	repeated := slices.Repeat([]func() error{s.rounds, s.loseQuorum, s.losePower}, s.repeat)
+	for _, act := range slices.Concat([]func() error{s.cutOff, s.editTrust}, repeated, []func() error{s.rush, s.rushSilently, s.changeMembers, s.rest}) {
 		if err := act(); err != nil {
 			return err
 		}

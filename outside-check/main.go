@@ -20,10 +20,10 @@ import (
 )
 
 type options struct {
-	networkFile, bin, out                  string
-	rate, reads, outputs, atOnce, ledgerMs int
-	hold, cutOffWithin                     time.Duration
-	seed                                   uint64
+	networkFile, bin, out                          string
+	rate, reads, outputs, atOnce, ledgerMs, repeat int
+	hold, cutOffWithin                             time.Duration
+	seed                                           uint64
 }
 
 func main() {
@@ -36,13 +36,14 @@ func main() {
 	flag.IntVar(&o.outputs, "outputs", 120_000, "outputs in the genesis; at 131,072 the state hash takes a second page")
 	flag.IntVar(&o.atOnce, "at-once", 2, "firms under a fault together; fewer than can split or halt the network")
 	flag.IntVar(&o.ledgerMs, "ledger-ms", 0, "the charter's least time between ledgers, whatever the network's file says")
+	flag.IntVar(&o.repeat, "repeat", 1, "how often to go through the rounds of faults and the losses of power")
 	flag.DurationVar(&o.hold, "hold", 7*time.Second, "how long a fault lasts")
 	flag.DurationVar(&o.cutOffWithin, "cut-off-within", 4*time.Second,
 		"how long a request may wait at a node that is cut off: the two seconds of docs/api.md, and two for a busy machine")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1<<32), "draws the firms that faults strike")
 	path := flag.String("record", "", "judge this record, and run nothing")
 	flag.Parse()
-	if flag.NArg() > 0 || min(o.rate, o.reads, o.outputs, o.atOnce) < 1 || o.ledgerMs < 0 {
+	if flag.NArg() > 0 || min(o.rate, o.reads, o.outputs, o.atOnce, o.repeat) < 1 || o.ledgerMs < 0 {
 		flag.Usage()
 		os.Exit(2)
 	}

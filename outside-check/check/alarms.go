@@ -44,7 +44,7 @@ type excuse struct {
 func (j *judge) excuses() map[string][]excuse {
 	excuses := map[string][]excuse{}
 	for _, f := range j.record.Faults {
-		if f.Kind == record.Rush || f.Kind == record.SilentRush {
+		if f.Kind == record.Rush || f.Kind == record.SilentRush || f.Kind == record.Rest {
 			continue
 		}
 		m, e := j.mapAt(f.Began), excuse{f.Began, j.firstProposedAfter(f.Until + graceMicros)}

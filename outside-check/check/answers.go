@@ -21,7 +21,9 @@ var errorTable = map[string]struct {
 func (j *judge) answers() {
 	settled := map[protocol.Hash]bool{}
 	for _, h := range j.heard {
-		if !h.ok() || h.reply.Code != "" {
+		if h.route == "/ready" {
+			continue // A probe, with no body of the API's.
+		} else if !h.ok() || h.reply.Code != "" {
 			j.refusal(h)
 		} else if h.Sent != nil || h.route == "payments/*" {
 			j.answer(h)

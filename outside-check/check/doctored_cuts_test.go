@@ -63,6 +63,14 @@ func leftWaiting(path string) func(specimen) {
 	}
 }
 
+func (s specimen) rest() *record.Fault {
+	return &s.Faults[slices.IndexFunc(s.Faults, func(f record.Fault) bool { return f.Kind == record.Rest })]
+}
+
+func (s specimen) firstAfterRest() *exchange {
+	return s.last(submission, confirmed, func(e *exchange) bool { return during(*s.rest())(e) && e.Path != submission+"wait_ms=5000" })
+}
+
 func isSilent(e *exchange) bool { return e.Silent }
 
 var doctoringsOfCuts = []doctoring{
@@ -93,6 +101,22 @@ var doctoringsOfCuts = []doctoring{
 	{NotCutOff, "a node that no fault touches says that it is cut off", func(s specimen) {
 		f := s.attended(record.OneWayCut)
 		s.Faults = slices.DeleteFunc(s.Faults, func(other record.Fault) bool { return other.From == f.From })
+	}},
+	{Rest, "an idle node is not ready", func(s specimen) { s.last("/ready", "").Status = 503 }},
+	{Rest, "an idle node takes the quiet for a stall", func(s specimen) {
+		e := s.firstAfterRest()
+		set(e, "status", "try_later")
+		set(e, "reason", "stalled")
+	}},
+	{Rest, "a payment waits for the idle network's next ledger", func(s specimen) {
+		e := s.firstAfterRest()
+		e.Ended += 4000 * millisecond
+		s.rest().Until = e.Ended
+	}},
+	{CutOff, "an idle node does not notice its cut", func(s specimen) {
+		f := &s.Faults[len(s.Faults)-1]
+		e := s.last(submission, stalled, during(*f))
+		e.Ended, f.Until = e.Began+5000*millisecond, e.Began+5001*millisecond
 	}},
 	{Retries, "unmarked retries are put off for good", func(s specimen) { s.rewrite(isSilent, confirmed, `"status":"pending"`) }},
 	{Retries, "an unmarked retry is refused", func(s specimen) {

@@ -28,6 +28,7 @@ const (
 	CutOff       Promise = "cut-off"
 	Kept         Promise = "kept"
 	NotCutOff    Promise = "not-cut-off"
+	Rest         Promise = "rest"
 	Retries      Promise = "retries"
 	Seeds        Promise = "seeds"
 	Submissions  Promise = "submissions"
@@ -44,7 +45,7 @@ const (
 )
 
 var Promises = []Promise{Agreement, Durability, OnDisk, SingleSpend, Order, Stall, Ledgers, Rules, Headers, FinalAnswers, Reasons,
-	BadBytes, TryLater, CutOff, Kept, NotCutOff, Retries, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Members, Seeds,
+	BadBytes, TryLater, CutOff, Kept, NotCutOff, Rest, Retries, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Members, Seeds,
 	Evidence, Replies, Progress}
 
 const examplesShown = 5

@@ -3,6 +3,7 @@ package clients
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,17 +23,35 @@ type settled struct {
 // Pay starts errands by the clock until `stop`, and returns when each has had its last word or `giveUp` has come.
 func (c *Clients) Pay(stop, giveUp context.Context, perSecond int) {
 	var all sync.WaitGroup
-	underWay := make(chan struct{}, maxUnderWay)
-	for due := time.Now(); stop.Err() == nil; due = due.Add(time.Second / time.Duration(perSecond)) {
+	for due := time.Now(); stop.Err() == nil && !c.stopped.Load(); due = due.Add(time.Second / time.Duration(perSecond)) {
 		time.Sleep(time.Until(due))
-		select {
-		case underWay <- struct{}{}:
-			all.Add(1)
-			go func() { defer all.Done(); c.errand(giveUp); <-underWay }()
-		default:
+		if c.underWay.Load() < maxUnderWay {
+			c.underWay.Add(1)
+			spawn(&all, func() { c.errand(giveUp); c.underWay.Add(-1) })
 		}
 	}
 	all.Wait()
+}
+
+// StopPaying ends Pay, and says whether each of its payments had its last word in time.
+func (c *Clients) StopPaying(limit time.Duration) bool {
+	c.stopped.Store(true)
+	for deadline := time.Now().Add(limit); c.underWay.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return c.underWay.Load() == 0
+}
+
+// PayOnce sends a new payment to the node, and waits this long for its answer. `settle` then takes it to a final one.
+func (c *Clients) PayOnce(node *testnet.Node, wait time.Duration) (settle func()) {
+	coins := c.wallets.take(1)
+	p := c.wallets.draft(coins, expiry(c.lifetime()/2))
+	c.keep(c.exchangeWithin(context.Background(), node, fmt.Sprint("/v1/payments?wait_ms=", min(wait, time.Minute).Milliseconds()), c.sign(p)))
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		c.settle(ctx, p, coins)
+	}
 }
 
 func together(tasks ...func()) {

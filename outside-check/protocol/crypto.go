@@ -28,11 +28,20 @@ func fromHex(into, text []byte) error {
 	return err
 }
 
+// hashers has a pool for each name, since making a hasher costs more than hashing a header.
+var hashers sync.Map
+
 // HashBytes is H(name, x) for bytes laid end to end.
 func HashBytes(name string, bytes []byte) Hash {
-	var key [32]byte
-	copy(key[:], "trellis/"+name)
-	hasher := blake3.New(32, key[:])
+	pool, known := hashers.Load(name)
+	if !known {
+		var key [32]byte
+		copy(key[:], "trellis/"+name)
+		pool, _ = hashers.LoadOrStore(name, &sync.Pool{New: func() any { return blake3.New(32, key[:]) }})
+	}
+	hasher := pool.(*sync.Pool).Get().(*blake3.Hasher)
+	defer pool.(*sync.Pool).Put(hasher)
+	hasher.Reset()
 	hasher.Write(bytes)
 	return Hash(hasher.Sum(nil))
 }

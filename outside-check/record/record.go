@@ -59,6 +59,8 @@ const (
 	SilentRush, BackUp = "silent_rush", "back_up"
 	// A node runs on under its old key. By From, every other node had the ledger that retired it.
 	RetiredKey = "retired_key"
+	// No fault: one payment is sent to this node of a network that has been idle.
+	Rest = "rest"
 	// Followed by the way of lying.
 	Lie = "lie_"
 )
@@ -66,6 +68,10 @@ const (
 // LinksClosed is how long after an edit the key that it retired has no links: the five seconds of docs/operating.md, and two
 // for a busy machine.
 const LinksClosed = 7 * time.Second
+
+// Rested is how long a network must have closed no ledger to count as idle: docs/protocol.md gives a rest a
+// quarter of the lifetime, which is 5 s here.
+const Rested = 2 * time.Second
 
 // Disk is what `trellis audit` made of a node's folder after a loss of power.
 type Disk struct {
