@@ -42,12 +42,12 @@ pub enum Message {
     /// The sender's own statement, or one that it relays.
     Statement(Envelope),
     Proposal(Proposal),
-    /// The sender has applied this ledger. A watcher seals it only when asked. `can_lead` is false until a validator
-    /// votes and has followed the lanes for a whole slot.
+    /// The sender has applied this ledger. A watcher seals it only when asked. `leads_from` is the first slot that
+    /// it is willing to lead. There is none until a validator votes and has followed the lanes for a whole slot.
     Closed {
         header: Header,
         seal: Option<Seal>,
-        can_lead: bool,
+        leads_from: Option<u64>,
     },
     /// Seals that were asked for, or are relayed.
     Seals {

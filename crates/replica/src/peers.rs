@@ -30,7 +30,7 @@ struct Peer {
     moved_ms: u64,
     /// Of the last ledger that it announced.
     close_time_ms: u64,
-    can_lead: bool,
+    leads_from: Option<u64>,
     heard_ms: u64,
     /// The last two, newest first.
     samples: [Option<Sample>; 2],
@@ -51,7 +51,7 @@ impl Peers {
             closed: 0,
             close_time_ms: 0,
             moved_ms: now.steady_ms,
-            can_lead: false,
+            leads_from: None,
             heard_ms: now.steady_ms,
             samples: [None; 2],
         });
@@ -93,11 +93,11 @@ impl Peers {
         }
     }
 
-    pub fn closed(&mut self, key: &PublicKey, header: &Header, can_lead: bool) {
+    pub fn closed(&mut self, key: &PublicKey, header: &Header, leads_from: Option<u64>) {
         self.reached(key, header.sequence);
         if let Some(peer) = self.by_key.get_mut(key) {
-            (peer.can_lead, peer.close_time_ms) =
-                (can_lead, peer.close_time_ms.max(header.close_time_ms));
+            (peer.leads_from, peer.close_time_ms) =
+                (leads_from, peer.close_time_ms.max(header.close_time_ms));
         }
     }
 
@@ -181,8 +181,8 @@ impl Peers {
         self.those(|peer| peer.close_time_ms >= close_time_ms)
     }
 
-    pub fn willing_to_lead(&self) -> NodeSet {
-        self.those(|peer| peer.can_lead)
+    pub fn willing_to_lead(&self, slot: u64) -> NodeSet {
+        self.those(|peer| peer.leads_from.is_some_and(|first| first <= slot))
     }
 
     pub fn heard_since(&self, since_ms: u64) -> NodeSet {

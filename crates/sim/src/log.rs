@@ -63,11 +63,11 @@ impl fmt::Display for Summary<'_> {
                 )
             }
             Message::Closed {
-                header, can_lead, ..
+                header, leads_from, ..
             } => {
                 write!(
                     f,
-                    "Closed {} {:?}, can lead: {can_lead}",
+                    "Closed {} {:?}, leads from: {leads_from:?}",
                     header.sequence,
                     header.hash()
                 )

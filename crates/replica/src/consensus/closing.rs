@@ -70,7 +70,13 @@ impl Consensus {
         cx.counters.first_ballot_ledgers += u64::from(self.first().scp.decided_on_first_ballot());
         self.first().log_if_slow(cx, ledger, arrived_ms);
         self.judge_leaders(cx, pool, ledger, arrived_ms);
-        self.can_lead = self.first().voting;
+        // Peers must hear of it before they order that slot's leaders. So it is past those that are open, and those that
+        // may open while the news is on its way.
+        let soonest = ledger.header.sequence + cx.windows(2) - 1;
+        self.leads_from = self
+            .first()
+            .voting
+            .then(|| self.leads_from.unwrap_or(soonest));
     }
 
     /// Moves the window past a new tip. Returns the slots that this opens, for [`Consensus::restart_scp`].

@@ -55,9 +55,8 @@ impl Consensus {
 
     /// The validators that are present, are willing to lead, and have no penalty.
     pub(super) fn fit_leaders(&self, view: &View, slot: u64) -> NodeSet {
-        let mut willing = view.peers.willing_to_lead();
-
-        if self.can_lead {
+        let mut willing = view.peers.willing_to_lead(slot);
+        if self.leads_from.is_some_and(|first| first <= slot) {
             willing = willing | view.membership.only_me();
         }
         let penalized = self

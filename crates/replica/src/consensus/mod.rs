@@ -53,8 +53,8 @@ pub(crate) struct Consensus {
     reputation: LeaderReputation,
     /// Whether something has happened that may change the order of leaders.
     are_leaders_stale: bool,
-    /// Whether we voted throughout the last slot, and so have followed the lanes for long enough to propose.
-    can_lead: bool,
+    /// The first slot that we will lead, once we have voted throughout one, and so have followed the lanes for long enough.
+    leads_from: Option<u64>,
     /// The rare branches that SCP took in the slots that are over.
     paths: Paths,
 }
@@ -74,7 +74,7 @@ impl Consensus {
             reminders: Reminders::default(),
             reputation: LeaderReputation::new(view.window()),
             are_leaders_stale: true,
-            can_lead: false,
+            leads_from: None,
             paths: Paths::default(),
         };
         consensus.fill_window(view);
@@ -224,13 +224,13 @@ impl Consensus {
         self.slot(slot).voting
     }
 
-    pub fn can_lead(&self) -> bool {
-        self.can_lead
+    pub fn leads_from(&self) -> Option<u64> {
+        self.leads_from
     }
 
     /// Until we have voted through a whole slot again.
     pub fn stop_leading(&mut self) {
-        self.can_lead = false;
+        self.leads_from = None;
     }
 
     /// Begins SCP anew for `slot`, from our journal if we vote, and tells it all that we have heard.

@@ -178,6 +178,11 @@ impl Pacer {
             if proposed.is_none() {
                 self.contact_leader(cx, slot, may_rest);
             }
+            // No slot begins before the one before it, or a liar could start the next leader's time without telling it.
+            let proposed = proposed.map(|start| Start {
+                at_ms: start.at_ms.max(before.map_or(0, |before| before.at_ms)),
+                ..start
+            });
             before = Some(proposed.unwrap_or(Start {
                 at_ms: slot.due_ms,
                 advice_ms: slot.advice_ms,

@@ -142,20 +142,12 @@ impl Consensus {
         };
         let unheard = (cx.roster().validators() - heard - quiet) | self.silent_in_slot(cx);
         let unheard = unheard - cx.membership.only_me();
-        let needs_relay = !(unheard & cx.membership.audience).is_empty();
         let unheard = unheard.iter().map(|node| cx.key_of(node)).collect();
         let candidates: Vec<NodeId> = heard.iter().collect();
         let relays: NodeSet = (0..RELAYS_ASKED)
             .filter_map(|_| cx.rng.pick(&candidates))
             .collect();
         cx.send_to(relays, Message::Waiting { slot, unheard });
-        // A relay that has closed the slot no longer holds what we said in it, and those whom we cannot reach may need that.
-        for relay in (relays & cx.peers.at_least(slot))
-            .iter()
-            .filter(|_| needs_relay)
-        {
-            self.repeat_to(cx, cx.key_of(relay), self.open_slots());
-        }
         relays
     }
 

@@ -11,6 +11,7 @@ use trellis_ledger::{Batch, Ledger, PublicKey, SlotId, Value};
 use trellis_scp::INFINITY;
 
 use super::Consensus;
+
 use super::limits::{
     BLAMELESS_AFTER_MS, FIRST_PENALTY_WINDOWS, MAX_PENALTY_WINDOWS, SURELY_ARRIVED_MS,
 };
@@ -193,7 +194,8 @@ impl Consensus {
         if view.now.steady_ms >= open.due_ms + BLAMELESS_AFTER_MS {
             return Vec::new();
         }
-        let fit = self.fit_leaders(view, open.sequence);
+        // One that was in the order only for want of a fit one never claimed that it would lead.
+        let fit = self.fit_leaders(view, open.sequence) & open.fit.unwrap_or_default();
         let place = open
             .leaders
             .iter()
@@ -201,13 +203,19 @@ impl Consensus {
             .position(|node| view.key_of(*node) == *winner);
         // If the winner was on time and had the first ballot, it was first for the others, and our own view is at fault.
         let late = arrived_ms >= open.due_ms + timing.first_round_ms / 2;
-        let took_over =
-            place.is_some_and(|place| (place as u32 + 1..INFINITY).contains(&open.scp.counter()));
+        let failed_rounds = Some(open.scp.counter())
+            .filter(|counter| *counter < INFINITY)
+            .map_or(0, |counter| counter.saturating_sub(1) as usize);
+        let passed = place.unwrap_or(1);
         let ahead = open
             .leaders
             .iter()
-            .take(place.unwrap_or(1))
-            .filter(|node| (late || took_over) && fit.contains(**node));
+            .take(if late {
+                passed
+            } else {
+                passed.min(failed_rounds)
+            })
+            .filter(|node| fit.contains(**node));
         ahead
             .map(|node| view.key_of(*node))
             .filter(|leader| leader != winner)

@@ -28,10 +28,6 @@ impl Consensus {
             is_newer_than(newest),
             self.heard.has_room_for(cx, slot, &envelope.node) && is_newer_than(rival),
         );
-        // We keep nothing of a slot that we have closed, but a peer that is still in it may hear this node only through us.
-        if is_direct && slot <= cx.tip() && !is_newest {
-            cx.relay(from, from, 0, || Message::Statement(envelope.clone()));
-        }
         let is_open = self.open_slots().contains(&slot);
         if rival == Some(&envelope)
             || !(is_newest || is_newest_in_slot || is_open || rival.is_some())

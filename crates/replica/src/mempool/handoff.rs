@@ -59,7 +59,7 @@ impl Mempool {
     /// The one that they go to for now.
     pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
         let fit = self.fit_packers(view);
-        let in_step = fit & view.peers.willing_to_lead();
+        let in_step = fit & view.peers.willing_to_lead(u64::MAX);
         let able = if in_step.is_empty() { fit } else { in_step };
         let turn = (self.packers.handed_bytes / BYTES_PER_PACKER).checked_rem(able.len())?;
         able.iter()

@@ -32,7 +32,7 @@ impl Replica {
         self.shared.link_up(peer);
         self.consensus.reconsider_leaders();
         let cx = &mut self.shared.context();
-        self.seals.send_tip(cx, peer, self.consensus.can_lead());
+        self.seals.send_tip(cx, peer, self.consensus.leads_from());
         cx.send(peer, Message::Ping(cx.now.wall_ms));
         self.recovery.on_link_up(cx, self.consensus.journal(), peer);
         self.consensus
@@ -75,18 +75,18 @@ impl Replica {
             Message::Closed {
                 header,
                 seal,
-                can_lead,
+                leads_from,
             } => {
                 consensus.reconsider_leaders();
                 seals.compare_tips(cx, from, &header)?;
                 consensus.on_activity(cx, header.sequence);
-                self.shared.peers_mut().closed(&from, &header, can_lead);
+                self.shared.peers_mut().closed(&from, &header, leads_from);
                 self.on_seals(&from, &header, seal.as_slice())?;
             }
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
             Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
             Message::WantSeal(sequence) => {
-                seals.serve_own(cx, from, sequence, consensus.can_lead())?
+                seals.serve_own(cx, from, sequence, consensus.leads_from())?
             }
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
@@ -254,7 +254,7 @@ impl Replica {
         }
         self.consensus.on_activity(cx, slot);
         self.seals
-            .on_waiting(cx, from, slot, self.consensus.can_lead())?;
+            .on_waiting(cx, from, slot, self.consensus.leads_from())?;
         self.seals
             .seal_from_journal(cx, self.consensus.journal(), from, slot);
         self.consensus.repeat_to(cx, from, cx.window_from(slot));

@@ -319,14 +319,17 @@ impl Replica {
     }
 
     /// Seals the tip, and has `announce` tell peers of it.
-    fn announce_tip(&mut self, announce: fn(&mut Seals, &mut Context, bool)) -> Result<(), Halt> {
+    fn announce_tip(
+        &mut self,
+        announce: fn(&mut Seals, &mut Context, Option<u64>),
+    ) -> Result<(), Halt> {
         let (key, tip) = (self.shared.key(), self.state().tip().clone());
         let own = self.seals.own_seal(&self.shared.view(), &tip);
         self.on_seals(&key, &tip, own.as_slice())?;
         announce(
             &mut self.seals,
             &mut self.shared.context(),
-            self.consensus.can_lead(),
+            self.consensus.leads_from(),
         );
         Ok(())
     }

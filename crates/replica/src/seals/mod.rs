@@ -26,7 +26,7 @@ pub(crate) struct Seals {
     /// When clients may next make us ask our peers for seals.
     next_receipt_request_ms: u64,
     /// What we last told every peer about our readiness to lead.
-    announced_can_lead: bool,
+    announced_leads_from: Option<u64>,
 }
 
 /// What a seal from a peer turned out to be.
@@ -45,7 +45,7 @@ impl Seals {
             map_changes: MapChanges::load(view),
             saved_ms: 0,
             next_receipt_request_ms: 0,
-            announced_can_lead: false,
+            announced_leads_from: None,
         }
     }
 

@@ -9,38 +9,39 @@ use crate::vote_journal::VoteJournal;
 use crate::{Effect, Halt, Message};
 
 impl Seals {
-    fn tip_message(&self, view: &View, can_lead: bool) -> Message {
+    fn tip_message(&self, view: &View, leads_from: Option<u64>) -> Message {
         let header = view.state.tip().clone();
         Message::Closed {
             seal: self.own_seal(view, &header),
             header,
-            can_lead,
+            leads_from,
         }
     }
 
-    pub fn send_tip(&self, cx: &mut Context, to: PublicKey, can_lead: bool) {
-        cx.send(to, self.tip_message(cx, can_lead));
+    pub fn send_tip(&self, cx: &mut Context, to: PublicKey, leads_from: Option<u64>) {
+        cx.send(to, self.tip_message(cx, leads_from));
     }
 
     /// Sends our seal on a new tip to those whose slots depend on us. The others need only know that we keep up, and
     /// hear of that twice in a window, at a ledger that differs from node to node.
-    pub fn announce_agreed(&mut self, cx: &mut Context, can_lead: bool) {
+    pub fn announce_agreed(&mut self, cx: &mut Context, leads_from: Option<u64>) {
         let (membership, every) = (cx.membership, cx.window().div_ceil(2));
         let is_our_turn =
             (cx.tip() + membership.me.map_or(0, |me| me.0.into())).is_multiple_of(every);
-        if is_our_turn || cx.chain.has_just_changed_map() || can_lead != self.announced_can_lead {
-            return self.announce_tip(cx, can_lead);
+        if is_our_turn || cx.chain.has_just_changed_map() || leads_from != self.announced_leads_from
+        {
+            return self.announce_tip(cx, leads_from);
         }
-        let message = self.tip_message(cx, can_lead);
+        let message = self.tip_message(cx, leads_from);
         cx.send_to(membership.audience | membership.colleagues, message);
     }
 
     /// Tells every linked peer, in our map or not.
-    pub fn announce_tip(&mut self, cx: &mut Context, can_lead: bool) {
-        self.announced_can_lead = can_lead;
+    pub fn announce_tip(&mut self, cx: &mut Context, leads_from: Option<u64>) {
+        self.announced_leads_from = leads_from;
         let (to, message) = (
             cx.peers.keys_at_least(0).collect(),
-            self.tip_message(cx, can_lead),
+            self.tip_message(cx, leads_from),
         );
         cx.emit(Effect::Send { to, message });
     }
@@ -66,7 +67,7 @@ impl Seals {
         cx: &mut Context,
         to: PublicKey,
         sequence: u64,
-        can_lead: bool,
+        leads_from: Option<u64>,
     ) -> Result<(), Halt> {
         if sequence <= cx.tip()
             && let Some(header) = cx.chain.header(sequence)?
@@ -77,7 +78,7 @@ impl Seals {
                 Message::Closed {
                     header,
                     seal,
-                    can_lead,
+                    leads_from,
                 },
             );
         }
@@ -101,14 +102,14 @@ impl Seals {
         cx: &mut Context,
         from: PublicKey,
         slot: u64,
-        can_lead: bool,
+        leads_from: Option<u64>,
     ) -> Result<(), Halt> {
         // Everyone who asks gets some answer, so that a node with nothing to say still shows that its link works.
         if slot != cx.tip() {
-            self.send_tip(cx, from, can_lead);
+            self.send_tip(cx, from, leads_from);
         }
         cx.window_from(slot)
-            .try_for_each(|sequence| self.serve_own(cx, from, sequence, can_lead))
+            .try_for_each(|sequence| self.serve_own(cx, from, sequence, leads_from))
     }
 
     /// Sends our seals on those ledgers of a peer's window that our log has lost, but whose headers our journal has. The peer

@@ -51,7 +51,7 @@ impl Liar for FalseSealer {
                 Message::Closed {
                     header: header.clone(),
                     seal: Some(seal),
-                    can_lead: true,
+                    leads_from: Some(0),
                 },
             );
             voice.send(

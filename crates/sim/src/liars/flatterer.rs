@@ -42,7 +42,7 @@ impl Liar for Flatterer {
                     Message::Closed {
                         header: header.clone(),
                         seal,
-                        can_lead: false,
+                        leads_from: None,
                     },
                 );
             }

@@ -27,11 +27,11 @@ fn signed_anew(voice: &Voice, message: Message) -> Option<Message> {
             proposal.manifest,
         )?),
         Message::Closed {
-            header, can_lead, ..
+            header, leads_from, ..
         } => Message::Closed {
             seal: Some(Seal::sign(&voice.network, &voice.key, &header)),
             header,
-            can_lead,
+            leads_from,
         },
         Message::Batch(batch) => {
             let payments = batch

@@ -20,7 +20,7 @@ impl Liar for Straddler {
                     Message::Closed {
                         header: header.clone(),
                         seal,
-                        can_lead: true,
+                        leads_from: Some(0),
                     },
                 );
                 voice.send(
@@ -28,7 +28,7 @@ impl Liar for Straddler {
                     Message::Closed {
                         header,
                         seal,
-                        can_lead: false,
+                        leads_from: None,
                     },
                 );
             }

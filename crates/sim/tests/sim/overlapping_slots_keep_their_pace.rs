@@ -1,9 +1,87 @@
 //! Dead leaders, liars and idle time, in a network that sets its own pace.
 
-use trellis_replica::{Answer, Stage, Tuning};
-use trellis_sim::{Aftermath, Graph, Plan, World};
+use trellis_replica::{Answer, Message, Stage, Tuning};
+use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, overlapping, play};
+use crate::overlapping_slots_take_each_batch::{liars_proposal, liars_slot, with_a_liar};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play, schedule};
+
+/// The time that each of the next `count` ledgers comes after the one before.
+fn gaps_ms(world: &mut World, count: u64) -> Result<Vec<u64>, Broken> {
+    let gap_ms = |_| {
+        let began_ms = world.now_ms();
+        world.close_ledgers(1).map(|()| world.now_ms() - began_ms)
+    };
+    (0..count).map(gap_ms).collect()
+}
+
+/// Each closes its first window of ledgers before it hears that any other is willing to lead.
+#[test]
+fn nodes_that_start_together_pass_over_nobody() {
+    for seed in 0..4 {
+        play(overlapping(Plan::calm(seed, Graph::flat(3, 4))), |world| {
+            world.close_ledgers(5 * WINDOW)?;
+            (0..4).for_each(|machine| assert_eq!(world.status(machine).unwrap().passed_over, []));
+            Ok(())
+        });
+    }
+}
+
+/// It is frozen, so its links stay up. It leads one slot in four, and those in one window fail side by side.
+#[test]
+fn a_dead_leader_holds_up_the_window_for_about_one_timeout_and_is_then_passed_over() {
+    for seed in 0..4 {
+        let plan = overlapping(Plan::calm(seed, Graph::flat(3, 4)));
+        let timeout_ms = plan.tuning.timing.first_round_ms;
+        play(plan, |world| {
+            world.close_ledgers(3 * WINDOW)?;
+            world.begin(Fault::Pause(seed as usize));
+            let at_first = gaps_ms(world, 3 * WINDOW)?;
+            assert!(
+                at_first.iter().all(|gap_ms| *gap_ms < 2 * timeout_ms),
+                "{at_first:?}"
+            );
+            let later = gaps_ms(world, 10 * WINDOW)?;
+            assert!(
+                later.iter().all(|gap_ms| *gap_ms < timeout_ms / 2),
+                "{later:?}"
+            );
+            Ok(())
+        });
+    }
+}
+
+/// The liar proposes as soon as its slot is open, and keeps that from the next leader. If the others timed the next slot by
+/// it, they would give up on that leader before it knew that its turn had come.
+#[test]
+fn a_proposal_ahead_of_its_time_gets_no_honest_leader_passed_over() {
+    for seed in TWO_SEEDS {
+        let mut plan = with_a_liar(seed);
+        plan.graph
+            .one_way_ms
+            .iter_mut()
+            .for_each(|from| from.fill(120));
+        play(plan, |world| {
+            world.close_ledgers(3 * WINDOW)?;
+            let slot = liars_slot(world, world.height() + 2 * WINDOW);
+            world.wait_for("the slot to open", |world| world.height() >= slot - WINDOW)?;
+            let network = world.slot_after(world.header(0)).network;
+            let victim = schedule(&network, slot + 1, 4)[0];
+            let others = Vec::from_iter((0..3).filter(|machine| *machine != victim));
+            let proposal = liars_proposal(world, slot, Vec::new());
+            world.forge(3, &others, Message::Proposal(proposal));
+            world.overhear();
+            world.close_ledgers(2 * WINDOW)?;
+            let mut rivals = world.overhear();
+            rivals.retain(|message| {
+                matches!(message, Message::Proposal(it)
+                    if it.value.sequence == slot + 1 && it.value.proposer != world.map().firms[victim].nodes[0].key)
+            });
+            assert_eq!(rivals, []);
+            Ok(())
+        });
+    }
+}
 
 #[test]
 fn an_idle_network_rests_and_one_payment_wakes_it() {

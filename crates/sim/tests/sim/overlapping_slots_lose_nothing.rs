@@ -96,8 +96,9 @@ fn a_node_that_lost_its_disk_is_silent_at_each_place_in_the_window() {
             let stalls = Vec::from_iter(
                 (first..first + WINDOW).map(|it| deafen(world, 0..4, Topic::Slot(it))),
             );
-            world.wait_for("its vote", |world| has_voted(world, 0, first + WINDOW - 1))?;
-            assert!(has_voted(world, 0, slot));
+            world.wait_for("its votes", |world| {
+                (first..first + WINDOW).all(|slot| has_voted(world, 0, slot))
+            })?;
 
             world.restart([0], Aftermath::Empty);
             let said = world.statements_of(0);

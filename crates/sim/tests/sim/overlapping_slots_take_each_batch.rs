@@ -194,6 +194,7 @@ fn a_stale_entry_keeps_no_batch_out_of_later_slots() {
         let mut manifest = world.manifest(0, &[first]);
         manifest[0].hash = victim.hash();
         world.forge(LIAR, &HONEST, Message::Batch(victim));
+        world.begin(Fault::Pause(LIAR));
         world.end(stalls[0]);
         let value = propose_early(world, slot, manifest)?;
         for stall in &stalls[1..] {
