@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::Result;
 use serde::Serialize;
 use trellis_client::Client;
-use trellis_client::api::{Margin, Margins, NodeStatus, Stage, WrongClock};
+use trellis_client::api::{LedgerRange, Margin, Margins, NodeStatus, Stage, WrongClock};
 use trellis_ledger::trust::Firm;
 
 use crate::remote::{Access, block_on};
@@ -182,6 +182,12 @@ impl Report {
         );
         let clocks = clock_warnings(&self.status.wrong_clocks, self.ledger_time_ahead_ms);
         lines.extend(clocks.into_iter().map(|warning| ("clock", warning)));
+        lines.extend(self.status.lacks.iter().map(|LedgerRange { first, last }| {
+            let text = format!(
+                "ledgers {first} to {last}, which it skipped and is fetching from its peers"
+            );
+            ("lacks", text)
+        }));
         if self.status.missing_pieces > 0 {
             lines.push((
                 "fetching",
@@ -213,9 +219,14 @@ impl Report {
                 let left = progress
                     .left_ms
                     .map(|ms| format!(", about {} s to go", ms / 1_000));
+                let by_snapshot = progress.snapshot.map(|it| {
+                    let parts = it.parts_done + it.parts_left;
+                    format!(" from its snapshot, {} of {parts} parts", it.parts_done)
+                });
                 format!(
-                    "CATCHING UP to ledger {}{}",
+                    "CATCHING UP to ledger {}{}{}",
                     progress.target,
+                    by_snapshot.unwrap_or_default(),
                     left.unwrap_or_default()
                 )
             }

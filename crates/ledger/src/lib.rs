@@ -25,6 +25,7 @@ mod receipt;
 mod replay;
 mod rules;
 mod signatures;
+pub mod snapshot;
 mod spent;
 mod state;
 pub mod trust;

@@ -1,10 +1,12 @@
 //! The one file that configures a node.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use trellis_ledger::Hash;
+use trellis_ledger::snapshot::Schedule;
 
 use crate::ArchiveConfig;
 use crate::api_config::ApiConfig;
@@ -22,12 +24,37 @@ pub struct NodeConfig {
     #[serde(default)]
     pub api: ApiConfig,
     #[serde(default)]
+    pub snapshots: SnapshotsConfig,
+    #[serde(default)]
     pub archive: ArchiveConfig,
     #[serde(default)]
     pub log: LogConfig,
     /// The file that this was loaded from, from which a running node reloads the API's clients.
     #[serde(skip)]
     pub file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SnapshotsConfig {
+    pub every_ledgers: NonZeroU64,
+}
+
+impl Default for SnapshotsConfig {
+    fn default() -> SnapshotsConfig {
+        SnapshotsConfig {
+            every_ledgers: NonZeroU64::new(Schedule::default().ledgers).unwrap_or(NonZeroU64::MAX),
+        }
+    }
+}
+
+impl SnapshotsConfig {
+    pub fn schedule(self) -> Schedule {
+        Schedule {
+            ledgers: self.every_ledgers.get(),
+            ..Schedule::default()
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,6 +189,13 @@ const NOTES: &[Note] = &[
         example: "true",
     },
     Note {
+        table: "snapshots",
+        key: "every_ledgers",
+        comment: "A snapshot is made this often, and sooner under load. It proves nothing unless a quorum has made the same one,\n\
+         so change this only together with the other firms.",
+        example: "",
+    },
+    Note {
         table: "archive",
         key: "location",
         comment: "Move old history to this folder, or to s3://bucket/prefix with credentials, region and endpoint from the\n\
@@ -198,6 +232,7 @@ impl NodeConfig {
             override_amnesia_from: None,
             links: LinksConfig::default(),
             api: ApiConfig::default(),
+            snapshots: SnapshotsConfig::default(),
             archive: ArchiveConfig::default(),
             log: LogConfig::default(),
             file: None,

@@ -37,7 +37,7 @@ mod token_bucket;
 mod turns;
 
 pub use archive::ArchiveConfig;
-pub use config::{ConfigError, LinksConfig, LogConfig, LogLevel, NodeConfig};
+pub use config::{ConfigError, LinksConfig, LogConfig, LogLevel, NodeConfig, SnapshotsConfig};
 pub use error::NodeError;
 pub use folder::{DataFolder, FolderError, FolderProblem};
 pub use hooks::{Hooks, Interceptor, Sender};

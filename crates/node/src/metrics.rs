@@ -167,6 +167,20 @@ fn of_status(status: &Status) -> Registry {
             status.missing_pieces as f64,
         ),
         (
+            "skipped_ledgers",
+            "Ledgers that a snapshot let it skip, and that it has yet to fetch",
+            status
+                .gaps
+                .iter()
+                .map(|gap| gap.end() - gap.start() + 1)
+                .sum::<u64>() as f64,
+        ),
+        (
+            "snapshot_age_ledgers",
+            "Ledgers since its newest snapshot, or since the genesis",
+            (tip.sequence - status.snapshots.first().unwrap_or(&0)) as f64,
+        ),
+        (
             "pending_payments",
             "Payments that this node has accepted and that have no final status yet",
             status.pending_payments as f64,

@@ -71,6 +71,10 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
             Err(NodeError::Halt(Halt::Storage(StorageError::Damaged(what)))) => {
                 tracing::error!("{what} is damaged; reopening the store to repair it");
             }
+            Err(NodeError::Halt(halt @ Halt::SnapshotFetched(_))) => {
+                tracing::info!("reopening the store: {halt}");
+                continue;
+            }
             ended => return ended.inspect(|()| tracing::info!("stopped")),
         }
         drop(runtime);
@@ -126,6 +130,7 @@ impl Node {
             write_genesis(disk.clone(), &genesis, &[])?;
         }
         let options = Options {
+            snapshots: Some(self.config.snapshots.schedule()),
             archiving: self.config.archive.open()?,
             ..Options::new(&self.key)
         };

@@ -1,5 +1,6 @@
 //! The store as components see it. They can read and append, but only the router can sync.
 
+use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::{Applied, Batch, Ledger, Output, Proposal, Seal, State};
 
 use crate::{Missing, Storage, StorageError};
@@ -76,6 +77,30 @@ impl<'a> Disk<'a> {
 
     pub fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
         self.changing_outputs(|storage| storage.mend_ledger(ledger))
+    }
+
+    pub fn fill_gap(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError> {
+        self.storage.fill_gap(ledgers)
+    }
+
+    pub fn begin_snapshot(
+        &mut self,
+        state: &State,
+        manifest: &Manifest,
+    ) -> Result<Vec<u32>, StorageError> {
+        self.storage.begin_snapshot(state, manifest)
+    }
+
+    pub fn keep_snapshot_chunk(&mut self, index: u32, outputs: &[u8]) -> Result<(), StorageError> {
+        self.storage.keep_snapshot_chunk(index, outputs)
+    }
+
+    pub fn finish_snapshot(
+        &mut self,
+        contents: Vec<u8>,
+        manifest: Manifest,
+    ) -> Result<(), StorageError> {
+        self.storage.finish_snapshot(contents, manifest)
     }
 
     fn changing_outputs<T>(&mut self, change: impl FnOnce(&mut dyn Storage) -> T) -> T {

@@ -1,6 +1,8 @@
 //! Serving history to a node that is behind. It needs only the disk, so it runs apart from the replica.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::snapshot::Part;
+use trellis_ledger::trust::MapChange;
 use trellis_ledger::{Batch, Genesis, Header, Ledger, Seal};
 
 use crate::{History, StorageError};
@@ -9,6 +11,8 @@ use crate::{History, StorageError};
 pub(crate) const MAX_HEADERS: usize = 2048;
 /// A node with one distant peer gets this many in a round trip, which must be more than can close in that time.
 pub(crate) const MAX_LEDGERS: u32 = 256;
+/// Each comes with every validator's seal, which the receiver must check.
+pub(crate) const MAX_MAP_CHANGES: usize = 16;
 /// A reply takes no further ledger once it is this long.
 const FULL_REPLY_BYTES: usize = 2 << 20;
 
@@ -16,8 +20,25 @@ const FULL_REPLY_BYTES: usize = 2 << 20;
 pub enum HistoryRequest {
     Genesis,
     GenesisChunk(u64),
-    Headers { from: u64 },
-    Ledgers { from: u64, count: u32 },
+    Headers {
+        from: u64,
+    },
+    Ledgers {
+        from: u64,
+        count: u32,
+    },
+    /// From `last` backward, no further than `first`.
+    EarlierLedgers {
+        first: u64,
+        last: u64,
+    },
+    MapChanges {
+        after: u64,
+    },
+    SnapshotPart {
+        sequence: u64,
+        part: Part,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +54,15 @@ pub enum HistoryReply {
     Ledgers(Vec<Ledger>),
     /// The sender does not hold that, or is too busy. Ask another.
     Unavailable(HistoryRequest),
+    /// Consecutive ledgers, newest first, perhaps fewer than were asked for.
+    EarlierLedgers(Vec<Ledger>),
+    /// The next few, as far as the sender's newest snapshot.
+    MapChanges(Vec<MapChange>),
+    SnapshotPart {
+        sequence: u64,
+        part: Part,
+        bytes: Vec<u8>,
+    },
 }
 
 pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryReply, StorageError> {
@@ -42,7 +72,22 @@ pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryRe
             .genesis_chunk(index)?
             .map(|bytes| HistoryReply::GenesisChunk(index, bytes)),
         HistoryRequest::Headers { from } => headers(history, from)?,
-        HistoryRequest::Ledgers { from, count } => ledgers(history, from, count.min(MAX_LEDGERS))?,
+        HistoryRequest::Ledgers { from, count } => {
+            let sequences = (from..=u64::MAX).take(count.min(MAX_LEDGERS) as usize);
+            ledgers(history, sequences)?.map(HistoryReply::Ledgers)
+        }
+        HistoryRequest::EarlierLedgers { first, last } => {
+            let sequences = (first..=last).rev().take(MAX_HEADERS);
+            ledgers(history, sequences)?.map(HistoryReply::EarlierLedgers)
+        }
+        HistoryRequest::MapChanges { after } => Some(map_changes(history, after)?),
+        HistoryRequest::SnapshotPart { sequence, part } => history
+            .snapshot_part(sequence, part)?
+            .map(|bytes| HistoryReply::SnapshotPart {
+                sequence,
+                part,
+                bytes,
+            }),
     };
     Ok(reply.unwrap_or(HistoryReply::Unavailable(request)))
 }
@@ -71,16 +116,36 @@ fn headers(history: &dyn History, from: u64) -> Result<Option<HistoryReply>, Sto
 
 fn ledgers(
     history: &dyn History,
-    from: u64,
-    count: u32,
-) -> Result<Option<HistoryReply>, StorageError> {
+    sequences: impl Iterator<Item = u64>,
+) -> Result<Option<Vec<Ledger>>, StorageError> {
     let (mut ledgers, mut bytes) = (Vec::new(), 0);
-    while ledgers.len() < count as usize && bytes < FULL_REPLY_BYTES {
-        let Some(ledger) = history.ledger(from + ledgers.len() as u64)? else {
+    for sequence in sequences {
+        let Some(ledger) = history.ledger(sequence)? else {
             break;
         };
         bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
         ledgers.push(ledger);
+        if bytes >= FULL_REPLY_BYTES {
+            break;
+        }
     }
-    Ok((!ledgers.is_empty()).then_some(HistoryReply::Ledgers(ledgers)))
+    Ok((!ledgers.is_empty()).then_some(ledgers))
+}
+
+fn map_changes(history: &dyn History, after: u64) -> Result<HistoryReply, StorageError> {
+    let known = history.known_map_changes().changes.into_iter();
+    let sealed = known
+        .filter(|(header, _)| header.sequence > after)
+        .take(MAX_MAP_CHANGES)
+        .map(|(header, edit)| {
+            let seals = history.seals(header.sequence)?;
+            Ok(MapChange {
+                header,
+                edit,
+                seals,
+            })
+        });
+    sealed
+        .collect::<Result<_, _>>()
+        .map(HistoryReply::MapChanges)
 }

@@ -83,4 +83,12 @@ pub enum Halt {
         ours: Hash,
         theirs: Hash,
     },
+    /// This is no failure. The driver opens the store again, and starts a new replica.
+    #[error("it has fetched the snapshot of ledger {0}, and goes on from there")]
+    SnapshotFetched(u64),
+    #[error(
+        "the snapshot of ledger {0} is malformed, though validators that satisfy this node's quorum set signed it; \
+         tell the other firms"
+    )]
+    UnsoundSnapshot(u64),
 }

@@ -19,7 +19,7 @@
 //! | `mempool` | the pool of batches, our own lane, the payments that we have taken on |
 //! | `admission` | admission control: whether to take a payment on |
 //! | `liveness` | the partition detector |
-//! | `recovery` | the start-up handshake, catching up, repairing the store |
+//! | `recovery` | the start-up handshake, catching up by replay or from a snapshot, repairing the store |
 //! | `governance` | trust edits on their way to a ledger, and our checks of them |
 //! | `clock_monitor` | what peers' clocks read, for the status |
 //!
@@ -83,9 +83,13 @@ pub use io::{Effect, Halt, Input, Now};
 pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Vote};
 pub use map_history::MapHistory;
-pub use message::{Channel, Message, OverloadReport, Undecodable, WIRE_VERSION};
+pub use message::{Channel, Message, OverloadReport, SnapshotOffer, Undecodable, WIRE_VERSION};
 pub use recovery::Fetched;
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
-pub use status::{CatchUpStatus, Counters, SlotStatus, Stage, Status, WrongClock};
-pub use storage::{History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError};
+pub use status::{
+    CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
+};
+pub use storage::{
+    History, KnownChanges, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError,
+};

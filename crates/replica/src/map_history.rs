@@ -1,12 +1,12 @@
 //! Every trust map that was ever in force, worked out from the log. Like serving history, it runs apart from the replica.
 //!
-//! Nothing is stored for it. A header shows that the map changed, and the edit that changed it is in that ledger or
-//! shortly before.
+//! The newest snapshot lists the changes before it. After that, a header shows that the map changed, and the edit that
+//! changed it is in that ledger or shortly before.
 
 use std::sync::Arc;
 
 use trellis_ledger::trust::{Edit, MAX_PENDING_MS, MapChange, Notice, TrustMap};
-use trellis_ledger::{Hash, Header, Ledger};
+use trellis_ledger::{Hash, Header};
 
 use crate::{History, StorageError};
 
@@ -26,13 +26,32 @@ pub struct MapHistory {
 impl MapHistory {
     pub fn new(history: Arc<dyn History>) -> MapHistory {
         let first = history.genesis().map.clone();
-        MapHistory {
+        let known = history.known_map_changes();
+        let mut maps = MapHistory {
             history,
             read_to: 0,
             latest: (first.hash(), first.clone()),
             changes: Vec::new(),
             whole_maps: vec![first],
+        };
+        for (header, edit) in known.changes {
+            let Some(map) = edit.leading_to(&maps.latest.1, &header) else {
+                return maps;
+            };
+            maps.push(header, edit, map);
         }
+        maps.read_to = known.up_to;
+        maps
+    }
+
+    /// Every change up to ledger `sequence`, or `None` if this node lacks a ledger that it would need to tell.
+    pub fn all_up_to(
+        &mut self,
+        sequence: u64,
+    ) -> Result<Option<Vec<(Header, Edit)>>, StorageError> {
+        self.read_up_to(sequence)?;
+        let changes = &self.changes[..self.changes_up_to(sequence)];
+        Ok((self.read_to >= sequence).then(|| changes.to_vec()))
     }
 
     /// The map that ledger `sequence` left, or `None` if this node does not hold that ledger.
@@ -83,32 +102,40 @@ impl MapHistory {
                 break;
             };
             if header.trust_map != self.latest.0 {
-                let (edit, map) = self.find_edit(&header)?;
-                self.latest = (header.trust_map, map);
-                self.changes.push((header, edit));
-                if self.changes.len().is_multiple_of(CHANGES_BETWEEN_MAPS) {
-                    self.whole_maps.push(self.latest.1.clone());
-                }
+                let Some((edit, map)) = self.find_edit(&header)? else {
+                    break;
+                };
+                self.push(header, edit, map);
+            } else {
+                self.read_to += 1;
             }
-            self.read_to += 1;
         }
         Ok(())
     }
 
-    /// An edit that leads from the latest map to that of `changed`. Were there two, either would do.
-    fn find_edit(&self, changed: &Header) -> Result<(Edit, TrustMap), StorageError> {
+    fn push(&mut self, header: Header, edit: Edit, map: TrustMap) {
+        (self.read_to, self.latest) = (header.sequence, (header.trust_map, map));
+        self.changes.push((header, edit));
+        if self.changes.len().is_multiple_of(CHANGES_BETWEEN_MAPS) {
+            self.whole_maps.push(self.latest.1.clone());
+        }
+    }
+
+    /// An edit that leads from the latest map to that of `changed`. Were there two, either would do. `None` if
+    /// it may be in a ledger that this node has yet to fetch.
+    fn find_edit(&self, changed: &Header) -> Result<Option<(Edit, TrustMap)>, StorageError> {
         for sequence in (1..=changed.sequence).rev() {
-            let recent = |ledger: &Ledger| {
-                changed.close_time_ms - ledger.header.close_time_ms <= MAX_PENDING_MS
+            let Some(ledger) = self.history.ledger(sequence)? else {
+                return Ok(None);
             };
-            let Some(ledger) = self.history.ledger(sequence)?.filter(recent) else {
+            if changed.close_time_ms - ledger.header.close_time_ms > MAX_PENDING_MS {
                 break;
-            };
+            }
             for notice in ledger.batches.iter().flat_map(|batch| batch.notices()) {
                 if let Notice::Edit(signed) = notice
                     && let Some(map) = signed.edit.leading_to(&self.latest.1, changed)
                 {
-                    return Ok((signed.edit.clone(), map));
+                    return Ok(Some((signed.edit.clone(), map)));
                 }
             }
         }

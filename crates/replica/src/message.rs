@@ -3,16 +3,20 @@
 //! Any message may be lost, repeated or overtaken. That costs time, and nothing else.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Value};
 
 use crate::{Envelope, HistoryReply, HistoryRequest, RecoveryResponse};
 
 /// Changes whenever the encoding or the meaning of a message does.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
 pub(crate) const MAX_WANTED_BATCHES: usize = 32;
+
+/// The most snapshots of one [`SnapshotOffer`] that count.
+pub(crate) const MAX_OFFERED_SNAPSHOTS: usize = 2;
 
 /// Half of a batch's hash.
 pub type ShortHash = [u8; 16];
@@ -110,6 +114,19 @@ pub enum Message {
     NewerSet(Box<SignedEdit>),
     /// The sender's wall clock, every few seconds, so that a wrong one can be named.
     Clock(u64),
+    /// The sender is far behind, at ledger `tip`.
+    WantSnapshots {
+        tip: u64,
+    },
+    Snapshots(Box<SnapshotOffer>),
+}
+
+/// The snapshots that the sender holds past the receiver's tip.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotOffer {
+    /// The sender's own header there, if it holds that.
+    pub at_your_tip: Option<Header>,
+    pub snapshots: Vec<SealedSnapshot>,
 }
 
 /// The sender has just detected an overload, or is refusing more than it takes on.

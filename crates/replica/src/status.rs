@@ -1,5 +1,7 @@
 //! A replica's account of itself, for operators and tests. Nodes are given by name.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use trellis_ledger::Header;
 
@@ -31,6 +33,10 @@ pub struct Status {
     pub catch_up: Option<CatchUpStatus>,
     /// Chunks of the genesis and damaged ledgers that it is fetching.
     pub missing_pieces: u64,
+    /// The ledgers that snapshots let it skip, and that it has yet to fetch.
+    pub gaps: Vec<RangeInclusive<u64>>,
+    /// The ledgers whose snapshots it can serve, newest first.
+    pub snapshots: Vec<u64>,
     /// It signs nothing up to this slot.
     pub fence: u64,
     /// Nodes that it has a link with.
@@ -74,6 +80,14 @@ pub struct CatchUpStatus {
     pub from: u64,
     pub target: u64,
     pub left_ms: Option<u64>,
+    /// Set while it fetches the snapshot of ledger `target`.
+    pub snapshot: Option<SnapshotProgress>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    pub parts_done: u64,
+    pub parts_left: u64,
 }
 
 /// Since this start.

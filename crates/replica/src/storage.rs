@@ -3,8 +3,11 @@
 //! Writes are buffered until the matching sync. The replica syncs before it lets out anything that depends on a
 //! write, so an implementation never has to sync of its own accord.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
+use trellis_ledger::trust::Edit;
 use trellis_ledger::{
     Applied, Batch, Genesis, Hash, Header, Ledger, Output, Proposal, Seal, State,
 };
@@ -72,13 +75,49 @@ pub trait Storage: Send {
 
     /// `ledger` has the header that [`Missing::Ledger`] named, and a body that matches it.
     fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError>;
+
+    /// `ledgers` go backward from the one that [`Missing::Gap`] named. Their links and bodies have been checked.
+    fn fill_gap(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError>;
+
+    /// Prepares for a proved snapshot that is past the tip. Returns the chunks that the store lacks.
+    fn begin_snapshot(
+        &mut self,
+        state: &State,
+        manifest: &Manifest,
+    ) -> Result<Vec<u32>, StorageError>;
+
+    /// `outputs` have the hash that the manifest lists for this chunk.
+    fn keep_snapshot_chunk(&mut self, index: u32, outputs: &[u8]) -> Result<(), StorageError>;
+
+    /// Once all those chunks are kept. When the store is next opened, its tip is the snapshot's ledger.
+    fn finish_snapshot(
+        &mut self,
+        contents: Vec<u8>,
+        manifest: Manifest,
+    ) -> Result<(), StorageError>;
 }
 
 /// Something that a store should hold, and can get only from a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Missing {
     Chunk(u64),
-    Ledger { sequence: u64, header: Hash },
+    Ledger {
+        sequence: u64,
+        header: Hash,
+    },
+    /// Ledgers that a snapshot skipped, with the hash of the last one's header.
+    Gap {
+        first: u64,
+        last: u64,
+        header: Hash,
+    },
+}
+
+/// The changes of the trust map up to some ledger, each with the edit that made it.
+#[derive(Default)]
+pub struct KnownChanges {
+    pub up_to: u64,
+    pub changes: Vec<(Header, Edit)>,
 }
 
 /// The durable ledgers, readable from any thread. `None` means that this node does not hold the thing.
@@ -107,6 +146,20 @@ pub trait History: Send + Sync {
 
     /// Without those that were moved to an archive, for which the replica's own thread must never wait.
     fn seals_at_hand(&self, sequence: u64) -> Result<Vec<Seal>, StorageError>;
+
+    /// The ledgers that snapshots skipped, and that have not been fetched since. Oldest first.
+    fn gaps(&self) -> Vec<RangeInclusive<u64>>;
+
+    /// `None` if this node neither makes snapshots nor fetches them.
+    fn snapshot_schedule(&self) -> Option<Schedule>;
+
+    /// Those that it can serve, newest first.
+    fn snapshots(&self) -> Vec<Snapshot>;
+
+    fn snapshot_part(&self, sequence: u64, part: Part) -> Result<Option<Vec<u8>>, StorageError>;
+
+    /// What the newest snapshot lists.
+    fn known_map_changes(&self) -> KnownChanges;
 }
 
 /// What a store found on its disk, all of it durable by now.

@@ -1,6 +1,6 @@
 //! What can go wrong, other than lies. Machines are numbered as their nodes are, and second twins come last.
 
-use trellis_replica::Message;
+use trellis_replica::{HistoryReply, Message};
 use trellis_scp::BallotStatement;
 
 use super::rng::SeededRng;
@@ -94,6 +94,10 @@ pub enum Topic {
     Slot(u64),
     /// Whatever could close this slot: acceptances of its commit, and seals on its ledger or a later one.
     Decision(u64),
+    /// These three are parts of `History`.
+    Headers,
+    SnapshotParts,
+    SkippedLedgers,
 }
 
 impl Topic {
@@ -115,6 +119,12 @@ impl Topic {
                 Message::Closed { header, .. } | Message::Seals { header, .. },
             ) => header.sequence >= slot,
             (Topic::Decision(_), Message::HistoryReply(_)) => true,
+            (_, Message::HistoryReply(reply)) => matches!(
+                (self, &**reply),
+                (Topic::Headers, HistoryReply::Headers { .. })
+                    | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
+                    | (Topic::SkippedLedgers, HistoryReply::EarlierLedgers(_))
+            ),
             (
                 Topic::AcceptedPrepares | Topic::CommitVotes | Topic::AcceptedCommits,
                 Message::Statement(said),

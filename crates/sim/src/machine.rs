@@ -88,6 +88,7 @@ pub struct Record {
     /// The last ledger that it has ever closed, and that it has ever shown to clients.
     pub ever_closed: u64,
     pub ever_served: u64,
+    pub snapshots_fetched: u64,
 }
 
 impl Machine {

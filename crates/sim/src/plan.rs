@@ -3,6 +3,7 @@
 use std::fmt;
 
 use trellis_ledger::Charter;
+use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::trust::{EditSafety, Roster, TrustMap, Verdict};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Tuning;
@@ -40,6 +41,7 @@ pub struct Plan {
     pub graph: Graph,
     pub charter: Charter,
     pub tuning: Tuning,
+    pub snapshots: Option<Schedule>,
     pub liars: Vec<(NodeId, Conduct)>,
     /// Liars that adapt are honest before this slot.
     pub first_attacked_slot: u64,
@@ -77,6 +79,7 @@ impl Plan {
                 rest_ms: 0,
                 ..Tuning::default()
             },
+            snapshots: None,
             liars: Vec::new(),
             first_attacked_slot: 1,
             newcomers: Vec::new(),
@@ -157,6 +160,11 @@ impl Plan {
                 *conduct = Conduct::Adapts;
             }
         }
+        plan.snapshots = rng.percent(50).then(|| Schedule {
+            ledgers: rng.one_of([2, 3, 5]) * plan.charter.window().min(4),
+            outputs: rng.one_of([40, u64::MAX]),
+            chunk_outputs: rng.one_of([3, 50]),
+        });
         plan
     }
 
@@ -384,6 +392,7 @@ impl fmt::Display for Plan {
             "batches are spread from {} bytes a second",
             self.tuning.spread_from_bytes_per_s
         )?;
+        writeln!(f, "snapshots: {:?}", self.snapshots)?;
         let (safety, liveness) = (self.charter.safety_margin, self.charter.liveness_margin);
         writeln!(
             f,

@@ -53,10 +53,11 @@ pub enum RarePath {
     KeyRotated,
     FirmAdmitted,
     FirmExpelled,
+    SnapshotFetched,
 }
 
 impl RarePath {
-    const NAMES: [(RarePath, &'static str); 26] = [
+    const NAMES: [(RarePath, &'static str); 27] = [
         (RarePath::CrashInTurn, "crash in the middle of a turn"),
         (
             RarePath::CrashInRecovery,
@@ -104,6 +105,7 @@ impl RarePath {
         (RarePath::KeyRotated, "validator key rotated"),
         (RarePath::FirmAdmitted, "firm admitted"),
         (RarePath::FirmExpelled, "firm expelled"),
+        (RarePath::SnapshotFetched, "snapshot fetched"),
     ];
 }
 

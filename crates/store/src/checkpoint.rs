@@ -5,6 +5,7 @@ use trellis_ledger::{Domain, Hash, State};
 use trellis_replica::StorageError;
 
 use crate::disk::{Files, Handle};
+use crate::gaps::Gaps;
 use crate::log::{Index, Position};
 use crate::{Name, Options};
 
@@ -16,6 +17,7 @@ const STAGGER: Domain = Domain::new("trellis/checkpoint-stagger");
 pub(crate) struct Checkpoint {
     /// Every later ledger, and every batch that must outlast a restart, is at or after this position.
     pub tail: Position,
+    pub gaps: Gaps,
     pub state: State,
 }
 

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use trellis_ledger::State;
+use trellis_ledger::{Output, State};
 use trellis_replica::StorageError;
 
 use crate::Name;
-use crate::outputs::segment::{self, Segment};
-use crate::outputs::{Recreated, recreate};
+use crate::outputs::{read_or_recreate, segment};
 use crate::shared_store::SharedStore;
 
 /// A segment is packed once no more than one in this many of its outputs is unspent, so that all the packing of its
@@ -50,26 +49,17 @@ pub(crate) fn compact(shared: &SharedStore, state: &State) -> Result<(), Storage
 
 /// False if an output is damaged and so is its ledger, which is then on its way from a peer.
 fn pack(shared: &SharedStore, state: &State, segment: u64) -> Result<bool, StorageError> {
-    let numbers = shared.layout.numbers(segment);
-    let source = Segment::open(&shared.files, segment)?;
-    let (mut outputs, mut recreated) = (Vec::new(), None::<Recreated>);
-    for number in state.spent().unspent_in(numbers.clone()) {
-        let mut output = source
-            .read(numbers.start, number)?
-            .or_else(|| recreated.as_ref()?.get(number));
-        if output.is_none() {
-            recreated = recreate(shared, number)?.ok();
-            output = recreated
-                .as_ref()
-                .and_then(|recreated| recreated.get(number));
-        }
-        let Some(output) = output else {
-            return Ok(false);
-        };
-        outputs.push((number, output));
-    }
+    let range = shared.layout.numbers(segment);
+    let numbers: Vec<u64> = state.spent().unspent_in(range.clone()).collect();
+    let Some(outputs) = read_or_recreate(&shared.files, shared.layout, shared, &numbers)? else {
+        return Ok(false);
+    };
+    let run: Vec<_> = numbers
+        .into_iter()
+        .zip(outputs.iter().map(Output::to_bytes))
+        .collect();
     let draft = shared.files.draft(Name::Packed(segment))?;
-    draft.write_through(0, &segment::pack(numbers.start, &outputs))?;
+    segment::write_packed(&draft, range.start, &run, 0, run.len() as u64)?;
     shared.files.publish(&draft)?;
     shared.files.sync_names()?;
     Ok(true)

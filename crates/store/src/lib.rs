@@ -25,6 +25,7 @@ mod damage;
 mod disk;
 mod error;
 mod founding;
+mod gaps;
 pub mod index;
 mod journal;
 mod log;
@@ -35,6 +36,8 @@ mod options;
 mod outputs;
 mod scrub;
 mod shared_store;
+mod snapshots;
+mod snapshotting;
 mod store;
 mod task_queue;
 

@@ -9,6 +9,7 @@ use crate::compaction::compact;
 use crate::log::{self, Position};
 use crate::scrub::{Scrub, survey};
 use crate::shared_store::SharedStore;
+use crate::snapshotting::make_snapshot;
 use crate::task_queue::Task;
 
 /// Run it from one thread at a time, and let its last task end before the folder is opened again.
@@ -65,7 +66,20 @@ impl Maintenance {
                 shared.queue.add(Task::Compact(Box::new(checkpoint.state)));
                 shared.queue.add(Task::Scrub);
             }
-            Task::Compact(state) => compact(shared, &state)?,
+            // A snapshot needs the outputs that were unspent at its own ledger. The next checkpoint compacts again.
+            Task::Compact(_) if shared.queue.has_snapshot_waiting() => {}
+            Task::Compact(state) => {
+                let oldest = shared.snapshots.up_to(state.tip().sequence).pop();
+                compact(
+                    shared,
+                    oldest.as_ref().map_or(&state, |held| &held.contents.state),
+                )?
+            }
+            Task::Snapshot(state) => {
+                if let Some(schedule) = shared.options.snapshots {
+                    make_snapshot(&self.shared, *state, schedule.chunk_outputs)?
+                }
+            }
             Task::Archive(below) => {
                 if let Some(archiving) = &shared.options.archiving
                     && archiving.move_oldest(&shared.files, below)?

@@ -28,6 +28,16 @@ pub(crate) enum Name {
     WantedChunk(u64),
     /// Likewise for a ledger that holds the only copy of an unspent output.
     WantedLedger(u64),
+    /// The state and the manifest of the snapshot of this ledger.
+    Snapshot(u64),
+    /// Says which snapshot is being fetched.
+    Staging,
+    /// A packed segment of that snapshot's outputs.
+    Staged(u64),
+    /// Its last segment, which is not packed.
+    StagedTail,
+    /// Its state and manifest. They are written last, and the next start installs it.
+    FetchedSnapshot,
 }
 
 impl Name {
@@ -45,6 +55,11 @@ impl Name {
             Name::Votes(number) => ("votes", Some(number)),
             Name::WantedChunk(number) => ("wanted-chunk", Some(number)),
             Name::WantedLedger(number) => ("wanted-ledger", Some(number)),
+            Name::Snapshot(number) => ("snapshot", Some(number)),
+            Name::Staging => ("staging", None),
+            Name::Staged(number) => ("staged-outputs", Some(number)),
+            Name::StagedTail => ("staged-tail", None),
+            Name::FetchedSnapshot => ("fetched-snapshot", None),
         }
     }
 
@@ -54,9 +69,16 @@ impl Name {
             .rsplit_once('-')
             .map(|(stem, number)| (stem, number.parse()))
         else {
-            return [Genesis, LedgerIndex, SealIndex]
-                .into_iter()
-                .find(|name| name.parts().0 == text);
+            return [
+                Genesis,
+                LedgerIndex,
+                SealIndex,
+                Staging,
+                StagedTail,
+                FetchedSnapshot,
+            ]
+            .into_iter()
+            .find(|name| name.parts().0 == text);
         };
         let numbered = [
             GenesisOutputs,
@@ -68,6 +90,8 @@ impl Name {
             Votes,
             WantedChunk,
             WantedLedger,
+            Snapshot,
+            Staged,
         ];
         numbered
             .into_iter()

@@ -8,11 +8,14 @@ use trellis_replica::{History, Journal, LOOSE_BATCH_WINDOWS, Recovered, StorageE
 
 use crate::checkpoint::{Checkpoint, Due};
 use crate::disk::Files;
+use crate::gaps::Gaps;
 use crate::journal::VoteJournal;
 use crate::log::{self, Found, Place, Position, Writer};
 use crate::outputs::{Created, First};
 use crate::shared_store::SharedStore;
+use crate::snapshots::staged_sequence;
 use crate::store::{Loose, Unsynced};
+use crate::task_queue::Task;
 use crate::{Disk, Maintenance, Name, OpenError, Options, Store};
 
 /// A first journal is only this large. It is brought to its full size when it is opened.
@@ -37,6 +40,15 @@ impl Store {
 
     /// Everything that it returns is durable, even if the last run ended before it could sync.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Opened, OpenError> {
+        let mut opened = Store::recover(disk.clone(), options.clone())?;
+        if !opened.store.install_fetched_snapshot()? {
+            return Ok(opened);
+        }
+        drop(opened);
+        Store::recover(disk, options)
+    }
+
+    fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Opened, OpenError> {
         let files = Files(disk);
         // First, so that nothing is changed in a folder that turns out to be another node's.
         let journal = VoteJournal::open(&files, options.journal_bytes, options.owner)?;
@@ -44,15 +56,18 @@ impl Store {
         let shared = Arc::new(open_shared_store(files.clone(), options)?);
         let Checkpoint {
             tail: from,
+            gaps,
             mut state,
         } = Checkpoint::load(&files, &shared.genesis.hash())?.unwrap_or_else(|| Checkpoint {
             tail: Position::default(),
+            gaps: Gaps::default(),
             state: State::at_genesis(&shared.genesis),
         });
         let checkpointed = state.tip().sequence;
         let next_segment =
             sync_tail(&files, from)?.max(shared.index.last_segment_after(checkpointed)?) + 1;
-        let index_is_short = shared.index.ledgers.extent()? <= checkpointed;
+        let index_is_short = shared.index.ledgers.extent()? <= checkpointed
+            && gaps.containing(checkpointed).is_none();
         let tail = Tail::scan(
             &shared,
             if index_is_short {
@@ -61,6 +76,8 @@ impl Store {
                 from
             },
         )?;
+        *shared.gaps.lock() = narrowed(&shared, gaps)?;
+        shared.snapshots.load(&files, &state.network())?;
         let mut created = Created::new(&shared.files, shared.layout);
         replay(&shared, &mut state, &mut created)?;
 
@@ -88,6 +105,8 @@ impl Store {
             unsynced: Unsynced::default(),
             checkpoint_due,
             recreated: None,
+            staging: None,
+            staged_for: staged_sequence(&shared.files)?,
         };
         let proposals = open.into_iter().map(|(proposal, _)| proposal).collect();
         let journal = store
@@ -142,11 +161,36 @@ fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
     Ok(last as u32)
 }
 
-/// Applies the log's ledgers for as long as they can be read. Any beyond a gap stay where they are.
+/// Takes out of a checkpoint's gaps the ledgers that were fetched after it.
+fn narrowed(shared: &SharedStore, mut gaps: Gaps) -> Result<Gaps, StorageError> {
+    for sequences in gaps.ranges() {
+        for sequence in sequences.rev() {
+            let ledger = shared.find_ledger(sequence)?;
+            if !ledger.is_some_and(|ledger| gaps.fill(&ledger.header)) {
+                break;
+            }
+        }
+    }
+    Ok(gaps)
+}
+
+/// Applies the log's ledgers for as long as they can be read. Any beyond one that cannot stay where they are.
 fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Result<(), OpenError> {
     while let Some(ledger) = shared.find_ledger(state.tip().sequence + 1)? {
-        let first_output = state.tip().output_count;
-        created.write(first_output, &state.replay(&ledger)?.created)?;
+        let parent = state.tip().clone();
+        created.write(parent.output_count, &state.replay(&ledger)?.created)?;
+        // The last run may have ended before it could make this snapshot.
+        let (schedule, sequence) = (shared.options.snapshots, ledger.header.sequence);
+        let is_made = || {
+            shared
+                .snapshots
+                .up_to(sequence)
+                .iter()
+                .any(|it| it.sequence() == sequence)
+        };
+        if schedule.is_some_and(|it| it.is_due(&parent, &ledger.header)) && !is_made() {
+            shared.queue.add(Task::Snapshot(Box::new(state.clone())));
+        }
     }
     let (tip, last_found) = (
         state.tip().sequence,

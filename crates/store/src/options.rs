@@ -1,5 +1,6 @@
 //! What differs from one store to the next.
 
+use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::{Domain, Hash, PublicKey, SecretKey};
 
 use crate::Archiving;
@@ -22,6 +23,8 @@ pub struct Options {
     pub segment_outputs: u32,
     /// The size of each of the vote journal's two files.
     pub journal_bytes: u64,
+    /// Without it, the node neither makes snapshots nor fetches them.
+    pub snapshots: Option<Schedule>,
     /// Without it, the folder keeps all history.
     pub archiving: Option<Archiving>,
 }
@@ -36,6 +39,7 @@ impl Options {
             checkpoint_ledgers: 256,
             segment_outputs: 1 << 20,
             journal_bytes: 1 << 20,
+            snapshots: Some(Schedule::default()),
             archiving: None,
         }
     }
@@ -48,6 +52,7 @@ impl Options {
             checkpoint_ledgers: 6,
             segment_outputs: 16,
             journal_bytes: 48 << 10,
+            snapshots: None,
             ..Options::new(key)
         }
     }

@@ -71,7 +71,8 @@ fn is_archived(shared: &SharedStore, sequence: u64) -> Result<bool, StorageError
 pub(crate) fn survey(shared: &SharedStore, damaged: u64) -> Result<(), StorageError> {
     let note_run = |sequences: &mut dyn Iterator<Item = u64>| {
         for sequence in sequences {
-            if shared.find_ledger(sequence)?.is_some()
+            if shared.is_in_gap(sequence)
+                || shared.find_ledger(sequence)?.is_some()
                 || !shared.damage.lock().note_ledger(sequence)
             {
                 break;

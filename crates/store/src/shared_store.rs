@@ -2,17 +2,21 @@
 //!
 //! A reader that meets damage is told that this node does not hold the thing, and the damage is noted for repair.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::{Genesis, Header, Ledger, Output, Seal, State};
-use trellis_replica::{History, StorageError};
+use trellis_replica::{History, KnownChanges, StorageError};
 
 use crate::damage::Damage;
 use crate::disk::Files;
+use crate::gaps::Gaps;
 use crate::log::{Index, LedgerEntry, Place, Reader};
 use crate::outputs::Layout;
+use crate::snapshots::HeldSnapshots;
 use crate::task_queue::{Task, TaskQueue};
 use crate::{Name, Options, outputs};
 
@@ -23,6 +27,8 @@ pub(crate) struct SharedStore {
     pub reader: Reader,
     pub index: Index,
     pub damage: Mutex<Damage>,
+    pub gaps: Mutex<Gaps>,
+    pub snapshots: HeldSnapshots,
     pub queue: TaskQueue,
     pub readers: outputs::Readers,
     pub layout: Layout,
@@ -60,6 +66,8 @@ impl SharedStore {
             files,
             options,
             damage: Mutex::default(),
+            gaps: Mutex::default(),
+            snapshots: HeldSnapshots::default(),
             queue: TaskQueue::default(),
             tip: AtomicU64::new(0),
             last_found: AtomicU64::new(0),
@@ -98,8 +106,21 @@ impl SharedStore {
         }
     }
 
+    pub fn is_in_gap(&self, sequence: u64) -> bool {
+        self.gaps.lock().containing(sequence).is_some()
+    }
+
+    /// Of a gap's headers, a snapshot brought its own and those that changed the trust map.
+    fn skipped_header(&self, sequence: u64) -> Option<Header> {
+        let own = self.gaps.lock().containing(sequence)?.snapshot.clone();
+        let held = self.snapshots.up_to(self.tip());
+        let changes = held.iter().take(1).flat_map(|it| &it.contents.map_changes);
+        let mut known = changes.map(|(header, _)| header).chain([&own]);
+        known.find(|header| header.sequence == sequence).cloned()
+    }
+
     fn entry(&self, sequence: u64) -> Result<Option<LedgerEntry>, StorageError> {
-        if sequence == 0 || sequence > self.tip() {
+        if sequence == 0 || sequence > self.tip() || self.is_in_gap(sequence) {
             return Ok(None);
         }
         let entry = self.index.ledgers.get(sequence)?;
@@ -144,6 +165,7 @@ impl History for SharedStore {
     fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
         match sequence {
             0 => Ok(Some(self.first_header.clone())),
+            _ if self.is_in_gap(sequence) => Ok(self.skipped_header(sequence)),
             _ => Ok(self.entry(sequence)?.map(|entry| entry.header)),
         }
     }
@@ -177,5 +199,33 @@ impl History for SharedStore {
         let is_at_hand = |segment: u32| Ok(self.files.open(Name::Log(segment.into()))?.is_some());
         self.reader
             .seals(sequence, self.last_seals(sequence)?, is_at_hand)
+    }
+
+    fn gaps(&self) -> Vec<RangeInclusive<u64>> {
+        self.gaps.lock().ranges()
+    }
+
+    fn snapshot_schedule(&self) -> Option<Schedule> {
+        self.options.snapshots
+    }
+
+    fn snapshots(&self) -> Vec<Snapshot> {
+        let held = self.snapshots.up_to(self.tip());
+        held.iter().map(|held| held.snapshot.clone()).collect()
+    }
+
+    fn snapshot_part(&self, sequence: u64, part: Part) -> Result<Option<Vec<u8>>, StorageError> {
+        let held = self.snapshots.up_to(self.tip());
+        let found = held.iter().find(|held| held.sequence() == sequence);
+        found.map_or(Ok(None), |held| held.read(&self.files, self.layout, part))
+    }
+
+    fn known_map_changes(&self) -> KnownChanges {
+        let held = self.snapshots.up_to(self.tip());
+        held.first()
+            .map_or_else(KnownChanges::default, |newest| KnownChanges {
+                up_to: newest.sequence(),
+                changes: newest.contents.map_changes.clone(),
+            })
     }
 }

@@ -18,6 +18,8 @@ pub(crate) enum Task {
     },
     /// Packs the outputs that are unspent in a state whose checkpoint is durable.
     Compact(Box<State>),
+    /// Makes the snapshot of a state that is durable.
+    Snapshot(Box<State>),
     /// Moves a segment below this one to the archive.
     Archive(u64),
     /// Makes lost entries of the index again from the log.
@@ -61,6 +63,14 @@ impl TaskQueue {
             None => state.waiting.push_back(task),
         }
         self.changed.notify_one();
+    }
+
+    pub fn has_snapshot_waiting(&self) -> bool {
+        let state = self.state.lock();
+        state
+            .waiting
+            .iter()
+            .any(|task| matches!(task, Task::Snapshot(_)))
     }
 
     pub fn pop(&self) -> Option<Task> {

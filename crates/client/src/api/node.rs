@@ -48,6 +48,10 @@ pub struct NodeStatus {
     pub catch_up: Option<CatchUpStatus>,
     /// Chunks of the genesis and damaged ledgers that it is fetching.
     pub missing_pieces: u64,
+    /// Ledgers that a snapshot let it skip. It is fetching them, newest first; until then, ask another node for them.
+    pub lacks: Vec<LedgerRange>,
+    /// The ledgers whose snapshots it can give to its peers, newest first.
+    pub snapshots: Vec<u64>,
     /// It signs nothing up to this slot.
     pub fence: u64,
     /// Nodes that it has a link with.
@@ -102,6 +106,22 @@ pub struct CatchUpStatus {
     pub from: u64,
     pub target: u64,
     pub left_ms: Option<u64>,
+    /// Set while it fetches the snapshot of ledger `target`.
+    pub snapshot: Option<SnapshotProgress>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotProgress {
+    pub parts_done: u64,
+    /// It rises at first, as the node learns what the snapshot holds.
+    pub parts_left: u64,
+}
+
+/// Both ends are included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LedgerRange {
+    pub first: u64,
+    pub last: u64,
 }
 
 /// Since this start.

@@ -33,7 +33,7 @@ pub async fn await_arrival(client: &Client, latecomer: Latecomer, clock: Clock) 
                 stale_statements = status.counters.statements_signed;
             }
             let voting = status.counters.statements_signed > stale_statements;
-            let complete = status.serving && status.missing_pieces == 0;
+            let complete = status.serving && status.missing_pieces == 0 && status.lacks.is_empty();
             arrival.voting_after_s = arrival.voting_after_s.or(voting.then_some(after_s));
             arrival.complete_after_s = arrival.complete_after_s.or(complete.then_some(after_s));
         }

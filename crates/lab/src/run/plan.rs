@@ -172,7 +172,11 @@ impl Setting {
 
     /// The time between the ledgers of a prepared history.
     pub fn history_step_ms(&self) -> u64 {
-        self.charter().ledger_ms.max(1)
+        match self.charter().ledger_ms {
+            // About the pace of a busy network that sets its own.
+            0 => 70,
+            ledger_ms => ledger_ms,
+        }
     }
 
     /// A prepared history ends when the plan was made.

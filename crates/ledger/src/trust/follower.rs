@@ -6,13 +6,14 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Edit, Roster, TrustMap};
 use crate::{Genesis, Hash, Header, Receipt, ReceiptError, Seal};
 
 /// The header of a ledger that changed the trust map, the edit that did it, and seals under the map before.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct MapChange {
     pub header: Header,

@@ -155,7 +155,9 @@ impl Api {
 
     /// The trust map that the ledger left.
     pub fn roster_after(&self, view: &View, sequence: u64) -> Result<Arc<Roster>, Failure> {
-        if self.header(view, sequence)?.trust_map == view.roster.hash() {
+        reached(view, sequence)?;
+        let header = self.history().header(sequence)?;
+        if header.is_some_and(|header| header.trust_map == view.roster.hash()) {
             return Ok(view.roster.clone());
         }
         let map = self

@@ -1,7 +1,8 @@
 //! The replica's answers and status in the API's own types, which are kept apart so that a wallet needs no replica.
 
 use trellis_client::api::{
-    CatchUpStatus, Counters, Delay, PaymentStatus, SlotStatus, Stage, WrongClock,
+    CatchUpStatus, Counters, Delay, LedgerRange, PaymentStatus, SlotStatus, SnapshotProgress,
+    Stage, WrongClock,
 };
 use trellis_ledger::Rejection;
 use trellis_replica::{self as replica, TryLater};
@@ -58,6 +59,17 @@ pub(super) fn catch_up(catch_up: replica::CatchUpStatus) -> CatchUpStatus {
         from: catch_up.from,
         target: catch_up.target,
         left_ms: catch_up.left_ms,
+        snapshot: catch_up.snapshot.map(|it| SnapshotProgress {
+            parts_done: it.parts_done,
+            parts_left: it.parts_left,
+        }),
+    }
+}
+
+pub(super) fn ledger_range(range: &std::ops::RangeInclusive<u64>) -> LedgerRange {
+    LedgerRange {
+        first: *range.start(),
+        last: *range.end(),
     }
 }
 

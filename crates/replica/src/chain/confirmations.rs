@@ -39,6 +39,8 @@ pub(super) struct RecentConfirmations {
     pages: VecDeque<Page>,
     /// Every ledger that closed after this is among the pages. `None` if every ledger is.
     complete_after_ms: Option<u64>,
+    /// The ledger before the oldest page, while we have yet to read it. Only a gap in our history holds that up.
+    unread: Option<u64>,
     /// Odd and secret, so that nobody can grind ids that collide in the tables.
     salt: u64,
 }
@@ -50,34 +52,52 @@ impl RecentConfirmations {
         state: &State,
         salt: u64,
     ) -> Result<RecentConfirmations, StorageError> {
-        let charter = &history.genesis().charter;
         let mut recent = RecentConfirmations {
             pages: VecDeque::new(),
             complete_after_ms: None,
+            unread: Some(state.tip().sequence),
             salt: salt | 1,
         };
-        let mut latest_ms = state.tip().close_time_ms;
-        for sequence in (1..=state.tip().sequence).rev() {
-            let header = history.header(sequence)?;
-            let close_time_ms = header.map_or(latest_ms, |header| header.close_time_ms);
-            if recent.is_stale(close_time_ms, charter) {
-                recent.complete_after_ms = Some(close_time_ms);
-                break;
-            }
-            let page = recent.read_page(history, state, sequence)?;
-            let page = page.unwrap_or_else(|| Page::damaged(sequence, close_time_ms));
-            recent.pages.push_back(page);
-            latest_ms = close_time_ms.saturating_sub(1);
-        }
+        recent.read_back(history, state)?;
         Ok(recent)
     }
 
-    /// Reads again the ledgers that were damaged at the start, in case they have been repaired since.
-    pub fn reread_damaged(
+    /// Adds older pages, until they are stale or a snapshot has skipped their ledger.
+    fn read_back(&mut self, history: &dyn History, state: &State) -> Result<(), StorageError> {
+        let (charter, gaps) = (&history.genesis().charter, history.gaps());
+        while let Some(sequence) = self.unread.take() {
+            if sequence == 0 {
+                self.complete_after_ms = None;
+                break;
+            }
+            let latest_ms = (self.pages.back()).map_or(state.tip().close_time_ms, |later| {
+                later.close_time_ms.saturating_sub(1)
+            });
+            let header = history.header(sequence)?;
+            let close_time_ms = header.map_or(latest_ms, |header| header.close_time_ms);
+            self.complete_after_ms = Some(close_time_ms);
+            if self.is_stale(close_time_ms, charter) {
+                break;
+            }
+            if gaps.iter().any(|gap| gap.contains(&sequence)) {
+                self.unread = Some(sequence);
+                break;
+            }
+            let page = self.read_page(history, state, sequence)?;
+            self.pages
+                .push_back(page.unwrap_or_else(|| Page::damaged(sequence, close_time_ms)));
+            self.unread = Some(sequence - 1);
+        }
+        Ok(())
+    }
+
+    /// Reads the ledgers that were damaged or skipped at the start, in case they have been fetched since.
+    pub fn read_fetched(
         &mut self,
         history: &dyn History,
         state: &State,
     ) -> Result<(), StorageError> {
+        self.read_back(history, state)?;
         for index in 0..self.pages.len() {
             if self.pages[index].is_damaged
                 && let Some(page) = self.read_page(history, state, self.pages[index].sequence)?
@@ -107,7 +127,7 @@ impl RecentConfirmations {
             .filter(|at| self.is_stale(*at, charter))
         {
             self.pages.pop_back();
-            self.complete_after_ms = Some(oldest_ms);
+            (self.complete_after_ms, self.unread) = (Some(oldest_ms), None);
         }
     }
 
@@ -117,12 +137,12 @@ impl RecentConfirmations {
             .is_none_or(|after_ms| expiry_ms.saturating_sub(charter.max_lifetime_ms) > after_ms)
     }
 
-    /// `Confirmed`; or "try later" while a damaged ledger may hold the payment; or `None` if no recent ledger does.
+    /// `Confirmed`; or "try later" while a damaged or skipped ledger may hold the payment; or `None` if no recent ledger does.
     pub fn look_up(&self, id: &Hash) -> Option<Answer> {
         let confirmed = self.pages.iter().find_map(|page| self.find(page, id));
         confirmed.or_else(|| {
-            let is_damaged = self.pages.iter().any(|page| page.is_damaged);
-            is_damaged.then_some(Answer::TryLater(TryLater::NotInSync))
+            let is_lacking = self.unread.is_some() || self.pages.iter().any(|page| page.is_damaged);
+            is_lacking.then_some(Answer::TryLater(TryLater::NotInSync))
         })
     }
 

@@ -208,13 +208,12 @@ impl Chain {
             .any(|input| self.state.spent().is_spent(input))
     }
 
-    /// Reads again the recent ledgers that were damaged at the start, in case they have been repaired since.
-    pub fn reread_damaged(&mut self) -> Result<(), StorageError> {
-        self.confirmations
-            .reread_damaged(&*self.history, &self.state)
+    /// Reads the recent ledgers that were damaged or skipped at the start, in case they have been fetched since.
+    pub fn read_fetched_ledgers(&mut self) -> Result<(), StorageError> {
+        self.confirmations.read_fetched(&*self.history, &self.state)
     }
 
-    /// `Confirmed`; or "try later" while a damaged ledger may hold the payment; or `None` if no recent ledger does.
+    /// `Confirmed`; or "try later" while a damaged or skipped ledger may hold the payment; or `None` if no recent ledger does.
     pub fn look_up(&self, id: &Hash) -> Option<Answer> {
         self.confirmations.look_up(id)
     }

@@ -50,11 +50,13 @@ impl Cost {
             Message::Proposal(_)
             | Message::RecoveryResponse(_)
             | Message::RecoveryRequest { .. }
+            | Message::Snapshots(_)
             | Message::Equivocated(_) => 2,
             Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
             Message::WantProposal(_)
             | Message::WantBatches(_)
             | Message::WantSeals(_)
+            | Message::WantSnapshots { .. }
             | Message::Waiting { .. } => 5,
         })
     }

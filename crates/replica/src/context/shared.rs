@@ -161,8 +161,8 @@ impl Shared {
         Ok(ledger)
     }
 
-    pub fn reread_damaged(&mut self) -> Result<(), StorageError> {
-        self.chain.reread_damaged()
+    pub fn read_fetched_ledgers(&mut self) -> Result<(), StorageError> {
+        self.chain.read_fetched_ledgers()
     }
 
     pub fn set_time(&mut self, now: Now) {

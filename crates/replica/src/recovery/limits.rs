@@ -57,6 +57,16 @@ pub(super) const STARVED_MS: u64 = 3_000;
 /// ...and how long we then try agreeing on each slot instead.
 pub(super) const FALLBACK_MS: u64 = 60_000;
 
+// Snapshots.
+
+/// How often a peer that is far ahead is asked which snapshots it holds, and how long one gets to send changes of the map.
+pub(super) const SNAPSHOT_ASK_MS: u64 = 2_000;
+/// A snapshot or a replay that has got nowhere for this long makes way for the other.
+pub(super) const SNAPSHOT_STALL_MS: u64 = 10_000;
+/// For this long after a start from a snapshot, only a replay that is stuck leads to another. Otherwise a node that takes
+/// longer to fetch one than the others take to make the next would never serve.
+pub(super) const BETWEEN_SNAPSHOTS_MS: u64 = 600_000;
+
 // Choosing peers.
 
 /// A peer gets this long to answer...

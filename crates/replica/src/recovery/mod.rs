@@ -12,6 +12,7 @@ mod limits;
 mod no_peer_sets_the_pace;
 mod proof;
 mod repair;
+mod snapshot;
 mod sources;
 
 use trellis_ledger::PublicKey;
@@ -19,6 +20,7 @@ use trellis_ledger::PublicKey;
 use self::catch_up::CatchUp;
 use self::handshake::Handshake;
 use self::repair::Repair;
+use self::snapshot::SnapshotSync;
 use self::sources::Sources;
 use crate::context::{Context, View};
 use crate::{HistoryRequest, Now};
@@ -30,6 +32,7 @@ pub(crate) use proof::Records;
 pub(crate) struct Recovery {
     handshake: Handshake,
     catch_up: CatchUp,
+    snapshot: SnapshotSync,
     repair: Repair,
     sources: Sources,
     /// What [`Recovery::slot_to_override`] gave when the operator was last told.
@@ -41,6 +44,7 @@ impl Recovery {
         Recovery {
             handshake: Handshake::new(cx.rng.next_hash(), cx.now),
             catch_up: CatchUp::default(),
+            snapshot: SnapshotSync::new(cx),
             repair: Repair::default(),
             sources: Sources::default(),
             advice_logged: None,
@@ -49,12 +53,15 @@ impl Recovery {
 
     pub fn on_link_down(&mut self, peer: &PublicKey) {
         self.catch_up.forget_requests_to(peer);
+        self.snapshot.forget_requests_to(peer);
         self.repair.forget_requests_to(peer);
     }
 
     /// `from` does not hold what we asked for, or is too busy.
     pub fn on_unavailable(&mut self, view: &View, from: PublicKey, request: HistoryRequest) {
-        if !self.repair.refused(&from, request) {
+        if let HistoryRequest::SnapshotPart { .. } | HistoryRequest::MapChanges { .. } = request {
+            self.snapshot.forget_requests_to(&from);
+        } else if !self.repair.refused(&from, request) {
             self.catch_up.forget_requests_to(&from);
         }
         self.sources.rest(view.now, from);

@@ -11,10 +11,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, Header};
 use trellis_quorum::NodeSet;
 
 use super::Recovery;
+use crate::chain::Membership;
 use crate::context::View;
 use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
@@ -28,10 +30,38 @@ pub(crate) struct Records<'a> {
 }
 
 /// Whether `sealers` cannot all be lying within the safety margin.
-fn include_an_honest_node(view: &View, sealers: &NodeSet) -> bool {
-    let roster = view.roster();
+fn include_an_honest_node(view: &View, roster: &Roster, sealers: &NodeSet) -> bool {
     let firms: BTreeSet<usize> = sealers.iter().map(|node| roster.firm_index(node)).collect();
     firms.len() > view.charter().safety_margin as usize || roster.holds_a_quorum(sealers)
+}
+
+/// Whether the signatures of `sealers` prove a ledger or a snapshot to us under the map of `membership`.
+pub(super) fn convinces(
+    view: &View,
+    membership: &Membership,
+    journal: &VoteJournal,
+    sealers: &NodeSet,
+) -> bool {
+    let roster = &*membership.roster;
+    let is_quorum = roster.holds_a_quorum(sealers);
+    // Under a map that we are not in we have no quorum set.
+    let Some(me) = membership.me else {
+        return is_quorum;
+    };
+    if !is_quorum {
+        return roster.fbas().satisfies(me, sealers)
+            && include_an_honest_node(view, roster, sealers);
+    }
+    // Our slices may need ourselves, and the others may have gone on without us. After a loss of memory our
+    // colleagues may be stuck too, waiting for us.
+    let own = if journal.is_complete_for(view.tip() + 1) {
+        membership.validator().into_iter().collect()
+    } else {
+        membership.colleagues
+    };
+    roster
+        .fbas()
+        .satisfies(me, &membership.joined_by(sealers, own))
 }
 
 impl Recovery {
@@ -42,26 +72,9 @@ impl Recovery {
         journal: &VoteJournal,
         sealers: &NodeSet,
     ) -> bool {
-        let (membership, roster) = (view.membership, view.roster());
-        let is_quorum = roster.holds_a_quorum(sealers);
-        // Under a map that we are not in we have no quorum set.
-        let Some(me) = membership.me else {
-            return is_quorum;
-        };
-        if !is_quorum {
-            return roster.fbas().satisfies(me, sealers) && include_an_honest_node(view, sealers);
-        }
-        // Our slices may need ourselves, and the others may have gone on without us. After a loss of memory our
-        // colleagues may be stuck too, waiting for us.
-        let own = if journal.is_complete_for(view.tip() + 1) {
-            membership.validator().into_iter().collect()
-        } else {
-            membership.colleagues
-        };
-        roster
-            .fbas()
-            .satisfies(me, &membership.joined_by(sealers, own))
-            || self.catch_up.satisfies_newer_set(roster, sealers)
+        let roster = view.roster();
+        convinces(view, view.membership, journal, sealers)
+            || self.catch_up.satisfies_newer_set(roster, sealers) && roster.holds_a_quorum(sealers)
     }
 
     /// Whether the first `count` headers of `run` may be replayed. They must be linked to our tip.
@@ -92,7 +105,7 @@ impl Recovery {
                 .override_amnesia_from
                 .is_some_and(|slot| last.sequence < slot);
         self.is_convinced_by(view, journal, &sealers)
-            || is_vouched_for && include_an_honest_node(view, &sealers)
+            || is_vouched_for && include_an_honest_node(view, view.roster(), &sealers)
     }
 
     /// Whether a validator that does not vote in the open slot may close it on `value`. Such a node is not held to one
@@ -107,7 +120,7 @@ impl Recovery {
         if records.journal.contradicts(slot, value) {
             view.membership.is_quorum(&sealers)
         } else {
-            include_an_honest_node(view, &sealers)
+            include_an_honest_node(view, view.roster(), &sealers)
         }
     }
 

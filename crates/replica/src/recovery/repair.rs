@@ -1,4 +1,5 @@
-//! Fetching what the store lacks below its tip: the first outputs of a node that joins, and whatever was damaged.
+//! Fetching what the store lacks below its tip: the first outputs of a node that joins, whatever was damaged, and the
+//! ledgers that a snapshot skipped.
 //!
 //! The hash of each piece is known beforehand, so any peer will do, and a bad piece names its sender. This runs beside
 //! everything else. Only while outputs are missing does the node keep from voting and answering; it can still replay.
@@ -9,8 +10,8 @@ use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Genesis, Ledger, OUTPUT_BYTES, Publi
 
 use super::Recovery;
 use super::limits::{
-    CHUNK_BYTES, LEDGER_WEIGHT, MAX_ASKED, MAX_ASKED_OF_ONE, MAX_WANTED_PIECES, REST_MS,
-    SCAN_INTERVAL_MS,
+    CHUNK_BYTES, FAR_WINDOWS, LEDGER_WEIGHT, MAX_ASKED, MAX_ASKED_OF_ONE, MAX_WANTED_PIECES,
+    REST_MS, SCAN_INTERVAL_MS,
 };
 use crate::context::Context;
 use crate::{Halt, HistoryRequest, Message, Missing, Now};
@@ -88,12 +89,16 @@ fn request_for(piece: Missing) -> HistoryRequest {
             from: sequence,
             count: 1,
         },
+        Missing::Gap { first, last, .. } => HistoryRequest::EarlierLedgers { first, last },
     }
 }
 
 impl Recovery {
     /// Takes back the requests that have timed out, and asks the store now and then what it lacks. Returns whether it did.
     pub fn scan_store_if_due(&mut self, cx: &mut Context) -> Result<bool, Halt> {
+        // Old ledgers can wait until we have the new ones.
+        let gaps_can_wait =
+            self.is_fetching_snapshot() || self.is_replaying() && cx.is_behind_by(FAR_WINDOWS);
         let (
             Repair {
                 wanted,
@@ -112,6 +117,7 @@ impl Recovery {
             *next_scan_ms = now.steady_ms + SCAN_INTERVAL_MS;
             *wanted = cx.disk.missing(MAX_WANTED_PIECES)?.into();
             wanted.retain(|piece| !asked.contains_key(piece));
+            wanted.retain(|piece| !(gaps_can_wait && matches!(piece, Missing::Gap { .. })));
         }
         Ok(is_due)
     }
@@ -133,7 +139,9 @@ impl Recovery {
         let now = cx.now;
         let (sequence, bytes) = match piece {
             Missing::Chunk(_) => (0, CHUNK_BYTES * MAX_ASKED_OF_ONE as u64),
-            Missing::Ledger { sequence, .. } => (sequence, cx.genesis.charter.max_ledger_bytes),
+            Missing::Ledger { sequence, .. } | Missing::Gap { last: sequence, .. } => {
+                (sequence, cx.genesis.charter.max_ledger_bytes)
+            }
         };
         let candidates = self.sources.candidates(now, cx.peers, sequence).into_iter();
         let loads = candidates.map(|peer| (peer, self.repair.load(|request| request.peer == peer)));
@@ -200,6 +208,35 @@ impl Recovery {
                 .repair
                 .next_scan_ms
                 .min(cx.now.steady_ms + REST_MS / 10);
+        }
+        Ok(())
+    }
+
+    /// Ledgers for the end of a gap, newest first.
+    pub fn on_earlier_ledgers(
+        &mut self,
+        cx: &mut Context,
+        from: PublicKey,
+        ledgers: &[Ledger],
+    ) -> Result<(), Halt> {
+        let newest = ledgers.first().map(|ledger| ledger.header.sequence);
+        let ends_there =
+            |piece: &&Missing| matches!(piece, Missing::Gap { last, .. } if Some(*last) == newest);
+        let mut pieces = self.repair.asked.keys().chain(&self.repair.wanted);
+        let Some(&piece @ Missing::Gap { first, header, .. }) = pieces.find(ends_there) else {
+            return Ok(());
+        };
+        let hashes = [header]
+            .into_iter()
+            .chain(ledgers.iter().map(|it| it.header.parent));
+        let is_sound = ledgers.iter().zip(hashes).all(|(ledger, hash)| {
+            ledger.header.sequence >= first
+                && ledger.header.hash() == hash
+                && ledger.check_body().is_ok()
+        });
+        if self.judge_piece(cx.now, from, piece, is_sound) {
+            cx.disk.fill_gap(ledgers)?;
+            self.repair.next_scan_ms = cx.now.steady_ms;
         }
         Ok(())
     }

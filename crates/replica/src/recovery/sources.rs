@@ -47,14 +47,18 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    /// The peers that have come as far as `sequence` and are worth asking. When all have failed us, the one that did
-    /// so longest ago gets another chance, since no particular peer may be needed.
+    /// The peers that have come as far as `sequence` and are worth asking.
     pub fn candidates(&self, now: Now, peers: &Peers, sequence: u64) -> Vec<PublicKey> {
+        self.usable(now, peers.keys_at_least(sequence))
+    }
+
+    /// Those of `peers` that are worth asking. When all have failed us, the one that did so longest ago gets another
+    /// chance, since no particular peer may be needed.
+    pub fn usable(&self, now: Now, peers: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
         let absent_until =
             |peer: &PublicKey| self.absent.get(peer).map_or(0, |absence| absence.until_ms);
-        let (mut good, absent): (Vec<_>, Vec<_>) = peers
-            .keys_at_least(sequence)
-            .partition(|peer| absent_until(peer) <= now.steady_ms);
+        let (mut good, absent): (Vec<_>, Vec<_>) =
+            peers.partition(|peer| absent_until(peer) <= now.steady_ms);
         let rested = |peer: &PublicKey| {
             self.absent[peer].why.is_some() && self.absent[peer].since_ms + REST_MS <= now.steady_ms
         };

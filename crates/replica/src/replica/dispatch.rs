@@ -62,7 +62,10 @@ impl Replica {
             ..
         } = self;
         match message {
-            Message::WantProposal(_) | Message::WantBatches(_) | Message::HistoryRequest(_)
+            Message::WantProposal(_)
+            | Message::WantBatches(_)
+            | Message::HistoryRequest(_)
+            | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
 
             Message::Statement(envelope) => self.on_statement(&from, envelope),
@@ -150,6 +153,8 @@ impl Replica {
                 }
                 cx.emit(Effect::Serve { to: from, request });
             }
+            Message::WantSnapshots { tip } => recovery.offer_snapshots(cx, from, tip)?,
+            Message::Snapshots(offer) => recovery.on_snapshots(cx, from, *offer)?,
             Message::NewerSet(signed) => recovery.on_newer_set(cx, &from, *signed),
             Message::HistoryReply(reply) => self.on_history(from, *reply)?,
         }
@@ -166,7 +171,7 @@ impl Replica {
                 value.proposer != *from && !self.consensus.is_fetching(value)
             }
             Message::Batch(batch) => batch.lane() != *from && !self.consensus.is_missing(batch),
-            Message::WantSeals(_) | Message::WantSeal(_) => true,
+            Message::WantSeals(_) | Message::WantSeal(_) | Message::WantSnapshots { .. } => true,
             Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
             _ => false,
         };
@@ -281,6 +286,20 @@ impl Replica {
             HistoryReply::GenesisChunk(index, outputs) => {
                 self.recovery.on_chunk(cx, from, index, &outputs)?
             }
+            HistoryReply::EarlierLedgers(ledgers) => {
+                self.recovery.on_earlier_ledgers(cx, from, &ledgers)?
+            }
+            HistoryReply::MapChanges(changes) => {
+                self.recovery
+                    .on_map_changes(cx, self.consensus.journal(), &from, &changes)?
+            }
+            HistoryReply::SnapshotPart {
+                sequence,
+                part,
+                bytes,
+            } => self
+                .recovery
+                .on_snapshot_part(cx, from, sequence, part, bytes)?,
             HistoryReply::Genesis(_) => {}
         }
         Ok(())

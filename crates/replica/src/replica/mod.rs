@@ -308,6 +308,14 @@ impl Replica {
             slot,
             catch_up,
             missing_pieces: self.recovery.missing_pieces(),
+            gaps: view.chain.history().gaps(),
+            snapshots: Vec::from_iter(
+                view.chain
+                    .history()
+                    .snapshots()
+                    .iter()
+                    .map(|it| it.header.sequence),
+            ),
             fence: self.consensus.journal().fence(),
             linked: roster.names(&view.peers.linked()),
             present: roster.names(&view.present()),

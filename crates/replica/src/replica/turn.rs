@@ -54,7 +54,7 @@ impl Replica {
             .recovery
             .scan_store_if_due(&mut self.shared.context())?
         {
-            self.shared.reread_damaged()?;
+            self.shared.read_fetched_ledgers()?;
         }
         self.recovery
             .request_missing_pieces(&mut self.shared.context());
@@ -78,6 +78,11 @@ impl Replica {
             let cx = &mut self.shared.context();
             cx.wake_at(cx.now.steady_ms);
             self.announce_tip(Seals::announce_tip)?;
+        }
+        self.recovery
+            .step_snapshot(&mut self.shared.context(), self.consensus.journal());
+        if self.recovery.must_replay_wait(&mut self.shared.context()) {
+            return Ok(());
         }
         if !self.recovery.is_replaying() {
             self.prove_headers();

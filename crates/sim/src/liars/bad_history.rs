@@ -1,11 +1,15 @@
-//! Serves altered headers, ledgers and genesis chunks to those who are catching up.
+//! Serves altered headers, ledgers, genesis chunks and snapshots to those who are catching up.
 
 use rand::RngExt;
 use rand::seq::IndexedMutRandom;
+use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::{Header, Ledger, PublicKey, Seal};
 use trellis_replica::{HistoryReply, Message};
 
 use super::{Liar, Voice};
+
+/// Further than any run goes.
+const FAR_AHEAD: u64 = 1_000_000;
 
 pub(super) struct BadHistory;
 
@@ -14,15 +18,37 @@ impl Liar for BadHistory {
         if let Message::HistoryReply(reply) = &mut message {
             match &mut **reply {
                 HistoryReply::Genesis(genesis) => genesis.output_count += 1,
-                HistoryReply::GenesisChunk(_, bytes) => {
+                HistoryReply::GenesisChunk(_, bytes) | HistoryReply::SnapshotPart { bytes, .. } => {
                     bytes.iter_mut().take(1).for_each(|byte| *byte ^= 1)
                 }
                 HistoryReply::Headers { headers, seals } => alter_headers(voice, headers, seals),
-                HistoryReply::Ledgers(ledgers) => alter_ledgers(voice, ledgers),
+                HistoryReply::Ledgers(ledgers) | HistoryReply::EarlierLedgers(ledgers) => {
+                    alter_ledgers(voice, ledgers)
+                }
+                HistoryReply::MapChanges(changes) => {
+                    for change in changes {
+                        change.header.sequence += FAR_AHEAD;
+                        change
+                            .seals
+                            .push(Seal::sign(&voice.network, &voice.key, &change.header));
+                    }
+                }
                 _ => {}
             }
         }
+        if let Message::Snapshots(offer) = &mut message {
+            alter_snapshots(voice, &mut offer.snapshots);
+        }
         voice.send(to, message);
+    }
+}
+
+/// Keeps one true snapshot, so that it is asked for parts, and puts a forgery before it. All liars forge the same one.
+fn alter_snapshots(voice: &Voice, snapshots: &mut Vec<SealedSnapshot>) {
+    snapshots.truncate(1);
+    if let Some(mut forgery) = snapshots.first().map(|sealed| sealed.snapshot.clone()) {
+        forgery.header.sequence += FAR_AHEAD;
+        snapshots.insert(0, SealedSnapshot::sign(&voice.network, &voice.key, forgery));
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use trellis_ledger::snapshot::Snapshot;
 use trellis_ledger::{Genesis, Hash, Header, Ledger, Output, PaymentView, State};
 
 use super::{Broken, Verdict, ensure};
@@ -16,6 +17,8 @@ pub struct ChainModel {
     pub outputs: Vec<(Output, Option<u64>)>,
     /// Each payment's ledger and first output.
     pub confirmed: BTreeMap<Hash, (u64, u64)>,
+    /// By sequence, the manifest of each snapshot that a node has signed.
+    snapshots: BTreeMap<u64, Hash>,
 }
 
 /// Why a ledger cannot take a payment.
@@ -33,6 +36,7 @@ impl ChainModel {
             headers: vec![State::at_genesis(&genesis).tip().clone()],
             outputs: outputs.iter().map(|output| (*output, None)).collect(),
             confirmed: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
             genesis,
         }
     }
@@ -146,6 +150,24 @@ impl ChainModel {
         } else {
             (early || known.len() < inputs.len()).then_some(Obstacle::ForNow)
         }
+    }
+
+    /// Whether `snapshot` follows a ledger of the chain, and is the same as every other node's.
+    pub fn check_snapshot(&mut self, Snapshot { header, manifest }: &Snapshot) -> Verdict {
+        self.check_header(header)?;
+        let sequence = header.sequence;
+        let first = self.snapshots.entry(sequence).or_insert(*manifest);
+        ensure!(
+            first == manifest,
+            Agreement,
+            "its snapshot of ledger {sequence} differs from another's"
+        );
+        Ok(())
+    }
+
+    /// Whether a node that is held to the promises has signed a snapshot of this ledger.
+    pub fn has_snapshot(&self, sequence: u64) -> bool {
+        self.snapshots.contains_key(&sequence)
     }
 
     /// Whether `header` is the chain's, at a sequence that the chain has reached.

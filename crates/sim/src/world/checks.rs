@@ -3,7 +3,8 @@
 use trellis_ledger::{Hash, Header, Ledger};
 use trellis_quorum::NodeSet;
 use trellis_replica::{
-    Answer, Counters, Effect, Envelope, Halt, History, Input, Message, Recovered, Stage,
+    Answer, Counters, Effect, Envelope, Halt, History, HistoryRequest, Input, Message, Recovered,
+    Stage,
 };
 use trellis_scp::Value;
 
@@ -147,6 +148,21 @@ impl World {
                 } if *requester == me => {
                     self.machines[at].record.nonce = Some(*nonce);
                 }
+                Effect::Send {
+                    message: Message::Snapshots(offer),
+                    ..
+                } => {
+                    let mut snapshots = offer.snapshots.iter();
+                    snapshots.try_for_each(|sealed| self.chain.check_snapshot(&sealed.snapshot))?;
+                }
+                Effect::Send {
+                    message: Message::HistoryRequest(HistoryRequest::SnapshotPart { sequence, .. }),
+                    ..
+                } => ensure!(
+                    self.chain.has_snapshot(*sequence),
+                    Agreement,
+                    "it fetches a snapshot of ledger {sequence} that no honest node has signed"
+                ),
                 Effect::Answers(answers) => {
                     answers
                         .iter()

@@ -55,6 +55,7 @@ impl World {
             // An edit that was still under way has changed who is intact.
             return self.heal();
         }
+        self.await_skipped_ledgers(due)?;
         due.iter().try_for_each(|node| {
             self.attributed_to(node.index(), |world| world.check_history(node.index()))
         })?;
@@ -309,6 +310,20 @@ impl World {
             Progress,
             "it gathers too few seals on ledger {sequence} for a receipt"
         );
+        Ok(())
+    }
+
+    /// The nodes fetch the ledgers that snapshots let them skip.
+    fn await_skipped_ledgers(&mut self, due: NodeSet) -> Verdict {
+        let lacking = |world: &World| {
+            let mut machines = due.iter().map(NodeId::index);
+            machines.find(|at| world.replica(*at).is_none() || !world.gaps(*at).is_empty())
+        };
+        self.run_until(RECOVERY_BOUND_MS, |world| lacking(world).is_none())?;
+        if let Some(at) = lacking(self) {
+            let gaps = self.gaps(at);
+            ensure!(false, Durability, "node {at} still lacks ledgers {gaps:?}");
+        }
         Ok(())
     }
 

@@ -61,6 +61,17 @@ impl World {
         )
     }
 
+    /// In all its runs.
+    pub fn snapshots_fetched(&self, machine: usize) -> u64 {
+        self.machines[machine].record.snapshots_fetched
+    }
+
+    /// The ledgers that the machine has skipped and not yet fetched. There are none while it is down.
+    pub fn gaps(&self, machine: usize) -> Vec<std::ops::RangeInclusive<u64>> {
+        let process = self.machines[machine].process.as_ref();
+        process.map_or_else(Vec::new, |process| process.history.gaps())
+    }
+
     /// How many different statements have left the machine, if it is held to the promises.
     pub fn statements_of(&self, machine: usize) -> u64 {
         self.machines[machine].record.votes.count()

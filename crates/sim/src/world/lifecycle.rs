@@ -40,11 +40,15 @@ impl World {
                 );
             machine.disk.set_fuse(Some(self.rng.spread(1..=20) - 1));
         }
+        let options = Options {
+            snapshots: self.plan.snapshots,
+            ..Options::tiny(&machine.key)
+        };
         let Opened {
             store,
             recovered,
             maintenance,
-        } = match Store::open(Arc::new(machine.disk.clone()), Options::tiny(&machine.key)) {
+        } = match Store::open(Arc::new(machine.disk.clone()), options) {
             Ok(opened) => opened,
             Err(OpenError::NoGenesis)
                 if machine.fault_state.forgot_through.is_some() || machine.fault_state.damaged =>
@@ -103,7 +107,7 @@ impl World {
         Ok(())
     }
 
-    /// The process has stopped by itself, which only its own disk can excuse.
+    /// The process has stopped by itself, which only its own disk or a snapshot can excuse.
     pub(super) fn halted(&mut self, at: usize, halt: Halt, if_crashed: RarePath) -> Verdict {
         self.log
             .record(self.now_ms, format_args!("node {at} stops: {halt}"));
@@ -113,6 +117,10 @@ impl World {
         let (machine, misled) = (&self.machines[at], !self.is_held_to_promises(at));
         let (crashed, mut aftermath) = (machine.disk.has_blown(), Aftermath::Kept);
         match halt {
+            Halt::SnapshotFetched(_) => {
+                self.machines[at].record.snapshots_fetched += 1;
+                self.tally.reach(RarePath::SnapshotFetched);
+            }
             Halt::Storage(_) if crashed => {
                 aftermath = machine.fault_state.fused.unwrap_or(aftermath);
                 self.tally.reach(if_crashed);

@@ -31,6 +31,7 @@ mod rest_holds_nobody_up;
 mod review_old_sets_and_clocks;
 mod review_one_liar_halts;
 mod review_receipts;
+mod snapshots_skip_only_time;
 mod speed_returns;
 mod spent_credit_hides_no_old_disk;
 mod stage;

@@ -102,6 +102,17 @@ impl Files {
             .map_err(|error| explain(draft.name, error))
     }
 
+    /// Replaces `to`, if there is one.
+    pub fn rename(&self, from: Name, to: Name) -> Result<(), StorageError> {
+        let renamed = self.0.rename(&from.to_string(), &to.to_string());
+        renamed.map_err(|error| explain(to, error))
+    }
+
+    pub fn remove_draft(&self, draft: &Handle) -> Result<(), StorageError> {
+        let removed = self.0.remove(&draft.name.draft());
+        removed.map_err(|error| explain(draft.name, error))
+    }
+
     pub fn remove_drafts(&self) -> Result<(), StorageError> {
         let mut drafts = self.all_names()?;
         drafts.retain(|name| Name::is_draft(name));

@@ -5,6 +5,7 @@
 //! is lost is made again from the log. A finished segment that is mostly spent is packed, or removed.
 
 mod ahead;
+mod bulk;
 mod created;
 mod first;
 pub(crate) mod record;
@@ -13,6 +14,7 @@ pub(crate) mod segment;
 mod write_back;
 
 pub(crate) use ahead::Readers;
+pub(crate) use bulk::{read_or_recreate, read_outputs};
 pub(crate) use created::{Created, Layout};
 pub use first::CHUNKS_PER_FILE;
 pub(crate) use first::{ChunkPlace, First, chunk_place, read_chunk};

@@ -1,6 +1,6 @@
 //! Making lost outputs again from the ledger that created them.
 
-use trellis_ledger::{OUTPUT_BYTES, Output};
+use trellis_ledger::{Ledger, OUTPUT_BYTES, Output};
 use trellis_replica::{History, StorageError};
 
 /// All the outputs of one ledger.
@@ -15,6 +15,18 @@ pub(crate) struct Lacking {
 }
 
 impl Recreated {
+    fn of(ledger: &Ledger) -> Recreated {
+        let applied = ledger.applied();
+        let outputs: Vec<u8> = applied
+            .flat_map(|(payment, _)| payment.output_bytes())
+            .copied()
+            .collect();
+        Recreated {
+            first: ledger.header.output_count - (outputs.len() / OUTPUT_BYTES) as u64,
+            outputs,
+        }
+    }
+
     pub fn get(&self, number: u64) -> Option<Output> {
         let position = usize::try_from(number.checked_sub(self.first)?).ok()?;
         self.outputs
@@ -31,6 +43,22 @@ pub(crate) fn recreate(
     number: u64,
 ) -> Result<Result<Recreated, Lacking>, StorageError> {
     let (mut low, mut high) = (1, history.tip());
+    for gap in history.gaps() {
+        // The header before a gap is there unless it is damaged, or is the end of another gap.
+        let before = history.header(gap.start() - 1)?;
+        if before.is_some_and(|header| header.output_count > number) {
+            high = gap.start() - 1;
+            break;
+        }
+        match outputs_before(history, gap.end() + 1)? {
+            Some(count) if count <= number => low = gap.end() + 1,
+            _ => {
+                return Ok(Err(Lacking {
+                    ledger: *gap.start(),
+                }));
+            }
+        }
+    }
     while low < high {
         let middle = low.midpoint(high);
         match history.header(middle)? {
@@ -42,13 +70,15 @@ pub(crate) fn recreate(
     let Some(ledger) = history.ledger(low)? else {
         return Ok(Err(Lacking { ledger: low }));
     };
-    let outputs: Vec<u8> = ledger
-        .applied()
-        .flat_map(|(payment, _)| payment.output_bytes())
-        .copied()
-        .collect();
-    Ok(Ok(Recreated {
-        first: ledger.header.output_count - (outputs.len() / OUTPUT_BYTES) as u64,
-        outputs,
-    }))
+    Ok(Ok(Recreated::of(&ledger)))
+}
+
+/// How many outputs there were before ledger `sequence`, whose parent is the end of a gap.
+fn outputs_before(history: &dyn History, sequence: u64) -> Result<Option<u64>, StorageError> {
+    Ok(match history.header(sequence - 1)? {
+        Some(parent) => Some(parent.output_count),
+        None => history
+            .ledger(sequence)?
+            .map(|ledger| Recreated::of(&ledger).first),
+    })
 }

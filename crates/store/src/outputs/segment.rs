@@ -3,7 +3,7 @@
 //! A whole one is a record for each number. A packed one is a position and a record for each output that was unspent,
 //! in order, and then the first position of each block of those. Only that last list is held in memory.
 
-use trellis_ledger::Output;
+use trellis_ledger::{OUTPUT_BYTES, Output};
 use trellis_replica::StorageError;
 
 use super::record::{self, RECORD_BYTES};
@@ -29,21 +29,46 @@ pub(crate) fn packed_entries(size: u64) -> u64 {
     size.saturating_sub(4 * size.div_ceil(BLOCK_BYTES as u64 + 4)) / ENTRY_BYTES as u64
 }
 
-/// `outputs` are in order, with their numbers, of which the segment's first is `start`.
-pub(crate) fn pack(start: u64, outputs: &[(u64, Output)]) -> Vec<u8> {
-    let position = |number: u64| ((number - start) as u32).to_le_bytes();
-    let mut bytes = Vec::with_capacity(outputs.len() * (ENTRY_BYTES + 1));
-    for (number, output) in outputs {
-        bytes.extend(position(*number));
-        record::encode_one(*number, &output.to_bytes(), &mut bytes);
+/// An output's number and its bytes.
+pub(crate) type NumberedOutput = (u64, [u8; OUTPUT_BYTES]);
+
+/// Writes a run of the `total` outputs of a packed segment whose first number is `start`. It has `before` ahead of it.
+pub(crate) fn write_packed(
+    file: &Handle,
+    start: u64,
+    run: &[NumberedOutput],
+    before: u64,
+    total: u64,
+) -> Result<(), StorageError> {
+    let (mut entries, mut block_starts) = (Vec::with_capacity(run.len() * ENTRY_BYTES), Vec::new());
+    for (rank, (number, output)) in (before..).zip(run) {
+        let position = ((number - start) as u32).to_le_bytes();
+        entries.extend(position);
+        record::encode_one(*number, output, &mut entries);
+        if rank.is_multiple_of(BLOCK_ENTRIES as u64) {
+            block_starts.extend(position);
+        }
     }
-    bytes.extend(
-        outputs
-            .iter()
-            .step_by(BLOCK_ENTRIES)
-            .flat_map(|(number, _)| position(*number)),
-    );
-    bytes
+    file.write_through(before * ENTRY_BYTES as u64, &entries)?;
+    let blocks_before = before.div_ceil(BLOCK_ENTRIES as u64);
+    file.write_through(
+        total * ENTRY_BYTES as u64 + 4 * blocks_before,
+        &block_starts,
+    )
+}
+
+/// Writes a run of outputs into a whole segment whose first number is `start`, with zeros for the numbers between them.
+pub(crate) fn write_whole(
+    file: &Handle,
+    start: u64,
+    run: &[NumberedOutput],
+) -> Result<(), StorageError> {
+    let (first, mut records) = (run[0].0, Vec::new());
+    for (number, output) in run {
+        records.resize((number - first) as usize * RECORD_BYTES, 0);
+        record::encode_one(*number, output, &mut records);
+    }
+    file.write_through((first - start) * RECORD_BYTES as u64, &records)
 }
 
 impl Segment {
@@ -101,6 +126,70 @@ impl Segment {
             }
             Segment::Gone => Ok(None),
         }
+    }
+
+    /// The same for many rising `numbers`, with one long read wherever that succeeds.
+    pub fn read_run(
+        &self,
+        start: u64,
+        numbers: &[u64],
+    ) -> Result<Vec<Option<Output>>, StorageError> {
+        let together = self.read_together(start, numbers)?.into_iter();
+        let or_alone = |(number, output): (&u64, Option<Output>)| match output {
+            Some(output) => Ok(Some(output)),
+            None => self.read(start, *number),
+        };
+        let padded = together.chain(std::iter::repeat(None));
+        numbers.iter().zip(padded).map(or_alone).collect()
+    }
+
+    /// Empty if the read fails.
+    fn read_together(
+        &self,
+        start: u64,
+        numbers: &[u64],
+    ) -> Result<Vec<Option<Output>>, StorageError> {
+        let Some((&first, &last)) = numbers.first().zip(numbers.last()) else {
+            return Ok(Vec::new());
+        };
+        let position = |number: u64| (number - start) as u32;
+        Ok(match self {
+            Segment::Whole(file) => {
+                let length = (last - first + 1) as usize * RECORD_BYTES;
+                let bytes = file
+                    .read_vec((first - start) * RECORD_BYTES as u64, length)?
+                    .unwrap_or_default();
+                let records = bytes.as_chunks::<RECORD_BYTES>().0;
+                let decode =
+                    |number: &u64| record::decode(*number, records.get((number - first) as usize)?);
+                numbers.iter().map(decode).collect()
+            }
+            Segment::Packed {
+                file,
+                entries,
+                block_starts,
+            } => {
+                let blocks_up_to =
+                    |number| block_starts.partition_point(|at| *at <= position(number));
+                let from = blocks_up_to(first).saturating_sub(1) * BLOCK_ENTRIES;
+                let count = (blocks_up_to(last) * BLOCK_ENTRIES)
+                    .min(*entries)
+                    .saturating_sub(from);
+                let bytes = file
+                    .read_vec((from * ENTRY_BYTES) as u64, count * ENTRY_BYTES)?
+                    .unwrap_or_default();
+                let mut entries = bytes.chunks(ENTRY_BYTES);
+                let decode = |number: &u64| {
+                    let wanted = position(*number).to_le_bytes();
+                    record::decode(
+                        *number,
+                        entries.find_map(|entry| entry.strip_prefix(&wanted))?,
+                    )
+                };
+                numbers.iter().map(decode).collect()
+            }
+            Segment::Gone => Vec::new(),
+        })
     }
 }
 

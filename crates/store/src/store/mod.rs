@@ -1,10 +1,12 @@
 //! The replica's side of a store: appending, syncing and reading outputs.
 
 mod repair;
+mod skipping;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::{Applied, Batch, Hash, Header, Ledger, Output, Proposal, Seal, State};
 use trellis_replica::{
     History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError,
@@ -16,6 +18,7 @@ use crate::journal::VoteJournal;
 use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, Position, SealsRecord, Writer};
 use crate::outputs::{Created, First, Recreated};
 use crate::shared_store::SharedStore;
+use crate::snapshots::{SnapshotFile, Staging};
 use crate::task_queue::Task;
 
 /// A batch in the log that no ledger has taken.
@@ -36,6 +39,7 @@ impl Loose {
 pub(crate) struct Unsynced {
     ledgers: Vec<LedgerEntry>,
     seals: BTreeMap<u64, Place>,
+    snapshot: Option<Box<State>>,
     checkpoint: Option<Box<Checkpoint>>,
 }
 
@@ -56,6 +60,10 @@ pub struct Store {
     pub(crate) recreated: Option<Recreated>,
     /// The markers on disk of pieces without which some output cannot be read.
     pub(crate) wanted: BTreeSet<Name>,
+    /// The snapshot that is being fetched.
+    pub(crate) staging: Option<Staging>,
+    /// The ledger whose snapshot has files on the disk, from this run or an earlier one.
+    pub(crate) staged_for: Option<u64>,
 }
 
 impl Store {
@@ -69,6 +77,7 @@ impl Store {
             .fold(self.log.end(), Ord::min);
         self.unsynced.checkpoint = Some(Box::new(Checkpoint {
             tail,
+            gaps: self.shared.gaps.lock().clone(),
             state: state.clone(),
         }));
         self.checkpoint_due = Due::after(
@@ -179,7 +188,12 @@ impl Storage for Store {
         }
         self.created
             .write(self.tip.output_count, &applied.created)?;
+        let schedule = self.shared.options.snapshots;
+        if schedule.is_some_and(|schedule| schedule.is_due(&self.tip, &ledger.header)) {
+            self.unsynced.snapshot = Some(Box::new(state.clone()));
+        }
         self.tip = ledger.header.clone();
+        self.discard_overtaken_snapshot()?;
         self.loose
             .retain(|_, loose| loose.outlasts(sequence, state.window()));
         self.proposals.retain(|slot, _| *slot > sequence);
@@ -214,6 +228,7 @@ impl Storage for Store {
         let Unsynced {
             ledgers,
             seals,
+            snapshot,
             checkpoint,
         } = std::mem::take(&mut self.unsynced);
         let SharedStore { index, queue, .. } = &*self.shared;
@@ -226,6 +241,9 @@ impl Storage for Store {
         self.shared.set_output_count(self.tip.output_count);
         self.shared.set_tip(self.tip.sequence);
         queue.note_synced(self.log.end())?;
+        if let Some(state) = snapshot {
+            queue.add(Task::Snapshot(state));
+        }
         if let Some(checkpoint) = checkpoint {
             queue.add(Task::Checkpoint {
                 checkpoint,
@@ -282,6 +300,31 @@ impl Storage for Store {
             .ledgers
             .remove(&ledger.header.sequence);
         self.no_longer_want(Name::WantedLedger(ledger.header.sequence))
+    }
+
+    fn fill_gap(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError> {
+        self.write_skipped(ledgers)
+    }
+
+    fn begin_snapshot(
+        &mut self,
+        state: &State,
+        manifest: &Manifest,
+    ) -> Result<Vec<u32>, StorageError> {
+        self.begin_staging(state, manifest)
+    }
+
+    fn keep_snapshot_chunk(&mut self, index: u32, outputs: &[u8]) -> Result<(), StorageError> {
+        let staging = self.staging.as_mut();
+        staging.map_or(Ok(()), |staging| staging.write_chunk(index, outputs))
+    }
+
+    fn finish_snapshot(
+        &mut self,
+        contents: Vec<u8>,
+        manifest: Manifest,
+    ) -> Result<(), StorageError> {
+        self.commit_staging(&SnapshotFile { contents, manifest })
     }
 }
 

@@ -80,6 +80,13 @@ impl Store {
                     .map(|header| Missing::Ledger { sequence, header }),
             );
         }
+        let gaps = self.shared.gaps.lock();
+        let newest = gaps.all().last().filter(|_| missing.len() < limit);
+        missing.extend(newest.map(|gap| Missing::Gap {
+            first: gap.first,
+            last: gap.last,
+            header: gap.last_hash,
+        }));
         Ok(missing)
     }
 

@@ -7,5 +7,6 @@ mod formats_are_pinned;
 mod genesis_arrives_in_pieces;
 mod inputs_read_ahead_change_nothing;
 mod node;
+mod snapshots_replace_a_replay;
 mod tape;
 mod votes_are_never_forgotten;

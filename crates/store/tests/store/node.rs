@@ -104,6 +104,16 @@ impl<'a> Node<'a> {
                         .mend_chunk(index, chunks.nth(index as usize).unwrap())
                         .unwrap();
                 }
+                Missing::Gap {
+                    first,
+                    last,
+                    header,
+                } => {
+                    assert_eq!(header, self.chain.step(last).ledger.header.hash());
+                    let sequences = (first..=last).rev().take(7);
+                    let ledgers = sequences.map(|it| self.chain.step(it).ledger.clone());
+                    self.store.fill_gap(&Vec::from_iter(ledgers)).unwrap();
+                }
                 Missing::Ledger { sequence, header } => {
                     assert_eq!(header, self.chain.step(sequence).ledger.header.hash());
                     self.store

@@ -32,6 +32,8 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         slot: from_replica::slot(status.slot),
         catch_up: status.catch_up.map(from_replica::catch_up),
         missing_pieces: status.missing_pieces,
+        lacks: status.gaps.iter().map(from_replica::ledger_range).collect(),
+        snapshots: status.snapshots,
         fence: status.fence,
         linked: status.linked,
         present: status.present,

@@ -121,6 +121,9 @@ impl Recovery {
     }
 
     pub fn catch_up_status(&self, view: &View) -> Option<CatchUpStatus> {
+        if let Some(status) = self.snapshot.status(view) {
+            return Some(status);
+        }
         let began = self
             .catch_up
             .began
@@ -138,6 +141,7 @@ impl Recovery {
             from: began.tip,
             target,
             left_ms,
+            snapshot: None,
         })
     }
 }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::trust::{Firm, NamedQuorumSet, Node, Role, TrustMap};
 use trellis_ledger::{
     Asset, AssetId, Batch, Charter, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, Header, Ledger,
@@ -33,6 +34,26 @@ pub struct Log {
 }
 
 impl History for Log {
+    fn gaps(&self) -> Vec<std::ops::RangeInclusive<u64>> {
+        Vec::new()
+    }
+
+    fn snapshot_schedule(&self) -> Option<Schedule> {
+        None
+    }
+
+    fn snapshots(&self) -> Vec<Snapshot> {
+        Vec::new()
+    }
+
+    fn snapshot_part(&self, _: u64, _: Part) -> Result<Option<Vec<u8>>, StorageError> {
+        Ok(None)
+    }
+
+    fn known_map_changes(&self) -> trellis_replica::KnownChanges {
+        Default::default()
+    }
+
     fn outputs_at_hand(&self, numbers: &[u64]) -> Result<Vec<Option<Output>>, StorageError> {
         Ok(vec![None; numbers.len()])
     }

@@ -1,0 +1,210 @@
+//! Fetching the parts of a proved snapshot: first its manifest, then its state, then the outputs that the store lacks.
+//! The hash of each is known before it is asked for, so a bad one names its sender.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_ledger::PublicKey;
+use trellis_ledger::snapshot::{Contents, Manifest, Part, Snapshot, part_hash};
+
+use super::search::Search;
+use crate::context::{Context, View};
+use crate::recovery::limits::{
+    CHUNK_BYTES, MAX_ASKED, MAX_ASKED_OF_ONE, REST_MS, SNAPSHOT_STALL_MS,
+};
+use crate::recovery::sources::Sources;
+use crate::{CatchUpStatus, Halt, HistoryRequest, Message, Now, SnapshotProgress};
+
+struct Request {
+    peer: PublicKey,
+    sent_ms: u64,
+    until_ms: u64,
+}
+
+pub(super) enum Outcome {
+    Unfinished,
+    /// The store has all of the snapshot, and will start from it.
+    Stored,
+}
+
+pub(super) struct Fetch {
+    snapshot: Snapshot,
+    /// Empty until it has come.
+    manifest: Manifest,
+    pieces: BTreeMap<u32, Vec<u8>>,
+    wanted: BTreeSet<Part>,
+    asked: BTreeMap<Part, Request>,
+    parts_done: u64,
+    from: u64,
+    began_ms: u64,
+    last_part_ms: u64,
+}
+
+impl Fetch {
+    pub fn new(view: &View, snapshot: Snapshot) -> Fetch {
+        Fetch {
+            snapshot,
+            manifest: Manifest::default(),
+            pieces: BTreeMap::new(),
+            wanted: BTreeSet::from([Part::Manifest]),
+            asked: BTreeMap::new(),
+            parts_done: 0,
+            from: view.tip(),
+            began_ms: view.now.steady_ms,
+            last_part_ms: view.now.steady_ms,
+        }
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.snapshot.header.sequence
+    }
+
+    pub fn has_stalled(&self, now: Now) -> bool {
+        now.steady_ms >= self.last_part_ms + SNAPSHOT_STALL_MS
+    }
+
+    pub fn forget_requests_to(&mut self, peer: &PublicKey) {
+        let forgotten = self
+            .asked
+            .extract_if(.., |_, request| request.peer == *peer);
+        self.wanted.extend(forgotten.map(|(part, _)| part));
+    }
+
+    /// Takes back the requests that have timed out, and sends as many more as there is room for.
+    pub fn step(&mut self, cx: &mut Context, search: &Search, sources: &mut Sources) {
+        let now = cx.now;
+        for (part, late) in self
+            .asked
+            .extract_if(.., |_, it| it.until_ms <= now.steady_ms)
+        {
+            sources.timed_out(now, late.peer);
+            self.wanted.insert(part);
+        }
+        let holders = sources.usable(now, search.holders(&self.snapshot).copied());
+        while let Some(&part) = self.wanted.first()
+            && self.asked.len() < MAX_ASKED
+            && let Some(peer) = sources.quickest(now, &self.with_room(&holders), cx.rng)
+        {
+            self.wanted.remove(&part);
+            let request = Request {
+                peer,
+                sent_ms: now.steady_ms,
+                until_ms: sources.deadline_ms(now, CHUNK_BYTES * MAX_ASKED_OF_ONE as u64),
+            };
+            self.asked.insert(part, request);
+            let sequence = self.sequence();
+            cx.send(
+                peer,
+                Message::HistoryRequest(HistoryRequest::SnapshotPart { sequence, part }),
+            );
+        }
+        cx.wake_at(now.steady_ms + REST_MS);
+    }
+
+    /// Those of `peers` that can be asked for more, each with the number of our requests that it has open.
+    fn with_room(&self, peers: &[PublicKey]) -> Vec<(PublicKey, usize)> {
+        let open = |peer| self.asked.values().filter(|it| it.peer == peer).count();
+        let loads = peers.iter().map(|peer| (*peer, open(*peer)));
+        loads.filter(|(_, open)| *open < MAX_ASKED_OF_ONE).collect()
+    }
+
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        sources: &mut Sources,
+        from: PublicKey,
+        part: Part,
+        bytes: Vec<u8>,
+    ) -> Result<Outcome, Halt> {
+        // A late answer is as good as any.
+        if !self.asked.contains_key(&part) && !self.wanted.contains(&part) {
+            return Ok(Outcome::Unfinished);
+        }
+        let expected = match part {
+            Part::Manifest => Some(self.snapshot.manifest),
+            _ => self.manifest.hash_of(part),
+        };
+        if expected != Some(part_hash(&bytes)) {
+            self.forget_requests_to(&from);
+            sources.pass_over(
+                cx.now,
+                from,
+                "it sent a part of a snapshot that differs from its hash",
+            );
+            return Ok(Outcome::Unfinished);
+        }
+        self.wanted.remove(&part);
+        let request = self.asked.remove(&part).filter(|it| it.peer == from);
+        let took_ms = request.map(|it| cx.now.steady_ms.saturating_sub(it.sent_ms));
+        sources.answered(cx.now, from, took_ms);
+        (self.parts_done, self.last_part_ms) = (self.parts_done + 1, cx.now.steady_ms);
+        self.keep(cx, part, bytes)?;
+        if self.parts_left() > 0 {
+            return Ok(Outcome::Unfinished);
+        }
+        cx.disk
+            .finish_snapshot(self.encoded_contents(), self.manifest.clone())?;
+        Ok(Outcome::Stored)
+    }
+
+    /// Keeps a part that has the right hash, and adds those that it leads to.
+    fn keep(&mut self, cx: &mut Context, part: Part, bytes: Vec<u8>) -> Result<(), Halt> {
+        let unsound = Halt::UnsoundSnapshot(self.sequence());
+        match part {
+            Part::Manifest => {
+                let manifest: Option<Manifest> = borsh::from_slice(&bytes).ok();
+                self.manifest = manifest.filter(|it| !it.pieces.is_empty()).ok_or(unsound)?;
+                self.wanted
+                    .extend((0..self.manifest.pieces.len() as u32).map(Part::Piece));
+            }
+            Part::Piece(index) => {
+                self.pieces.insert(index, bytes);
+                if self.pieces.len() == self.manifest.pieces.len() {
+                    let contents = borsh::from_slice(&self.encoded_contents()).ok();
+                    let Contents { state, .. } =
+                        contents.filter(|it| self.fits(cx, it)).ok_or(unsound)?;
+                    let chunks = cx.disk.begin_snapshot(&state, &self.manifest)?;
+                    self.wanted.extend(chunks.into_iter().map(Part::Chunk));
+                }
+            }
+            Part::Chunk(index) => cx.disk.keep_snapshot_chunk(index, &bytes)?,
+        }
+        Ok(())
+    }
+
+    /// No honest node signs a snapshot for which this is false.
+    fn fits(&self, view: &View, Contents { state, .. }: &Contents) -> bool {
+        let ranges = self.manifest.chunks.iter().map(|chunk| &chunk.numbers);
+        let bounds = ranges
+            .clone()
+            .flat_map(|numbers| [numbers.start, numbers.end]);
+        let (first, end) = (view.genesis.output_count, state.tip().output_count);
+        state.network() == *view.network
+            && *state.tip() == self.snapshot.header
+            && view.state.tip().output_count <= end
+            && [first].into_iter().chain(bounds).chain([end]).is_sorted()
+            && !{ ranges }.any(|numbers| numbers.is_empty())
+    }
+
+    fn encoded_contents(&self) -> Vec<u8> {
+        Vec::from_iter(self.pieces.values().map(Vec::as_slice)).concat()
+    }
+
+    fn parts_left(&self) -> u64 {
+        (self.wanted.len() + self.asked.len()) as u64
+    }
+
+    pub fn status(&self, view: &View) -> CatchUpStatus {
+        let knows_its_size =
+            !self.pieces.is_empty() && self.pieces.len() == self.manifest.pieces.len();
+        let elapsed_ms = view.now.steady_ms.saturating_sub(self.began_ms);
+        CatchUpStatus {
+            from: self.from,
+            target: self.sequence(),
+            left_ms: knows_its_size.then(|| elapsed_ms * self.parts_left() / self.parts_done),
+            snapshot: Some(SnapshotProgress {
+                parts_done: self.parts_done,
+                parts_left: self.parts_left(),
+            }),
+        }
+    }
+}

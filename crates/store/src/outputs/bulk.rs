@@ -1,0 +1,45 @@
+//! Reading many outputs in the order of their numbers, for snapshots and for compaction.
+
+use trellis_ledger::Output;
+use trellis_replica::{History, StorageError};
+
+use super::segment::Segment;
+use super::{Layout, Recreated, recreate};
+use crate::disk::Files;
+
+/// `numbers` rise, and are above those of the genesis. An output that is damaged or gone is `None`.
+pub(crate) fn read_outputs(
+    files: &Files,
+    layout: Layout,
+    numbers: &[u64],
+) -> Result<Vec<Option<Output>>, StorageError> {
+    let mut outputs = Vec::with_capacity(numbers.len());
+    for run in numbers.chunk_by(|one, next| layout.segment_of(*one) == layout.segment_of(*next)) {
+        let segment = layout.segment_of(run[0]);
+        outputs
+            .extend(Segment::open(files, segment)?.read_run(layout.numbers(segment).start, run)?);
+    }
+    Ok(outputs)
+}
+
+/// Takes those that are damaged from the log. `None` if the log lacks one of them too, which a peer will then send.
+pub(crate) fn read_or_recreate(
+    files: &Files,
+    layout: Layout,
+    history: &dyn History,
+    numbers: &[u64],
+) -> Result<Option<Vec<Output>>, StorageError> {
+    let (mut outputs, mut recreated) = (Vec::with_capacity(numbers.len()), None::<Recreated>);
+    for (&number, read) in numbers.iter().zip(read_outputs(files, layout, numbers)?) {
+        let mut output = read.or_else(|| recreated.as_ref()?.get(number));
+        if output.is_none() {
+            recreated = recreate(history, number)?.ok();
+            output = recreated.as_ref().and_then(|it| it.get(number));
+        }
+        let Some(output) = output else {
+            return Ok(None);
+        };
+        outputs.push(output);
+    }
+    Ok(Some(outputs))
+}

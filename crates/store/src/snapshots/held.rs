@@ -1,0 +1,134 @@
+//! The snapshots that this node can serve.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use trellis_ledger::snapshot::{Contents, Manifest, PIECE_BYTES, Part, Snapshot, part_hash};
+use trellis_ledger::{Hash, encode};
+use trellis_replica::StorageError;
+
+use crate::Name;
+use crate::disk::Files;
+use crate::outputs::{Layout, read_outputs};
+
+/// The one before the newest is kept, so that a peer has a whole interval in which to fetch it.
+const KEPT: usize = 2;
+/// Where the contents begin in the file: after the format's version and their own length.
+const CONTENTS_OFFSET: u64 = 1 + 4;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct SnapshotFile {
+    /// Encoded, so that a piece can be served with one read.
+    pub contents: Vec<u8>,
+    pub manifest: Manifest,
+}
+
+pub(crate) struct HeldSnapshot {
+    pub snapshot: Snapshot,
+    pub manifest: Manifest,
+    pub contents: Contents,
+    contents_bytes: usize,
+}
+
+impl HeldSnapshot {
+    /// `None` if the contents do not decode.
+    pub fn decode(file: &SnapshotFile) -> Option<HeldSnapshot> {
+        let contents: Contents = borsh::from_slice(&file.contents).ok()?;
+        Some(HeldSnapshot {
+            snapshot: Snapshot {
+                header: contents.state.tip().clone(),
+                manifest: file.manifest.hash_of(Part::Manifest)?,
+            },
+            manifest: file.manifest.clone(),
+            contents,
+            contents_bytes: file.contents.len(),
+        })
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.snapshot.header.sequence
+    }
+
+    /// `None` if there is no such part, or it is damaged here.
+    pub fn read(
+        &self,
+        files: &Files,
+        layout: Layout,
+        part: Part,
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        let Some(hash) = self.manifest.hash_of(part) else {
+            return Ok(None);
+        };
+        let bytes = match part {
+            Part::Manifest => Some(encode(&self.manifest)),
+            Part::Piece(index) => self.read_piece(files, index as usize)?,
+            Part::Chunk(index) => {
+                let range = self.manifest.chunks[index as usize].numbers.clone();
+                let numbers: Vec<u64> = self.contents.state.spent().unspent_in(range).collect();
+                let outputs = read_outputs(files, layout, &numbers)?;
+                let encoded: Option<Vec<_>> =
+                    outputs.iter().map(|it| Some((*it)?.to_bytes())).collect();
+                encoded.map(Vec::into_flattened)
+            }
+        };
+        Ok(bytes.filter(|bytes| part_hash(bytes) == hash))
+    }
+
+    fn read_piece(&self, files: &Files, index: usize) -> Result<Option<Vec<u8>>, StorageError> {
+        let Some(file) = files.open(Name::Snapshot(self.sequence()))? else {
+            return Ok(None);
+        };
+        let start = index * PIECE_BYTES;
+        let length = PIECE_BYTES.min(self.contents_bytes.saturating_sub(start));
+        file.read_vec(CONTENTS_OFFSET + start as u64, length)
+    }
+}
+
+/// Newest first.
+#[derive(Default)]
+pub(crate) struct HeldSnapshots(Mutex<Vec<Arc<HeldSnapshot>>>);
+
+impl HeldSnapshots {
+    /// Damaged ones are removed.
+    pub fn load(&self, files: &Files, network: &Hash) -> Result<(), StorageError> {
+        for name in files.list()? {
+            if let Name::Snapshot(_) = name {
+                let held = files.load(name)?.as_ref().and_then(HeldSnapshot::decode);
+                match held.filter(|held| held.contents.state.network() == *network) {
+                    Some(held) => self.insert(files, held)?,
+                    None => files.remove(name)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn save(&self, files: &Files, file: &SnapshotFile) -> Result<(), StorageError> {
+        let held = HeldSnapshot::decode(file)
+            .ok_or_else(|| StorageError::Failed("a new snapshot does not decode".into()))?;
+        files.save(Name::Snapshot(held.sequence()), file)?;
+        self.insert(files, held)
+    }
+
+    fn insert(&self, files: &Files, held: HeldSnapshot) -> Result<(), StorageError> {
+        let dropped: Vec<_> = {
+            let mut all = self.0.lock();
+            all.retain(|other| other.sequence() != held.sequence());
+            let place = all.partition_point(|other| other.sequence() > held.sequence());
+            all.insert(place, Arc::new(held));
+            let kept = KEPT.min(all.len());
+            all.split_off(kept)
+        };
+        dropped
+            .iter()
+            .try_for_each(|old| files.remove(Name::Snapshot(old.sequence())))
+    }
+
+    /// Those that follow no later ledger than `tip`.
+    pub fn up_to(&self, tip: u64) -> Vec<Arc<HeldSnapshot>> {
+        let all = self.0.lock();
+        let reached = all.iter().filter(|held| held.sequence() <= tip);
+        reached.cloned().collect()
+    }
+}

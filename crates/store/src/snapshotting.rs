@@ -1,0 +1,65 @@
+//! Making a snapshot, which is a maintenance task.
+
+use std::sync::Arc;
+
+use trellis_ledger::snapshot::{Chunk, Contents, Manifest, PIECE_BYTES, part_hash};
+use trellis_ledger::{Output, State, encode};
+use trellis_replica::{MapHistory, StorageError};
+
+use crate::outputs::read_or_recreate;
+use crate::shared_store::SharedStore;
+use crate::snapshots::SnapshotFile;
+
+/// `state` must be durable. It makes none if something that it needs is still on its way from a peer.
+pub(crate) fn make_snapshot(
+    shared: &Arc<SharedStore>,
+    state: State,
+    chunk_outputs: usize,
+) -> Result<(), StorageError> {
+    let sequence = state.tip().sequence;
+    let map_changes = MapHistory::new(shared.clone()).all_up_to(sequence)?;
+    let chunks = hash_chunks(shared, &state, chunk_outputs)?;
+    let Some((map_changes, chunks)) = map_changes.zip(chunks) else {
+        tracing::warn!(sequence, "no snapshot is made of this ledger");
+        return Ok(());
+    };
+    let contents = encode(&Contents { state, map_changes });
+    let manifest = Manifest {
+        pieces: contents.chunks(PIECE_BYTES).map(part_hash).collect(),
+        chunks,
+    };
+    let file = SnapshotFile { contents, manifest };
+    shared.snapshots.save(&shared.files, &file)?;
+    tracing::info!(
+        sequence,
+        chunks = file.manifest.chunks.len(),
+        "made a snapshot"
+    );
+    Ok(())
+}
+
+/// `None` if an output cannot be read, or the store is closed meanwhile.
+fn hash_chunks(
+    shared: &SharedStore,
+    state: &State,
+    chunk_outputs: usize,
+) -> Result<Option<Vec<Chunk>>, StorageError> {
+    let created = shared.genesis.output_count..state.tip().output_count;
+    let (mut unspent, mut chunks) = (state.spent().unspent_in(created), Vec::new());
+    while !shared.queue.is_closed() {
+        let numbers: Vec<u64> = unspent.by_ref().take(chunk_outputs).collect();
+        let Some((first, last)) = numbers.first().zip(numbers.last()) else {
+            return Ok(Some(chunks));
+        };
+        let Some(outputs) = read_or_recreate(&shared.files, shared.layout, shared, &numbers)?
+        else {
+            break;
+        };
+        let encoded: Vec<_> = outputs.iter().map(Output::to_bytes).collect();
+        chunks.push(Chunk {
+            numbers: *first..last + 1,
+            hash: part_hash(encoded.as_flattened()),
+        });
+    }
+    Ok(None)
+}

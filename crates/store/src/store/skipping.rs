@@ -1,0 +1,112 @@
+//! Skipping ahead to a snapshot, and fetching the skipped ledgers afterwards.
+//!
+//! Once all of a snapshot is on the disk, one file says so. The next start then installs it, when no other thread
+//! is using the outputs. Every step of that can be done again after a crash.
+
+use trellis_ledger::snapshot::Manifest;
+use trellis_ledger::{Ledger, State};
+use trellis_replica::{History, Storage, StorageError};
+
+use crate::checkpoint::Checkpoint;
+use crate::snapshots::{
+    HeldSnapshot, SnapshotFile, Staging, discard_staged, move_staged_into_place,
+};
+use crate::{Name, Store};
+
+impl Store {
+    pub(super) fn begin_staging(
+        &mut self,
+        state: &State,
+        manifest: &Manifest,
+    ) -> Result<Vec<u32>, StorageError> {
+        self.staging.take().map_or(Ok(()), Staging::abandon)?;
+        let (files, layout) = (&self.shared.files, self.shared.layout);
+        let staging = Staging::begin(files, layout, &self.tip, state, manifest)?;
+        self.staged_for = Some(state.tip().sequence);
+        Ok(self.staging.insert(staging).wanted_chunks())
+    }
+
+    /// Frees the room of a snapshot that the tip has reached by another way.
+    pub(super) fn discard_overtaken_snapshot(&mut self) -> Result<(), StorageError> {
+        let tip = self.tip.sequence;
+        if self
+            .staged_for
+            .take_if(|sequence| *sequence <= tip)
+            .is_some()
+        {
+            self.staging.take().map_or(Ok(()), Staging::abandon)?;
+            discard_staged(&self.shared.files)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn commit_staging(&mut self, file: &SnapshotFile) -> Result<(), StorageError> {
+        if !self.staging.take().is_some_and(|it| it.is_complete()) {
+            return Err(StorageError::Failed("a snapshot lacks some outputs".into()));
+        }
+        self.sync_log()?;
+        self.shared.files.sync_names()?;
+        self.shared.files.save(Name::FetchedSnapshot, file)
+    }
+
+    /// Only for a store that has just been opened. Returns whether it installed one, and must then be opened again.
+    pub(crate) fn install_fetched_snapshot(&mut self) -> Result<bool, StorageError> {
+        let shared = self.shared.clone();
+        let files = &shared.files;
+        if files.open(Name::FetchedSnapshot)?.is_none() {
+            return Ok(false);
+        }
+        let file: Option<SnapshotFile> = files.load(Name::FetchedSnapshot)?;
+        let held = file.as_ref().and_then(HeldSnapshot::decode);
+        let ahead = file
+            .zip(held)
+            .filter(|(_, held)| held.sequence() > self.tip.sequence);
+        let is_ahead = ahead.is_some();
+        if let Some((file, held)) = ahead {
+            let header = &held.snapshot.header;
+            tracing::info!(
+                from = self.tip.sequence,
+                to = header.sequence,
+                "installing a snapshot"
+            );
+            // The older ones may need outputs that the staged segments lack.
+            for old in shared.snapshots.up_to(u64::MAX) {
+                files.remove(Name::Snapshot(old.sequence()))?;
+            }
+            move_staged_into_place(files, shared.layout, header)?;
+            files.save(Name::Snapshot(header.sequence), &file)?;
+            let mut gaps = shared.gaps.lock().clone();
+            gaps.add(self.tip.sequence, header);
+            let checkpoint = Checkpoint {
+                tail: self.log.end(),
+                gaps,
+                state: held.contents.state,
+            };
+            checkpoint.save(files, &shared.index, &self.created.take_unsynced())?;
+        }
+        files.remove(Name::FetchedSnapshot)?;
+        self.staged_for = None;
+        discard_staged(files)?;
+        Ok(is_ahead)
+    }
+
+    pub(super) fn write_skipped(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError> {
+        ledgers
+            .iter()
+            .try_for_each(|ledger| self.write_ledger(ledger))?;
+        self.sync_log()?;
+        for ledger in ledgers {
+            self.shared.gaps.lock().fill(&ledger.header);
+        }
+        let Some(oldest) = ledgers.last().map(|ledger| &ledger.header) else {
+            return Ok(());
+        };
+        match self.shared.header(oldest.sequence - 1)? {
+            Some(ours) if ours.hash() != oldest.parent => Err(StorageError::Failed(format!(
+                "ledger {} in this folder is not the one that the network went on from; keep the folder, and audit it",
+                ours.sequence
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
