@@ -32,7 +32,7 @@ Each has a named test in `crates/sim/tests/sim`. A seed repeats its failure only
 
 ## Once the simulator went by the gate
 
-All but the last three were hidden by cases that it used to write off. These seeds came from draws that were still being built, so no commit repeats them.
+All but the last four were hidden by cases that it used to write off. These seeds came from draws that were still being built, so no commit repeats them.
 
 | What it was | Found by | Test |
 | --- | --- | --- |
@@ -44,6 +44,17 @@ All but the last three were hidden by cases that it used to write off. These see
 | Two prepared ballots imply that all below them are prepared, whatever the value. One honest node's implication and one liar's claim made a blocking set, so everyone accepted, and then confirmed, a value with no body. Every later leader named it, and nobody could vote to commit it. An implication now counts only for a value whose body the node holds. | 1 seed of 3,000 | `a_value_that_nobody_holds_is_never_accepted_by_implication`, in `scp` |
 | With several slots open, a relay that had closed a slot dropped any statement for it that was not its node's newest. Two nodes with no link, each lacking the other's acceptance, stayed one window behind for ever. A waiting node now repeats its statements to such a relay, which passes them on. | 9 seeds of 3,000 | `relays_that_are_a_window_ahead_still_pass_on_statements_of_the_slots_that_they_have_closed` |
 | With many slow slots open, the oldest is always seconds past its due time. A node that heard part of its slice only through relays took that for a stall, and refused every payment while ledgers kept closing. Lateness now counts from the last ledger too, and relayed statements count as heard. | 1 seed of 2,000 | `a_node_whose_overlapping_slots_are_slow_but_keep_closing_takes_payments` |
+| A liar's statement for the highest slot number was taken for news and then not kept, as a sum saturated. Relays passed it round and round, which used up what they may send for a node, and that node never heard its quorum. | Seed 301307 just before `8ef7da0` | `a_statement_for_the_highest_slot_number_is_kept_like_any_other`, in `replica` |
+
+### Still open
+
+From seeds 300000..306000 just before `8ef7da0`.
+
+| Seed | What is known |
+| --- | --- |
+| 304950 | Two of three, with the third gone. One survivor is locked on a value, and the other never follows it, although it leads in turn. Clocks had been ahead together, so the value's close time is the likely reason: one node does not block the other, so nothing shows that a quorum backed it. |
+| 305107 | A ring of seven that each need two of three, with one firm gone and two nodes with amnesia. Three nodes have confirmed a value as prepared, and the fourth, which they do not block, never follows them. The cause is not known. |
+| 304671 | Ledger time was far ahead of the clocks. The simulator's fresh payment expires a whole lifetime after the newest ledger, so a watcher that is one ledger behind always finds it too early. Probably the simulator's own fault. |
 
 ## Alarms that were the simulator's own fault
 

@@ -44,7 +44,7 @@ One option was to demand nothing beyond the charter's two numbers. That is simpl
 do not, and `docs/safety.md` promises those runs something too. So the gate's tests are put to the nodes that are in fact faulty. A test checks, for
 every choice of firms within the margins of 1,000 drawn charters, that this excuses nobody.
 
-Before any fix, the new draws failed 37 of the first 1,000 seeds. Besides the known bugs they showed [eight new ones](bugs-found.md#once-the-simulator-went-by-the-gate).
+Before any fix, the new draws failed 37 of the first 1,000 seeds. Besides the known bugs they showed [nine new ones](bugs-found.md#once-the-simulator-went-by-the-gate).
 A wrong guess on the way: with 2% of all losses allowed to leave no quorum, 16% of runs never had to show progress, since a run draws many losses.
 Allowing them in 3% of runs gives 11%.
 

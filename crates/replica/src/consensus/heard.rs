@@ -22,7 +22,11 @@ pub(super) struct Heard {
 /// there with a peer that hears it only through us, or be about to lose its disk.
 fn is_worth_keeping(view: &View, slot: u64, last: u64) -> bool {
     (view.tip() + 1..=view.tip() + view.windows(HEARD_WINDOWS)).contains(&slot)
-        || view.window_from(slot).end > last
+        || is_in_last_window(slot, last, view.window())
+}
+
+fn is_in_last_window(slot: u64, last: u64, window: u64) -> bool {
+    last.saturating_sub(slot) < window
 }
 
 fn last_slot(said: &BTreeMap<u64, Envelope>) -> u64 {
@@ -88,5 +92,19 @@ impl Heard {
             .values_mut()
             .filter_map(|kept| kept.remove(&slot))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One that was taken for news but not kept would be news each time, and relays would pass it round without end.
+    #[test]
+    fn a_statement_for_the_highest_slot_number_is_kept_like_any_other() {
+        for last in [100, u64::MAX] {
+            assert!(is_in_last_window(last, last, 5) && is_in_last_window(last - 4, last, 5));
+            assert!(!is_in_last_window(last - 5, last, 5));
+        }
     }
 }
