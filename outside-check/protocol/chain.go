@@ -12,10 +12,11 @@ type Chain struct {
 	Genesis Genesis
 
 	// By sequence number.
-	Headers  []Header
-	Maps     []*TrustMap
-	Supplies [][]uint64
-	Payments [][]*Applied
+	Headers   []Header
+	Maps      []*TrustMap
+	Rulebooks []*Rulebook
+	Supplies  [][]uint64
+	Payments  [][]*Applied
 
 	Outputs []Output
 	Applied map[Hash]*Applied
@@ -67,9 +68,10 @@ func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
 		supplies = append(supplies, asset.Supply)
 	}
 	c.Maps, c.Supplies, c.Payments = []*TrustMap{&g.Map}, [][]uint64{supplies}, [][]*Applied{nil}
+	c.Rulebooks = []*Rulebook{g.firstRulebook()}
 	state, err := c.state(0)
 	c.Headers = []Header{{Parent: network, CloseTime: g.CloseTime, Results: H("results", Results{}), Created: H("outputs"),
-		OutputCount: g.OutputCount, State: state, TrustMap: g.Map.Hash()}}
+		OutputCount: g.OutputCount, State: state, TrustMap: g.Map.Hash(), Rulebook: c.Rulebooks[0].Hash()}}
 	return c, err
 }
 
@@ -112,7 +114,11 @@ func (c *Chain) Append(raw []byte) error {
 		return err
 	}
 	at := moment{ledger.Value.Sequence, closeTime}
-	c.Maps = append(c.Maps, c.Edits.advance(c.Network, c.Maps[parent.Sequence], ledger.Batches, at, c.Genesis.Charter.Window()))
+	next := c.Edits.advance(c.Network, inForce{c.Maps[parent.Sequence], c.Rulebooks[parent.Sequence]}, ledger.Batches, at)
+	c.Maps, c.Rulebooks = append(c.Maps, next.TrustMap), append(c.Rulebooks, next.rules)
+	if len(next.rules.Assets) > len(c.Supplies[at.sequence]) {
+		c.Supplies[at.sequence] = append(c.Supplies[at.sequence], 0)
+	}
 	header, err := c.header(parent, &ledger)
 	if err != nil {
 		return err
@@ -169,7 +175,7 @@ func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []*Payment, er
 	if len(batches) != len(fresh) {
 		return nil, fmt.Errorf("it has %d batches for %d fresh entries", len(batches), len(fresh))
 	}
-	nodes, charter, total, byFirm := c.Maps[c.Tip()].Nodes(), c.Genesis.Charter, uint64(0), map[*Firm]uint64{}
+	nodes, charter, total, byFirm := c.Maps[c.Tip()].Nodes(), c.Rulebooks[c.Tip()].Charter, uint64(0), map[*Firm]uint64{}
 	for i, b := range batches {
 		p, size, author := HashBytes("batch-payments", b.Payments), uint64(len(Encode(b))), nodes[fresh[i].Lane]
 		total, byFirm[author.Firm] = total+size, byFirm[author.Firm]+size
@@ -253,7 +259,7 @@ func (c *Chain) header(parent Header, ledger *Ledger) (Header, error) {
 	}
 	return Header{n, parent.Hash(), H("value", ledger.Value), c.CloseTimeOf(ledger.Value), H("results", ledger.Results),
 		uint32(len(leaves)), merkleRoot(leaves), HashBytes("outputs", EndToEnd(c.Outputs[parent.OutputCount:])),
-		uint64(len(c.Outputs)), state, trustMap}, err
+		uint64(len(c.Outputs)), state, trustMap, c.Rulebooks[n].Hash()}, err
 }
 
 // state is section 8. The unspent outputs must come to the supplies, which only issuing and redeeming change.

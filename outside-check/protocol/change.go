@@ -12,6 +12,7 @@ type Change struct {
 	RotateAdmin *Key    `json:"rotate_admin"`
 	Admit       *Firm
 	Expel       *string
+	Amend       *Amendment
 }
 
 func (Change) isChoice() {}
@@ -26,6 +27,7 @@ func (m *TrustMap) Changed(edit Edit) *TrustMap {
 	switch change := edit.Change; {
 	case change.Trust != nil:
 		firm.Trusts = *change.Trust
+	case change.Amend != nil:
 	case change.RotateAdmin != nil:
 		firm.Admin = *change.RotateAdmin
 	case change.Admit != nil:

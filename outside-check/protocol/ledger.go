@@ -15,6 +15,7 @@ type Charter struct {
 	SafetyMargin, LivenessMargin              uint32
 	MaxLifetime, MaxLedgerBytes, MaxFirmBytes uint64
 	MaxOpenSlots                              uint32
+	Protocol                                  uint16
 }
 
 // Window is W of section 4: how many ledgers validators may agree on at once.
@@ -91,6 +92,7 @@ type Header struct {
 	OutputCount    uint64 `json:"output_count"`
 	State          Hash   `json:"state"`
 	TrustMap       Hash   `json:"trust_map"`
+	Rulebook       Hash   `json:"rulebook"`
 }
 
 func (h Header) Hash() Hash { return H("header", h) }

@@ -54,6 +54,12 @@ type Edits struct {
 	changesAt uint64
 }
 
+// inForce is what a ledger leaves for the next.
+type inForce struct {
+	*TrustMap
+	rules *Rulebook
+}
+
 // moment is the ledger that is being closed.
 type moment struct{ sequence, closeTime uint64 }
 
@@ -88,17 +94,17 @@ func (motions Motions) pending() (found []*Motion) {
 }
 
 // advance takes the five steps of section 9, and gives the map that the ledger leaves.
-func (e *Edits) advance(network Hash, m *TrustMap, batches []Batch, at moment, window uint64) *TrustMap {
+func (e *Edits) advance(network Hash, m inForce, batches []Batch, at moment) inForce {
 	for _, motion := range e.Motions.pending() {
 		if motion.Lapses < at.closeTime {
 			motion.end(lapsed)
 		}
 	}
 	e.Motions.takeEdits(network, m, batches, at)
-	e.Motions.takeEndorsements(m, batches)
-	chosen := e.Motions.firstReady(m, at.closeTime)
+	e.Motions.takeEndorsements(m.TrustMap, batches)
+	chosen := e.Motions.firstReady(m.TrustMap, at.closeTime)
 	if chosen != nil && e.changesAt == 0 {
-		e.changesAt = at.sequence + window - 1
+		e.changesAt = at.sequence + m.rules.Charter.Window() - 1
 	}
 	if e.changesAt != at.sequence {
 		return m
@@ -109,7 +115,7 @@ func (e *Edits) advance(network Hash, m *TrustMap, batches []Batch, at moment, w
 	return e.Motions.enact(chosen, m, at)
 }
 
-func (motions Motions) takeEdits(network Hash, m *TrustMap, batches []Batch, at moment) {
+func (motions Motions) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
 	now, lookedAt := at.closeTime, map[Key]int{}
 	for _, batch := range batches {
 		for _, notice := range batch.Notices {
@@ -137,11 +143,11 @@ func (motions Motions) takeEndorsements(m *TrustMap, batches []Batch) {
 	if len(pending) == 0 {
 		return
 	}
-	inForce, validators := m.Hash(), m.Validators()
+	mapHash, validators := m.Hash(), m.Validators()
 	for _, batch := range batches {
 		for _, notice := range batch.Notices {
 			for _, motion := range pending {
-				if e := notice.Endorsement; e != nil && e.Edit == motion.ID && e.Map == inForce {
+				if e := notice.Endorsement; e != nil && e.Edit == motion.ID && e.Map == mapHash {
 					motion.Endorsers = append(motion.Endorsers, validators[batch.Lane].Number)
 					slices.Sort(motion.Endorsers)
 					motion.Endorsers = slices.Compact(motion.Endorsers)
@@ -165,41 +171,53 @@ func (motions Motions) firstReady(m *TrustMap, now uint64) *Motion {
 	return nil
 }
 
-func (motions Motions) enact(chosen *Motion, m *TrustMap, at moment) *TrustMap {
-	next := m.Changed(chosen.Edit)
-	if next == nil {
+func (motions Motions) enact(chosen *Motion, m inForce, at moment) inForce {
+	next := inForce{m.Changed(chosen.Edit), m.rules}
+	if amendment := chosen.Edit.Change.Amend; amendment != nil {
+		next.rules = m.rules.amended(amendment)
+	}
+	if next.TrustMap == nil || next.rules == nil {
 		chosen.end(lapsed)
 		return m
 	}
 	chosen.end(Stage{Enacted: &at.sequence})
-	if next.Hash() == m.Hash() {
+	sameMap := next.Hash() == m.Hash()
+	if sameMap && next.rules.Hash() == m.rules.Hash() {
 		return m
 	}
 	chosen.BucketFull = max(chosen.BucketFull, at.closeTime) + 60_000
 	for _, other := range motions.pending() {
-		if other.Endorsers = nil; !next.hasNeededKeys(other.Edit, other.Signers) {
+		if !sameMap {
+			other.Endorsers = nil
+		}
+		if next.rules.Charter != m.rules.Charter || !next.hasNeededKeys(other.Edit, other.Signers) {
 			other.end(lapsed)
 		}
 	}
 	return next
 }
 
-// ownKeys are the admin keys that an edit needs by name. Its firm is in the map.
+// ownKeys are the keys that an edit needs by name. Its firm is in the map.
 func (m *TrustMap) ownKeys(edit Edit) []Key {
 	keys := []Key{m.Firm(edit.Firm).Admin}
 	if edit.Change.RotateAdmin != nil {
 		keys = append(keys, *edit.Change.RotateAdmin)
 	} else if edit.Change.Admit != nil {
 		keys = append(keys, edit.Change.Admit.Admin)
+	} else if edit.Change.Amend != nil {
+		keys = append(keys, edit.Change.Amend.incomingKeys()...)
 	}
 	return keys
 }
 
-func (c Change) needsMembers() bool { return c.Admit != nil || c.Expel != nil }
+func (c Change) needsMembers() bool { return c.Admit != nil || c.Expel != nil || c.Amend != nil }
 
-func (m *TrustMap) hasNeededKeys(edit Edit, signers []Key) bool {
+func (m inForce) hasNeededKeys(edit Edit, signers []Key) bool {
 	if m.Firm(edit.Firm) == nil || slices.ContainsFunc(m.ownKeys(edit), func(k Key) bool { return !slices.Contains(signers, k) }) {
 		return false
+	}
+	if issuer := m.rules.outgoingIssuer(edit.Change); issuer != nil && issuer.metBy(signers) {
+		return true
 	}
 	approving := Keys{}
 	for _, firm := range m.Firms {
@@ -211,14 +229,16 @@ func (m *TrustMap) hasNeededKeys(edit Edit, signers []Key) bool {
 }
 
 // authorizers gives an authorized edit's signers in order, and nil for any other.
-func (m *TrustMap) authorizers(signed *SignedEdit) (signers []Key) {
+func (m inForce) authorizers(signed *SignedEdit) (signers []Key) {
 	edit := signed.Edit
-	if m.Firm(edit.Firm) == nil {
+	if m.Firm(edit.Firm) == nil || edit.Change.Amend != nil && len(edit.Change.Amend.incomingKeys()) > 16 {
 		return nil
 	}
+	issuer := m.rules.outgoingIssuer(edit.Change)
 	for _, approval := range signed.Approvals {
 		member := slices.ContainsFunc(m.Firms, func(f Firm) bool { return f.Admin == approval.Signer })
-		allowed := slices.Contains(m.ownKeys(edit), approval.Signer) || member && edit.Change.needsMembers()
+		allowed := slices.Contains(m.ownKeys(edit), approval.Signer) || member && edit.Change.needsMembers() ||
+			issuer != nil && slices.Contains(issuer.Keys, approval.Signer)
 		if !allowed || slices.Contains(signers, approval.Signer) || !Verify(approval.Signer, H("trust-edit", edit), approval.Signature) {
 			return nil
 		}

@@ -24,6 +24,32 @@ type Payment struct {
 	Signers    []Key
 	Reference  []byte
 	Signatures []Signature
+	// Nil in version 1.
+	Later *Later
+}
+
+// Later is what a payment has from version 2 on.
+type Later struct {
+	Version   byte
+	Extension []byte
+}
+
+func (p *Payment) version() byte {
+	if p.Later == nil {
+		return 1
+	}
+	return p.Later.Version
+}
+
+// speaksFor says whether the owner is a signer, or a joint address of which enough keys are.
+func (p *Payment) speaksFor(owner Key) bool {
+	var sets []KeySet
+	if p.version() != 2 || Decode(p.Later.Extension, &sets) != nil {
+		sets = nil
+	}
+	return slices.Contains(p.Signers, owner) || slices.ContainsFunc(sets, func(set KeySet) bool {
+		return Key(H("joint-address", set)) == owner && set.wellFormed() && set.metBy(p.Signers)
+	})
 }
 
 var errMalformed = errors.New("malformed payment")
@@ -32,9 +58,13 @@ var errMalformed = errors.New("malformed payment")
 func EndToEnd[T any](items []T) []byte { return Encode(items)[4:] }
 
 func (p *Payment) body() []byte {
-	counts := []byte{1, byte(len(p.Inputs)), byte(len(p.Outputs)), byte(len(p.Changes)), byte(len(p.Signers)), byte(len(p.Reference))}
+	counts := []byte{p.version(), byte(len(p.Inputs)), byte(len(p.Outputs)), byte(len(p.Changes)), byte(len(p.Signers)), byte(len(p.Reference))}
+	var extension []byte
+	if p.Later != nil {
+		extension = append(Encode(uint16(len(p.Later.Extension))), p.Later.Extension...)
+	}
 	return slices.Concat(counts, Encode(p.Expiry), EndToEnd(p.Inputs), EndToEnd(p.Outputs), EndToEnd(p.Changes),
-		EndToEnd(p.Signers), p.Reference)
+		EndToEnd(p.Signers), p.Reference, extension)
 }
 
 func (p *Payment) Bytes() []byte { return append(p.body(), EndToEnd(p.Signatures)...) }
@@ -62,12 +92,16 @@ func readEach[T any](r *reader, count byte) []T {
 func ParsePayments(bytes []byte) (payments []*Payment, err error) {
 	for r := (&reader{rest: bytes}); len(r.rest) > 0; {
 		n := r.take(6)
-		if r.failed || n[0] != 1 || n[3] > 4 || n[4] > 16 || n[5] > 64 {
+		if r.failed || n[0] == 0 || n[3] > 4 || n[4] > 16 || n[5] > 64 {
 			return nil, errMalformed
 		}
-		payments = append(payments, &Payment{r.number(8), readEach[uint64](r, n[1]), readEach[Output](r, n[2]),
-			readEach[SupplyChange](r, n[3]), readEach[Key](r, n[4]), readEach[byte](r, n[5]), readEach[Signature](r, n[4])})
-		if r.failed {
+		p := &Payment{r.number(8), readEach[uint64](r, n[1]), readEach[Output](r, n[2]),
+			readEach[SupplyChange](r, n[3]), readEach[Key](r, n[4]), readEach[byte](r, n[5]), nil, nil}
+		if n[0] > 1 {
+			p.Later = &Later{n[0], r.take(int(r.number(2)))}
+		}
+		p.Signatures, payments = readEach[Signature](r, n[4]), append(payments, p)
+		if r.failed || p.Later != nil && len(p.Later.Extension) > 1792 {
 			return nil, errMalformed
 		}
 	}

@@ -15,18 +15,22 @@ type Rejection struct {
 
 // Lasting says whether no later ledger can apply the payment either.
 func (r Rejection) Lasting() bool {
-	return r.Reason != "too_early" && r.Reason != "unknown_input" && r.Reason != "supply_overflow"
+	return !slices.Contains([]string{"too_early", "unknown_input", "supply_overflow", "unknown_asset", "missing_issuer", "newer_version"}, r.Reason)
 }
 
 // Faults lists every rule but that of signatures which a payment breaks in the ledger after `parent`, closing at `closeTime`.
 // Inputs count as spent if a ledger up to `spentBy` has spent them.
 func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejection {
-	faults := c.faultsOfForm(p)
+	var faults []Rejection
 	if closeTime > p.Expiry {
 		faults = append(faults, Rejection{Reason: "expired"})
 	} else if p.Expiry-closeTime > c.Genesis.Charter.MaxLifetime {
 		faults = append(faults, Rejection{Reason: "too_early"})
 	}
+	if uint16(p.version()) > c.Rulebooks[parent].Charter.Protocol {
+		return append(faults, Rejection{Reason: "newer_version"})
+	}
+	faults = append(faultsOfForm(p, c.Rulebooks[parent].Assets), faults...)
 	var inputs []Output
 	for _, input := range p.Inputs {
 		if input >= c.Headers[parent].OutputCount {
@@ -37,7 +41,7 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 		if c.Spent(input, spentBy) {
 			faults = append(faults, Rejection{Reason: "spent_input", Input: input})
 		}
-		if !slices.Contains(p.Signers, c.Outputs[input].Owner) {
+		if !p.speaksFor(c.Outputs[input].Owner) {
 			faults = append(faults, Rejection{Reason: "wrong_owner", Input: input})
 		}
 	}
@@ -52,26 +56,24 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 	return faults
 }
 
-func (c *Chain) faultsOfForm(p *Payment) (faults []Rejection) {
+func faultsOfForm(p *Payment, assets []AssetRules) (faults []Rejection) {
 	add := func(broken bool, rejection Rejection) {
 		if broken {
 			faults = append(faults, rejection)
 		}
 	}
-	assets := c.Genesis.Assets
 	add(len(p.Inputs) == 0, Rejection{Reason: "no_inputs"})
 	for i, input := range p.Inputs {
 		add(slices.Contains(p.Inputs[:i], input), Rejection{Reason: "repeated_input", Input: input})
 	}
 	for _, output := range p.Outputs {
-		add(int(output.Asset) >= len(assets), Rejection{Reason: "unknown_asset", Asset: output.Asset})
 		add(output.Amount == 0, Rejection{Reason: "zero_amount"})
 	}
 	for i, change := range p.Changes {
 		known := int(change.Asset) < len(assets)
 		repeated := slices.ContainsFunc(p.Changes[:i], func(other SupplyChange) bool { return other.Asset == change.Asset })
 		add(!known, Rejection{Reason: "unknown_asset", Asset: change.Asset})
-		add(known && !slices.Contains(p.Signers, assets[change.Asset].Issuer), Rejection{Reason: "missing_issuer", Asset: change.Asset})
+		add(known && !assets[change.Asset].Issuer.metBy(p.Signers), Rejection{Reason: "missing_issuer", Asset: change.Asset})
 		add(repeated, Rejection{Reason: "repeated_supply_change", Asset: change.Asset})
 	}
 	return faults

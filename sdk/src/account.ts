@@ -35,7 +35,8 @@ export class Account {
     merge: (reservation: Reservation, expiryMs: number) => void,
   ): Promise<{ reservation: Reservation; expiryMs: number }> {
     // Issuing spends an output too, so an issuer that spent its last could never issue again.
-    const keep = addressOf(this.network.genesis.assets[this.asset]!.issuer) === this.owner ? 1n : 0n;
+    const { issuer } = this.network.rulebook.assets[this.asset]!;
+    const keep = issuer.need === 1 && issuer.keys.map(addressOf).includes(this.owner) ? 1n : 0n;
     const takeTurn = async () => {
       for (let hasListed = false; ;) {
         const expiryMs = await this.network.expiryMs();

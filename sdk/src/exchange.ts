@@ -45,6 +45,8 @@ export async function checkLeg(
   wants: Order,
 ): Promise<void> {
   check(leg.supplyChanges.length === 0, "unfair", "the other party's side issues or redeems money");
+  // This wallet's key may be one of a set's, and its signature would then spend from that joint address.
+  check(!leg.keySets, "unfair", "the other party's side spends from a joint address");
   const offered = leg.outputs.map(describe);
   for (const wanted of outputsOf(wants).map(describe)) {
     check(offered.includes(wanted), "unfair", `the other party's side does not pay ${wanted}`);

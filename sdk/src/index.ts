@@ -9,4 +9,6 @@ export type { Order } from "./order.js";
 export { decodePayment, encodePayment, paymentId, signPayment, type Output, type Payment } from "./payment.js";
 export { Verifier, verifyReceipt, type MapStore, type Proved, type Receipt, type SealedMap } from "./receipt.js";
 export { decodeGenesis, networkOf, type Genesis } from "./genesis.js";
+export { draftJoint, jointAddress, keySetOf } from "./joint.js";
+export type { KeySet, Rulebook } from "./rulebook.js";
 export { Wallet, type Paid } from "./wallet.js";

@@ -4,9 +4,11 @@ import { type Answer, type HistoryEntry, type Outcome, type OutputReply, type Ti
 import { type Hex, hash } from "./codec.js";
 import { Courier } from "./courier.js";
 import { check } from "./error.js";
-import { type Genesis, decodeGenesis } from "./genesis.js";
+import { type Genesis, decodeGenesis, firstRulebook } from "./genesis.js";
 import { type Node, Nodes, sleep } from "./nodes.js";
-import { type MapChange, type MapStore, type Proved, type Receipt, Verifier } from "./receipt.js";
+import { type Payment, encodePayment } from "./payment.js";
+import { type MapChange, type MapStore, type Proved, type Receipt, type SealedRulebook, Verifier } from "./receipt.js";
+import type { Rulebook } from "./rulebook.js";
 
 const POLL_MS = 250;
 
@@ -27,6 +29,7 @@ export class Network {
   #expiry = { ms: 0, goodUntil: 0 };
   /** How far this machine's clock was found to be ahead of the close times. */
   #leadMs = 0;
+  #known: { sequence: number; rulebook: Rulebook };
   #saved = { sequence: 0, done: Promise.resolve() };
 
   private constructor(
@@ -38,6 +41,7 @@ export class Network {
     private readonly mapStore?: MapStore,
   ) {
     this.courier = new Courier(nodes);
+    this.#known = { sequence: 0, rulebook: firstRulebook(genesis) };
   }
 
   static async connect({ network, nodes: urls, firm, token, mapStore }: NetworkOptions): Promise<Network> {
@@ -55,11 +59,33 @@ export class Network {
     this.nodes.close();
   }
 
+  /** The newest charter and assets that this connection has verified. At first they are those of the genesis. */
+  get rulebook(): Rulebook {
+    return this.#known.rulebook;
+  }
+
+  /** Fetches the charter and the assets in force, with proof. Call it to learn of assets that were added since the genesis. */
+  async updateRulebook(): Promise<Rulebook> {
+    const ask = async (node: Node) => {
+      await this.#updateMap(node);
+      const { sealed } = await node.get<{ sealed: SealedRulebook }>(`/v1/rulebook?firm=${this.firm}`);
+      return { sequence: sealed.header.sequence, rulebook: this.verifier.verifyRulebook(sealed) };
+    };
+    const found = await this.nodes.ask(ask).finally(() => this.#saveMap());
+    if (found.sequence > this.#known.sequence) this.#known = found;
+    return this.rulebook;
+  }
+
   /** The number by which payments name the asset with this code. */
   asset(code: string): number {
-    const asset = this.genesis.assets.findIndex((asset) => asset.code === code);
-    check(asset >= 0, "malformed", `the network has no asset ${code}`);
+    const asset = this.rulebook.assets.findIndex((asset) => asset.code === code);
+    check(asset >= 0, "malformed", `the network has no asset ${code}; if it is new, call updateRulebook first`);
     return asset;
+  }
+
+  /** Sends a payment that has all its signatures, until it has a final answer. Sending it again is always safe. */
+  send(payment: Payment): Promise<Outcome> {
+    return this.courier.deliver(encodePayment(payment));
   }
 
   tip(): Promise<Tip> {

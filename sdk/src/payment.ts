@@ -12,6 +12,7 @@ import {
   hash,
   hex32,
   hex64,
+  list,
   raw,
   repeat,
   struct,
@@ -21,6 +22,7 @@ import {
 } from "./codec.js";
 import { check } from "./error.js";
 import { type Key, addressOf, keyOf } from "./keys.js";
+import { type KeySet, keySet } from "./rulebook.js";
 
 export interface Output {
   /** An address. */
@@ -37,6 +39,8 @@ export interface Payment {
   /** Addresses. */
   signers: string[];
   reference: Uint8Array;
+  /** Those of the joint addresses that it spends from. With this field it needs version 2 of the protocol. */
+  keySets?: KeySet[];
   /** One for each signer. */
   signatures: Hex[];
 }
@@ -45,32 +49,45 @@ export interface Payment {
 export const MAX_PARTS = 255;
 export const MAX_REFERENCE_BYTES = 64;
 
-const VERSION = 1;
+const [FIRST_VERSION, JOINT_VERSION] = [1, 2];
 const UNSIGNED = "00".repeat(64);
 const address = adapt(hex32, addressOf, keyOf);
 const output = struct({ owner: address, asset: u16, amount });
 const supplyChange = struct({ asset: u16, issued: amount, redeemed: amount });
 const head = struct({ version: u8, inputs: u8, outputs: u8, changes: u8, signers: u8, reference: u8 });
 
+const extension: Codec<KeySet[]> = {
+  write(sets, out) {
+    const bytes = encode(list(keySet), sets);
+    u16.write(bytes.length, out);
+    out.push(...bytes);
+  },
+  read: (take) => decode(list(keySet), take(u16.read(take))),
+};
+
 function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
-  check(counts.version === VERSION, "malformed", `the payment has version ${counts.version}, not ${VERSION}`);
+  const isKnown = counts.version === FIRST_VERSION || counts.version === JOINT_VERSION;
+  check(isKnown, "malformed", `the payment has version ${counts.version}, which this SDK cannot read`);
   const isInRange = counts.changes <= 4 && counts.signers <= 16 && counts.reference <= MAX_REFERENCE_BYTES;
   check(isInRange, "malformed", "a payment has at most 4 supply changes, 16 signers and 64 bytes of reference");
-  return struct({
+  const body = {
     expiryMs: u64,
     inputs: repeat(u64, counts.inputs),
     outputs: repeat(output, counts.outputs),
     supplyChanges: repeat(supplyChange, counts.changes),
     signers: repeat(address, counts.signers),
     reference: raw(counts.reference),
-    signatures: repeat(hex64, counts.signers),
-  });
+  };
+  const signatures = repeat(hex64, counts.signers);
+  return counts.version === JOINT_VERSION
+    ? (struct({ ...body, keySets: extension, signatures }) as Codec<Payment>)
+    : struct({ ...body, signatures });
 }
 
 const whole: Codec<Payment> = {
   write(payment, out) {
     const counts = {
-      version: VERSION,
+      version: payment.keySets ? JOINT_VERSION : FIRST_VERSION,
       inputs: payment.inputs.length,
       outputs: payment.outputs.length,
       changes: payment.supplyChanges.length,

@@ -6,6 +6,7 @@ import { check } from "./error.js";
 import { type Genesis, networkOf } from "./genesis.js";
 import { verifies } from "./keys.js";
 import { type Payment, decodePayment, paymentId } from "./payment.js";
+import { type Rulebook, canonical, rulebookHash } from "./rulebook.js";
 import { type Edit, type TrustMap, convinces, edited, mapHash, trustMap, validatorsOf } from "./trust.js";
 
 const header = struct({
@@ -20,6 +21,7 @@ const header = struct({
   output_count: u64,
   state: hex32,
   trust_map: hex32,
+  rulebook: hex32,
 });
 const leaf = struct({ id: hex32, firstOutput: u64 });
 const sealed = struct({ network: hex32, sequence: u64, header: hex32 });
@@ -38,6 +40,11 @@ export interface MapChange extends Sealed {
 /** A whole map, with a sealed header that names it. */
 export interface SealedMap extends Sealed {
   map: TrustMap;
+}
+
+/** The charter and the assets, with a sealed header that names them. */
+export interface SealedRulebook extends Sealed {
+  rulebook: Rulebook;
 }
 
 export interface Receipt extends Sealed {
@@ -131,6 +138,14 @@ export class Verifier {
       `its seals are not a quorum for ${this.firm} under the trust map in hand; if keys have changed, fetch it again`,
     );
     return { id, ledger: receipt.header.sequence, payment };
+  }
+
+  /** The rulebook, if the network really had it at the header's ledger. Throws otherwise. */
+  verifyRulebook(sealed: SealedRulebook): Rulebook {
+    const isProved =
+      rulebookHash(sealed.rulebook) === sealed.header.rulebook && this.#isSealed(this.#maps.length, sealed);
+    check(isProved, "unproved", "its seals do not prove its rulebook");
+    return canonical(sealed.rulebook);
   }
 
   /** A verified receipt, with the fewest maps by which a reader who holds only the genesis can check it. */

@@ -36,7 +36,8 @@ interface Sending {
 
 export class Wallet {
   readonly address: string;
-  readonly #accounts: Account[];
+  /** By asset. Each is opened when it is first used. */
+  readonly #accounts: Account[] = [];
   /** By idempotency key, while they have no outcome. */
   readonly #sending = new Map<string, Sending>();
 
@@ -46,7 +47,6 @@ export class Wallet {
     private readonly journal: Journal,
   ) {
     this.address = key.address;
-    this.#accounts = network.genesis.assets.map((_, asset) => new Account(network, key.address, asset));
   }
 
   /** Payments that the journal shows to be unanswered are sent again at once. */
@@ -120,9 +120,7 @@ export class Wallet {
   }
 
   #account(asset: number): Account {
-    const account = this.#accounts[asset];
-    check(account, "malformed", `the network has no asset ${asset}`);
-    return account;
+    return (this.#accounts[asset] ??= new Account(this.network, this.address, asset));
   }
 
   #once(idempotencyKey: string, verb: string, orders: Order[], sign: (request: Hex) => Promise<Signed>): Sending {
@@ -190,6 +188,10 @@ export class Wallet {
     maxParts: number,
     complete: (leg: Payment) => Promise<Payment>,
   ): Promise<Signed> {
+    if (!this.network.rulebook.assets[order.asset]) {
+      const { assets } = await this.network.updateRulebook();
+      check(assets[order.asset], "malformed", `the network has no asset ${order.asset}`);
+    }
     const [account, outputs, { asset }] = [this.#account(order.asset), outputsOf(order), order];
     check(outputs.length < maxParts, "malformed", `this order can have at most ${maxParts - 1} payees`);
     const leg = ({ coins, change }: Reservation, expiryMs: number, paying = outputs): Payment => ({

@@ -9,7 +9,8 @@ import { type TestContext, after, describe, test } from "node:test";
 import { build } from "esbuild";
 import { keyOf, optionsOf } from "../examples/devnet.js";
 import { FileJournal, FileMapStore } from "../src/file-journal.js";
-import { Key, Network, type Order, Wallet, decodePayment, encodePayment } from "../src/index.js";
+import { Key, Network, type Order, Wallet, addressOf, decodePayment, encodePayment } from "../src/index.js";
+import { draftJoint, jointAddress, keySetOf, paymentId, signPayment } from "../src/index.js";
 import { PATIENCE_MS } from "../src/nodes.js";
 import { forward, inRepository, relay, run, serve, startDevnet, trellis } from "./live.js";
 
@@ -107,6 +108,52 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const [newest, ...older] = (await mapStore.load()).reverse();
     assert.deepEqual([newest?.map.firms.find(({ name }) => name === "west")?.admin, older], [next, []]);
     assert.deepEqual((await network.receipt(id)).receipt.maps, []);
+  });
+
+  test("an asset that is added while a wallet is open can be paid in, and no node can misname it", async (context) => {
+    const [key, payee] = [await funded("1"), Key.generate()];
+    const { wallet } = await open(context, key);
+    const issuer = (await run(trellis, ["key", "new", `${dir}/euro.key`])).stdout.trim();
+    const keys = ["admin/north", "admin/east", "admin/south", "euro"].flatMap((name) => [
+      "--key",
+      `${dir}/${name}.key`,
+    ]);
+    const motion = ["--firm", "north", "--add-asset", "EUR", "--decimals", "2", "--issuer", issuer];
+    await run(trellis, ["trust", "propose", "--node", options.nodes[0]!, ...motion, ...keys]);
+    const cli = (...words: string[]) => run(trellis, ["wallet", "--home", `${dir}/wallet`, ...words], { cwd: dir });
+    await wallet.pay("seed", to({ address: addressOf(issuer) }, 1n));
+    await cli("draft", "issue", key.address, "5", "EUR", "--signers", issuer);
+    await cli("sign", "payment.json", "euro.key");
+    await cli("send", "payment.json");
+
+    await network.updateRulebook();
+    assert.equal((await wallet.pay("euros", to(payee, 200n, network.asset("EUR")))).status, "confirmed");
+
+    const liar = await serve(async (incoming, reply) => {
+      const answer = await forward(incoming, options.nodes[0]!);
+      if (!incoming.url!.startsWith("/v1/rulebook")) return relay(answer, reply);
+      reply.end((await text(answer)).replace('"EUR"', '"GBP"'));
+    });
+    const misled = await Network.connect({ ...options, nodes: [liar.url] });
+    context.after(() => (misled.close(), liar.close()));
+    await assert.rejects(misled.updateRulebook(), /its seals do not prove its rulebook/);
+  });
+
+  test("two of three keys spend from a joint address, and no exchange can borrow a signature for it", async (context) => {
+    const [first, second, third] = [await funded("10"), Key.generate(), Key.generate()];
+    const [{ wallet }, keys] = [
+      await open(context, first),
+      keySetOf(2, [first.address, second.address, third.address]),
+    ];
+    await wallet.pay("fund", to({ address: jointAddress(keys) }, 500n));
+    const draft = await draftJoint(network, keys, [first.address, third.address], to(second, 200n));
+    const borrowing = encodePayment({ ...draft, signers: [third.address] });
+    await assert.rejects(wallet.countersign("trap", borrowing, to(third, 1n), to(second, 200n)), { kind: "unfair" });
+
+    const signed = [first, third].reduce((payment, key) => signPayment(network.id, payment, key), draft);
+    assert.equal((await network.send(signed)).status, "confirmed");
+    assert.deepEqual((await network.receipt(paymentId(network.id, signed))).payment.keySets, [keys]);
+    assert.equal(await network.balance(jointAddress(keys), USD), 300n);
   });
 
   test("a lost answer sends the same bytes to the next node", async (context) => {

@@ -3,9 +3,11 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { hex } from "@scure/base";
 import { hash } from "../src/codec.js";
+import { firstRulebook } from "../src/genesis.js";
 import * as sdk from "../src/index.js";
 import { verifies } from "../src/keys.js";
 import { followPath, headerHash, sealDigest } from "../src/receipt.js";
+import { rulebookHash } from "../src/rulebook.js";
 import { edited, mapHash } from "../src/trust.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"));
@@ -34,6 +36,8 @@ test("the genesis decodes to its document, and hashes to the network", () => {
   assert.deepEqual(JSON.parse(plain), vectors.genesis.document);
   assert.equal(sdk.networkOf(genesis), network);
   assert.equal(mapHash(genesis.map), vectors.genesis.header.trust_map);
+  assert.deepEqual(firstRulebook(genesis), vectors.genesis.rulebook);
+  assert.equal(rulebookHash(vectors.genesis.rulebook), vectors.genesis.header.rulebook);
 });
 
 test("payments built and signed from their fields are the vectors' bytes", () => {
@@ -61,6 +65,15 @@ test("payments built and signed from their fields are the vectors' bytes", () =>
       assert.throws(() => sdk.decodePayment(hex.decode(wrong)), { kind: "malformed" });
     }
   }
+});
+
+test("a joint address, and a payment from it, are those of the vectors", () => {
+  const { key_set, address, payment } = vectors.joint;
+  assert.deepEqual(sdk.keySetOf(key_set.need, key_set.keys.map(sdk.addressOf).reverse()), key_set);
+  assert.equal(sdk.jointAddress(key_set), address);
+  const decoded = sdk.decodePayment(hex.decode(payment.bytes));
+  assert.deepEqual([decoded.keySets, sdk.paymentId(network, decoded)], [[key_set], payment.id]);
+  assert.equal(hex.encode(sdk.encodePayment(decoded)), payment.bytes);
 });
 
 test("Merkle paths lead to their roots, and headers to their hashes", () => {

@@ -8,8 +8,10 @@ mod files;
 mod founding;
 mod gateway;
 mod key;
+mod key_set;
 mod node;
 mod remote;
+mod signer;
 mod status;
 mod trust;
 mod wallet;
@@ -59,7 +61,7 @@ enum Command {
     /// Make or show the key of a node or an admin
     #[command(subcommand)]
     Key(key::Command),
-    /// Analyse and edit whom the firms trust
+    /// Analyse and edit whom the firms trust, and amend the charter and the assets
     #[command(subcommand)]
     Trust(trust::Command),
 }

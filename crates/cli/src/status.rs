@@ -6,10 +6,14 @@ use std::time::UNIX_EPOCH;
 use anyhow::Result;
 use serde::Serialize;
 use trellis_client::Client;
-use trellis_client::api::{LedgerRange, Margin, Margins, NodeStatus, Stage, WrongClock};
+use trellis_client::api::{
+    EditInfo, EditState, LedgerRange, Margin, Margins, NodeStatus, Stage, WrongClock,
+};
+use trellis_ledger::Charter;
 use trellis_ledger::trust::Firm;
 
 use crate::remote::{Access, block_on};
+use crate::trust;
 
 /// A ledger this long overdue is a stall. A leader that misses its turn costs much less.
 const STALL_MS: u64 = 5_000;
@@ -40,6 +44,15 @@ struct Report {
     /// Missing while the node does not show its trust map.
     #[serde(flatten)]
     peers: Option<Peers>,
+    #[serde(flatten)]
+    rules: Option<Rules>,
+}
+
+#[derive(Serialize)]
+struct Rules {
+    charter: Charter,
+    assets: Vec<String>,
+    pending_edits: Vec<EditInfo>,
 }
 
 #[derive(Serialize)]
@@ -79,6 +92,7 @@ impl Report {
             stalled,
             status,
             peers,
+            rules: Rules::fetch(&client).await,
         })
     }
 
@@ -197,6 +211,11 @@ impl Report {
                 ),
             ));
         }
+        lines.extend(
+            self.rules
+                .iter()
+                .flat_map(|rules| rules.lines(&self.status)),
+        );
         lines.push((
             "payments",
             format!("{} pending", self.status.pending_payments),
@@ -242,6 +261,52 @@ impl Report {
             (Stage::Voting, _) => "in sync, voting".into(),
             (Stage::Following, _) => "in sync, following".into(),
         }
+    }
+}
+
+impl Rules {
+    async fn fetch(client: &Client) -> Option<Rules> {
+        let (network, mut edits) = (
+            client.network().await.ok()?,
+            client.edits().await.ok()?.edits,
+        );
+        edits.retain(|info| !matches!(info.state, EditState::Enacted | EditState::Lapsed));
+        Some(Rules {
+            charter: network.charter,
+            assets: network.assets.into_iter().map(|asset| asset.code).collect(),
+            pending_edits: edits,
+        })
+    }
+
+    fn lines(&self, status: &NodeStatus) -> Vec<(&'static str, String)> {
+        let in_force = self.charter.protocol;
+        let mut protocol = format!(
+            "version {in_force}; this node can run up to {}",
+            status.newest_protocol
+        );
+        if !status.upgraded.is_empty() {
+            let mut lagging = status.present.clone();
+            lagging.retain(|name| !status.upgraded.contains(name));
+            protocol += &format!(
+                "; validators that it hears and that cannot run {}: {}",
+                in_force + 1,
+                counted(&lagging)
+            );
+        }
+        let edits = self.pending_edits.iter().map(|info| {
+            (
+                "edit",
+                format!(
+                    "{} It is {}.",
+                    trust::describe(&info.edit),
+                    trust::standing(info)
+                ),
+            )
+        });
+        [("protocol", protocol), ("assets", counted(&self.assets))]
+            .into_iter()
+            .chain(edits)
+            .collect()
     }
 }
 

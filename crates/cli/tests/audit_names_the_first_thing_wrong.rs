@@ -122,7 +122,7 @@ fn write_history(cheat: Cheat) -> TempDir {
                 ..coin
             })
         };
-        let Ok((mut ledger, applied)) = state.close(&genesis, proposal, batches, &checked, read);
+        let Ok((mut ledger, applied)) = state.close(proposal, batches, &checked, read);
         ledger.header.confirmed_count += u32::from(now(Cheat::Header));
         store.append_ledger(&ledger, &applied, &state).unwrap();
         if !matches!(cheat, Cheat::NoMoreSeals | Cheat::SealsTrail) || sequence < CHEAT_AT {

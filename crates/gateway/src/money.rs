@@ -1,7 +1,8 @@
 //! Amounts as the API writes them, such as `"12.50"` of `"USD"`, and as the books keep them.
 
+use parking_lot::RwLock;
 use trellis_client::wallet::{format_amount, parse_amount};
-use trellis_ledger::{Asset, AssetId};
+use trellis_ledger::{AssetId, Rulebook};
 
 use crate::error::{ApiError, ErrorCode};
 
@@ -17,16 +18,44 @@ pub struct Money {
     pub units: u64,
 }
 
-/// The assets of the genesis.
-pub struct Assets(Vec<Asset>);
+/// What an asset's number means. It never changes.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct AssetName {
+    pub asset: AssetId,
+    pub code: String,
+    pub decimals: u8,
+}
+
+impl AssetName {
+    pub fn all_of(rulebook: &Rulebook) -> Vec<AssetName> {
+        let named = (0..).zip(&rulebook.assets);
+        named
+            .map(|(asset, rules)| AssetName {
+                asset,
+                code: rules.code.clone(),
+                decimals: rules.decimals,
+            })
+            .collect()
+    }
+}
+
+/// The network's assets, in the order of their numbers. The firms can add more while the gateway runs.
+pub struct Assets(RwLock<Vec<AssetName>>);
 
 impl Assets {
-    pub fn new(assets: Vec<Asset>) -> Assets {
-        Assets(assets)
+    pub fn new(assets: Vec<AssetName>) -> Assets {
+        Assets(RwLock::new(assets))
+    }
+
+    /// Takes in those of `all` that come after the ones it has.
+    pub fn extend_to(&self, all: Vec<AssetName>) {
+        let mut known = self.0.write();
+        let count = known.len();
+        known.extend(all.into_iter().skip(count));
     }
 
     pub fn id(&self, code: &str) -> Result<AssetId, ApiError> {
-        let position = self.0.iter().position(|asset| asset.code == code);
+        let position = self.0.read().iter().position(|asset| asset.code == code);
         position.map(|position| position as AssetId).ok_or_else(|| {
             ErrorCode::BadRequest.because(format!("this network has no asset called {code:?}"))
         })
@@ -41,7 +70,8 @@ impl Assets {
 
     /// For money that a request or a partner names.
     pub fn check(&self, money: Money) -> Result<Money, ApiError> {
-        if usize::from(money.asset) < self.0.len() && (1..=MAX_UNITS).contains(&money.units) {
+        if usize::from(money.asset) < self.0.read().len() && (1..=MAX_UNITS).contains(&money.units)
+        {
             return Ok(money);
         }
         Err(ErrorCode::BadRequest.because(format!(
@@ -51,6 +81,7 @@ impl Assets {
 
     pub fn code(&self, asset: AssetId) -> String {
         self.0
+            .read()
             .get(usize::from(asset))
             .map(|asset| asset.code.clone())
             .unwrap_or_default()
@@ -75,6 +106,7 @@ impl Assets {
 
     fn decimals(&self, asset: AssetId) -> u8 {
         self.0
+            .read()
             .get(usize::from(asset))
             .map_or(0, |asset| asset.decimals)
     }

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use trellis_ledger::trust::{MapChange, NetworkFile, Notice, SignedEdit};
+use trellis_ledger::trust::{Change, MapChange, NetworkFile, Notice, SignedEdit};
 use trellis_ledger::{
     Batch, Genesis, Ledger, Output, Payment, PaymentView, PublicKey, Receipt, State, check_batches,
     encode,
@@ -145,9 +145,9 @@ fn read_output(number: u64) -> Result<Output, std::convert::Infallible> {
 }
 
 fn use_payment(payment: PaymentView) {
-    let (genesis, _, state) = &*FOUNDED;
+    let state = &FOUNDED.2;
     _ = payment.is_signed(&payment.id(&state.network()));
-    _ = state.judge(genesis, payment, payment.expiry_ms(), read_output);
+    _ = state.judge(payment, payment.expiry_ms(), read_output);
 }
 
 /// Closes a ledger on it with every signature taken for good, as a liar with many wallets could arrange.
@@ -160,16 +160,12 @@ fn use_batch(batch: Batch) {
     let batches = vec![batch];
     let proposer = trellis_sim::network::test_key("f0-1");
     let proposal = state.propose(&proposer, genesis.close_time_ms + 1, &batches);
-    if state
-        .check_batches(genesis, &proposal.manifest, &batches)
-        .is_ok()
-    {
+    if state.check_batches(&proposal.manifest, &batches).is_ok() {
         let mut checked = check_batches(&state.network(), &batches).concat();
         checked.iter_mut().for_each(|payment| payment.signed = true);
-        let Ok((ledger, _)) =
-            state
-                .clone()
-                .close(genesis, proposal, batches, &checked, read_output);
+        let Ok((ledger, _)) = state
+            .clone()
+            .close(proposal, batches, &checked, read_output);
         state
             .clone()
             .replay(&ledger)
@@ -189,8 +185,11 @@ fn use_ledger(ledger: &Ledger) {
 fn use_edit(signed: &SignedEdit) {
     let state = &FOUNDED.2;
     _ = (
-        signed.verify(state.roster()),
+        signed.verify(state.roster(), state.rulebook()),
         signed.edit.leading_to(state.roster().map(), state.tip()),
     );
+    if let Change::Amend(amendment) = &signed.edit.change {
+        _ = state.rulebook().amended(amendment);
+    }
     _ = signed.edit.change.to_string();
 }

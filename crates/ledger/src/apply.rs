@@ -2,8 +2,8 @@
 
 use crate::genesis::OUTPUTS;
 use crate::{
-    Batch, Checked, Domain, Genesis, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results,
-    State, SupplyChange, merkle,
+    Batch, Checked, Domain, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results, State,
+    SupplyChange, merkle,
 };
 
 const LEAF: Domain = Domain::new("trellis/merkle-leaf");
@@ -46,7 +46,6 @@ impl State {
     /// error from `read`, the state is unusable.
     pub fn close<E>(
         &mut self,
-        genesis: &Genesis,
         proposal: Proposal,
         batches: Vec<Batch>,
         checked: &[Checked],
@@ -73,11 +72,7 @@ impl State {
                     payment.check_funding(&mut read)
                 }
             };
-            if checked.signed
-                && self
-                    .judge_with(genesis, payment, close_time_ms, funding)?
-                    .is_ok()
-            {
+            if checked.signed && self.judge_with(payment, close_time_ms, funding)?.is_ok() {
                 self.take(payment.inputs(), payment.supply_changes())
                     .expect("the rules allowed this payment");
                 let first_output = self.tip.output_count + applied.output_count();
@@ -147,6 +142,8 @@ impl State {
         books
             .governance
             .apply(&self.network, sequence, close_time_ms, batches, self.window);
+        let asset_count = books.governance.rulebook().assets.len();
+        books.supply.resize(asset_count, 0);
         let output_count = self.tip.output_count + applied.output_count();
         self.tip = Header {
             sequence,
@@ -160,6 +157,7 @@ impl State {
             output_count,
             state: books.commit(output_count),
             trust_map: books.governance.roster().hash(),
+            rulebook: books.governance.rulebook_hash(),
         };
     }
 }

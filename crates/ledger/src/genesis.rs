@@ -1,68 +1,20 @@
 //! The document that founds a network. Its hash is the network's identity.
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::analysis::KeepGoing;
 
 use crate::trust::{EditSafety, MapError, Refusal, Roster, TrustMap, Verdict};
-use crate::{AssetId, Domain, Hash, MAX_BATCH_BYTES, OUTPUT_BYTES, Output, PublicKey};
+use crate::{
+    AssetId, AssetRules, Charter, Domain, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Rulebook,
+    RulebookError,
+};
 
 /// The first outputs are listed by the hashes of chunks of this many, so that each can be fetched and checked alone.
 pub const GENESIS_CHUNK_OUTPUTS: u64 = 16_384;
-/// No charter can allow a larger ledger, so that messages and buffers have a bound that is known beforehand.
-const LARGEST_LEDGER_BYTES: u64 = 48 << 20;
-
-/// No charter can open more slots at once.
-pub const MAX_WINDOW: u64 = 32;
-/// A slot among distant firms ends within about this time, so slots that begin further apart need not overlap.
-const OVERLAP_MS: u64 = 1_000;
 
 const GENESIS: Domain = Domain::new("trellis/genesis");
 pub(crate) const OUTPUTS: Domain = Domain::new("trellis/outputs");
-
-/// The network's fixed rules.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(default, deny_unknown_fields)]
-pub struct Charter {
-    /// The least time between ledgers. With 0 the network sets its own pace, and rests while it has nothing to do.
-    pub ledger_ms: u64,
-    /// The network must stay safe with this many firms lying.
-    pub safety_margin: u32,
-    /// Firms must stay live with this many others down.
-    pub liveness_margin: u32,
-    /// How long before its expiry a ledger can first take a payment.
-    pub max_lifetime_ms: u64,
-    pub max_ledger_bytes: u64,
-    /// The most of one ledger that a firm's lanes can take.
-    pub max_firm_bytes: u64,
-    /// The most slots that may be open at once. See [`Charter::window`].
-    pub max_open_slots: u32,
-}
-
-impl Charter {
-    /// How many slots may be open at once: no more than would begin within a second.
-    pub fn window(&self) -> u64 {
-        let overlapping = OVERLAP_MS.checked_div(self.ledger_ms).unwrap_or(u64::MAX);
-        overlapping.min(self.max_open_slots.into()).max(1)
-    }
-}
-
-impl Default for Charter {
-    fn default() -> Charter {
-        Charter {
-            ledger_ms: 0,
-            safety_margin: 0,
-            liveness_margin: 0,
-            max_lifetime_ms: 150_000,
-            max_ledger_bytes: 32 << 20,
-            max_firm_bytes: 12 << 20,
-            max_open_slots: 12,
-        }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Asset {
@@ -98,20 +50,14 @@ pub enum GenesisError {
         "the genesis trust map could not be shown to be safe in time; simplify the quorum sets"
     )]
     Undecided,
-    #[error(
-        "asset {0:?} needs a code of its own, of 1 to 12 capitals or digits, and at most 18 decimals"
-    )]
-    Asset(String),
+    #[error(transparent)]
+    Rulebook(#[from] RulebookError),
     #[error(
         "a first output names asset {0}, which the genesis does not list, or takes its supply past 2^64"
     )]
     Output(AssetId),
     #[error("the genesis lists the wrong number of chunks for its outputs; assemble it again")]
     Chunks,
-    #[error(
-        "the charter needs a lifetime of at least a second, 1 to 32 open slots, and 1 MiB <= max_firm_bytes <= max_ledger_bytes <= 48 MiB"
-    )]
-    Charter,
 }
 
 impl Genesis {
@@ -147,6 +93,19 @@ impl Genesis {
         Ok(bytes)
     }
 
+    /// The rules that the network starts with. For those in force, ask a [`State`](crate::State).
+    pub fn rulebook(&self) -> Rulebook {
+        let rules = |asset: &Asset| AssetRules {
+            code: asset.code.clone(),
+            decimals: asset.decimals,
+            issuer: KeySet::single(asset.issuer),
+        };
+        Rulebook {
+            charter: self.charter.clone(),
+            assets: self.assets.iter().map(rules).collect(),
+        }
+    }
+
     pub fn asset_id(&self, code: &str) -> Option<AssetId> {
         self.assets
             .iter()
@@ -172,34 +131,9 @@ impl Genesis {
     /// Whether the document is well formed. Whether its trust map is safe is a separate, costlier question.
     pub fn check(&self) -> Result<(), GenesisError> {
         self.map.check()?;
-        let mut codes = BTreeSet::new();
-        for Asset { code, decimals, .. } in &self.assets {
-            let plain = (1..=12).contains(&code.len())
-                && code
-                    .bytes()
-                    .all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
-            if !plain || *decimals > 18 || !codes.insert(code) {
-                return Err(GenesisError::Asset(code.clone()));
-            }
-        }
+        self.rulebook().check()?;
         if self.chunks.len() as u64 != self.output_count.div_ceil(GENESIS_CHUNK_OUTPUTS) {
             return Err(GenesisError::Chunks);
-        }
-        let Charter {
-            max_lifetime_ms,
-            max_ledger_bytes,
-            max_firm_bytes,
-            ..
-        } = self.charter;
-        let sizes = [
-            4 * MAX_BATCH_BYTES as u64,
-            max_firm_bytes,
-            max_ledger_bytes,
-            LARGEST_LEDGER_BYTES,
-        ];
-        let window = u64::from(self.charter.max_open_slots);
-        if max_lifetime_ms < 1_000 || !(1..=MAX_WINDOW).contains(&window) || !sizes.is_sorted() {
-            return Err(GenesisError::Charter);
         }
         Ok(())
     }

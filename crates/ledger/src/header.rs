@@ -31,6 +31,8 @@ pub struct Header {
     pub state: Hash,
     /// The hash of the trust map that this ledger leaves, under which the next slot runs.
     pub trust_map: Hash,
+    /// The hash of the charter and the assets that this ledger leaves, under which the next slot runs.
+    pub rulebook: Hash,
 }
 
 impl Header {

@@ -9,10 +9,12 @@
 mod address;
 mod apply;
 mod batch;
+mod charter;
 mod genesis;
 mod hash;
 mod header;
 mod hex_text;
+mod key_set;
 mod keys;
 mod lanes;
 mod ledger;
@@ -23,6 +25,7 @@ mod payment_builder;
 mod proposal;
 mod receipt;
 mod replay;
+mod rulebook;
 mod rules;
 mod signatures;
 pub mod snapshot;
@@ -34,21 +37,24 @@ mod verifier;
 pub use address::AddressError;
 pub use apply::{Applied, Confirmation};
 pub use batch::{Batch, BatchError, MAX_BATCH_BYTES, MAX_NOTICES};
-pub use genesis::{Asset, Charter, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError, MAX_WINDOW};
+pub use charter::{Charter, MAX_WINDOW, NEWEST_PROTOCOL};
+pub use genesis::{Asset, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
 pub use hash::{Domain, Hash};
 pub use header::{Header, Seal};
 pub use hex_text::HexError;
+pub use key_set::{KeySet, KeySetError};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use ledger::{Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
 pub use payment::{
-    MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment, PaymentView,
-    SupplyChange,
+    JOINT_VERSION, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment,
+    PaymentView, SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;
 pub use proposal::{BatchRef, InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, SlotId, Value};
 pub use receipt::{Receipt, ReceiptError};
 pub use replay::{Diverged, Summary};
+pub use rulebook::{Amendment, AssetRules, MAX_ASSETS, Rulebook, RulebookError};
 pub use rules::Rejection;
 pub use signatures::{Checked, check_authors, check_batches, check_payments};
 pub use spent::SpentBits;

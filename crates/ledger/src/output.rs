@@ -6,7 +6,7 @@ use crate::PublicKey;
 
 pub const OUTPUT_BYTES: usize = 42;
 
-/// An asset's position in the genesis.
+/// An asset's position in the rulebook.
 pub type AssetId = u16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

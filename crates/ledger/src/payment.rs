@@ -2,22 +2,28 @@
 //!
 //! ```text
 //! version, then five counts (one byte each): inputs, outputs, supply changes, signers, reference bytes
-//! expiry | inputs | outputs | supply changes | signers | reference      <- all of this is the body
+//! expiry | inputs | outputs | supply changes | signers | reference
+//! from version 2 on: the extension's length (two bytes), then the extension      <- all of this is the body
 //! one signature for each signer
 //! ```
-//! The counts come first so that every field's place is known at once, and nothing is ever copied out.
+//! The counts come first so that every field's place is known at once, and nothing is ever copied out. Whatever a
+//! later version adds goes in the extension. So a node can read past a payment of any version, and a batch that holds
+//! one is as valid to an old node as to a new one.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 
 use crate::output::array_at;
-use crate::{AssetId, Domain, Hash, OUTPUT_BYTES, Output, PublicKey, Signature};
+use crate::{AssetId, Domain, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Signature};
 
-pub(crate) const VERSION: u8 = 1;
+pub(crate) const FIRST_VERSION: u8 = 1;
+/// Its extension is a list of key sets, by which it can spend from joint addresses.
+pub const JOINT_VERSION: u8 = 2;
 pub const MAX_SIGNERS: usize = 16;
 pub const MAX_REFERENCE_BYTES: usize = 64;
 pub(crate) const MAX_SUPPLY_CHANGES: usize = 4;
+pub(crate) const MAX_EXTENSION_BYTES: usize = 1_792;
 /// No payment whose counts are in range is longer.
 pub const MAX_PAYMENT_BYTES: usize = 16 * 1024;
 
@@ -36,10 +42,8 @@ pub enum Malformed {
     Truncated,
     #[error("the payment has bytes after its last signature; remove them")]
     TrailingBytes,
-    #[error(
-        "the payment has format version {0}, but this node reads version {VERSION}; upgrade the older of the two"
-    )]
-    Version(u8),
+    #[error("the payment begins with version 0, which does not exist; check how it was encoded")]
+    Version,
     #[error("the payment has too many {0}; split it into smaller ones")]
     TooMany(&'static str),
 }
@@ -63,8 +67,8 @@ impl<'a> PaymentView<'a> {
         let &[version, _, _, changes, signers, reference, ..] = bytes else {
             return Err(Malformed::Truncated);
         };
-        if version != VERSION {
-            return Err(Malformed::Version(version));
+        if version < FIRST_VERSION {
+            return Err(Malformed::Version);
         }
         for (count, most, what) in [
             (changes, MAX_SUPPLY_CHANGES, "supply changes"),
@@ -75,13 +79,27 @@ impl<'a> PaymentView<'a> {
                 return Err(Malformed::TooMany(what));
             }
         }
-        let length = PaymentView { bytes }.signatures_at() + 64 * usize::from(signers);
+        let mut length = PaymentView { bytes }.reference_end();
+        if version > FIRST_VERSION {
+            let field = bytes.get(length..).and_then(<[u8]>::first_chunk);
+            let extension = usize::from(u16::from_le_bytes(*field.ok_or(Malformed::Truncated)?));
+            if extension > MAX_EXTENSION_BYTES {
+                return Err(Malformed::TooMany("extension bytes"));
+            }
+            length += 2 + extension;
+        }
+        length += 64 * usize::from(signers);
         let (bytes, rest) = bytes.split_at_checked(length).ok_or(Malformed::Truncated)?;
         Ok((PaymentView { bytes }, rest))
     }
 
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
+    }
+
+    /// The first version of the protocol under which a ledger can take it.
+    pub fn version(self) -> u8 {
+        self.bytes[0]
     }
 
     /// What the signers sign. It leaves the signatures out, so damaging those cannot make a different payment.
@@ -135,9 +153,22 @@ impl<'a> PaymentView<'a> {
             .map(|bytes| PublicKey(*bytes))
     }
 
+    pub fn lists_signer(self, key: &PublicKey) -> bool {
+        self.signers().any(|signer| signer == *key)
+    }
+
     /// Means something to the parties, and nothing to the ledger.
     pub fn reference(self) -> &'a [u8] {
-        &self.bytes[self.reference_at()..self.signatures_at()]
+        &self.bytes[self.reference_at()..self.reference_end()]
+    }
+
+    /// The key sets behind the joint addresses that it spends from. An extension that is no such list has none.
+    pub fn key_sets(self) -> Vec<KeySet> {
+        if self.version() != JOINT_VERSION {
+            return Vec::new();
+        }
+        let extension = &self.bytes[self.reference_end() + 2..self.signatures_at()];
+        borsh::from_slice(extension).unwrap_or_default()
     }
 
     pub fn signatures(self) -> impl ExactSizeIterator<Item = Signature> + Clone + 'a {
@@ -175,8 +206,12 @@ impl<'a> PaymentView<'a> {
         self.signers_at() + 32 * usize::from(self.bytes[4])
     }
 
-    fn signatures_at(self) -> usize {
+    fn reference_end(self) -> usize {
         self.reference_at() + usize::from(self.bytes[5])
+    }
+
+    fn signatures_at(self) -> usize {
+        self.bytes.len() - 64 * usize::from(self.bytes[4])
     }
 }
 
@@ -205,6 +240,14 @@ impl Payment {
 
     pub fn to_base64(&self) -> String {
         BASE64_STANDARD.encode(&self.0)
+    }
+
+    /// The same payment with `signature` as `signer`'s, or `None` if that is not one of its signers.
+    pub fn with_signature(&self, signer: &PublicKey, signature: Signature) -> Option<Payment> {
+        let place = self.view().signers().position(|listed| listed == *signer)?;
+        let mut bytes = self.0.to_vec();
+        bytes[self.view().signatures_at() + 64 * place..][..64].copy_from_slice(&signature.0);
+        Some(Payment(bytes.into()))
     }
 
     pub fn view(&self) -> PaymentView<'_> {

@@ -1,8 +1,8 @@
 //! Writing a payment. It checks only that the fields fit; whether a ledger would take it is the rules' business.
 
-use crate::payment::{ID, VERSION};
+use crate::payment::{FIRST_VERSION, ID, JOINT_VERSION, MAX_EXTENSION_BYTES};
 use crate::{
-    Hash, Malformed, Output, Payment, PublicKey, SecretKey, Signature, SupplyChange, encode,
+    Hash, KeySet, Malformed, Output, Payment, PublicKey, SecretKey, Signature, SupplyChange, encode,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -13,6 +13,8 @@ pub struct PaymentBuilder {
     pub supply_changes: Vec<SupplyChange>,
     pub signers: Vec<PublicKey>,
     pub reference: Vec<u8>,
+    /// Those of the joint addresses that it spends from. With any, it needs version 2 of the protocol.
+    pub key_sets: Vec<KeySet>,
 }
 
 impl PaymentBuilder {
@@ -37,7 +39,12 @@ impl PaymentBuilder {
 
     fn body(&self) -> Result<Vec<u8>, Malformed> {
         let mut body = Vec::with_capacity(256);
-        body.push(VERSION);
+        let is_joint = !self.key_sets.is_empty();
+        body.push(if is_joint {
+            JOINT_VERSION
+        } else {
+            FIRST_VERSION
+        });
         for (count, what) in [
             (self.inputs.len(), "inputs"),
             (self.outputs.len(), "outputs"),
@@ -53,6 +60,14 @@ impl PaymentBuilder {
         body.extend(self.supply_changes.iter().flat_map(encode));
         body.extend(self.signers.iter().flat_map(|signer| signer.0));
         body.extend(&self.reference);
+        if is_joint {
+            let extension = encode(&self.key_sets);
+            if extension.len() > MAX_EXTENSION_BYTES {
+                return Err(Malformed::TooMany("extension bytes"));
+            }
+            body.extend((extension.len() as u16).to_le_bytes());
+            body.extend(extension);
+        }
         Ok(body)
     }
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::NodeId;
 
-use crate::{Batch, Domain, Genesis, Hash, Header, PublicKey, SecretKey, Signature, State};
+use crate::{Batch, Domain, Hash, Header, PublicKey, SecretKey, Signature, State};
 
 pub const MAX_MANIFEST_BATCHES: usize = 8192;
 
@@ -247,7 +247,6 @@ impl State {
     /// one, up to the ledger before its own.
     pub fn check_batches(
         &self,
-        genesis: &Genesis,
         manifest: &[BatchRef],
         batches: &[Batch],
     ) -> Result<(), InvalidProposal> {
@@ -258,15 +257,11 @@ impl State {
         if !fresh.eq(batches.iter().map(|batch| self.refer_to(batch))) {
             return Err(InvalidProposal::WrongBatches);
         }
-        self.check_ceilings(genesis, batches)
+        self.check_ceilings(batches)
     }
 
-    pub fn check_ceilings(
-        &self,
-        genesis: &Genesis,
-        batches: &[Batch],
-    ) -> Result<(), InvalidProposal> {
-        let (roster, charter) = (self.roster(), &genesis.charter);
+    pub fn check_ceilings(&self, batches: &[Batch]) -> Result<(), InvalidProposal> {
+        let (roster, charter) = (self.roster(), &self.rulebook().charter);
         let mut firm_bytes = vec![0; roster.map().firms.len()];
         for batch in batches {
             let author = roster

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AssetId, Genesis, Output, PaymentView, State};
+use crate::{AssetId, KeySet, Output, PaymentView, PublicKey, State};
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -15,9 +15,11 @@ pub enum Rejection {
     RepeatedInput { input: u64 },
     #[error("the payment creates an output of amount 0; leave that output out")]
     ZeroAmount,
-    #[error("the network has no asset {asset}; use one from its genesis")]
+    #[error("the network has no asset {asset} to issue or redeem; a motion must add it first")]
     UnknownAsset { asset: AssetId },
-    #[error("issuing or redeeming asset {asset} needs its issuer among the signers")]
+    #[error(
+        "issuing or redeeming asset {asset} needs enough of its issuer's keys among the signers"
+    )]
     MissingIssuer { asset: AssetId },
     #[error("the payment changes the supply of asset {asset} twice; make that one change")]
     RepeatedSupplyChange { asset: AssetId },
@@ -31,7 +33,7 @@ pub enum Rejection {
     UnknownInput { input: u64 },
     #[error("output {input} is already spent by another payment; choose other inputs")]
     SpentInput { input: u64 },
-    #[error("the owner of output {input} is not among the signers")]
+    #[error("the owner of output {input} is not among the signers, or too few of its keys are")]
     WrongOwner { input: u64 },
     #[error(
         "the inputs and outputs of asset {asset} do not balance; there are no fees, so return the change"
@@ -39,14 +41,21 @@ pub enum Rejection {
     Unbalanced { asset: AssetId },
     #[error("issuing this would take the supply of asset {asset} past 2^64; redeem some first")]
     SupplyOverflow { asset: AssetId },
+    #[error("the payment needs protocol version {version}, which the network has not moved to")]
+    NewerVersion { version: u8 },
 }
 
 impl Rejection {
-    /// Whether no later ledger can take the payment either.
+    /// Whether no later ledger can take the payment either, whatever is amended meanwhile.
     pub fn is_for_good(self) -> bool {
         !matches!(
             self,
-            Rejection::TooEarly | Rejection::UnknownInput { .. } | Rejection::SupplyOverflow { .. }
+            Rejection::TooEarly
+                | Rejection::UnknownInput { .. }
+                | Rejection::SupplyOverflow { .. }
+                | Rejection::UnknownAsset { .. }
+                | Rejection::MissingIssuer { .. }
+                | Rejection::NewerVersion { .. }
         )
     }
 }
@@ -57,26 +66,28 @@ impl State {
     /// `read` is asked only for outputs that exist and are unspent. The outer error is its own.
     pub fn judge<E>(
         &self,
-        genesis: &Genesis,
         payment: PaymentView,
         close_time_ms: u64,
         read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
-        self.judge_with(genesis, payment, close_time_ms, || {
-            payment.check_funding(read)
-        })
+        self.judge_with(payment, close_time_ms, || payment.check_funding(read))
     }
 
     /// The same, for a caller that may know what `funding` comes to without reading.
     pub(crate) fn judge_with<E>(
         &self,
-        genesis: &Genesis,
         payment: PaymentView,
         close_time_ms: u64,
         funding: impl FnOnce() -> Result<Result<(), Rejection>, E>,
     ) -> Result<Result<(), Rejection>, E> {
-        let before_reading = check_shape(genesis, payment)
-            .and_then(|()| check_time(genesis, payment, close_time_ms))
+        let version = payment.version();
+        if u16::from(version) > self.rulebook().charter.protocol {
+            // The rules for it may be unknown to this build. Only its expiry means the same in every version.
+            let in_time = self.check_time(payment, close_time_ms);
+            return Ok(in_time.and(Err(Rejection::NewerVersion { version })));
+        }
+        let before_reading = check_shape(payment)
+            .and_then(|()| self.check_time(payment, close_time_ms))
             .and_then(|()| self.check_unspent(payment));
         if before_reading.is_err() {
             return Ok(before_reading);
@@ -95,17 +106,31 @@ impl State {
         unknown.map_or(Ok(()), |input| Err(Rejection::UnknownInput { input }))
     }
 
+    fn check_time(&self, payment: PaymentView, close_time_ms: u64) -> Result<(), Rejection> {
+        match payment.expiry_ms().checked_sub(close_time_ms) {
+            None => Err(Rejection::Expired),
+            Some(left) if left > self.rulebook().charter.max_lifetime_ms => {
+                Err(Rejection::TooEarly)
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// These checks come last, because an amendment can change their answers. A payment that balances creates outputs
+    /// only of assets that it spends or issues, so its outputs need no check of their own.
     fn check_supply(&self, payment: PaymentView) -> Result<(), Rejection> {
-        let overflow = payment.supply_changes().find(|change| {
-            self.supply(change.asset)
-                .checked_add(change.issued)
-                .is_none()
-        });
-        overflow.map_or(Ok(()), |change| {
-            Err(Rejection::SupplyOverflow {
-                asset: change.asset,
-            })
-        })
+        for change in payment.supply_changes() {
+            let asset = change.asset;
+            let rules = self.rulebook().asset(asset);
+            let issuer = &rules.ok_or(Rejection::UnknownAsset { asset })?.issuer;
+            if !issuer.is_met(|key| payment.lists_signer(key)) {
+                return Err(Rejection::MissingIssuer { asset });
+            }
+            if self.supply(asset).checked_add(change.issued).is_none() {
+                return Err(Rejection::SupplyOverflow { asset });
+            }
+        }
+        Ok(())
     }
 }
 
@@ -115,61 +140,47 @@ impl PaymentView<'_> {
         self,
         mut read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
-        let mut balance = Balance::default();
+        let (mut balance, mut joint_owners) = (Balance::default(), None);
         for input in self.inputs() {
             let output = read(input)?;
-            if !self.signers().any(|signer| signer == output.owner) {
+            if !self.lists_signer(&output.owner)
+                && !joint_owners
+                    .get_or_insert_with(|| self.joint_owners())
+                    .contains(&output.owner)
+            {
                 return Ok(Err(Rejection::WrongOwner { input }));
             }
             balance.add(output.asset, output.amount.into());
         }
         Ok(balance.settle(self))
     }
+
+    /// The joint addresses for which enough keys are among the signers.
+    pub fn joint_owners(self) -> Vec<PublicKey> {
+        let is_met =
+            |set: &&KeySet| set.check().is_ok() && set.is_met(|key| self.lists_signer(key));
+        self.key_sets()
+            .iter()
+            .filter(is_met)
+            .map(KeySet::joint_address)
+            .collect()
+    }
 }
 
-fn check_shape(genesis: &Genesis, payment: PaymentView) -> Result<(), Rejection> {
+fn check_shape(payment: PaymentView) -> Result<(), Rejection> {
     if payment.inputs().len() == 0 {
         return Err(Rejection::NoInputs);
     }
     if let Some(input) = first_repeat(payment.inputs()) {
         return Err(Rejection::RepeatedInput { input });
     }
-    let known = |asset: AssetId| {
-        genesis
-            .assets
-            .get(usize::from(asset))
-            .ok_or(Rejection::UnknownAsset { asset })
-    };
-    for output in payment.outputs() {
-        known(output.asset)?;
-        if output.amount == 0 {
-            return Err(Rejection::ZeroAmount);
-        }
-    }
-    for change in payment.supply_changes() {
-        let issuer = known(change.asset)?.issuer;
-        if !payment.signers().any(|signer| signer == issuer) {
-            return Err(Rejection::MissingIssuer {
-                asset: change.asset,
-            });
-        }
+    if payment.outputs().any(|output| output.amount == 0) {
+        return Err(Rejection::ZeroAmount);
     }
     let repeated = first_repeat(payment.supply_changes().map(|change| change.asset));
     repeated.map_or(Ok(()), |asset| {
         Err(Rejection::RepeatedSupplyChange { asset })
     })
-}
-
-fn check_time(
-    genesis: &Genesis,
-    payment: PaymentView,
-    close_time_ms: u64,
-) -> Result<(), Rejection> {
-    match payment.expiry_ms().checked_sub(close_time_ms) {
-        None => Err(Rejection::Expired),
-        Some(left) if left > genesis.charter.max_lifetime_ms => Err(Rejection::TooEarly),
-        Some(_) => Ok(()),
-    }
 }
 
 /// The lists here have a few items, and 255 at most, so comparing every pair beats building a set.

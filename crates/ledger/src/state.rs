@@ -8,7 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::genesis::OUTPUTS;
 use crate::lanes::Lanes;
 use crate::trust::{Governance, Roster};
-use crate::{AssetId, Domain, Genesis, Hash, Header, MAX_WINDOW, PublicKey, Results, SpentBits};
+use crate::{
+    AssetId, Domain, Genesis, Hash, Header, MAX_WINDOW, PublicKey, Results, Rulebook, SpentBits,
+};
 
 const STATE: Domain = Domain::new("trellis/state");
 
@@ -22,7 +24,7 @@ pub struct State {
     pub(crate) books: Books,
 }
 
-/// What a header's `state` and `trust_map` commit to.
+/// What a header's `state`, `trust_map` and `rulebook` commit to.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Books {
     pub spent: SpentBits,
@@ -51,7 +53,7 @@ impl State {
             spent: SpentBits::default(),
             supply: genesis.assets.iter().map(|asset| asset.supply).collect(),
             lanes: Lanes::default(),
-            governance: Governance::new(genesis.map.clone()),
+            governance: Governance::new(genesis.map.clone(), genesis.rulebook()),
         };
         let tip = Header {
             sequence: 0,
@@ -65,6 +67,7 @@ impl State {
             output_count: genesis.output_count,
             state: books.commit(genesis.output_count),
             trust_map: books.governance.roster().hash(),
+            rulebook: books.governance.rulebook_hash(),
         };
         State {
             network,
@@ -112,8 +115,8 @@ impl State {
         self.window
     }
 
-    /// The slots after the tip, up to this one, may be voted in. They all run under the tip's trust map, because the
-    /// window stops at a ledger that may change the map until that ledger has been applied.
+    /// The slots after the tip, up to this one, may be voted in. They all run under the tip's trust map and
+    /// rulebook, because the window stops at a ledger that may change either until that ledger has been applied.
     pub fn last_open_slot(&self) -> u64 {
         self.books
             .governance
@@ -123,6 +126,11 @@ impl State {
 
     pub fn governance(&self) -> &Governance {
         &self.books.governance
+    }
+
+    /// The charter and the assets under which the open slots run.
+    pub fn rulebook(&self) -> &Arc<Rulebook> {
+        self.books.governance.rulebook()
     }
 
     /// Who takes part in the next slot, and whom each of them trusts.
@@ -138,7 +146,8 @@ impl BorshDeserialize for State {
         let sound = (1..=MAX_WINDOW).contains(&window)
             && books.spent.covers(tip.output_count)
             && books.commit(tip.output_count) == tip.state
-            && books.governance.roster().hash() == tip.trust_map;
+            && books.governance.roster().hash() == tip.trust_map
+            && books.governance.rulebook_hash() == tip.rulebook;
         if sound {
             Ok(State {
                 network,

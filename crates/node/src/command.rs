@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 use trellis_ledger::trust::{Motion, Roster, SignedEdit, Verdict};
-use trellis_ledger::{Hash, Payment, PaymentView, Rejection, Seal, State};
+use trellis_ledger::{Hash, Payment, PaymentView, Rejection, Rulebook, Seal, State};
 use trellis_replica::{
     Answer, EditNotTaken, Evidence, Halt, Now, OutputState, Replica, Status, Try, TryLater,
 };
@@ -61,6 +61,7 @@ pub(crate) struct AsOf<T> {
     pub sequence: u64,
     pub close_time_ms: u64,
     pub roster: Arc<Roster>,
+    pub rulebook: Arc<Rulebook>,
     pub value: T,
 }
 
@@ -167,6 +168,7 @@ fn if_serving<T>(
             sequence: state.tip().sequence,
             close_time_ms: state.tip().close_time_ms,
             roster: state.roster().clone(),
+            rulebook: state.rulebook().clone(),
             value: answer(replica)?,
         }),
         false => None,

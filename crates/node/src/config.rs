@@ -19,6 +19,7 @@ pub struct NodeConfig {
     pub key_file: PathBuf,
     pub data: PathBuf,
     pub override_amnesia_from: Option<u64>,
+    pub newest_protocol: Option<u16>,
     #[serde(default)]
     pub links: LinksConfig,
     #[serde(default)]
@@ -132,6 +133,13 @@ const NOTES: &[Note] = &[
         example: "1000",
     },
     Note {
+        table: "",
+        key: "newest_protocol",
+        comment: "Offer no version of the protocol above this, even if the program can run it. While this node's firm needs\n\
+         it, the network does not move on, so you can try a new program and still go back to the old one.",
+        example: "1",
+    },
+    Note {
         table: "links",
         key: "listen",
         comment: "Where peers connect. By default, this node's address in the trust map.",
@@ -230,6 +238,7 @@ impl NodeConfig {
             key_file: "node.key".into(),
             data: "data".into(),
             override_amnesia_from: None,
+            newest_protocol: None,
             links: LinksConfig::default(),
             api: ApiConfig::default(),
             snapshots: SnapshotsConfig::default(),

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Semaphore, oneshot, watch};
 use trellis_ledger::trust::{Motion, Roster, SignedEdit, Verdict};
-use trellis_ledger::{Genesis, Hash, Header, Seal};
+use trellis_ledger::{Genesis, Hash, Header, Rulebook, Seal};
 use trellis_replica::{
     Answer, EditNotTaken, Evidence, History, Now, OutputState, Replica, Status, TryLater,
 };
@@ -32,6 +32,7 @@ pub(crate) struct View {
     /// Durable, and readable through [`Handle::history`].
     pub tip: Header,
     pub roster: Arc<Roster>,
+    pub rulebook: Arc<Rulebook>,
     /// Why all new payments would be refused now.
     pub refusal: Option<TryLater>,
     /// Whether admission control is shedding load, so that some new payments may be refused.
@@ -44,6 +45,7 @@ impl View {
             serving: replica.is_serving(),
             tip: replica.state().tip().clone(),
             roster: replica.state().roster().clone(),
+            rulebook: replica.state().rulebook().clone(),
             refusal: replica.refusal(now),
             overloaded: replica.is_overloaded(),
         }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{oneshot, watch};
+use trellis_ledger::NEWEST_PROTOCOL;
 use trellis_ledger::{Genesis, SecretKey};
 use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
 use trellis_store::{Opened, Options, Store, read_genesis, write_genesis};
@@ -219,6 +220,10 @@ impl Node {
             key: key.clone(),
             seed: rand::random(),
             override_amnesia_from: config.override_amnesia_from,
+            newest_protocol: config
+                .newest_protocol
+                .unwrap_or(u16::MAX)
+                .min(NEWEST_PROTOCOL),
             tuning: hooks.tuning,
         };
         let replica = Replica::start(settings, Box::new(store), recovered, clock.now())?;

@@ -11,6 +11,8 @@ pub struct Config {
     /// Lets a validator with amnesia vote from this slot on, without its fence. It may then contradict itself, and so
     /// counts as a liar in those slots. For an operator whose network cannot go on without this node.
     pub override_amnesia_from: Option<u64>,
+    /// The newest version of the protocol that this node says it can run. It stops if the network moves past it.
+    pub newest_protocol: u16,
     pub tuning: Tuning,
 }
 

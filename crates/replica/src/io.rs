@@ -74,6 +74,16 @@ pub enum Halt {
     )]
     Diverged(#[from] Diverged),
     #[error(
+        "the network has run version {in_force} of the protocol since ledger {sequence} at the latest, and this node can \
+         run only up to version {newest}. Install a newer program, or raise `newest_protocol` in the configuration if \
+         that is set, and start it on the same data folder"
+    )]
+    Outdated {
+        sequence: u64,
+        in_force: u16,
+        newest: u16,
+    },
+    #[error(
         "the ledger has forked: this node closed ledger {sequence} as {ours}, but validators that satisfy its quorum set \
          sealed {theirs}. It will not run on this data folder again. Keep the folder, audit it, and tell the other firms; \
          once they agree on a chain, start from an empty folder"

@@ -9,7 +9,8 @@ use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Va
 
 use crate::{Envelope, HistoryReply, HistoryRequest, RecoveryResponse};
 
-/// Changes whenever the encoding or the meaning of a message does.
+/// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
+/// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
 pub const WIRE_VERSION: u16 = 6;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
@@ -119,6 +120,8 @@ pub enum Message {
         tip: u64,
     },
     Snapshots(Box<SnapshotOffer>),
+    /// The newest version of the protocol that the sender can run.
+    CanRun(u16),
 }
 
 /// The snapshots that the sender holds past the receiver's tip.

@@ -31,6 +31,8 @@ struct Peer {
     /// Of the last ledger that it announced.
     close_time_ms: u64,
     leads_from: Option<u64>,
+    /// The newest version of the protocol that it says it can run, or 0 until it has said.
+    newest_protocol: u16,
     heard_ms: u64,
     /// The last two, newest first.
     samples: [Option<Sample>; 2],
@@ -52,6 +54,7 @@ impl Peers {
             close_time_ms: 0,
             moved_ms: now.steady_ms,
             leads_from: None,
+            newest_protocol: 0,
             heard_ms: now.steady_ms,
             samples: [None; 2],
         });
@@ -98,6 +101,12 @@ impl Peers {
         if let Some(peer) = self.by_key.get_mut(key) {
             (peer.leads_from, peer.close_time_ms) =
                 (leads_from, peer.close_time_ms.max(header.close_time_ms));
+        }
+    }
+
+    pub fn can_run(&mut self, key: &PublicKey, protocol: u16) {
+        if let Some(peer) = self.by_key.get_mut(key) {
+            peer.newest_protocol = protocol;
         }
     }
 
@@ -179,6 +188,10 @@ impl Peers {
 
     pub fn closed_since(&self, close_time_ms: u64) -> NodeSet {
         self.those(|peer| peer.close_time_ms >= close_time_ms)
+    }
+
+    pub fn able_to_run(&self, protocol: u16) -> NodeSet {
+        self.those(|peer| peer.newest_protocol >= protocol)
     }
 
     pub fn willing_to_lead(&self, slot: u64) -> NodeSet {

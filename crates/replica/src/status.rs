@@ -43,6 +43,9 @@ pub struct Status {
     pub linked: Vec<String>,
     /// Validators that keep up with the ledgers, as far as it can tell, itself included.
     pub present: Vec<String>,
+    pub newest_protocol: u16,
+    /// Nodes that say that they can run the version of the protocol after the one in force.
+    pub upgraded: Vec<String>,
     /// Peers that it passes over for now, and why.
     pub passed_over: Vec<(String, String)>,
     pub wrong_clocks: Vec<WrongClock>,

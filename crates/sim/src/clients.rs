@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::{
-    Asset, Genesis, Hash, Output, Payment, PaymentBuilder, SecretKey, SupplyChange,
+    Asset, Genesis, Hash, KeySet, Output, Payment, PaymentBuilder, PublicKey, SecretKey,
+    SupplyChange,
 };
 use trellis_replica::{Answer, Try};
 
@@ -19,8 +20,11 @@ const FIRST_OUTPUTS: usize = 48;
 const PROBE_RETRY_MS: std::ops::RangeInclusive<u64> = 100..=2_000;
 
 pub struct Clients {
-    /// The first is also the issuer of both assets.
+    /// At the genesis, the first is also the issuer of both assets.
     wallets: Vec<SecretKey>,
+    /// Two of the first three wallets.
+    treasury: KeySet,
+    treasury_address: PublicKey,
     sent: Vec<Payment>,
     /// After the healing, by machine, until it has confirmed one.
     probes: BTreeMap<usize, Probe>,
@@ -34,7 +38,7 @@ struct Probe {
     due_ms: u64,
 }
 
-fn wallets() -> Vec<SecretKey> {
+pub fn wallets() -> Vec<SecretKey> {
     (0..WALLETS)
         .map(|wallet| test_key(&format!("wallet-{wallet}")))
         .collect()
@@ -70,7 +74,11 @@ pub fn genesis_of(plan: &Plan) -> (Genesis, Vec<Output>, Vec<u8>) {
 
 impl Clients {
     pub fn new() -> Clients {
+        let keys = wallets().iter().take(3).map(SecretKey::public).collect();
+        let treasury = KeySet::new(2, keys).expect("the wallets differ");
         Clients {
+            treasury_address: treasury.joint_address(),
+            treasury,
             wallets: wallets(),
             sent: Vec::new(),
             probes: BTreeMap::new(),
@@ -88,9 +96,9 @@ impl Clients {
 
     /// Spends one to three outputs that are unspent on the chain. Payments under way may want the same ones.
     fn draft(&self, rng: &mut SeededRng, chain: &ChainModel, expiry_ms: u64) -> PaymentBuilder {
-        let unspent = (0..)
-            .zip(&chain.outputs)
-            .filter(|(_, (_, spent))| spent.is_none());
+        let unspent = (0..).zip(&chain.outputs).filter(|(_, (output, spent))| {
+            spent.is_none() && output.owner != self.treasury_address
+        });
         let count = rng.one_of([1, 1, 2, 3]);
         let mut draft = PaymentBuilder {
             expiry_ms,
@@ -171,6 +179,56 @@ impl Clients {
         }
         payments.push(self.sign(chain, draft));
         payments
+    }
+
+    /// Issues an asset, or one that does not exist yet, with the signatures of wallets that may not be its issuer.
+    pub fn draw_issue(
+        &mut self,
+        rng: &mut SeededRng,
+        chain: &ChainModel,
+        expiry_ms: u64,
+    ) -> Payment {
+        let mut draft = self.draft(rng, chain, expiry_ms);
+        let (asset, issued) = (rng.count(0..=chain.asset_count()) as u16, 1 << 30);
+        draft.outputs.push(Output {
+            owner: self.wallets[0].public(),
+            asset,
+            amount: issued,
+        });
+        draft.supply_changes.push(SupplyChange {
+            asset,
+            issued,
+            redeemed: 0,
+        });
+        let count = rng.count(0..=WALLETS);
+        draft
+            .signers
+            .extend(rng.some_of(self.wallets.iter().map(SecretKey::public), count));
+        self.sign(chain, draft)
+    }
+
+    /// Spends from the joint address with the signatures of any wallets, or pays into it while it holds nothing.
+    pub fn draw_joint(
+        &mut self,
+        rng: &mut SeededRng,
+        chain: &ChainModel,
+        expiry_ms: u64,
+    ) -> Payment {
+        let mut draft = self.draft(rng, chain, expiry_ms);
+        let mut outputs = (0..).zip(&chain.outputs);
+        let held = outputs
+            .find(|(_, (output, spent))| spent.is_none() && output.owner == self.treasury_address);
+        if let Some((number, (output, _))) = held {
+            draft.inputs.push(number);
+            draft.outputs.push(*output);
+            draft.key_sets.push(self.treasury.clone());
+            draft
+                .signers
+                .extend(rng.some_of(self.wallets.iter().map(SecretKey::public), 1));
+        } else {
+            draft.outputs[0].owner = self.treasury_address;
+        }
+        self.sign(chain, draft)
     }
 
     pub fn probe(&mut self, machines: Vec<usize>) {

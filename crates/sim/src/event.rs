@@ -41,6 +41,7 @@ pub enum Event {
     Submit(usize, Payment),
     NextPayment,
     NextEdit,
+    NextAmendment,
     NextFault,
     Adversary,
     EndFault(FaultId),

@@ -28,6 +28,8 @@ pub struct Machine {
     pub joining: Option<Joining>,
     pub incarnations: u64,
     pub override_amnesia_from: Option<u64>,
+    /// The newest version of the protocol that its program can run.
+    pub newest_protocol: u16,
     pub fault_state: FaultState,
     pub record: Record,
 }

@@ -56,6 +56,10 @@ pub struct Plan {
     pub payment_gap_ms: Option<u64>,
     /// `None` draws no trust edits.
     pub edit_gap_ms: Option<u64>,
+    /// `None` draws no amendments of the rulebook.
+    pub amendment_gap_ms: Option<u64>,
+    /// The nodes whose programs cannot run the version of the protocol after the genesis', until they are upgraded.
+    pub outdated: NodeSet,
     /// The firms whose edits no check ever settles.
     pub hard_edits: Vec<String>,
     /// The most that one sync, one check of signatures or one maintenance task takes.
@@ -88,6 +92,8 @@ impl Plan {
             may_stall: false,
             payment_gap_ms: Some(200),
             edit_gap_ms: None,
+            amendment_gap_ms: None,
+            outdated: NodeSet::EMPTY,
             hard_edits: Vec::new(),
             work_ms: 2,
             ledgers: 10,
@@ -154,6 +160,9 @@ impl Plan {
         plan.ledgers *= plan.charter.window().min(4);
         if edits {
             plan.draw_edits(rng);
+            if rng.percent(50) {
+                plan.draw_amendments(rng);
+            }
         }
         if !recants && rng.percent(ADAPTIVE_PERCENT) {
             for (_, conduct) in &mut plan.liars {
@@ -217,6 +226,14 @@ impl Plan {
         if let Some((_, conduct)) = self.liars.first_mut().filter(|_| rng.percent(50)) {
             *conduct = Conduct::Lies(Lie::Meddle);
         }
+    }
+
+    fn draw_amendments(&mut self, rng: &mut SeededRng) {
+        self.amendment_gap_ms = Some(self.pace_ms() * rng.spread(3..=20) / 10);
+        self.charter.protocol = 1;
+        let nodes = (0..self.graph.node_count() as u16).map(NodeId);
+        let share = rng.one_of([0, 20, 60]);
+        self.outdated = nodes.filter(|_| rng.percent(share)).collect();
     }
 
     /// About how long a ledger takes when all is well, but no less than a fault needs to be felt.

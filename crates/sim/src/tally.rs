@@ -54,10 +54,12 @@ pub enum RarePath {
     FirmAdmitted,
     FirmExpelled,
     SnapshotFetched,
+    RulebookAmended,
+    ProtocolUpgraded,
 }
 
 impl RarePath {
-    const NAMES: [(RarePath, &'static str); 27] = [
+    const NAMES: [(RarePath, &'static str); 29] = [
         (RarePath::CrashInTurn, "crash in the middle of a turn"),
         (
             RarePath::CrashInRecovery,
@@ -106,6 +108,8 @@ impl RarePath {
         (RarePath::FirmAdmitted, "firm admitted"),
         (RarePath::FirmExpelled, "firm expelled"),
         (RarePath::SnapshotFetched, "snapshot fetched"),
+        (RarePath::RulebookAmended, "rulebook amended"),
+        (RarePath::ProtocolUpgraded, "protocol upgraded"),
     ];
 }
 

@@ -106,7 +106,6 @@ pub struct Tally {
 }
 
 pub struct Auditor<'a> {
-    genesis: &'a Genesis,
     state: State,
     outputs: Outputs,
     /// What each asset's unspent outputs add up to, counted apart from the state's supplies.
@@ -117,7 +116,7 @@ pub struct Auditor<'a> {
 impl<'a> Auditor<'a> {
     /// Checks the genesis and its outputs.
     pub fn new(
-        genesis: &'a Genesis,
+        genesis: &Genesis,
         outputs: Outputs,
         tally: &'a mut Tally,
         chunk: impl Fn(u64) -> anyhow::Result<Option<Vec<u8>>>,
@@ -125,7 +124,6 @@ impl<'a> Auditor<'a> {
         genesis.check().map_err(Flaw::from)?;
         let state = State::at_genesis(genesis);
         let mut auditor = Auditor {
-            genesis,
             state,
             outputs,
             unspent: BTreeMap::new(),
@@ -159,11 +157,9 @@ impl<'a> Auditor<'a> {
         self.check_proposal(&ledger).map_err(flawed)?;
         let checked = check_signatures(&self.state.network(), &ledger);
         let (proposal, batches) = (ledger.proposal.clone(), ledger.batches.clone());
-        let (closed, applied) =
-            self.state
-                .close(self.genesis, proposal, batches, &checked, |n| {
-                    self.outputs.get(n)
-                })?;
+        let (closed, applied) = self
+            .state
+            .close(proposal, batches, &checked, |n| self.outputs.get(n))?;
         compare(&ledger, &closed, &checked).map_err(flawed)?;
         for input in ledger.applied().flat_map(|(payment, _)| payment.inputs()) {
             let spent = self.outputs.get(input)?;
@@ -206,7 +202,7 @@ impl<'a> Auditor<'a> {
             return Err(InvalidProposal::WrongSlot.into());
         }
         self.state
-            .check_batches(self.genesis, &ledger.proposal.manifest, &ledger.batches)?;
+            .check_batches(&ledger.proposal.manifest, &ledger.batches)?;
         if !ledger.proposal.value.is_signed() {
             return Err(LedgerFlaw::ValueSignature);
         }
@@ -230,7 +226,8 @@ impl<'a> Auditor<'a> {
     fn check_supplies(&mut self) -> Result<(), Flaw> {
         let tip = self.state.tip();
         let assets = || {
-            self.genesis
+            self.state
+                .rulebook()
                 .assets
                 .iter()
                 .map(|asset| asset.code.clone())

@@ -5,20 +5,22 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use trellis_client::Client;
 use trellis_client::api::Network;
-use trellis_ledger::PublicKey;
-use trellis_ledger::trust::{Change, Edit, Node, Role, Roster, SignedEdit, TrustMap};
-use trellis_quorum::NodeSet;
+use trellis_ledger::trust::{Change, Edit, Node, Presence, Role, Roster, SignedEdit, TrustMap};
+use trellis_ledger::{Amendment, Charter, PublicKey};
 
+use super::amendment::{AssetDetails, set_charter};
 use super::expression;
 use crate::files;
 
 #[derive(clap::Args)]
 pub struct Draft {
-    /// The firm that asks. To admit or expel, any member
+    /// The firm that asks. To admit, expel or amend, any member
     #[arg(long, required_unless_present = "edit", conflicts_with = "edit")]
     firm: Option<String>,
     #[command(flatten)]
     what: What,
+    #[command(flatten)]
+    asset: AssetDetails,
     /// How long the edit may wait to be signed and sent
     #[arg(long, value_name = "N", default_value_t = 24, conflicts_with = "edit")]
     valid_hours: u16,
@@ -48,6 +50,15 @@ struct What {
     /// Expel a firm. The admin keys of a quorum of firms must sign
     #[arg(long, value_name = "FIRM")]
     expel: Option<String>,
+    /// Add a currency. The admin keys of a quorum of firms must sign
+    #[arg(long, value_name = "CODE")]
+    add_asset: Option<String>,
+    /// Replace the keys that issue a currency. Enough of its present keys must sign, or the admins of a quorum of firms
+    #[arg(long, value_name = "CODE")]
+    set_issuer: Option<String>,
+    /// Change the charter, as in safety_margin=2 or protocol=2. The admin keys of a quorum of firms must sign
+    #[arg(long, value_name = "NAME=N,..")]
+    charter: Option<String>,
     /// An edit that `trust plan --out` wrote, with the signatures that it has gathered
     #[arg(long, value_name = "FILE")]
     edit: Option<PathBuf>,
@@ -57,7 +68,7 @@ struct What {
 pub struct Situation {
     pub network: Network,
     pub roster: Roster,
-    pub present: NodeSet,
+    pub presence: Presence,
 }
 
 impl Situation {
@@ -84,10 +95,16 @@ impl Situation {
             .iter()
             .filter(|id| is_present(roster.node(*id)))
             .collect();
+        let upgraded = roster
+            .fbas()
+            .nodes()
+            .iter()
+            .filter(|id| status.upgraded.contains(&roster.node(*id).name))
+            .collect();
         Ok(Situation {
             network,
             roster,
-            present,
+            presence: Presence { present, upgraded },
         })
     }
 }
@@ -113,10 +130,32 @@ impl Draft {
             expiry_ms: network
                 .close_time_ms
                 .saturating_add(u64::from(self.valid_hours) * 3_600_000),
-            change: self.what.change(&firm, roster.map())?,
+            change: match self.amendment(&network.charter)? {
+                Some(amendment) => Change::Amend(amendment),
+                None => self.what.change(&firm, roster.map())?,
+            },
             firm,
         };
         Ok(edit.unsigned())
+    }
+
+    fn amendment(&self, in_force: &Charter) -> Result<Option<Amendment>> {
+        let amendment = match &self.what {
+            What {
+                add_asset: Some(code),
+                ..
+            } => self.asset.add_asset(code),
+            What {
+                set_issuer: Some(code),
+                ..
+            } => self.asset.set_issuer(code),
+            What {
+                charter: Some(settings),
+                ..
+            } => set_charter(in_force, settings),
+            _ => return Ok(None),
+        };
+        amendment.map(Some)
     }
 }
 

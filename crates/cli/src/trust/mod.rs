@@ -1,5 +1,6 @@
 //! `trellis trust`: analysing quorum sets, and reading and editing a running network's trust map.
 
+mod amendment;
 mod check;
 mod draft;
 mod expression;
@@ -18,6 +19,9 @@ use trellis_client::Client;
 
 use crate::remote::{Access, block_on};
 
+pub use draft::describe;
+pub use status::standing;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Find who could split a network, and who could halt it
@@ -30,7 +34,7 @@ pub enum Command {
     Propose(propose::Args),
     /// Show each firm's latest edit, and why any is refused
     Status(status::Args),
-    /// Add an admin key's signature to an edit's file, with no network
+    /// Add a signature to an edit's file, with no network
     Sign(offline::SignArgs),
     /// Describe a node for --put-node, on the machine that holds its key
     NodeEntry(offline::NodeEntryArgs),

@@ -9,14 +9,15 @@ use trellis_node::key_file;
 
 use super::draft::describe;
 use crate::files;
+use crate::signer::Signer;
 
 #[derive(clap::Args)]
 pub struct SignArgs {
     /// The file that `trust plan --out` wrote. The signature is added to it
     edit: PathBuf,
-    /// The admin key. Without it, the edit is only shown
+    /// An admin's or an issuer's key. Without it, the edit is only shown
     #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    key: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -46,8 +47,8 @@ pub fn sign(args: &SignArgs) -> Result<ExitCode> {
         signed.edit.network,
         signed.edit.id()
     );
-    if let Some(path) = &args.key {
-        signed = signed.signed_by(&key_file::read(path)?);
+    if let Some(place) = &args.key {
+        signed = Signer::open(place)?.approve(signed)?;
         files::write_json(&args.edit, &signed)?;
     }
     signed

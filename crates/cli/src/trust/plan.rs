@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::json;
-use trellis_ledger::trust::{Edit, EditSafety, Refusal, Roster, Verdict};
+use trellis_ledger::trust::{Change, Edit, EditSafety, Refusal, Roster, Verdict};
 
 use super::Remote;
 use super::draft::{Draft, Situation, describe};
@@ -76,13 +76,18 @@ impl Situation {
     }
 
     pub fn judge(&self, edit: &Edit) -> Verdict {
-        self.with_edit_safety(|safety| safety.judge(&self.roster, edit, &self.present))
+        let rulebook = self.network.rulebook();
+        self.with_edit_safety(|safety| {
+            edit.verdict(&self.roster, &rulebook, &self.presence, safety.keep_going)
+        })
     }
 
     fn nearest_threshold(&self, edit: &Edit) -> Option<u32> {
-        self.with_edit_safety(|safety| safety.nearest_threshold(&self.roster, edit, &self.present))
-            .ok()
-            .flatten()
+        self.with_edit_safety(|safety| {
+            safety.nearest_threshold(&self.roster, edit, &self.presence.present)
+        })
+        .ok()
+        .flatten()
     }
 
     /// Why the map that `edit` leaves lacks the charter's liveness margin, if it does.
@@ -112,6 +117,7 @@ impl Situation {
 
     pub fn explain(&self, edit: &Edit, verdict: &Verdict) -> String {
         match verdict {
+            Verdict::Endorse if matches!(edit.change, Change::Amend(_)) => "It passes.".into(),
             Verdict::Endorse => self.explain_pass(edit),
             Verdict::Unknown => {
                 "Unknown: it could not be shown to be safe in time, so nobody would endorse it."

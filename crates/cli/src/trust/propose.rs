@@ -1,6 +1,5 @@
 //! `trellis trust propose`: sign an edit, send it, and follow it to its outcome.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -8,11 +7,11 @@ use anyhow::Result;
 use trellis_client::Client;
 use trellis_client::api::{EditInfo, EditState};
 use trellis_ledger::trust::{Edit, MAX_PENDING_MS, Verdict};
-use trellis_node::key_file;
 
 use super::Remote;
 use super::draft::{Draft, Situation, describe};
 use super::status::standing;
+use crate::signer::Signer;
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -20,9 +19,9 @@ const POLL: Duration = Duration::from_millis(100);
 pub struct Args {
     #[command(flatten)]
     draft: Draft,
-    /// An admin key to sign with. Give it once for each key that is at hand
+    /// An admin's or an issuer's key to sign with. Give it once for each key that is at hand
     #[arg(long = "key", value_name = "FILE")]
-    keys: Vec<PathBuf>,
+    keys: Vec<String>,
     /// Send it even if it fails the check here. The validators run the same check
     #[arg(long)]
     unchecked: bool,
@@ -37,8 +36,8 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     let node = args.remote.client()?;
     let situation = Situation::read(&node).await?;
     let mut signed = args.draft.edit(&node, &situation).await?;
-    for path in &args.keys {
-        signed = signed.signed_by(&key_file::read(path)?);
+    for place in &args.keys {
+        signed = Signer::open(place)?.approve(signed)?;
     }
     let edit = &signed.edit;
     println!("{}", describe(edit));

@@ -4,7 +4,9 @@
 //! wallet.toml                  the network, the nodes, and the firm to rely on
 //! genesis.json                 checked against the network's hash whenever it is read
 //! NETWORK.maps.json            the newest trust map that it has verified, and a chain to it from the genesis
+//! NETWORK.rulebook.json        the newest list of assets that it has verified
 //! keys/NAME.json
+//! keys/NAME.joint              the public keys of a joint address
 //! payments/NETWORK/ADDRESS/    every payment signed, by its idempotency key
 //! ```
 
@@ -13,7 +15,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use trellis_client::wallet::{MapFile, Nodes, Verifier, Wallet, format_amount, parse_amount};
-use trellis_ledger::{Asset, AssetId, Genesis, Hash};
+use trellis_ledger::{AssetId, Genesis, Hash, Rulebook};
 
 use super::Keyring;
 use crate::files;
@@ -41,6 +43,9 @@ pub struct Connection {
     pub genesis: Genesis,
     pub firm: String,
     pub nodes: Nodes,
+    /// Its assets keep their codes and decimals for ever. All else in it may be out of date.
+    pub rulebook: Rulebook,
+    rulebook_file: PathBuf,
     maps: MapFile,
 }
 
@@ -65,7 +70,7 @@ impl Home {
             "the node belongs to network {found}; check the hash and the URLs"
         );
         self.save(settings, &genesis)?;
-        self.connection()?.update_map().await?;
+        self.connection()?.update_rulebook().await?;
         Ok(genesis.name)
     }
 
@@ -91,7 +96,14 @@ impl Home {
             genesis.hash() == settings.network,
             "the wallet's {GENESIS} is not its network's; run `trellis wallet connect` again"
         );
+        let rulebook_file = self
+            .path
+            .join(format!("{}.rulebook.json", settings.network));
         Ok(Connection {
+            // The file only saves asking again, so one that is missing or damaged is no error.
+            rulebook: files::read_json(&rulebook_file, "a rulebook")
+                .unwrap_or_else(|_| genesis.rulebook()),
+            rulebook_file,
             nodes: self.nodes(&settings)?,
             maps: MapFile(self.path.join(format!("{}.maps.json", settings.network))),
             firm: settings.firm,
@@ -142,21 +154,45 @@ impl Connection {
         self.keep_map(&verifier)
     }
 
-    pub fn parse_money(&self, amount: &str, code: &str) -> Result<(AssetId, u64)> {
-        let codes = || {
-            self.genesis
-                .assets
-                .iter()
-                .map(|asset| &*asset.code)
-                .collect::<Vec<_>>()
-                .join(", ")
-        };
-        let asset = self.genesis.asset_id(&code.to_uppercase());
-        let asset = asset
-            .with_context(|| format!("the network has no asset {code}; it has {}", codes()))?;
+    /// Updates the trust map too.
+    pub async fn update_rulebook(&mut self) -> Result<()> {
+        let mut verifier = self.verifier(&self.firm)?;
+        let rulebook = self.nodes.rulebook(&mut verifier).await?.rulebook;
+        self.keep_map(&verifier)?;
+        if rulebook.assets.len() >= self.rulebook.assets.len() {
+            files::write_json(&self.rulebook_file, &rulebook)?;
+            self.rulebook = rulebook;
+        }
+        Ok(())
+    }
+
+    /// Updates the rulebook, if any of `assets` is new to it.
+    pub async fn learn_of(&mut self, assets: impl IntoIterator<Item = AssetId>) -> Result<()> {
+        if assets
+            .into_iter()
+            .any(|asset| self.rulebook.asset(asset).is_none())
+        {
+            self.update_rulebook().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn parse_money(&mut self, amount: &str, code: &str) -> Result<(AssetId, u64)> {
+        let code = code.to_uppercase();
+        if self.rulebook.asset_id(&code).is_none() {
+            self.update_rulebook().await?;
+        }
+        let assets = &self.rulebook.assets;
+        let asset = self.rulebook.asset_id(&code).with_context(|| {
+            let codes: Vec<&str> = assets.iter().map(|asset| &*asset.code).collect();
+            format!(
+                "the network has no asset {code}; it has {}",
+                codes.join(", ")
+            )
+        })?;
         Ok((
             asset,
-            parse_amount(amount, self.genesis.assets[usize::from(asset)].decimals)?,
+            parse_amount(amount, assets[usize::from(asset)].decimals)?,
         ))
     }
 }
@@ -169,14 +205,16 @@ pub struct Money {
 }
 
 impl Money {
-    pub fn new(genesis: &Genesis, asset: AssetId, units: impl Into<i128>) -> Result<Money> {
-        let known = genesis.assets.get(usize::from(asset));
-        let Asset { code, decimals, .. } =
-            known.with_context(|| format!("the genesis has no asset {asset}"))?;
-        Ok(Money {
-            amount: format_amount(units, *decimals),
-            asset: code.clone(),
-        })
+    /// An asset that is newer than `rulebook` is shown by its number, in its smallest units.
+    pub fn new(rulebook: &Rulebook, asset: AssetId, units: impl Into<i128>) -> Money {
+        let known = rulebook.asset(asset);
+        Money {
+            amount: format_amount(units, known.map_or(0, |known| known.decimals)),
+            asset: known.map_or_else(
+                || format!("units of asset {asset}"),
+                |known| known.code.clone(),
+            ),
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use chacha20poly1305::ChaCha20Poly1305;
 use chacha20poly1305::aead::{Aead, KeyInit};
 use serde::{Deserialize, Serialize};
 use trellis_client::api::Address;
-use trellis_ledger::SecretKey;
+use trellis_ledger::{KeySet, SecretKey};
 use trellis_node::key_file;
 
 use crate::files;
@@ -40,7 +40,7 @@ impl Keyring {
     pub fn create(&self, name: &str, with_passphrase: bool) -> Result<Address> {
         let (path, key) = (self.path(name)?, key_file::generate());
         ensure!(
-            !path.exists(),
+            !path.exists() && self.joint(name)?.is_none(),
             "there is a key called {name} already, and none is ever overwritten; choose another name"
         );
         let (mut seed, mut salt) = (key.seed().to_vec(), None);
@@ -76,6 +76,10 @@ impl Keyring {
     }
 
     pub fn unlock(&self, name: &str) -> Result<SecretKey> {
+        ensure!(
+            self.joint(name)?.is_none(),
+            "{name} is a joint address; pay from it with `trellis wallet draft pay`"
+        );
         let (
             KeyFile {
                 address,
@@ -105,10 +109,32 @@ impl Keyring {
         key.with_context(|| format!("{} is damaged; restore it from a backup", path.display()))
     }
 
-    /// The address itself, or that of the key with this name.
+    /// Remembers the keys of a joint address. Spending from it takes all of their public halves.
+    pub fn create_joint(&self, name: &str, keys: &KeySet) -> Result<()> {
+        let is_free =
+            !self.path(name)?.exists() && self.joint(name)?.is_none_or(|held| held == *keys);
+        ensure!(is_free, "the name {name} is taken; choose another");
+        files::make_folder(&self.0)?;
+        files::write_json(&self.joint_path(name)?, keys)
+    }
+
+    /// `None` unless this is the name of a joint address.
+    pub fn joint(&self, name: &str) -> Result<Option<KeySet>> {
+        let path = self.joint_path(name).ok().filter(|path| path.exists());
+        path.map(|path| files::read_json(&path, "a set of keys"))
+            .transpose()
+    }
+
+    fn joint_path(&self, name: &str) -> Result<PathBuf> {
+        Ok(self.path(name)?.with_extension("joint"))
+    }
+
+    /// The address itself, or that of the key or the joint address with this name.
     pub fn resolve(&self, name_or_address: &str) -> Result<Address> {
         if looks_like_address(name_or_address) {
             Ok(name_or_address.parse()?)
+        } else if let Some(keys) = self.joint(name_or_address)? {
+            Ok(Address(keys.joint_address()))
         } else {
             Ok(self.read(name_or_address)?.address)
         }
@@ -117,12 +143,19 @@ impl Keyring {
     pub fn list(&self) -> Result<Vec<(String, Address)>> {
         let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
         let mut names: Vec<String> = files
-            .filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".json")?.into()))
+            .filter_map(|file| {
+                let name = file.file_name().into_string().ok()?;
+                Some(
+                    name.strip_suffix(".json")
+                        .or(name.strip_suffix(".joint"))?
+                        .into(),
+                )
+            })
             .collect();
         names.sort();
         names
             .into_iter()
-            .map(|name| self.read(&name).map(|file| (name, file.address)))
+            .map(|name| self.resolve(&name).map(|address| (name, address)))
             .collect()
     }
 

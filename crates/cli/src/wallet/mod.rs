@@ -1,5 +1,7 @@
 //! `trellis wallet`: named keys, and payments in amounts as people write them.
 
+mod cosign;
+mod draft;
 mod home;
 mod keyring;
 mod pay;
@@ -56,6 +58,12 @@ enum Command {
         #[arg(long)]
         passphrase: bool,
     },
+    /// Name an address that takes several keys to spend from, and print it
+    Joint {
+        name: String,
+        /// As in "2 of (KEY, KEY, KEY)", with addresses, or names of keys in this wallet
+        keys: String,
+    },
     /// List the keys and their addresses
     List,
     /// Show what a key or an address holds
@@ -68,6 +76,13 @@ enum Command {
     Issue(pay::PayArgs),
     /// Destroy money that its issuer holds
     Redeem(pay::RedeemArgs),
+    /// Write a payment to a file, for several keys to sign
+    #[command(subcommand)]
+    Draft(draft::Command),
+    /// Show a draft, and add a signature to it, with no network
+    Sign(cosign::SignArgs),
+    /// Send a draft that has all its signatures, and wait for the final answer
+    Send(cosign::SendArgs),
     /// Fetch and check the proof of a payment, and write it to a file
     Receipt(receipt::ReceiptArgs),
     /// Check a receipt, offline
@@ -135,6 +150,10 @@ async fn answer(home: &Home, command: Command) -> Result<Reply> {
             let address = home.keyring().create(&name, passphrase)?;
             Reply::new(address.to_string(), entry(&name, address))
         }
+        Command::Joint { name, keys } => {
+            let address = draft::name_joint_address(home, &name, &keys).await?;
+            Reply::new(address.to_string(), entry(&name, address))
+        }
         Command::List => {
             let keys = home.keyring().list()?;
             let lines: Vec<String> = keys
@@ -153,6 +172,9 @@ async fn answer(home: &Home, command: Command) -> Result<Reply> {
         Command::Pay(args) => pay::pay(home, &args).await,
         Command::Issue(args) => issue(home, &args).await,
         Command::Redeem(args) => pay::redeem(home, &args).await,
+        Command::Draft(command) => draft::run(home, &command).await,
+        Command::Sign(args) => cosign::sign(home, &args),
+        Command::Send(args) => cosign::send(home, &args).await,
         Command::Receipt(args) => receipt::fetch(home, &args).await,
         Command::Verify(args) => receipt::verify(home, &args).await,
     }

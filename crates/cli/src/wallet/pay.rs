@@ -57,8 +57,8 @@ pub async fn issue(home: &Home, args: &PayArgs) -> Result<Reply> {
 }
 
 async fn pay_from(source: Source, home: &Home, args: &PayArgs) -> Result<Reply> {
-    let connection = home.connection()?;
-    let (asset, amount) = connection.parse_money(&args.amount, &args.asset)?;
+    let mut connection = home.connection()?;
+    let (asset, amount) = connection.parse_money(&args.amount, &args.asset).await?;
     let order = Order {
         source,
         ..Order::pay(home.keyring().resolve(&args.to)?, asset, amount)
@@ -71,7 +71,7 @@ async fn pay_from(source: Source, home: &Home, args: &PayArgs) -> Result<Reply> 
     let deed = format!(
         "{} {verb} {} to {}",
         args.from,
-        Money::new(&connection.genesis, asset, amount)?,
+        Money::new(&connection.rulebook, asset, amount),
         args.to
     );
     args.sending
@@ -80,12 +80,12 @@ async fn pay_from(source: Source, home: &Home, args: &PayArgs) -> Result<Reply> 
 }
 
 pub async fn redeem(home: &Home, args: &RedeemArgs) -> Result<Reply> {
-    let connection = home.connection()?;
-    let (asset, amount) = connection.parse_money(&args.amount, &args.asset)?;
+    let mut connection = home.connection()?;
+    let (asset, amount) = connection.parse_money(&args.amount, &args.asset).await?;
     let deed = format!(
         "{} redeemed {}",
         args.from,
-        Money::new(&connection.genesis, asset, amount)?
+        Money::new(&connection.rulebook, asset, amount)
     );
     args.sending
         .send(
@@ -135,8 +135,7 @@ impl Sending {
                 available,
             })) => {
                 let [needed, available] =
-                    [needed, available].map(|units| Money::new(&connection.genesis, asset, units));
-                let (needed, available) = (needed?, available?);
+                    [needed, available].map(|units| Money::new(&connection.rulebook, asset, units));
                 let text = format!("not sent: {from} needs {needed}, and has {available}");
                 (
                     text,
@@ -160,7 +159,7 @@ impl Sending {
     }
 }
 
-fn describe(Paid { id, outcome }: Paid, deed: &str, took: Duration) -> String {
+pub(super) fn describe(Paid { id, outcome }: Paid, deed: &str, took: Duration) -> String {
     match outcome {
         Outcome::Confirmed { ledger, .. } => {
             format!(

@@ -36,16 +36,19 @@ async fn up_to_date<T>(
 }
 
 pub async fn balance(home: &Home, owner: &str) -> Result<Reply> {
-    let (connection, address) = (home.connection()?, home.keyring().resolve(owner)?);
+    let (mut connection, address) = (home.connection()?, home.keyring().resolve(owner)?);
     let ask = |node: Client| async move {
         up_to_date(&node, node.balances(&address.0), |reply| reply.as_of).await
     };
     let reply = connection.nodes.ask(ask).await?;
+    connection
+        .learn_of(reply.balances.iter().map(|balance| balance.asset))
+        .await?;
     let held = reply
         .balances
         .iter()
-        .map(|balance| Money::new(&connection.genesis, balance.asset, balance.amount.0));
-    let held = held.collect::<Result<Vec<_>>>()?;
+        .map(|balance| Money::new(&connection.rulebook, balance.asset, balance.amount.0));
+    let held = held.collect::<Vec<_>>();
     let lines: String = held.iter().map(|money| format!("\n{money:>24}")).collect();
     let text = format!(
         "As of ledger {}, {owner} holds{}",
@@ -59,7 +62,7 @@ pub async fn balance(home: &Home, owner: &str) -> Result<Reply> {
 }
 
 pub async fn history(home: &Home, args: &HistoryArgs) -> Result<Reply> {
-    let (connection, address) = (home.connection()?, home.keyring().resolve(&args.owner)?);
+    let (mut connection, address) = (home.connection()?, home.keyring().resolve(&args.owner)?);
     let ask = |node: Client| async move {
         up_to_date(
             &node,
@@ -69,6 +72,10 @@ pub async fn history(home: &Home, args: &HistoryArgs) -> Result<Reply> {
         .await
     };
     let page = connection.nodes.ask(ask).await?;
+    let movements = page.entries.iter().flat_map(|entry| &entry.movements);
+    connection
+        .learn_of(movements.map(|movement| movement.asset))
+        .await?;
     let (mut text, mut entries) = (
         format!("{:>9} {:>22}  payment and reference", "ledger", "change"),
         Vec::new(),
@@ -84,8 +91,8 @@ pub async fn history(home: &Home, args: &HistoryArgs) -> Result<Reply> {
     {
         let changes = movements
             .iter()
-            .map(|movement| Money::new(&connection.genesis, movement.asset, movement.net()));
-        let changes = changes.collect::<Result<Vec<_>>>()?;
+            .map(|movement| Money::new(&connection.rulebook, movement.asset, movement.net()));
+        let changes = changes.collect::<Vec<_>>();
         let reference = String::from_utf8_lossy(&hex::decode(reference)?).into_owned();
         let id = payment.map_or("genesis".into(), |id| id.to_string());
         // A stranger chose the reference, so its control characters must not reach the terminal.

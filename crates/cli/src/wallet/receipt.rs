@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 use trellis_client::wallet::{Proof, Verifier};
-use trellis_ledger::{Genesis, Hash};
+use trellis_ledger::{Hash, Rulebook};
 
 use super::home::Money;
 use super::{Home, Reply};
@@ -38,9 +38,9 @@ pub struct VerifyArgs {
 }
 
 pub async fn fetch(home: &Home, args: &ReceiptArgs) -> Result<Reply> {
-    let connection = home.connection()?;
+    let mut connection = home.connection()?;
     connection.update_map().await?;
-    let firm = args.firm.as_ref().unwrap_or(&connection.firm);
+    let firm = &args.firm.clone().unwrap_or_else(|| connection.firm.clone());
     // The wallet's own chain of maps skips as far as its own firm allows, which may be too far for another.
     let mut prover = if *firm == connection.firm {
         connection.verifier(firm)?
@@ -50,7 +50,15 @@ pub async fn fetch(home: &Home, args: &ReceiptArgs) -> Result<Reply> {
     let proof = connection.nodes.prove(&mut prover, &args.id, None).await?;
     connection.keep_map(&prover)?;
     files::write_json(&args.out, &proof)?;
-    let reply = judge(&proof, &connection.genesis, &mut connection.verifier(firm)?)?;
+    let outputs = proof.receipt.payment.view().outputs();
+    connection
+        .learn_of(outputs.map(|output| output.asset))
+        .await?;
+    let reply = judge(
+        &proof,
+        &connection.rulebook,
+        &mut connection.verifier(firm)?,
+    )?;
     Ok(Reply {
         text: format!("{}\nWrote {}", reply.text, args.out.display()),
         ..reply
@@ -61,19 +69,23 @@ pub async fn verify(home: &Home, args: &VerifyArgs) -> Result<Reply> {
     let proof = files::read_json(&args.receipt, "a receipt")?;
     if let (Some(path), Some(firm)) = (&args.genesis, &args.firm) {
         let genesis = GenesisFile::read(path)?.genesis;
-        return judge(&proof, &genesis, &mut Verifier::new(&genesis, firm));
+        return judge(
+            &proof,
+            &genesis.rulebook(),
+            &mut Verifier::new(&genesis, firm),
+        );
     }
-    let connection = home.connection()?;
+    let mut connection = home.connection()?;
     if args.update {
-        connection.update_map().await?;
+        connection.update_rulebook().await?;
     }
     let mut verifier = connection.verifier(args.firm.as_ref().unwrap_or(&connection.firm))?;
-    let reply = judge(&proof, &connection.genesis, &mut verifier)?;
+    let reply = judge(&proof, &connection.rulebook, &mut verifier)?;
     connection.keep_map(&verifier)?;
     Ok(reply)
 }
 
-fn judge(proof: &Proof, genesis: &Genesis, verifier: &mut Verifier) -> Result<Reply> {
+fn judge(proof: &Proof, rulebook: &Rulebook, verifier: &mut Verifier) -> Result<Reply> {
     if let Err(error) = verifier.verify(proof) {
         let json = json!({ "valid": false, "reason": error.to_string() });
         return Ok(Reply {
@@ -85,7 +97,7 @@ fn judge(proof: &Proof, genesis: &Genesis, verifier: &mut Verifier) -> Result<Re
     let (firm, map_after) = (&verifier.newest().firm, verifier.newest().sequence);
     let (payment, ledger) = (proof.receipt.payment.view(), proof.receipt.header.sequence);
     let (id, reference) = (
-        payment.id(&genesis.hash()),
+        payment.id(&verifier.newest().network),
         String::from_utf8_lossy(payment.reference()),
     );
     let mut text = format!(
@@ -95,7 +107,7 @@ fn judge(proof: &Proof, genesis: &Genesis, verifier: &mut Verifier) -> Result<Re
     for output in payment.outputs() {
         let (owner, money) = (
             output.owner.address(),
-            Money::new(genesis, output.asset, output.amount)?,
+            Money::new(rulebook, output.asset, output.amount),
         );
         text += &format!("\n{money:>24} to {owner}");
         outputs.push(json!({ "owner": owner, "money": money }));

@@ -1,99 +1,10 @@
-use std::process::{Command, Stdio};
-
+use crate::guide::{FIRMS, Firms, steps};
 use crate::harness::*;
-
-const FIRMS: [&str; 4] = ["north", "east", "south", "west"];
-
-/// The guide's blocks of commands that say who runs them.
-fn steps() -> Vec<(String, String)> {
-    let guide = std::fs::read_to_string(in_repository("docs/operating.md")).unwrap();
-    let step = |block: &str| {
-        block
-            .strip_prefix("sh ")?
-            .split_once('\n')
-            .map(|(who, script)| (who.into(), script.into()))
-    };
-    guide.split("```").filter_map(step).collect()
-}
-
-struct Founders {
-    folders: [User; 4],
-    ports: Ports,
-    network: String,
-}
-
-impl Founders {
-    fn shell(&self, firm: usize, script: &str) -> Command {
-        let mut shell = self.folders[firm].program("sh");
-        let [api, address] = [0, 1]
-            .map(|second| format!("127.0.0.1:{}", self.ports.first + 2 * firm as u16 + second));
-        shell.envs([
-            ("FIRM", FIRMS[firm]),
-            ("API", &api),
-            ("ADDRESS", &address),
-            ("NETWORK", &self.network),
-        ]);
-        shell.args(["-euc", script]);
-        shell
-    }
-
-    fn start(&self, firm: usize, script: &str) -> Running {
-        Running(
-            self.shell(firm, &format!("exec {script}"))
-                .stderr(Stdio::null())
-                .spawn()
-                .unwrap(),
-        )
-    }
-
-    /// All that ever passes between the folders.
-    fn publish(&self) {
-        for (from, firm) in self.folders.iter().zip(FIRMS) {
-            for name in [format!("{firm}.firm.json"), "terms.toml".into()]
-                .iter()
-                .filter(|name| from.path(name).exists())
-            {
-                self.folders
-                    .iter()
-                    .for_each(|to| to.write(name, &from.read(name)));
-            }
-        }
-    }
-}
 
 #[test]
 fn four_firms_found_a_network_from_four_folders_and_one_survives_a_lost_disk() {
-    let mut founders = Founders {
-        folders: FIRMS.map(|_| User::new()),
-        ports: Ports::claim(),
-        network: String::new(),
-    };
-    let (mut nodes, mut start) = (Vec::new(), String::new());
-    for (who, script) in steps() {
-        let run = |firm| Ran::of(&mut founders.shell(firm, &script)).says(0, "").out;
-        match &*who {
-            "north" => drop(run(0)),
-            "each" if script.contains("trellis genesis") => {
-                let hashes = [0, 1, 2, 3].map(|firm| run(firm).lines().last().unwrap().to_owned());
-                assert!(hashes.iter().all(|hash| *hash == hashes[0]));
-                founders.network.clone_from(&hashes[0]);
-            }
-            "each" => (0..4).for_each(|firm| drop(run(firm))),
-            "each, left running" => {
-                nodes.extend((0..4).map(|firm| founders.start(firm, &script)));
-                eventually("north serves", || {
-                    founders.folders[0]
-                        .run(&format!("status {}", api(&founders.ports, 0)))
-                        .code
-                        == 0
-                });
-                start = script;
-            }
-            other => panic!("the guide has a step for {other}"),
-        }
-        founders.publish();
-    }
-    let [north, east, ..] = &founders.folders;
+    let mut founders = Firms::found();
+    let north = &founders.folders[0];
     assert_eq!(north.balance("treasury"), "1000000.00");
     north
         .run(&format!(
@@ -103,18 +14,20 @@ fn four_firms_found_a_network_from_four_folders_and_one_survives_a_lost_disk() {
         ))
         .says(2, "belongs to network");
 
-    drop(nodes.remove(1));
+    founders.stop(1);
+    let [_, east, ..] = &founders.folders;
     std::fs::remove_dir_all(east.path("east-1/data")).unwrap();
     east.run("init east-1").says(2, "just start the node");
-    nodes.push(founders.start(1, &start));
+    founders.start(1);
+    let east = &founders.folders[1];
     eventually("east votes again", || {
         east.run(&format!("status {}", api(&founders.ports, 1)))
             .out
             .contains("in sync, voting")
     });
     // Without south, no ledger closes unless east really votes.
-    drop(nodes.remove(1));
-    north
+    founders.stop(2);
+    founders.folders[0]
         .run("wallet pay treasury mint 1 USD")
         .says(0, "confirmed");
 }
@@ -134,9 +47,10 @@ fn an_unsafe_or_altered_genesis_is_refused() {
             .map(|firm| format!("{firm}/{firm}.firm.json"))
             .join(" ")
     };
-    let (_, terms) = steps()
+    let terms = steps("Founding a network")
         .into_iter()
-        .find(|(_, script)| script.contains("> terms.toml"))
+        .map(|step| step.script)
+        .find(|script| script.contains("> terms.toml"))
         .unwrap();
     Ran::of(user.program("sh").args(["-euc", &terms])).says(0, "");
     let assemble = format!("genesis terms.toml {}", files(FIRMS));

@@ -25,7 +25,8 @@ pub use ledger::{
 pub use margins::{FirmMargin, Margin, Margins};
 pub use node::{
     AssetInfo, CatchUpStatus, Counters, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus,
-    LedgerRange, Network, NodeStatus, SlotStatus, SnapshotProgress, Stage, Wait, WrongClock,
+    Keys, LedgerRange, Network, NodeStatus, RulebookReply, SlotStatus, SnapshotProgress, Stage,
+    Wait, WrongClock,
 };
 pub use text::{Address, Amount};
 pub use trust::{EditInfo, EditList, EditState, EditSubmitted, MapChangePage, TrustMapReply};

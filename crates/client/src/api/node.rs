@@ -1,7 +1,8 @@
 //! The network, and one node's view of it.
 
 use serde::{Deserialize, Serialize};
-use trellis_ledger::{AssetId, Charter, Hash, Header, PublicKey};
+use trellis_ledger::trust::SealedRulebook;
+use trellis_ledger::{AssetId, AssetRules, Charter, Hash, Header, KeySet, PublicKey, Rulebook};
 use utoipa::ToSchema;
 
 use super::{Address, Amount};
@@ -24,8 +25,48 @@ pub struct AssetInfo {
     pub id: AssetId,
     pub code: String,
     pub decimals: u8,
-    pub issuer: Address,
+    pub issuer: Keys,
     pub supply: Amount,
+}
+
+/// Several keys, of which `need` must sign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Keys {
+    pub need: u8,
+    pub keys: Vec<Address>,
+}
+
+impl From<&KeySet> for Keys {
+    fn from(set: &KeySet) -> Keys {
+        Keys {
+            need: set.need,
+            keys: set.keys.iter().copied().map(Address).collect(),
+        }
+    }
+}
+
+impl Network {
+    /// On the node's word. For one with proof, see [`RulebookReply`].
+    pub fn rulebook(&self) -> Rulebook {
+        let rules = |asset: &AssetInfo| AssetRules {
+            code: asset.code.clone(),
+            decimals: asset.decimals,
+            issuer: KeySet {
+                need: asset.issuer.need,
+                keys: asset.issuer.keys.iter().map(|address| address.0).collect(),
+            },
+        };
+        Rulebook {
+            charter: self.charter.clone(),
+            assets: self.assets.iter().map(rules).collect(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RulebookReply {
+    pub as_of: u64,
+    pub sealed: SealedRulebook,
 }
 
 /// A node's account of itself. It is the one read that a node gives while it is not serving.
@@ -58,6 +99,10 @@ pub struct NodeStatus {
     pub linked: Vec<String>,
     /// Validators that keep up with the ledgers, as far as it can tell, itself included.
     pub present: Vec<String>,
+    /// The newest version of the protocol that it can run.
+    pub newest_protocol: u16,
+    /// Nodes that say that they can run the version after the one in force, itself included.
+    pub upgraded: Vec<String>,
     /// Peers that it passes over for now, and why.
     #[schema(value_type = Vec<Vec<String>>)]
     pub passed_over: Vec<(String, String)>,

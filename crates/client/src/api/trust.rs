@@ -44,7 +44,7 @@ pub struct EditInfo {
     pub lapses_ms: u64,
     /// It is pending, and its firm has changed the map so often lately that it must wait, for a minute at most.
     pub rate_limited: bool,
-    /// The ledger that left the map it asked for.
+    /// The ledger that left the map or the rulebook that it asked for.
     pub enacted_in: Option<u64>,
     /// The validators that have endorsed it for the map in force.
     pub endorsers: Vec<String>,

@@ -11,8 +11,8 @@ use super::lines::Lines;
 use super::{Answers, Client, ClientError, LedgerStream};
 use crate::api::{
     Answer, Balances, EvidenceList, HeaderPage, HistoryPage, LargestOutputs, LedgerInfo, Network,
-    NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply, ReceiptReply, SealedHeader,
-    SubmitOne,
+    NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply, ReceiptReply, RulebookReply,
+    SealedHeader, SubmitOne,
 };
 
 type Reply<T> = Result<T, ClientError>;
@@ -262,6 +262,11 @@ impl Client {
 impl Client {
     pub async fn network(&self) -> Reply<Network> {
         self.get("/v1/network").await
+    }
+
+    /// With seals that are a quorum for `firm`. Check them before relying on it.
+    pub async fn rulebook(&self, firm: &str) -> Reply<RulebookReply> {
+        self.get(&format!("/v1/rulebook?firm={firm}")).await
     }
 
     /// Compare its hash with the one that you know before relying on it.

@@ -11,9 +11,11 @@ use crate::ClientError;
 pub enum WalletError {
     #[error("the order cannot be a payment: {0}")]
     Order(&'static str),
-    #[error("the network has no asset {0}; use one from its genesis")]
+    #[error("the network has no asset {0}")]
     UnknownAsset(AssetId),
-    #[error("only an asset's issuer can issue or redeem it; use the issuer's key")]
+    #[error(
+        "only an asset's issuer can issue or redeem it; use the issuer's key, or a draft if several keys must sign"
+    )]
     NotIssuer,
     #[error(
         "the wallet needs {needed} units of asset {asset} but has {available}; nothing was sent"

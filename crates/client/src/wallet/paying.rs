@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
-use trellis_ledger::{Hash, Output, PaymentBuilder, SecretKey, SupplyChange};
+use trellis_ledger::{AssetId, Hash, Output, PaymentBuilder, PublicKey, SecretKey, SupplyChange};
 
 use super::account::Account;
 use super::clock::read_network;
@@ -15,7 +15,7 @@ use super::journal::{Journal, Record};
 use super::order::MAX_PARTS;
 use super::purse::{Choice, Coin};
 use super::{Nodes, Order, Paid, WalletError};
-use crate::api::{Address, Network};
+use crate::api::{Address, Keys, Network};
 
 pub const MAX_KEY_BYTES: usize = 200;
 
@@ -29,10 +29,13 @@ pub struct Wallet {
 }
 
 struct Shared {
-    network: Network,
+    network: Hash,
     nodes: Nodes,
     journal: Journal,
-    accounts: Vec<Account>,
+    /// As a node last described it. Assets can be added, and issuers replaced, while the wallet is open.
+    described: Mutex<Network>,
+    accounts: Mutex<HashMap<AssetId, Arc<Account>>>,
+    owner: PublicKey,
 }
 
 /// The sole right to act under one idempotency key.
@@ -56,19 +59,13 @@ impl Wallet {
             Journal::open(&folder, network, owner)
         }))
         .await?;
-        let accounts: Vec<Account> = described
-            .assets
-            .iter()
-            .map(|asset| Account::new(owner, asset.id))
-            .collect();
-        accounts
-            .iter()
-            .for_each(|account| account.expect_ledger(described.as_of));
         let shared = Arc::new(Shared {
-            network: described,
+            network,
             nodes,
             journal,
-            accounts,
+            described: Mutex::new(described),
+            accounts: Mutex::default(),
+            owner,
         });
         let wallet = Wallet {
             shared,
@@ -77,7 +74,7 @@ impl Wallet {
             alive: watch::Sender::new(()),
         };
         for (key, record) in wallet.shared.journal.unanswered()? {
-            wallet.shared.account(&record.order)?.reserve(&record);
+            wallet.shared.account(&record.order).reserve(&record);
             wallet.send(wallet.claim(key).await, record);
         }
         Ok(wallet)
@@ -105,7 +102,7 @@ impl Wallet {
                 ..
             }) => {
                 return Ok(Paid {
-                    id: payment.view().id(&self.shared.network.network),
+                    id: payment.view().id(&self.shared.network),
                     outcome,
                 });
             }
@@ -134,8 +131,13 @@ impl Wallet {
     /// Nothing awaits between reserving and returning, so a caller that gives up leaves no output reserved.
     async fn reserve_and_sign(&self, order: &Order) -> Result<Record, WalletError> {
         let Shared { network, nodes, .. } = &*self.shared;
-        let (account, (spend, supply_change)) = (self.shared.account(order)?, order.cost()?);
-        let is_issuer = network.assets[usize::from(order.asset)].issuer == self.address();
+        let (spend, supply_change) = order.cost()?;
+        let issuer = self
+            .shared
+            .issuer(order.asset, supply_change.is_some())
+            .await?;
+        let is_issuer = issuer.need == 1 && issuer.keys.contains(&self.address());
+        let account = self.shared.account(order);
         if supply_change.is_some() && !is_issuer {
             return Err(WalletError::NotIssuer);
         }
@@ -143,7 +145,7 @@ impl Wallet {
         let keep = u64::from(is_issuer);
         let (mut turn, mut just_listed) = (account.queue().await, false);
         loop {
-            let expiry_ms = turn.clock.expiry_ms(nodes, network.network).await?;
+            let expiry_ms = turn.clock.expiry_ms(nodes, *network).await?;
             if account.needs_listing(&turn) {
                 account.list(&mut turn, nodes).await?;
                 just_listed = true;
@@ -164,9 +166,7 @@ impl Wallet {
                     );
                     // No caller's key, being UTF-8, begins with this byte.
                     let claim = self
-                        .claim(
-                            [&[0xff], &record.payment.view().id(&network.network).0[..]].concat(),
-                        )
+                        .claim([&[0xff], &record.payment.view().id(network).0[..]].concat())
                         .await;
                     account.reserve(&record);
                     self.send(claim, record);
@@ -181,7 +181,7 @@ impl Wallet {
                     });
                 }
                 Choice::Short { .. } => {
-                    account.expect_ledger(read_network(nodes, network.network).await?.as_of);
+                    account.expect_ledger(read_network(nodes, *network).await?.as_of);
                     account.list(&mut turn, nodes).await?;
                     just_listed = true;
                 }
@@ -208,9 +208,10 @@ impl Wallet {
             outputs: order.outputs().chain(change).collect(),
             supply_changes: supply.into_iter().collect(),
             signers: Vec::new(),
+            key_sets: Vec::new(),
             reference: order.reference.clone(),
         };
-        let payment = builder.sign(&self.shared.network.network, &[&self.key]);
+        let payment = builder.sign(&self.shared.network, &[&self.key]);
         Record {
             payment: payment.expect("the order and the purse keep every count in range"),
             order,
@@ -232,10 +233,36 @@ impl Wallet {
 }
 
 impl Shared {
-    fn account(&self, order: &Order) -> Result<&Account, WalletError> {
+    fn account(&self, order: &Order) -> Arc<Account> {
+        let open = || {
+            let account = Account::new(self.owner, order.asset);
+            account.expect_ledger(self.described.lock().as_of);
+            Arc::new(account)
+        };
         self.accounts
-            .get(usize::from(order.asset))
-            .ok_or(WalletError::UnknownAsset(order.asset))
+            .lock()
+            .entry(order.asset)
+            .or_insert_with(open)
+            .clone()
+    }
+
+    /// It asks a node if the asset is new to us, or if `afresh`.
+    async fn issuer(&self, asset: AssetId, afresh: bool) -> Result<Keys, WalletError> {
+        let known = || {
+            Some(
+                self.described
+                    .lock()
+                    .assets
+                    .get(usize::from(asset))?
+                    .issuer
+                    .clone(),
+            )
+        };
+        if afresh || known().is_none() {
+            let described = read_network(&self.nodes, self.network).await?;
+            *self.described.lock() = described;
+        }
+        known().ok_or(WalletError::UnknownAsset(asset))
     }
 
     /// After an error the outputs stay reserved, since the payment may be on disk or with a node all the same.
@@ -244,7 +271,7 @@ impl Shared {
         claim: &Claim,
         record: Record,
     ) -> Result<Paid, WalletError> {
-        let id = record.payment.view().id(&self.network.network);
+        let id = record.payment.view().id(&self.network);
         self.write(claim, record.clone()).await?;
         let outcome = self
             .nodes
@@ -259,7 +286,7 @@ impl Shared {
             },
         )
         .await?;
-        self.account(&record.order)?.settle(&record, outcome);
+        self.account(&record.order).settle(&record, outcome);
         Ok(Paid { id, outcome })
     }
 

@@ -4,10 +4,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use trellis_ledger::trust::SealedMap;
+use trellis_ledger::trust::{SealedMap, SealedRulebook};
 use trellis_ledger::{Genesis, Hash, Proof, Verifier};
 
 use super::Nodes;
+use crate::api::ErrorCode;
 use crate::{Client, ClientError};
 
 impl Nodes {
@@ -18,6 +19,27 @@ impl Nodes {
             .ask(|node| async move { updated(&node, known).await })
             .await?;
         Ok(())
+    }
+
+    /// Updates `verifier`, and gets the charter and the assets with a proof that holds for it.
+    pub async fn rulebook(&self, verifier: &mut Verifier) -> Result<SealedRulebook, ClientError> {
+        let known = &*verifier;
+        let ask = |node: Client| async move {
+            let verifier = updated(&node, known).await?;
+            let sealed = node.rulebook(&verifier.newest().firm).await?.sealed;
+            if verifier.newest().believes(&sealed) {
+                Ok((verifier, sealed))
+            } else if sealed.header.trust_map != verifier.newest().roster.hash() {
+                Err(ErrorCode::NotYet
+                    .because("the trust map has just changed")
+                    .into())
+            } else {
+                Err(node.garbled("its seals do not prove its rulebook"))
+            }
+        };
+        let sealed;
+        (*verifier, sealed) = self.ask(ask).await?;
+        Ok(sealed)
     }
 
     /// Updates `verifier`, and gets a proof of payment `id` that holds for it. A node whose proof does not is passed

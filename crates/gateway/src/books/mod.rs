@@ -24,9 +24,8 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use trellis_ledger::trust::TrustMap;
-use trellis_ledger::{Genesis, Hash, PublicKey};
+use trellis_ledger::{Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::orders::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient};
 pub use self::posting::{Applied, AppliedLedger};
@@ -36,7 +35,7 @@ pub use self::rows::{
 use crate::SetupError;
 use crate::database::{Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
-use crate::money::Assets;
+use crate::money::{AssetName, Assets};
 
 /// Each takes the schema from one version to the next. Never change one that has been released.
 const MIGRATIONS: [&str; 1] = [include_str!("schema.sql")];
@@ -115,10 +114,15 @@ impl Books {
             }
         }
         let genesis: Genesis = from_text(&found.genesis)?;
+        let assets = database
+            .read()
+            .await?
+            .query("SELECT * FROM assets ORDER BY asset", vec![])
+            .await?;
         Ok(Books {
             database,
             keys: owner.keys,
-            assets: Assets::new(genesis.assets.clone()),
+            assets: Assets::new(assets),
             genesis,
             network: owner.network,
             has_webhook: owner.has_webhook,
@@ -127,6 +131,29 @@ impl Books {
 
     pub fn assets(&self) -> &Assets {
         &self.assets
+    }
+
+    /// Adds the assets of a proven rulebook that the books lack.
+    pub async fn add_assets(&self, rulebook: &Rulebook) -> Result<()> {
+        let all = AssetName::all_of(rulebook);
+        let mut session = self.database.transaction().await?;
+        lock_for_posting(&mut session).await?;
+        let held: Number = session
+            .one("SELECT COUNT(*) AS number FROM assets", vec![])
+            .await?;
+        session
+            .insert(
+                "assets",
+                all.get(held.number as usize..).unwrap_or_default(),
+            )
+            .await?;
+        session.commit().await?;
+        self.assets.extend_to(all);
+        Ok(())
+    }
+
+    pub fn first_rulebook_hash(&self) -> Hash {
+        self.genesis.rulebook().hash()
     }
 
     pub fn network(&self) -> Hash {
@@ -234,11 +261,9 @@ async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<O
         gateway_key: owner.keys.identity().public(),
         genesis: to_text(&opening.genesis),
     };
-    let assets = (0..).zip(&opening.genesis.assets);
-    let assets = assets
-        .map(|(id, asset)| json!({ "asset": id, "code": asset.code, "decimals": asset.decimals }));
+    let assets = AssetName::all_of(&opening.genesis.rulebook());
     session.insert("owner", &[&row]).await?;
-    session.insert("assets", &Vec::from_iter(assets)).await?;
+    session.insert("assets", &assets).await?;
     session
         .insert(
             "progress",

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use trellis_client::api::SealedHeader;
 use trellis_client::{Client, ClientError};
 use trellis_ledger::trust::{self, Roster, SealedMap};
-use trellis_ledger::{Hash, Header, Seal};
+use trellis_ledger::{Hash, Header, Rulebook, Seal};
 
 use super::error::FollowError;
 use crate::books::{AppliedLedger, Progress, Trust};
@@ -107,6 +107,24 @@ impl Chain {
             }));
         }
         Ok(None)
+    }
+
+    /// The rulebook of the proven `header`, or a later one, which has all of its assets too.
+    pub async fn rulebook_since(
+        &self,
+        node: &Client,
+        header: &Header,
+    ) -> Result<Rulebook, FollowError> {
+        let sealed = node.rulebook(&self.reader.firm).await?.sealed;
+        if sealed.rulebook.hash() != header.rulebook {
+            let mut reader = self.reader.clone();
+            node.follow_trust_map(&mut reader, sealed.header.sequence)
+                .await?;
+            if sealed.header.sequence < header.sequence || !reader.believes(&sealed) {
+                return Err(FollowError::UnprovenAssets(header.sequence));
+            }
+        }
+        Ok(sealed.rulebook)
     }
 
     fn is_convinced_by(&self, header: &Header, seals: &[Seal]) -> bool {

@@ -79,11 +79,14 @@ pub struct Follower {
     metrics: Arc<Metrics>,
     /// The last ledger that the feed has told of.
     announced: u64,
+    /// The hash of a rulebook whose assets the books are known to have.
+    rulebook: Hash,
 }
 
 impl Follower {
     pub fn new(books: Arc<Books>, firm: &str, feed: Feed, metrics: Arc<Metrics>) -> Follower {
         Follower {
+            rulebook: books.first_rulebook_hash(),
             books,
             firm: firm.into(),
             feed,
@@ -145,6 +148,7 @@ impl Follower {
             }
             match chain.prove(node).await? {
                 Some(run) => {
+                    self.learn_assets(node, chain, &run).await?;
                     self.post(run).await?;
                     self.feed.roster.send_replace(chain.roster());
                     deadline = Instant::now() + QUIET_TIME;
@@ -155,6 +159,23 @@ impl Follower {
                 None => sleep(SEALS_POLL).await,
             }
         }
+    }
+
+    /// Makes sure that the books can name every asset that `run` may have paid in.
+    async fn learn_assets(
+        &mut self,
+        node: &Client,
+        chain: &Chain,
+        run: &Run,
+    ) -> Result<(), FollowError> {
+        let last = run.ledgers.last().map(|ledger| &ledger.header);
+        if let Some(last) = last.filter(|last| last.rulebook != self.rulebook) {
+            self.books
+                .add_assets(&chain.rulebook_since(node, last).await?)
+                .await?;
+            self.rulebook = last.rulebook;
+        }
+        Ok(())
     }
 
     async fn post(&mut self, run: Run) -> Result<(), FollowError> {

@@ -156,7 +156,7 @@ impl Authors<'_> {
             sequence,
         ) = (body, state.tip().sequence + 1);
         state
-            .check_ceilings(self.genesis, &batches)
+            .check_ceilings(&batches)
             .context("too many payments a ledger")
             .context(BadInput)?;
         // As a node would that took part, and so still has them in its cache.
@@ -165,9 +165,7 @@ impl Authors<'_> {
             .try_for_each(|batch| store.keep_batch(batch))?;
         let proposal = state.propose(self.validator(sequence), close_time_ms, &batches);
         let (ledger, applied) =
-            state.close(self.genesis, proposal, batches, &checked, |input| {
-                store.output(input)
-            })?;
+            state.close(proposal, batches, &checked, |input| store.output(input))?;
         ensure!(
             applied.confirmations.len() == checked.len(),
             "ledger {sequence} of the history passed a payment over"

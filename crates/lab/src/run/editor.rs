@@ -159,7 +159,7 @@ fn holds(refusal: &Refusal, edit: &Edit, map: &TrustMap, charter: &Charter) -> b
         fbas.nodes().iter().filter(is_named).collect()
     };
     match refusal {
-        Refusal::Unusable { .. } => false,
+        Refusal::Unusable { .. } | Refusal::Outdated { .. } => false,
         Refusal::Split {
             liars,
             sides,

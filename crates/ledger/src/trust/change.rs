@@ -1,4 +1,4 @@
-//! What an edit can do to the trust map.
+//! What an edit can do to the trust map, or to the rulebook.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Edit, EditError, Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
-use crate::PublicKey;
+use crate::{Amendment, PublicKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -20,21 +20,25 @@ pub enum Change {
     RotateAdmin(PublicKey),
     Admit(Firm),
     Expel(String),
+    /// Changes the rulebook, and leaves the map as it is.
+    Amend(Amendment),
 }
 
 impl Change {
-    /// A key that becomes an admin key, and so must sign to show that its owner holds it and agrees.
-    pub fn incoming_admin(&self) -> Option<PublicKey> {
+    /// The keys that it gives a power to. Each must sign, to show that its owner holds it and agrees.
+    pub fn incoming_keys(&self) -> &[PublicKey] {
         match self {
-            Change::RotateAdmin(key) => Some(*key),
-            Change::Admit(firm) => Some(firm.admin),
-            _ => None,
+            Change::RotateAdmin(key) => std::slice::from_ref(key),
+            Change::Admit(firm) => std::slice::from_ref(&firm.admin),
+            Change::Amend(Amendment::AddAsset(asset)) => &asset.issuer.keys,
+            Change::Amend(Amendment::SetIssuer { issuer, .. }) => &issuer.keys,
+            _ => &[],
         }
     }
 
-    /// Whether a quorum of firms must approve with their admin keys.
+    /// Whether a quorum of firms must approve with their admin keys. An issuer can replace its own keys without them.
     pub fn needs_the_members(&self) -> bool {
-        matches!(self, Change::Admit(_) | Change::Expel(_))
+        matches!(self, Change::Admit(_) | Change::Expel(_) | Change::Amend(_))
     }
 }
 
@@ -74,6 +78,7 @@ impl Edit {
                     .for_each(|firm| firm.trusts.forget(name));
             }
             Change::RotateAdmin(key) => firm.admin = *key,
+            Change::Amend(_) => {}
             Change::Admit(newcomer) => edited.firms.push(newcomer.clone()),
             Change::Expel(name) => {
                 let expelled = edited.firms.remove(position(name)?);
@@ -160,6 +165,7 @@ impl fmt::Display for Change {
                     .try_for_each(|node| write!(f, " and {}", Change::PutNode(node.clone())))
             }
             Change::Expel(name) => write!(f, "expel {name}"),
+            Change::Amend(amendment) => amendment.fmt(f),
         }
     }
 }

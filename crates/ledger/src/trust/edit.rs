@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use trellis_quorum::NodeSet;
 
 use super::{Change, MapError, Roster};
-use crate::{Domain, Hash, PublicKey, SecretKey, Signature, encode};
+use crate::{
+    Amendment, Domain, Hash, KeySet, MAX_SIGNERS, PublicKey, Rulebook, SecretKey, Signature, encode,
+};
 
 /// Room for a quorum set that names every firm of the largest network.
 pub const MAX_EDIT_BYTES: usize = 48 * 1024;
@@ -19,7 +20,7 @@ const EDIT: Domain = Domain::new("trellis/trust-edit");
 #[serde(deny_unknown_fields)]
 pub struct Edit {
     pub network: Hash,
-    /// The firm that asks. To admit or expel a firm, any member can be the sponsor.
+    /// The firm that asks. To admit or expel a firm, or to amend the rulebook, any member can be the sponsor.
     pub firm: String,
     /// Above that of every edit of this firm that a ledger has taken, so that none can be replayed.
     pub serial: u64,
@@ -28,7 +29,7 @@ pub struct Edit {
     pub change: Change,
 }
 
-/// An admin key's signature on an edit's id.
+/// An admin's or an issuer's signature on an edit's id.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -51,7 +52,7 @@ pub enum EditError {
     #[error("the edit was made for another network; make it again for this one")]
     Network,
     #[error(
-        "the edit is over the limit of {MAX_EDIT_BYTES} bytes, or its groups are nested too deep; simplify it"
+        "the edit is over the limit of {MAX_EDIT_BYTES} bytes or {MAX_SIGNERS} new keys, or its groups are nested too deep; simplify it"
     )]
     TooLarge,
     #[error("the edit has expired; make it again")]
@@ -64,10 +65,12 @@ pub enum EditError {
     UnknownNode { firm: String, node: String },
     #[error("the edit lacks the signature of {0}; have that key sign it")]
     Unsigned(String),
-    #[error(
-        "admitting or expelling a firm needs the admin keys of a quorum of firms; collect more signatures"
-    )]
+    #[error("this edit needs the admin keys of a quorum of firms; collect more signatures")]
     NoQuorumOfAdmins,
+    #[error(
+        "replacing an issuer needs {0} of its present keys, or else the admin keys of a quorum of firms; collect more signatures"
+    )]
+    NoIssuer(u8),
     #[error("key {0} signed twice, or has no say in this edit; remove its signature")]
     StraySigner(PublicKey),
     #[error("the signature of key {0} is not for this edit; have it sign again")]
@@ -89,13 +92,13 @@ impl Edit {
         }
     }
 
-    /// Whether `signers` are all the keys that this edit needs under `roster`.
+    /// Whether `signers` are all the keys that this edit needs.
     pub(super) fn check_authority(
         &self,
         roster: &Roster,
+        rulebook: &Rulebook,
         signers: &BTreeSet<PublicKey>,
     ) -> Result<(), EditError> {
-        let firms = &roster.map().firms;
         let firm = roster
             .map()
             .firm(&self.firm)
@@ -106,55 +109,78 @@ impl Edit {
                 firm.name
             )));
         }
-        if self
-            .change
-            .incoming_admin()
-            .is_some_and(|key| !signers.contains(&key))
-        {
-            return Err(EditError::Unsigned("the new admin key".into()));
+        let mut incoming = self.change.incoming_keys().iter();
+        if let Some(key) = incoming.find(|key| !signers.contains(key)) {
+            return Err(EditError::Unsigned(match self.change {
+                Change::Amend(_) => format!("the new issuer key {}", key.address()),
+                _ => "the new admin key".into(),
+            }));
         }
-        if self.change.needs_the_members() {
-            let approving = (0..firms.len()).filter(|index| signers.contains(&firms[*index].admin));
-            if !roster.holds_a_quorum(&approving.fold(NodeSet::EMPTY, |nodes, index| {
-                nodes | roster.nodes_of(index)
-            })) {
-                return Err(EditError::NoQuorumOfAdmins);
-            }
+        if !self.change.needs_the_members() || roster.admins_hold_a_quorum(signers) {
+            return Ok(());
         }
-        Ok(())
+        match self.outgoing_issuer(rulebook) {
+            Some(issuer) if issuer.is_met(|key| signers.contains(key)) => Ok(()),
+            Some(issuer) => Err(EditError::NoIssuer(issuer.need)),
+            None => Err(EditError::NoQuorumOfAdmins),
+        }
     }
 
-    fn gives_a_say_to(&self, roster: &Roster, key: PublicKey) -> bool {
+    fn outgoing_issuer<'a>(&self, rulebook: &'a Rulebook) -> Option<&'a KeySet> {
+        match &self.change {
+            Change::Amend(Amendment::SetIssuer { code, .. }) => rulebook.issuer_of(code),
+            _ => None,
+        }
+    }
+
+    fn gives_a_say_to(&self, roster: &Roster, rulebook: &Rulebook, key: PublicKey) -> bool {
         let mut with_a_say = roster
             .map()
             .firms
             .iter()
             .filter(|firm| firm.name == self.firm || self.change.needs_the_members());
-        self.change.incoming_admin() == Some(key) || with_a_say.any(|firm| firm.admin == key)
+        self.change.incoming_keys().contains(&key)
+            || with_a_say.any(|firm| firm.admin == key)
+            || self
+                .outgoing_issuer(rulebook)
+                .is_some_and(|issuer| issuer.keys.contains(&key))
     }
 }
 
 impl SignedEdit {
-    /// Adds `admin`'s signature, in place of any that it gave before.
-    pub fn signed_by(mut self, admin: &SecretKey) -> SignedEdit {
+    pub fn signed_by(self, key: &SecretKey) -> SignedEdit {
+        let signature = key.sign(&self.edit.id());
+        self.with_approval(Approval {
+            signer: key.public(),
+            signature,
+        })
+    }
+
+    /// Adds `approval`, in place of any that its signer gave before.
+    pub fn with_approval(mut self, approval: Approval) -> SignedEdit {
         self.approvals
-            .retain(|approval| approval.signer != admin.public());
-        self.approvals.push(Approval {
-            signer: admin.public(),
-            signature: admin.sign(&self.edit.id()),
-        });
+            .retain(|given| given.signer != approval.signer);
+        self.approvals.push(approval);
         self
     }
 
     /// The keys that signed, if they are enough. Only keys with a say may sign, which bounds the work.
-    pub fn verify(&self, roster: &Roster) -> Result<BTreeSet<PublicKey>, EditError> {
+    pub fn verify(
+        &self,
+        roster: &Roster,
+        rulebook: &Rulebook,
+    ) -> Result<BTreeSet<PublicKey>, EditError> {
         // One that came as JSON may be nested too deep for peers to decode, and would spoil the batch that carried it.
         let bytes = encode(&self.edit);
-        if bytes.len() > MAX_EDIT_BYTES || Edit::try_from_slice(&bytes).is_err() {
+        if bytes.len() > MAX_EDIT_BYTES
+            || Edit::try_from_slice(&bytes).is_err()
+            || self.edit.change.incoming_keys().len() > MAX_SIGNERS
+        {
             return Err(EditError::TooLarge);
         }
         self.edit.check_authority(
             roster,
+            rulebook,
             &self
                 .approvals
                 .iter()
@@ -163,7 +189,7 @@ impl SignedEdit {
         )?;
         let (id, mut signers) = (self.edit.id(), BTreeSet::new());
         for Approval { signer, signature } in &self.approvals {
-            if !self.edit.gives_a_say_to(roster, *signer) || !signers.insert(*signer) {
+            if !self.edit.gives_a_say_to(roster, rulebook, *signer) || !signers.insert(*signer) {
                 return Err(EditError::StraySigner(*signer));
             }
             if !signer.verifies(&id, signature) {

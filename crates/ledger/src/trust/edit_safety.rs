@@ -9,7 +9,45 @@ use trellis_quorum::analysis::{self, KeepGoing, OutOfTime};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::{Change, Edit, NamedQuorumSet, Node, Refusal, Roster};
-use crate::Charter;
+use crate::{Amendment, Charter, Rulebook};
+
+/// The nodes, as whoever checks an edit sees them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Presence {
+    /// Those that are taking part now.
+    pub present: NodeSet,
+    /// Those that say that they can run the version of the protocol after the one in force.
+    pub upgraded: NodeSet,
+}
+
+impl Edit {
+    /// Whether an honest validator endorses this edit, of the map or of the rulebook.
+    pub fn verdict(
+        &self,
+        roster: &Roster,
+        rulebook: &Rulebook,
+        presence: &Presence,
+        keep_going: KeepGoing<'_>,
+    ) -> Verdict {
+        let under = |charter| EditSafety {
+            charter,
+            keep_going,
+        };
+        let Change::Amend(amendment) = &self.change else {
+            return under(&rulebook.charter).judge(roster, self, &presence.present);
+        };
+        match (rulebook.amended(amendment), amendment) {
+            (Err(error), _) => Refusal::Unusable {
+                reason: error.to_string(),
+            }
+            .into(),
+            (Ok(_), Amendment::SetCharter(new)) => {
+                under(new).judge_succession(&rulebook.charter, roster, presence)
+            }
+            (Ok(_), Amendment::AddAsset(_) | Amendment::SetIssuer { .. }) => Verdict::Endorse,
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -55,7 +93,7 @@ impl EditSafety<'_> {
         checked.err().unwrap_or(Verdict::Endorse)
     }
 
-    /// Judges `edit` under the map of `before`, whose nodes in `present` are taking part now.
+    /// Judges what `edit` does to the map of `before`, whose nodes in `present` are taking part now.
     pub fn judge(&self, before: &Roster, edit: &Edit, present: &NodeSet) -> Verdict {
         let after = match edit.applied_to(before.map()) {
             Ok(map) => Roster::new(map),
@@ -72,6 +110,55 @@ impl EditSafety<'_> {
             self.check_nobody_is_worse_off(before, &after, edit, present)
         };
         checks().err().unwrap_or(Verdict::Endorse)
+    }
+
+    /// Judges putting this charter in the place of `old`. A margin that rises must be there already. A new version of
+    /// the protocol stops the nodes that cannot run it, and no firm may be worse off for that.
+    pub(super) fn judge_succession(
+        &self,
+        old: &Charter,
+        roster: &Roster,
+        presence: &Presence,
+    ) -> Verdict {
+        let checks = || {
+            if self.charter.safety_margin > old.safety_margin {
+                self.check_safety(roster)?;
+            }
+            if self.charter.liveness_margin > old.liveness_margin {
+                let margin = self.charter.liveness_margin as usize;
+                self.check_liveness(roster, &roster.validators(), margin, |_| margin + 1)?;
+            }
+            if self.charter.protocol > old.protocol {
+                self.check_upgrade_strands_nobody(roster, presence)?;
+            }
+            Ok(())
+        };
+        checks().err().unwrap_or(Verdict::Endorse)
+    }
+
+    /// Each firm that is present keeps a running validator, and what it has of the liveness margin.
+    fn check_upgrade_strands_nobody(&self, roster: &Roster, presence: &Presence) -> Passed {
+        let margin = self.charter.liveness_margin as usize;
+        let present = presence.present & roster.validators();
+        let had = self.failures_to_strand(roster, &present, margin)?;
+        let going_on = present & presence.upgraded;
+        let refusal = |firm, down| Refusal::Outdated {
+            protocol: self.charter.protocol,
+            firm,
+            down,
+            outdated: roster.short_names(&(present - going_on)),
+        };
+        let going_firms = roster.firm_names(&going_on);
+        let mut present_firms = roster.firm_names(&present).into_iter();
+        if let Some(firm) = present_firms.find(|firm| !going_firms.contains(firm)) {
+            return Err(refusal(firm, Vec::new()).into());
+        }
+        match self.check_liveness(roster, &going_on, margin, |firm| had[firm]) {
+            Err(Verdict::Refuse(Refusal::Stranded { firm, down, .. })) => {
+                Err(refusal(firm, down).into())
+            }
+            other => other,
+        }
     }
 
     /// For an edit to a quorum set: the threshold closest to its own with which it would be endorsed.

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Edit, Roster, TrustMap};
-use crate::{Genesis, Hash, Header, Receipt, ReceiptError, Seal};
+use crate::{Genesis, Hash, Header, Receipt, ReceiptError, Rulebook, Seal};
 
 /// The header of a ledger that changed the trust map, the edit that did it, and seals under the map before.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -27,6 +27,15 @@ pub struct SealedMap {
     pub header: Header,
     pub seals: Vec<Seal>,
     pub map: TrustMap,
+}
+
+/// The charter and the assets, a header that names them, and seals on that header.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SealedRulebook {
+    pub header: Header,
+    pub seals: Vec<Seal>,
+    pub rulebook: Rulebook,
 }
 
 #[derive(Clone, Debug)]
@@ -94,6 +103,12 @@ impl Follower {
 
     pub fn check_receipt(&self, receipt: &Receipt) -> Result<(), ReceiptError> {
         receipt.verify(&self.network, &self.roster, &self.firm)
+    }
+
+    /// Whether the network really had this rulebook at the header's ledger.
+    pub fn believes(&self, sealed: &SealedRulebook) -> bool {
+        sealed.rulebook.hash() == sealed.header.rulebook
+            && self.is_convinced_by(&sealed.header, &sealed.seals)
     }
 
     pub fn is_convinced_by(&self, header: &Header, seals: &[Seal]) -> bool {

@@ -1,4 +1,4 @@
-//! The trust map in force, and the edits on their way to changing it, as part of the ledger's state.
+//! The trust map and the rulebook in force, and the edits on their way to changing them, as part of the ledger's state.
 //!
 //! A ledger takes a signed edit as *pending*. Each validator runs the safety check on it, off the ledger's path, and endorses
 //! it for the map that it checked. Here endorsements are only counted, so no ledger depends on a solver. The edit
@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::{Approval, Change, Edit, EditError, Roster, SignedEdit, TrustMap};
-use crate::{Batch, Domain, Hash, PublicKey};
+use crate::{Batch, Domain, Hash, PublicKey, Rulebook};
 
 /// An edit that is not endorsed in this time lapses, however far off its expiry. Signatures may take days to gather,
 /// but a refused edit must not lie in wait for a map under which it happens to pass.
@@ -56,7 +56,7 @@ pub struct Motion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Stage {
     Pending,
-    /// This ledger left the map that the edit asked for.
+    /// This ledger left the map or the rulebook that the edit asked for.
     Enacted {
         ledger: u64,
     },
@@ -100,6 +100,8 @@ pub struct ChosenSet {
 #[derive(Clone)]
 pub struct Governance {
     roster: Arc<Roster>,
+    rulebook: Arc<Rulebook>,
+    rulebook_hash: Hash,
     /// Each firm's latest edit. That of an expelled firm stays, so its serials are still used up if it returns.
     motions: BTreeMap<String, Motion>,
     /// The signatures on each firm's latest edit. These and `chosen_sets` decide nothing here, so no header commits to them.
@@ -110,13 +112,15 @@ pub struct Governance {
 }
 
 impl Governance {
-    /// The next ledger that may change the map, if an edit is on its way.
+    /// The next ledger that may change the map or the rulebook, if an edit is on its way.
     pub fn changes_at(&self) -> Option<u64> {
         self.changes_at
     }
 
-    pub(crate) fn new(map: TrustMap) -> Governance {
+    pub(crate) fn new(map: TrustMap, rulebook: Rulebook) -> Governance {
         Governance {
+            rulebook_hash: rulebook.hash(),
+            rulebook: Arc::new(rulebook),
             roster: Arc::new(Roster::new(map)),
             motions: BTreeMap::new(),
             approvals: BTreeMap::new(),
@@ -127,6 +131,14 @@ impl Governance {
 
     pub fn roster(&self) -> &Arc<Roster> {
         &self.roster
+    }
+
+    pub fn rulebook(&self) -> &Arc<Rulebook> {
+        &self.rulebook
+    }
+
+    pub(crate) fn rulebook_hash(&self) -> Hash {
+        self.rulebook_hash
     }
 
     /// Each firm's latest edit, by the firm's name.
@@ -182,7 +194,7 @@ impl Governance {
         signed: &SignedEdit,
     ) -> Result<(), EditError> {
         self.check_fresh(network, close_time_ms, &signed.edit)?;
-        signed.verify(&self.roster).map(drop)
+        signed.verify(&self.roster, &self.rulebook).map(drop)
     }
 
     /// Takes in the notices of one ledger. At most one edit takes effect.
@@ -232,7 +244,7 @@ impl Governance {
                 continue;
             }
             *looked_at += 1;
-            let Ok(signers) = signed.verify(&self.roster) else {
+            let Ok(signers) = signed.verify(&self.roster, &self.rulebook) else {
                 continue;
             };
             let motion = Motion {
@@ -287,7 +299,11 @@ impl Governance {
         let Some(motion) = endorsed.min_by_key(|motion| motion.taken_in) else {
             return;
         };
-        let Ok(map) = motion.edit.applied_to(self.roster.map()) else {
+        let rulebook = match &motion.edit.change {
+            Change::Amend(amendment) => self.rulebook.amended(amendment),
+            _ => Ok(Rulebook::clone(&self.rulebook)),
+        };
+        let (Ok(map), Ok(rulebook)) = (motion.edit.applied_to(self.roster.map()), rulebook) else {
             return motion.end(Stage::Lapsed);
         };
         motion.end(Stage::Enacted { ledger: sequence });
@@ -306,24 +322,43 @@ impl Governance {
                 },
             );
         }
-        if map == *self.roster.map() {
-            return;
+        if map != *self.roster.map() {
+            motion.take_token(close_time_ms);
+            self.replace_map(map);
+        } else if rulebook != *self.rulebook {
+            motion.take_token(close_time_ms);
+            self.replace_rulebook(rulebook);
         }
-        motion.take_token(close_time_ms);
-        let roster = Arc::new(Roster::new(map));
+    }
+
+    fn replace_map(&mut self, map: TrustMap) {
+        self.roster = Arc::new(Roster::new(map));
         self.motions
             .values_mut()
             .for_each(|motion| motion.endorsers.clear());
-        self.lapse(|motion| {
-            motion
-                .edit
-                .check_authority(&roster, &motion.signers)
-                .is_err()
-        });
-        self.roster = roster;
+        self.lapse_unauthorized();
     }
 
-    /// Commits to everything here but the map itself.
+    fn replace_rulebook(&mut self, rulebook: Rulebook) {
+        if rulebook.charter != self.rulebook.charter {
+            // They were checked against the old margins, and endorsements of them may still be on their way.
+            self.lapse(|_| true);
+        }
+        (self.rulebook_hash, self.rulebook) = (rulebook.hash(), Arc::new(rulebook));
+        self.lapse_unauthorized();
+    }
+
+    fn lapse_unauthorized(&mut self) {
+        let (roster, rulebook) = (self.roster.clone(), self.rulebook.clone());
+        self.lapse(|motion| {
+            let authority = motion
+                .edit
+                .check_authority(&roster, &rulebook, &motion.signers);
+            authority.is_err()
+        });
+    }
+
+    /// Commits to everything here but the map and the rulebook.
     pub(crate) fn pending_hash(&self) -> Hash {
         MOTIONS.hash_of(&(&self.motions, self.changes_at))
     }
@@ -339,6 +374,7 @@ impl BorshSerialize for Governance {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (
             self.roster.map(),
+            &*self.rulebook,
             &self.motions,
             &self.approvals,
             &self.chosen_sets,
@@ -350,15 +386,15 @@ impl BorshSerialize for Governance {
 
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Governance> {
-        let (map, motions, approvals, chosen_sets, changes_at) =
-            <(TrustMap, _, _, _, _)>::deserialize_reader(reader)?;
+        let (map, rulebook, motions, approvals, chosen_sets, changes_at) =
+            <(TrustMap, Rulebook, _, _, _, _)>::deserialize_reader(reader)?;
         map.check().map_err(io::Error::other)?;
         Ok(Governance {
             motions,
             approvals,
             chosen_sets,
             changes_at,
-            ..Governance::new(map)
+            ..Governance::new(map, rulebook)
         })
     }
 }

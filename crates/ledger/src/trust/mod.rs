@@ -17,8 +17,8 @@ mod tests;
 
 pub use change::Change;
 pub use edit::{Approval, Edit, EditError, MAX_EDIT_BYTES, SignedEdit};
-pub use edit_safety::{EditSafety, Verdict};
-pub use follower::{FollowError, Follower, MapChange, SealedMap};
+pub use edit_safety::{EditSafety, Presence, Verdict};
+pub use follower::{FollowError, Follower, MapChange, SealedMap, SealedRulebook};
 pub use governance::{
     ChosenSet, Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Notice, Stage,
 };

@@ -8,12 +8,12 @@ use trellis_quorum::analysis::Split;
 
 use super::Roster;
 
-/// In `sides` and `absent`, a firm's name stands for all its validators.
+/// In `sides`, `absent` and `outdated`, a firm's name stands for all its validators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Refusal {
-    /// The edit leaves no well-formed map.
+    /// The edit leaves no well-formed map or rulebook.
     Unusable { reason: String },
     /// If the firms in `liars` lied, the two groups of validators in `sides` could close different ledgers.
     Split {
@@ -30,6 +30,14 @@ pub enum Refusal {
         firm: String,
         down: Vec<String>,
         absent: Vec<String>,
+    },
+    /// Under version `protocol`, `firm` would have no validator, or no quorum without the firms in `down`, because the validators in
+    /// `outdated` would stop.
+    Outdated {
+        protocol: u16,
+        firm: String,
+        down: Vec<String>,
+        outdated: Vec<String>,
     },
 }
 
@@ -109,6 +117,22 @@ impl fmt::Display for Refusal {
                     f,
                     "{} would be a quorum alone, and by lying could pass any edit",
                     firms.join(" and ")
+                )
+            }
+            Refusal::Outdated {
+                protocol,
+                firm,
+                down,
+                outdated,
+            } => {
+                write!(f, "{firm} could not go on")?;
+                if !down.is_empty() {
+                    write!(f, " if {} went down", down.join(" and "))?;
+                }
+                write!(
+                    f,
+                    ", because these cannot run protocol version {protocol} yet: {}",
+                    outdated.join(", ")
                 )
             }
             Refusal::Stranded { firm, down, absent } => {

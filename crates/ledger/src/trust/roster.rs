@@ -1,6 +1,6 @@
 //! The trust map as agreement uses it: by number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_quorum::analysis::Parties;
@@ -158,6 +158,16 @@ impl Roster {
             .fbas
             .greatest_quorum(&(*nodes & self.validators), &NodeSet::EMPTY)
             .is_empty()
+    }
+
+    /// Whether the firms whose admin keys are among `signers` contain a quorum.
+    pub fn admins_hold_a_quorum(&self, signers: &BTreeSet<PublicKey>) -> bool {
+        let firms = self.map.firms.iter().enumerate();
+        let approving = firms.filter(|(_, firm)| signers.contains(&firm.admin));
+        let nodes = approving.fold(NodeSet::EMPTY, |nodes, (index, _)| {
+            nodes | self.nodes_of(index)
+        });
+        self.holds_a_quorum(&nodes)
     }
 
     /// Whether seals by `sealers` prove a ledger to a reader who relies on `firm`: they must contain a quorum, and it

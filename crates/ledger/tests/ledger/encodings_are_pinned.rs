@@ -9,7 +9,10 @@ use trellis_ledger::*;
 use crate::batch_checks_agree_with_single::edge_cases;
 use crate::merkle_paths_prove_one_leaf::leaves;
 use crate::world::*;
-use crate::{receipts_cannot_be_forged, retired_keys_prove_nothing, rules_name_each_rejection};
+use crate::{
+    amendments_change_the_rules, joint_outputs_need_enough_keys, receipts_cannot_be_forged,
+    retired_keys_prove_nothing, rules_name_each_rejection,
+};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
 
@@ -77,7 +80,7 @@ fn trees() -> Vec<Value> {
     [0, 1, 2, 5].map(entry).into()
 }
 
-/// Good payments; every kind of bad one; nothing; a trust edit; and the endorsements that enact it.
+/// Good payments; every kind of bad one; nothing; a trust edit; the endorsements that enact it; amendments; and a joint address.
 fn ledgers() -> Vec<Value> {
     let mut world = World::new();
     let mut ledgers = vec![world.close(&world.three_payments())];
@@ -118,6 +121,8 @@ fn ledgers() -> Vec<Value> {
     let endorsing = VALIDATORS.map(|name| world.batch(name, vec![endorsement.clone()], &[]));
     ledgers.push(world.close_batches(endorsing.into()));
     assert_ne!(world.state.tip().trust_map, world.genesis.map.hash());
+    ledgers.extend(amendments_change_the_rules::story(&mut world));
+    ledgers.extend(joint_outputs_need_enough_keys::story(&mut world));
 
     let entry = |ledger: &Ledger| {
         let payments = ledger
@@ -207,7 +212,7 @@ fn proofs() -> Vec<Value> {
 }
 
 fn vectors() -> Value {
-    let world = World::new();
+    let (world, treasury) = (World::new(), joint_outputs_need_enough_keys::treasury());
     json!({
         "hashes": [{ "domain": "trellis/payment", "input": "616263", "hash": Domain::new("trellis/payment").hash(b"abc") }],
         "keys": keys(),
@@ -218,8 +223,14 @@ fn vectors() -> Value {
             "hash": world.network,
             "outputs": world.outputs.iter().copied().map(output_json).collect::<Vec<_>>(),
             "header": world.state.tip(),
+            "rulebook": world.state.rulebook().as_ref(),
         },
         "payments": world.three_payments().map(|payment| payment_json(&world, &payment)),
+        "joint": {
+            "key_set": treasury,
+            "address": treasury.joint_address().address(),
+            "payment": payment_json(&world, &joint_outputs_need_enough_keys::spend(&world, std::slice::from_ref(&treasury), &["bob", "desk"])),
+        },
         "trees": trees(),
         "ledgers": ledgers(),
         "receipts": receipts(),

@@ -111,16 +111,10 @@ fn a_firms_lanes_share_one_ceiling() {
     let [north_1, north_2, east] =
         ["north-1", "north-2", "east-1"].map(|author| world.batch(author, Vec::new(), &[]));
     world.genesis.charter.max_firm_bytes = east.size() as u64;
+    world.state = State::at_genesis(&world.genesis);
+    assert_eq!(world.state.check_ceilings(&[north_1.clone(), east]), Ok(()));
     assert_eq!(
-        world
-            .state
-            .check_ceilings(&world.genesis, &[north_1.clone(), east]),
-        Ok(())
-    );
-    assert_eq!(
-        world
-            .state
-            .check_ceilings(&world.genesis, &[north_1, north_2]),
+        world.state.check_ceilings(&[north_1, north_2]),
         Err(InvalidProposal::TooLarge)
     );
 }

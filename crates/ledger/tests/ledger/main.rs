@@ -1,10 +1,12 @@
 //! The ledger's promises, tested through its public interface.
 
 mod addresses_catch_typos;
+mod amendments_change_the_rules;
 mod apply_matches_a_plain_model;
 mod batch_checks_agree_with_single;
 mod bytes_are_parsed_strictly;
 mod encodings_are_pinned;
+mod joint_outputs_need_enough_keys;
 mod ledgers_spend_once;
 mod merkle_paths_prove_one_leaf;
 mod overlapping_slots_take_each_batch_once;

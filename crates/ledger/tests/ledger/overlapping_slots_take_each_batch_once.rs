@@ -80,9 +80,7 @@ fn a_proposal_is_for_an_open_slot_and_keeps_lanes_in_order() {
         number: 10,
         ..entry
     }];
-    let verdict = world
-        .state
-        .check_batches(&world.genesis, &misnamed, &[numbered(&world, 9)]);
+    let verdict = world.state.check_batches(&misnamed, &[numbered(&world, 9)]);
     assert_eq!(verdict, Err(InvalidProposal::WrongBatches));
 }
 

@@ -24,7 +24,7 @@ pub fn cases(world: &World) -> Vec<(Payment, Rejection)> {
             draft(&[1], &[output("bob", USD, 500), output("bob", USD, 0)]),
             ZeroAmount,
         ),
-        (to_bob(2, 500), UnknownAsset { asset: 2 }),
+        (to_bob(2, 500), Unbalanced { asset: USD }),
         (changing(change(2, 0, 0)), UnknownAsset { asset: 2 }),
         (
             PaymentBuilder {

@@ -2,7 +2,9 @@
 
 use std::convert::Infallible;
 
-use trellis_ledger::trust::{Firm, Member, NamedQuorumSet, Node, Notice, Role, TrustMap};
+use trellis_ledger::trust::{
+    Change, Edit, Firm, Member, NamedQuorumSet, Node, Notice, Role, SignedEdit, TrustMap,
+};
 use trellis_ledger::*;
 
 pub const USD: AssetId = 0;
@@ -18,6 +20,10 @@ pub fn key(name: &str) -> SecretKey {
     let mut seed = [0; 32];
     seed[..name.len()].copy_from_slice(name.as_bytes());
     SecretKey::from_seed(seed)
+}
+
+pub fn key_set(need: u8, names: &[&str]) -> KeySet {
+    KeySet::new(need, names.iter().map(|name| key(name).public()).collect()).unwrap()
 }
 
 pub fn output(owner: &str, asset: AssetId, amount: u64) -> Output {
@@ -112,6 +118,15 @@ impl World {
     }
 
     pub fn with_window(max_open_slots: u32) -> World {
+        World::with_charter(Charter {
+            ledger_ms: 0,
+            protocol: 1,
+            max_open_slots,
+            ..Charter::default()
+        })
+    }
+
+    pub fn with_charter(charter: Charter) -> World {
         let asset = |code: &str| Asset {
             code: code.into(),
             decimals: 2,
@@ -121,11 +136,7 @@ impl World {
         let mut genesis = Genesis {
             name: "vectors".into(),
             close_time_ms: FOUNDED_MS,
-            charter: Charter {
-                ledger_ms: 0,
-                max_open_slots,
-                ..Charter::default()
-            },
+            charter,
             assets: vec![asset("USD"), asset("KES")],
             map: map(),
             output_count: 0,
@@ -162,7 +173,7 @@ impl World {
     pub fn judge_at(&self, payment: &Payment, close_time_ms: u64) -> Result<(), Rejection> {
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
         self.state
-            .judge(&self.genesis, payment.view(), close_time_ms, read)
+            .judge(payment.view(), close_time_ms, read)
             .unwrap()
     }
 
@@ -189,14 +200,11 @@ impl World {
         batches.retain(|batch| !self.state.is_stale(&batch.lane(), batch.number()));
         self.state.check_proposal(&proposal).unwrap();
         self.state
-            .check_batches(&self.genesis, &proposal.manifest, &batches)
+            .check_batches(&proposal.manifest, &batches)
             .unwrap();
         let checked = check_batches(&self.network, &batches).concat();
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
-        let (ledger, applied) = self
-            .state
-            .close(&self.genesis, proposal, batches, &checked, read)
-            .unwrap();
+        let (ledger, applied) = self.state.close(proposal, batches, &checked, read).unwrap();
         self.outputs
             .extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
         ledger
@@ -204,6 +212,38 @@ impl World {
 
     pub fn close(&mut self, payments: &[Payment]) -> Ledger {
         self.close_batches(vec![self.batch("north-1", Vec::new(), payments)])
+    }
+
+    /// An amendment that north sponsors, signed by the keys with these names.
+    pub fn motion(&self, amendment: Amendment, signers: &[&str]) -> SignedEdit {
+        let last = self.state.governance().motions().get("north");
+        let edit = Edit {
+            network: self.network,
+            firm: "north".into(),
+            serial: last.map_or(1, |motion| motion.edit.serial + 1),
+            expiry_ms: FOUNDED_MS + 600_000,
+            change: Change::Amend(amendment),
+        };
+        signers
+            .iter()
+            .fold(edit.unsigned(), |signed, name| signed.signed_by(&key(name)))
+    }
+
+    /// Closes one ledger that takes the edit, and every validator's endorsement of it.
+    pub fn endorse(&mut self, signed: &SignedEdit) -> Ledger {
+        let endorsement = Notice::Endorsement {
+            edit: signed.edit.id(),
+            map: self.state.roster().hash(),
+        };
+        let batch = |name: &str| {
+            let edit = (name == "north-1").then(|| Notice::Edit(Box::new(signed.clone())));
+            self.batch(
+                name,
+                edit.into_iter().chain([endorsement.clone()]).collect(),
+                &[],
+            )
+        };
+        self.close_batches(VALIDATORS.map(batch).into())
     }
 
     pub fn receipt(&self, ledger: &Ledger, payment: &Payment, sealers: &[&str]) -> Receipt {

@@ -76,7 +76,7 @@ impl PaymentRequest {
         let (now, is_overloaded) = (api.handle.now(), api.handle.view().borrow().overloaded);
         let mut classify = retry_classifier.classify(now.steady_ms, retried, is_overloaded);
         let (mut request, subscriber) = PaymentRequest::new(api, payments.len(), wait);
-        let charter = &api.genesis.charter;
+        let charter = api.handle.view().borrow().rulebook.charter.clone();
         let overdue = Duration::from_millis(charter.ledger_ms.max(USUAL_LEDGER_MS)) + OVERDUE;
         request.overdue = (overdue < wait).then(|| Instant::now() + overdue);
         let mut queued = Vec::with_capacity(payments.len());

@@ -79,9 +79,7 @@ impl Chain {
         checked: &[Checked],
     ) -> Result<(Ledger, Applied), StorageError> {
         self.state
-            .close(&self.genesis, proposal, batches, checked, |number| {
-                disk.output(number)
-            })
+            .close(proposal, batches, checked, |number| disk.output(number))
     }
 
     pub fn apply_fetched(
@@ -107,8 +105,11 @@ impl Chain {
         if self.state.roster().hash() != self.tip_roster.hash() {
             self.membership = Membership::new(self.state.roster().clone(), &self.key);
         }
-        self.confirmations
-            .push(&ledger.header, applied.confirmations, &self.genesis.charter);
+        self.confirmations.push(
+            &ledger.header,
+            applied.confirmations,
+            &self.state.rulebook().charter,
+        );
         self.clock
             .on_ledger(ledger.header.close_time_ms, proposed_ms, now);
         let ledger = Arc::new(ledger);
@@ -231,7 +232,7 @@ impl Chain {
         payment: &Payment,
         id: &Hash,
     ) -> Result<Option<Answer>, StorageError> {
-        let (charter, expiry_ms) = (&self.genesis.charter, payment.view().expiry_ms());
+        let (charter, expiry_ms) = (&self.state.rulebook().charter, payment.view().expiry_ms());
         // Expiry is judged by close times alone. Our clock only spares a payment from being called too early.
         let opens_ms = expiry_ms
             .saturating_sub(charter.max_lifetime_ms)
@@ -242,11 +243,9 @@ impl Chain {
             .close_time_ms
             .saturating_add(1)
             .max(opens_ms);
-        let Err(rejection) =
-            self.state
-                .judge(&self.genesis, payment.view(), soonest_ms, |input| {
-                    disk.output(input)
-                })?
+        let Err(rejection) = self
+            .state
+            .judge(payment.view(), soonest_ms, |input| disk.output(input))?
         else {
             return Ok(None);
         };

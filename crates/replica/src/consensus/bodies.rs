@@ -166,7 +166,7 @@ impl Consensus {
             && cx
                 .state
                 .check_proposal(&body.proposal)
-                .and(cx.state.check_ceilings(cx.genesis, &held))
+                .and(cx.state.check_ceilings(&held))
                 .is_ok()
         {
             self.fetch(cx, slot, value, missing, in_lockstep);
@@ -206,11 +206,7 @@ impl Consensus {
         let is_valid = state.check_proposal(proposal).is_ok()
             && pool
                 .batches(state, &proposal.manifest)
-                .is_some_and(|batches| {
-                    state
-                        .check_batches(cx.genesis, &proposal.manifest, &batches)
-                        .is_ok()
-                });
+                .is_some_and(|batches| state.check_batches(&proposal.manifest, &batches).is_ok());
         body.valid = Some(is_valid);
         if !is_valid {
             return Ok(None);

@@ -43,6 +43,7 @@ impl Cost {
             | Message::Spread(_)
             | Message::WantDirect { .. }
             | Message::LeavingOut
+            | Message::CanRun(_)
             | Message::Due(_)
             | Message::WantSeal(_)
             | Message::Overload(_) => 1,

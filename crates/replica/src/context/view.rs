@@ -58,7 +58,7 @@ impl<'a> View<'a> {
     }
 
     pub fn charter(&self) -> &'a Charter {
-        &self.genesis.charter
+        &self.state.rulebook().charter
     }
 
     pub fn roster(&self) -> &'a Roster {
@@ -91,6 +91,17 @@ impl<'a> View<'a> {
     pub fn present_for(&self, slot: u64) -> NodeSet {
         let others = self.peers.at_least(slot.saturating_sub(self.windows(2)));
         (others | self.membership.only_me()) & self.roster().validators()
+    }
+
+    /// The nodes that say that they can run the version of the protocol after the one in force.
+    pub fn upgraded(&self) -> NodeSet {
+        let next = self.charter().protocol.saturating_add(1);
+        let others = self.peers.able_to_run(next);
+        if self.config.newest_protocol >= next {
+            others | self.membership.only_me()
+        } else {
+            others
+        }
     }
 
     /// The peers that do not seem to be cut off from us.

@@ -94,7 +94,7 @@ impl EditQueue {
                 .check_fresh(&state.network(), state.tip().close_time_ms, &signed.edit)
                 .is_ok()
                 && (std::mem::replace(map, roster.hash()) == roster.hash()
-                    || signed.verify(roster).is_ok())
+                    || signed.verify(roster, state.rulebook()).is_ok())
         });
         let on_its_way = |waiting: &Waiting| {
             waiting

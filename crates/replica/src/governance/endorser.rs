@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::trust::{Governance, Motion, Notice, Refusal, Stage, Verdict};
-use trellis_ledger::{Charter, Hash, MAX_NOTICES, PublicKey, State};
-use trellis_quorum::NodeSet;
+use trellis_ledger::trust::{Governance, Motion, Notice, Presence, Refusal, Stage, Verdict};
+use trellis_ledger::{Hash, MAX_NOTICES, PublicKey, State};
 
 use super::limits::{FIRST_CHECK_MS, MAX_CHECKS, RESEND_WINDOWS};
 use super::{CheckTier, SafetyCheck, SafetyResult};
@@ -28,19 +27,14 @@ struct Review {
     verdict: Verdict,
     /// How many checks in a row ran out of time.
     tries: u32,
-    present: NodeSet,
+    presence: Presence,
     found_in: u64,
     endorsed_in: Option<u64>,
 }
 
 impl Endorser {
     /// The next check for each tier that is free, oldest edit first.
-    pub fn next_checks(
-        &mut self,
-        charter: &Charter,
-        state: &State,
-        present: NodeSet,
-    ) -> Vec<SafetyCheck> {
+    pub fn next_checks(&mut self, state: &State, presence: Presence) -> Vec<SafetyCheck> {
         let (roster, pending) = (state.roster(), state.governance().pending());
         let mut checks = Vec::new();
         for tier in [CheckTier::Quick, CheckTier::Thorough] {
@@ -48,35 +42,39 @@ impl Endorser {
                 .iter()
                 .filter(|motion| !self.running.contains(&Some(motion.id)));
             let due = waiting
-                .filter_map(|motion| Some((self.tries_if_due(state, motion, &present)?, motion)));
+                .filter_map(|motion| Some((self.tries_if_due(state, motion, &presence)?, motion)));
             let next = due
                 .filter(|(tries, _)| (*tries == 0) == (tier == CheckTier::Quick))
                 .min_by_key(|(tries, _)| *tries);
             if let (None, Some((tries, motion))) = (self.running[tier as usize], next) {
                 self.running[tier as usize] = Some(motion.id);
-                let (charter, roster, edit) =
-                    (charter.clone(), roster.clone(), motion.edit.clone());
+                let (rulebook, roster, edit) = (
+                    state.rulebook().clone(),
+                    roster.clone(),
+                    motion.edit.clone(),
+                );
                 checks.push(SafetyCheck {
                     tier,
                     time_limit_ms: FIRST_CHECK_MS << tries,
-                    charter,
+                    rulebook,
                     roster,
                     edit,
-                    present,
+                    presence,
                 });
             }
         }
         checks
     }
 
-    fn tries_if_due(&self, state: &State, motion: &Motion, present: &NodeSet) -> Option<u32> {
+    fn tries_if_due(&self, state: &State, motion: &Motion, presence: &Presence) -> Option<u32> {
         let Some(review) = self.review(state.governance(), motion) else {
             return Some(0);
         };
         match review.verdict {
             Verdict::Unknown => (review.tries < MAX_CHECKS).then_some(review.tries),
-            Verdict::Refuse(Refusal::Stranded { .. }) => {
-                (review.present != *present && review.found_in < state.tip().sequence).then_some(0)
+            Verdict::Refuse(Refusal::Stranded { .. } | Refusal::Outdated { .. }) => {
+                (review.presence != *presence && review.found_in < state.tip().sequence)
+                    .then_some(0)
             }
             Verdict::Refuse(_) | Verdict::Endorse => None,
         }
@@ -89,7 +87,7 @@ impl Endorser {
             tier,
             edit,
             map,
-            present,
+            presence,
             verdict,
         }: SafetyResult,
     ) {
@@ -110,7 +108,7 @@ impl Endorser {
                 map,
                 verdict,
                 tries,
-                present,
+                presence,
                 found_in: state.tip().sequence,
                 endorsed_in: None,
             },

@@ -5,13 +5,14 @@ mod endorser;
 mod limits;
 mod safety_check;
 
-use trellis_ledger::trust::{Motion, Notice, SignedEdit, Verdict};
+use trellis_ledger::Amendment;
+use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Verdict};
 
 use self::edit_queue::EditQueue;
 use self::endorser::Endorser;
 use self::limits::RESEND_WINDOWS;
-use crate::Effect;
 use crate::context::{Context, View};
+use crate::{Effect, Message};
 
 pub use edit_queue::EditNotTaken;
 pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
@@ -20,6 +21,8 @@ pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
 pub(crate) struct Governance {
     queue: EditQueue,
     endorser: Endorser,
+    /// The tip when we last told everyone which version of the protocol we can run.
+    announced_in: u64,
 }
 
 impl Governance {
@@ -42,15 +45,32 @@ impl Governance {
         if cx.state.governance().pending().is_empty() || cx.is_behind_by(RESEND_WINDOWS) {
             return Vec::new();
         }
+        self.announce_version(cx);
         // Watchers count as present, so that a firm can warm a node up before it makes it a validator.
         let present = cx.present() | cx.peers.at_least(cx.tip().saturating_sub(1));
         // A node that sees no quorum knows too little of who is present to judge.
         if cx.roster().holds_a_quorum(&present) {
-            for check in self.endorser.next_checks(cx.charter(), cx.state, present) {
+            let presence = Presence {
+                present,
+                upgraded: cx.upgraded(),
+            };
+            for check in self.endorser.next_checks(cx.state, presence) {
                 cx.emit(Effect::CheckSafety(check));
             }
         }
         self.endorser.endorse(cx.state, &cx.key)
+    }
+
+    /// Each peer was told when its link came up. That message may have been lost, so it is repeated while it matters.
+    fn announce_version(&mut self, cx: &mut Context) {
+        let (in_force, pending) = (cx.charter().protocol, cx.state.governance().pending());
+        let is_upgrade = |motion: &&Motion| matches!(&motion.edit.change, Change::Amend(Amendment::SetCharter(new)) if new.protocol > in_force);
+        if pending.iter().any(is_upgrade)
+            && cx.tip() >= self.announced_in + cx.windows(RESEND_WINDOWS)
+        {
+            self.announced_in = cx.tip();
+            cx.broadcast(Message::CanRun(cx.config.newest_protocol));
+        }
     }
 
     pub fn on_result(&mut self, view: &View, result: SafetyResult) {

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Edit, EditSafety, Roster, Verdict};
-use trellis_ledger::{Charter, Hash};
-use trellis_quorum::NodeSet;
+use trellis_ledger::trust::{Edit, Presence, Roster, Verdict};
+use trellis_ledger::{Hash, Rulebook};
 use trellis_quorum::analysis::KeepGoing;
 
 /// A replica has at most one check running in each tier. A driver gives each tier a worker of its own, so that a hard
@@ -22,10 +21,10 @@ pub struct SafetyCheck {
     pub tier: CheckTier,
     /// How long the driver should let it run.
     pub time_limit_ms: u64,
-    pub(crate) charter: Charter,
+    pub(crate) rulebook: Arc<Rulebook>,
     pub(crate) roster: Arc<Roster>,
     pub(crate) edit: Arc<Edit>,
-    pub(crate) present: NodeSet,
+    pub(crate) presence: Presence,
 }
 
 #[derive(Clone, Debug)]
@@ -33,7 +32,7 @@ pub struct SafetyResult {
     pub(crate) tier: CheckTier,
     pub(crate) edit: Hash,
     pub(crate) map: Hash,
-    pub(crate) present: NodeSet,
+    pub(crate) presence: Presence,
     pub(crate) verdict: Verdict,
 }
 
@@ -43,16 +42,14 @@ impl SafetyCheck {
     }
 
     pub fn run(&self, keep_going: KeepGoing<'_>) -> SafetyResult {
-        let verdict = EditSafety {
-            charter: &self.charter,
-            keep_going,
-        }
-        .judge(&self.roster, &self.edit, &self.present);
+        let verdict = self
+            .edit
+            .verdict(&self.roster, &self.rulebook, &self.presence, keep_going);
         SafetyResult {
             tier: self.tier,
             edit: self.edit.id(),
             map: self.roster.hash(),
-            present: self.present,
+            presence: self.presence,
             verdict,
         }
     }

@@ -140,7 +140,7 @@ impl Recovery {
         let (sequence, bytes) = match piece {
             Missing::Chunk(_) => (0, CHUNK_BYTES * MAX_ASKED_OF_ONE as u64),
             Missing::Ledger { sequence, .. } | Missing::Gap { last: sequence, .. } => {
-                (sequence, cx.genesis.charter.max_ledger_bytes)
+                (sequence, cx.charter().max_ledger_bytes)
             }
         };
         let candidates = self.sources.candidates(now, cx.peers, sequence).into_iter();

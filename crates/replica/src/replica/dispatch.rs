@@ -34,6 +34,7 @@ impl Replica {
         let cx = &mut self.shared.context();
         self.seals.send_tip(cx, peer, self.consensus.leads_from());
         cx.send(peer, Message::Ping(cx.now.wall_ms));
+        cx.send(peer, Message::CanRun(cx.config.newest_protocol));
         self.recovery.on_link_up(cx, self.consensus.journal(), peer);
         self.consensus
             .repeat_to(cx, peer, self.consensus.open_slots());
@@ -116,6 +117,7 @@ impl Replica {
             }
 
             Message::Clock(wall_ms) => self.clock_monitor.on_report(cx, from, wall_ms),
+            Message::CanRun(protocol) => self.shared.peers_mut().can_run(&from, protocol),
             Message::Ping(sent_ms) => cx.send(
                 from,
                 Message::Pong {

@@ -57,6 +57,7 @@ impl Replica {
         if let Some(fork) = journal.as_ref().and_then(|journal| journal.fork.as_ref()) {
             return Err(fork.halt());
         }
+        check_protocol(&state, &config)?;
         let mut shared = Shared::new(config, storage, state, now)?;
         let cx = &mut shared.context();
         cx.emit(Effect::Roster(cx.membership.roster.clone()));
@@ -319,6 +320,8 @@ impl Replica {
             fence: self.consensus.journal().fence(),
             linked: roster.names(&view.peers.linked()),
             present: roster.names(&view.present()),
+            newest_protocol: view.config.newest_protocol,
+            upgraded: roster.names(&view.upgraded()),
             passed_over: passed_over
                 .map(|(key, why)| (membership.name_of(key), why.into()))
                 .collect(),
@@ -327,4 +330,17 @@ impl Replica {
             counters: self.counters(),
         }
     }
+}
+
+/// A node can apply the ledger that brings in a version which it cannot run, but it must do nothing after that.
+fn check_protocol(state: &State, config: &Config) -> Result<(), Halt> {
+    let (in_force, newest) = (state.rulebook().charter.protocol, config.newest_protocol);
+    if in_force <= newest {
+        return Ok(());
+    }
+    Err(Halt::Outdated {
+        sequence: state.tip().sequence,
+        in_force,
+        newest,
+    })
 }

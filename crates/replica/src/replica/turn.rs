@@ -2,7 +2,7 @@
 
 use trellis_ledger::{Applied, Hash, Ledger};
 
-use super::Replica;
+use super::{Replica, check_protocol};
 use crate::consensus::Decided;
 use crate::context::Context;
 use crate::liveness::Partition;
@@ -300,6 +300,10 @@ impl Replica {
         proposed_ms: Option<u64>,
     ) -> Result<(), Halt> {
         let ledger = self.shared.append(ledger, applied, proposed_ms)?;
+        if let Err(outdated) = check_protocol(self.state(), self.shared.view().config) {
+            self.sync()?;
+            return Err(outdated);
+        }
         let cx = &mut self.shared.context();
         if cx.chain.has_just_changed_map() {
             self.seals.on_map_change(cx);

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::Snapshot;
-use trellis_ledger::{Genesis, Hash, Header, Ledger, Output, PaymentView, State};
+use trellis_ledger::{
+    Amendment, Genesis, Hash, Header, KeySet, Ledger, Output, PaymentView, State,
+};
 
 use super::{Broken, Verdict, ensure};
 
@@ -19,6 +21,9 @@ pub struct ChainModel {
     pub confirmed: BTreeMap<Hash, (u64, u64)>,
     /// By sequence, the manifest of each snapshot that a node has signed.
     snapshots: BTreeMap<u64, Hash>,
+    pub protocol: u16,
+    /// By asset: its code and its issuer.
+    issuers: Vec<(String, KeySet)>,
 }
 
 /// Why a ledger cannot take a payment.
@@ -37,12 +42,36 @@ impl ChainModel {
             outputs: outputs.iter().map(|output| (*output, None)).collect(),
             confirmed: BTreeMap::new(),
             snapshots: BTreeMap::new(),
+            protocol: genesis.charter.protocol,
+            issuers: genesis
+                .assets
+                .iter()
+                .map(|asset| (asset.code.clone(), KeySet::single(asset.issuer)))
+                .collect(),
             genesis,
         }
     }
 
     pub fn tip(&self) -> &Header {
         &self.headers[self.headers.len() - 1]
+    }
+
+    pub fn asset_count(&self) -> usize {
+        self.issuers.len()
+    }
+
+    /// The tip has enacted `amendment`.
+    pub fn amend(&mut self, amendment: &Amendment) {
+        match amendment {
+            Amendment::AddAsset(asset) => self
+                .issuers
+                .push((asset.code.clone(), asset.issuer.clone())),
+            Amendment::SetIssuer { code, issuer } => {
+                let named = self.issuers.iter_mut().filter(|(held, _)| held == code);
+                named.for_each(|(_, keys)| *keys = issuer.clone());
+            }
+            Amendment::SetCharter(charter) => self.protocol = charter.protocol,
+        }
     }
 
     /// Takes in the next ledger, and checks that it applied exactly the payments that it should.
@@ -111,12 +140,26 @@ impl ChainModel {
             .filter_map(|input| self.outputs[..existing].get(*input as usize))
             .collect();
         let signed_by = |key| payment.signers().any(|signer| signer == key);
-        let issuer = |asset: u16| {
-            self.genesis
-                .assets
-                .get(usize::from(asset))
-                .map(|asset| asset.issuer)
+        let is_met = |set: &KeySet| {
+            set.keys.iter().filter(|key| signed_by(**key)).count() >= set.need.into()
         };
+        let key_sets = payment.key_sets();
+        let may_spend = |owner| {
+            signed_by(owner)
+                || key_sets
+                    .iter()
+                    .any(|set| set.joint_address() == owner && is_met(set))
+        };
+        let may_issue = |asset: u16| {
+            self.issuers
+                .get(usize::from(asset))
+                .is_some_and(|(_, issuer)| is_met(issuer))
+        };
+        // An amendment may yet allow these.
+        let is_forbidden = u16::from(payment.version()) > self.protocol
+            || payment
+                .supply_changes()
+                .any(|change| !may_issue(change.asset));
         let mut balance: BTreeMap<u16, i128> = BTreeMap::new();
         let mut book = |asset, amount: i128| *balance.entry(asset).or_default() += amount;
         known
@@ -134,12 +177,9 @@ impl ChainModel {
         let flawed = inputs.is_empty()
             || inputs.len() < payment.inputs().len()
             || payment.outputs().any(|output| output.amount == 0)
-            || payment
-                .supply_changes()
-                .any(|change| !issuer(change.asset).is_some_and(signed_by))
             || known
                 .iter()
-                .any(|(output, spent)| spent.is_some() || !signed_by(output.owner))
+                .any(|(output, spent)| spent.is_some() || !may_spend(output.owner))
             || (known.len() == inputs.len() && balance.values().any(|left| *left != 0));
         let early = payment.expiry_ms()
             > close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
@@ -148,7 +188,7 @@ impl ChainModel {
         } else if payment.expiry_ms() < close_time_ms {
             Some(Obstacle::Expired)
         } else {
-            (early || known.len() < inputs.len()).then_some(Obstacle::ForNow)
+            (early || is_forbidden || known.len() < inputs.len()).then_some(Obstacle::ForNow)
         }
     }
 

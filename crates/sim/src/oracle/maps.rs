@@ -1,11 +1,12 @@
 //! Every trust map that came into force, checked by trying every set of nodes. It shares nothing with the safety check.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use trellis_ledger::trust::{
     Change, Edit, Firm, Member, NamedQuorumSet, Notice, Role, Stage, TrustMap,
 };
-use trellis_ledger::{Charter, Genesis, Hash, Ledger, PublicKey, State};
+use trellis_ledger::{Amendment, Charter, Genesis, Hash, Ledger, PublicKey, State};
 
 use super::{Broken, Verdict, ensure};
 
@@ -36,8 +37,13 @@ impl Maps {
         }
     }
 
-    /// Takes in the next ledger, and tells whether it changed the map.
-    pub fn extend(&mut self, ledger: &Ledger, liars: &BTreeSet<PublicKey>) -> Result<bool, Broken> {
+    /// Takes in the next ledger, and returns the edit by which it changed the map or the rulebook, if it did.
+    pub fn extend(
+        &mut self,
+        ledger: &Ledger,
+        liars: &BTreeSet<PublicKey>,
+    ) -> Result<Option<Arc<Edit>>, Broken> {
+        let rulebook_before = self.state.tip().rulebook;
         let (before, sequence) = (self.state.roster().clone(), ledger.header.sequence);
         ensure!(
             self.state.replay(ledger).is_ok(),
@@ -54,8 +60,8 @@ impl Maps {
                 }
             }
         }
-        if ledger.header.trust_map == before.hash() {
-            return Ok(false);
+        if ledger.header.trust_map == before.hash() && ledger.header.rulebook == rulebook_before {
+            return Ok(None);
         }
         let enacted = Stage::Enacted { ledger: sequence };
         let edits: Vec<_> = self
@@ -71,7 +77,7 @@ impl Maps {
             "ledger {sequence} changes the map by {} edits",
             edits.len()
         );
-        let (edit, old) = (&edits[0].edit, Sets::of(before.map()));
+        let (edit, old) = (edits[0].edit.clone(), Sets::of(before.map()));
         ensure!(
             self.signed.contains(&edit.id()),
             Trust,
@@ -97,13 +103,38 @@ impl Maps {
             Trust,
             "no quorum endorsed {edit:?} for this map"
         );
-        if old.standing(old.with_keys(liars), 0) == 0 {
-            self.check_margins(edit, &old, &Sets::of(self.state.roster().map()))?;
+        let is_honest = old.standing(old.with_keys(liars), 0) == 0;
+        match &edit.change {
+            Change::Amend(Amendment::SetCharter(charter)) => {
+                let replaced = std::mem::replace(&mut self.charter, charter.clone());
+                if is_honest {
+                    self.check_raised_margins(&edit, &replaced, &old)?;
+                }
+            }
+            Change::Amend(_) => {}
+            _ if is_honest => {
+                self.check_margins(&edit, &old, &Sets::of(self.state.roster().map()))?
+            }
+            _ => {}
         }
-        Ok(true)
+        Ok(Some(edit))
     }
 
-    fn check_margins(&self, edit: &Edit, old: &Sets, new: &Sets) -> Verdict {
+    fn check_raised_margins(&self, edit: &Edit, replaced: &Charter, sets: &Sets) -> Verdict {
+        if self.charter.safety_margin > replaced.safety_margin {
+            self.check_safety(edit, sets)?;
+        }
+        let margin = self.charter.liveness_margin;
+        let is_live = || (0..sets.nodes.len()).all(|firm| sets.is_live(firm, margin));
+        ensure!(
+            margin <= replaced.liveness_margin || is_live(),
+            Trust,
+            "{edit:?} promises a margin that is not there"
+        );
+        Ok(())
+    }
+
+    fn check_safety(&self, edit: &Edit, new: &Sets) -> Verdict {
         for liars in new.of_few_firms(self.charter.safety_margin) {
             let honest = new.all & !liars;
             let is_side =
@@ -117,6 +148,11 @@ impl Maps {
                 "after {edit:?}, the nodes {liars:b} can split {split:?} off"
             );
         }
+        Ok(())
+    }
+
+    fn check_margins(&self, edit: &Edit, old: &Sets, new: &Sets) -> Verdict {
+        self.check_safety(edit, new)?;
         // Each firm is owed as much of the liveness margin as it had, and a newcomer as much as every member has.
         // An expulsion may spend it.
         let most = match edit.change {

@@ -13,6 +13,7 @@ use trellis_ledger::{Charter, Ledger, SecretKey};
 use trellis_replica::{CheckTier, Input, SafetyCheck};
 
 use super::World;
+use crate::clients::wallets;
 use crate::event::{Event, Incarnation};
 use crate::network::test_key;
 use crate::oracle::Verdict;
@@ -45,6 +46,11 @@ impl World {
         match &change {
             Change::RotateAdmin(_) => signers.push(next_admin),
             Change::Admit(newcomer) => signers.push(admin_keys(newcomer).0),
+            Change::Amend(_) => signers.extend(
+                wallets()
+                    .into_iter()
+                    .filter(|key| change.incoming_keys().contains(&key.public())),
+            ),
             _ => {}
         }
         let expiry_ms = self.ledger_time_ms() + lifetime_ms;
@@ -201,7 +207,11 @@ impl World {
             .iter()
             .map(|node| self.roster.node(node).key)
             .collect();
-        if !self.maps.extend(ledger, &liars)? {
+        let Some(edit) = self.maps.extend(ledger, &liars)? else {
+            return Ok(());
+        };
+        if let Change::Amend(amendment) = &edit.change {
+            self.follow_amendment(amendment);
             return Ok(());
         }
         self.tally.reach(if self.faults.is_empty() {

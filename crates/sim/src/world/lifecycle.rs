@@ -80,6 +80,7 @@ impl World {
             key,
             seed: self.rng.bytes(),
             override_amnesia_from,
+            newest_protocol: machine.newest_protocol,
             tuning: self.plan.tuning,
         };
         let steady_offset_ms = self.rng.one_of([0, 1_000_000_000]);
@@ -107,7 +108,7 @@ impl World {
         Ok(())
     }
 
-    /// The process has stopped by itself, which only its own disk or a snapshot can excuse.
+    /// The process has stopped by itself, which only its own disk, a snapshot or an outdated program can excuse.
     pub(super) fn halted(&mut self, at: usize, halt: Halt, if_crashed: RarePath) -> Verdict {
         self.log
             .record(self.now_ms, format_args!("node {at} stops: {halt}"));
@@ -130,6 +131,19 @@ impl World {
             }
             Halt::Storage(StorageError::Damaged(_)) if machine.fault_state.damaged => {}
             Halt::Storage(_) => ensure!(false, Survival, "with a sound disk, it stopped: {halt}"),
+            Halt::Outdated { in_force, .. } => {
+                let is_right =
+                    (machine.newest_protocol + 1..=self.chain.protocol).contains(&in_force);
+                // The oracles never hear of the ledger on which it stops, so it may be the first to have closed that.
+                let is_ahead =
+                    in_force == self.chain.protocol + 1 && in_force > machine.newest_protocol;
+                ensure!(
+                    is_right || is_ahead || misled,
+                    Survival,
+                    "it stopped: {halt}"
+                );
+                self.machines[at].newest_protocol = in_force;
+            }
             _ => ensure!(misled, Agreement, "it stopped: {halt}"),
         }
         self.crash(at, aftermath);

@@ -1,5 +1,6 @@
 //! A whole network in one thread, moved on one event at a time.
 
+mod amendments;
 mod attacks;
 mod checks;
 mod edits;
@@ -154,6 +155,7 @@ impl World {
         }
         self.events.add(self.plan.pace_ms(), Event::NextPayment);
         self.events.add(self.plan.pace_ms(), Event::NextEdit);
+        self.events.add(self.plan.pace_ms(), Event::NextAmendment);
         let first_fault_ms =
             self.rng.one_of([0, 2_000, 2_000]) + self.rng.within(0..=2 * self.plan.pace_ms());
         self.events.add(first_fault_ms, Event::NextFault);
@@ -275,6 +277,7 @@ impl World {
             Event::Found(incarnation, finding) => self.input(incarnation, *finding),
             Event::NextEdit => self.next_edit(),
             Event::Adversary => self.tick_adversary(),
+            Event::NextAmendment => self.next_amendment(),
             Event::NextFault => self.next_fault(),
             Event::EndFault(fault) => self.end_within_margins(fault),
         }
@@ -356,6 +359,7 @@ fn machines(
             joining: None,
             incarnations: 0,
             override_amnesia_from: None,
+            newest_protocol: plan.charter.protocol + u16::from(!plan.outdated.contains(node)),
             fault_state,
             record,
         }

@@ -114,7 +114,8 @@ fn a_watcher_does_not_give_up_on_its_only_validator_for_being_far_away() {
             world.wait_for("an answer", |world| answer(world).is_some())?;
             assert!(
                 matches!(answer(world), Some(Answer::Confirmed { .. })),
-                "{:?}",
+                "{}{:?}",
+                world.account(),
                 answer(world)
             );
             world.run_for(370)?;

@@ -68,6 +68,11 @@ fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
 fn a_proposal_for_another_network_convicts_nobody() {
     play(plan(0, 5, 7), |world| {
         world.run_for(500)?;
+        // In its own turn the liar would make one more proposal for this network, which would rightly convict it.
+        while world.status(1).unwrap().slot.leader.as_deref() == Some("f0-1") {
+            world.time_a_slot()?;
+            world.run_for(500)?;
+        }
         let tip = world.replica(1).unwrap().state().tip().clone();
         let elsewhere = trellis_ledger::SlotId::after(trellis_ledger::Hash([1; 32]), &tip);
         let foreign = Proposal::sign(

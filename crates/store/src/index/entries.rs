@@ -1,7 +1,8 @@
 //! Turning ledgers into entries, and reading those back.
 //!
 //! A payment's inputs are only numbers, and looking up their owners would cost a read each. But each input's owner is
-//! among the signers. So every signer's entry lists all the inputs, and a reader picks out those that it owns.
+//! among the signers, or a joint address that they speak for. So the entry of each of those lists all the inputs, and a
+//! reader picks out those that it owns.
 
 use std::ops::Range;
 
@@ -72,15 +73,13 @@ impl Draft {
 
     /// An output's number is written as its distance from the ledger's end, which is shorter.
     fn add_pieces(&mut self, salt: &Salt, index: u64, payment: PaymentView, first_distance: u64) {
-        for (place, signer) in payment.signers().enumerate() {
-            if !payment
-                .signers()
-                .take(place)
-                .any(|earlier| earlier == signer)
-            {
+        let joint_owners = payment.joint_owners();
+        let spenders = || payment.signers().chain(joint_owners.iter().copied());
+        for (place, spender) in spenders().enumerate() {
+            if !spenders().take(place).any(|earlier| earlier == spender) {
                 let head = [2 * index, payment.inputs().len() as u64];
                 self.add_piece(
-                    salt.of_owner(&signer),
+                    salt.of_owner(&spender),
                     head.into_iter().chain(payment.inputs()),
                 );
             }

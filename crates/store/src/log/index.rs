@@ -14,7 +14,7 @@ use crate::Name;
 use crate::disk::{Files, Handle};
 
 const PLACE_BYTES: usize = 12;
-const HEADER_BYTES: usize = 252;
+const HEADER_BYTES: usize = 284;
 
 pub(crate) struct Index {
     pub ledgers: Table<LedgerEntry>,

@@ -148,7 +148,7 @@ impl Chain {
             .collect();
         let proposal = state.propose(&key(), sequence, &batches);
         let read = |number: u64| Ok::<_, Infallible>(self.outputs[number as usize]);
-        let Ok((ledger, applied)) = state.close(&self.genesis, proposal, batches, &checked, read);
+        let Ok((ledger, applied)) = state.close(proposal, batches, &checked, read);
         assert_eq!(applied.confirmations.len(), 6);
         self.outputs
             .extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));

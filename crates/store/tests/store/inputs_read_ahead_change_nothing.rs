@@ -78,7 +78,7 @@ fn close(chain: &Chain, batch: &Batch, checked: &[Checked]) -> (Ledger, Vec<u8>,
         reads += 1;
         Ok::<_, Infallible>(chain.outputs[number as usize])
     };
-    let Ok((ledger, _)) = state.close(&chain.genesis, proposal, vec![batch.clone()], checked, read);
+    let Ok((ledger, _)) = state.close(proposal, vec![batch.clone()], checked, read);
     (ledger, encode(&state), reads)
 }
 

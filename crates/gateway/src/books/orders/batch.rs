@@ -415,7 +415,9 @@ fn check_trade(order: &Countersign, desk: PublicKey, spent: &[&OutputRow]) -> Re
     for row in spent {
         *surplus.entry(row.asset).or_default() -= i128::from(row.amount);
     }
-    let is_plain = payment.supply_changes().len() == 0 && payment.signers().skip(1).eq([desk]);
+    let is_plain = payment.supply_changes().len() == 0
+        && payment.key_sets().is_empty()
+        && payment.signers().skip(1).eq([desk]);
     if is_plain && surplus.values().all(|units| *units == 0) {
         return Ok(());
     }

@@ -53,13 +53,18 @@ async fn countersign(fixture: &mut Fixture, quote: &str, draft: &PaymentBuilder)
 #[tokio::test]
 async fn a_desk_signs_only_the_quoted_trade() {
     let (mut fixture, trade) = desk_and_trade().await;
-    let cheats: [fn(&mut PaymentBuilder); 7] = [
+    let cheats: [fn(&mut PaymentBuilder); 8] = [
         |draft| draft.inputs.push(11),
         |draft| draft.inputs.push(12),
         |draft| draft.outputs[2].amount -= 1,
         |draft| draft.outputs[1].asset = KES,
         |draft| draft.outputs[1].owner = stranger().public(),
         |draft| draft.signers.reverse(),
+        |draft| {
+            draft
+                .key_sets
+                .push(trellis_ledger::KeySet::single(draft.signers[1]))
+        },
         |draft| {
             draft.supply_changes.push(SupplyChange {
                 asset: KES,

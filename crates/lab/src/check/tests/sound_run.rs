@@ -156,9 +156,7 @@ impl Run {
         let proposal = state.propose(&key, now, &batches);
         let checked = check_batches(&network, &batches).concat();
         let read = |number: u64| Ok::<_, ()>(outputs[number as usize]);
-        let (ledger, applied) = state
-            .close(&self.genesis, proposal, batches, &checked, read)
-            .unwrap();
+        let (ledger, applied) = state.close(proposal, batches, &checked, read).unwrap();
         outputs.extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
         let served = Some(Served {
             sequence,

@@ -270,7 +270,7 @@ fn a_firm_that_everyone_needs_cannot_make_itself_a_quorum_even_with_no_margins()
     map.firms
         .iter_mut()
         .for_each(|firm| firm.trusts = NamedQuorumSet::of_firms(7, TOP));
-    small.governance = Governance::new(map);
+    small.governance = Governance::new(map, Rulebook::clone(small.governance.rulebook()));
     assert_eq!(
         small.judge("m04", trust(2, &["m04", "m05"]), &[]),
         Verdict::Endorse

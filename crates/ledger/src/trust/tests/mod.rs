@@ -7,7 +7,7 @@ mod only_endorsed_edits_take_effect;
 use trellis_quorum::NodeSet;
 
 use super::*;
-use crate::{Batch, Charter, Domain, Hash, SecretKey};
+use crate::{Batch, Charter, Domain, Hash, Rulebook, SecretKey};
 
 const NETWORK: Hash = Hash([7; 32]);
 const TOP: [&str; 7] = ["m01", "m02", "m03", "m04", "m05", "m06", "m07"];
@@ -56,7 +56,13 @@ struct Small {
 impl Small {
     fn new() -> Small {
         let file = NetworkFile::parse(include_str!("../../../../../networks/small.toml")).unwrap();
-        let governance = Governance::new(file.to_map(key, |_| "localhost:1".into()).unwrap());
+        let governance = Governance::new(
+            file.to_map(key, |_| "localhost:1".into()).unwrap(),
+            Rulebook {
+                charter: file.charter.clone(),
+                assets: Vec::new(),
+            },
+        );
         Small {
             charter: file.charter,
             governance,

@@ -76,6 +76,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(trust::map_changes))
         .routes(routes!(trust::edits, trust::submit_edit))
         .routes(routes!(network::network))
+        .routes(routes!(network::rulebook))
         .routes(routes!(network::genesis))
         .routes(routes!(network::genesis_chunk))
         .routes(routes!(margins::margins))

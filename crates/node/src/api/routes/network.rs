@@ -2,38 +2,71 @@
 
 use axum::Json;
 use axum::response::Response;
-use trellis_client::api::{Address, Amount, AssetInfo, ErrorCode, Network};
-use trellis_ledger::encode;
+use serde::Deserialize;
+use trellis_client::api::{Amount, AssetInfo, ErrorCode, Network, RulebookReply};
+use trellis_ledger::trust::SealedRulebook;
+use trellis_ledger::{Rulebook, encode};
+use utoipa::IntoParams;
 
 use super::RawBytes;
 use crate::api::context::Context;
-use crate::api::failure::{Failure, InPath};
+use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::media::BYTES;
+use crate::api::seals::{enough_seals, own_firm};
 
 /// What a wallet needs before it signs
 #[utoipa::path(get, path = "/v1/network", tag = "network",
     responses((status = 200, description = "The network's identity, charter and assets", body = Network)))]
 pub(super) async fn network(api: Context) -> Result<Json<Network>, Failure> {
     let supplies = api.handle.supplies().await?;
-    let assets = (0..=u16::MAX)
-        .zip(&api.genesis.assets)
-        .zip(supplies.value)
-        .map(|((id, asset), supply)| AssetInfo {
-            id,
-            code: asset.code.clone(),
-            decimals: asset.decimals,
-            issuer: Address(asset.issuer),
-            supply: Amount(supply),
-        });
-    let (name, charter) = (api.genesis.name.clone(), api.genesis.charter.clone());
+    let rulebook = supplies.rulebook;
+    let assets = (0..).zip(&rulebook.assets).zip(supplies.value);
+    let assets = assets.map(|((id, asset), supply)| AssetInfo {
+        id,
+        code: asset.code.clone(),
+        decimals: asset.decimals,
+        issuer: (&asset.issuer).into(),
+        supply: Amount(supply),
+    });
     Ok(Json(Network {
         as_of: supplies.sequence,
         close_time_ms: supplies.close_time_ms,
         network: api.network,
-        name,
-        charter,
+        name: api.genesis.name.clone(),
+        charter: rulebook.charter.clone(),
         assets: assets.collect(),
     }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct RulebookQuery {
+    /// The firm whose quorum set the seals must satisfy. By default the node's own.
+    firm: Option<String>,
+}
+
+/// The charter and the assets in force, with proof
+///
+/// For a reader who takes no node's word for what an asset's number means. Check the seals under the newest trust map,
+/// and the rulebook's hash against the header's `rulebook`.
+#[utoipa::path(get, path = "/v1/rulebook", tag = "network", params(RulebookQuery),
+    responses((status = 200, description = "The rulebook, a header that names it, and seals", body = RulebookReply)))]
+pub(super) async fn rulebook(
+    api: Context,
+    InQuery(query): InQuery<RulebookQuery>,
+) -> Result<Response, Failure> {
+    let view = api.served().await?;
+    let firm = query.firm.unwrap_or_else(|| own_firm(&api, &view.roster));
+    let seals = enough_seals(&api, &view.tip, &view.roster, &firm)
+        .await?
+        .value;
+    let as_of = view.tip.sequence;
+    let sealed = SealedRulebook {
+        rulebook: Rulebook::clone(&view.rulebook),
+        header: view.tip,
+        seals,
+    };
+    api.download_json(as_of, &RulebookReply { as_of, sealed })
 }
 
 /// The genesis, in its canonical bytes

@@ -37,6 +37,8 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         fence: status.fence,
         linked: status.linked,
         present: status.present,
+        newest_protocol: status.newest_protocol,
+        upgraded: status.upgraded,
         passed_over: status.passed_over,
         wrong_clocks: status
             .wrong_clocks

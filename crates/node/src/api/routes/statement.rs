@@ -6,7 +6,7 @@ use axum::http::header::{CONTENT_DISPOSITION, HeaderValue};
 use axum::response::Response;
 use serde::Deserialize;
 use trellis_client::api::{Address, ErrorCode};
-use trellis_ledger::{Asset, AssetId};
+use trellis_ledger::{AssetId, AssetRules};
 use trellis_store::index::Statement;
 use utoipa::IntoParams;
 
@@ -42,7 +42,9 @@ pub(super) async fn statement(
     let as_of = tip.sequence;
     let written = api.read_index(tip, move |api, reader| {
         let statement = reader.statement(&owner.0, period_ms, MAX_ENTRIES)?;
-        Ok(statement.map(|statement| csv(&statement, &api.genesis.assets)))
+        // Read after the statement, so that it has every asset that the statement can name.
+        let rulebook = api.handle.view().borrow().rulebook.clone();
+        Ok(statement.map(|statement| csv(&statement, &rulebook.assets)))
     });
     let too_long = format!("the period has over {MAX_ENTRIES} payments; ask for a shorter one");
     let text = written
@@ -56,14 +58,14 @@ pub(super) async fn statement(
     Ok(response)
 }
 
-fn csv(statement: &Statement, assets: &[Asset]) -> String {
+fn csv(statement: &Statement, assets: &[AssetRules]) -> String {
     let moved = statement
         .entries
         .iter()
         .flat_map(|entry| entry.movements.keys());
     let involved: BTreeSet<&AssetId> = statement.opening.keys().chain(moved).collect();
     let mut text = String::from("asset,kind,time,ledger,payment,reference,amount,balance\r\n");
-    for (id, Asset { code, decimals, .. }) in
+    for (id, AssetRules { code, decimals, .. }) in
         (0..).zip(assets).filter(|(id, _)| involved.contains(id))
     {
         let decimal = |amount: i128| decimal(amount, *decimals);

@@ -84,11 +84,13 @@ pub(super) async fn submit_edit(
     api: Context,
     upload: Upload,
 ) -> Result<Json<EditSubmitted>, Failure> {
-    let roster = api.served().await?.roster;
+    let view = api.served().await?;
     // Forgeries are stopped here, where they cost the replica nothing.
     let verified = api.work(move |_| {
         let signed: SignedEdit = upload.json()?;
-        signed.verify(&roster).map_err(EditNotTaken::from)?;
+        signed
+            .verify(&view.roster, &view.rulebook)
+            .map_err(EditNotTaken::from)?;
         Ok((signed.edit.id(), signed))
     });
     let (id, signed) = verified.await?;

@@ -73,7 +73,7 @@ impl Recovery {
             && is_asked
             && is_ours
             && is_newer
-            && signed.verify(roster).is_ok()
+            && signed.verify(roster, view.state.rulebook()).is_ok()
         {
             self.catch_up.newer_set = Some(set.clone());
         }

@@ -30,6 +30,7 @@ fn ledger(sequence: u64) -> Ledger {
         output_count: 0,
         state: none,
         trust_map: none,
+        rulebook: none,
     };
     let proposal = Proposal::sign(
         &SecretKey::from_seed([1; 32]),

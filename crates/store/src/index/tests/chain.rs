@@ -231,9 +231,7 @@ impl Chain {
             .state
             .propose(&key, close_time_ms, std::slice::from_ref(&batch));
         let read = |number| Ok::<_, Infallible>(self.outputs[number as usize]);
-        let Ok((ledger, _)) =
-            self.state
-                .close(&self.log.genesis, proposal, vec![batch], &checked, read);
+        let Ok((ledger, _)) = self.state.close(proposal, vec![batch], &checked, read);
         let (sequence, mut unspent) =
             (ledger.header.sequence, self.unspent.last().unwrap().clone());
         for (index, (payment, first_output)) in (0..).zip(ledger.applied()) {

@@ -25,7 +25,7 @@ export async function show({ status }) {
   const [validators, absent] = ["validators", "absent"].map((field) => firms.flatMap((firm) => firm[field]));
   const { tip, wait } = status;
   return [
-    heading(about.name, note(`${plural(firms.length, "firm")} · network `, shortCode(about.network))),
+    heading(about.name, note(`${plural(firms.length, "firm")} · protocol ${about.charter.protocol} · network `, shortCode(about.network))),
     status.slot.open_ms > 5000 && stall(status.slot),
     tiles(
       ["Ledger", ledgerLink(tip.sequence), `closed at ${clock(tip.close_time_ms)} UTC`],
@@ -84,13 +84,15 @@ function ledgers(headers) {
   });
 }
 
+const signers = ({ need, keys }) => [keys.length > 1 && `${need} of `, keys.map((key) => [addressLink(key), " "])];
+
 const supplies = (assets) =>
   table(assets, {
     key: (asset) => asset.id,
     empty: "The network has no assets.",
     columns: [
       ["Asset", (asset) => asset.code],
-      ["Issuer", (asset) => addressLink(asset.issuer), "spare"],
+      ["Issuer", (asset) => signers(asset.issuer), "spare"],
       ["In circulation", (asset) => decimal(asset.supply, asset), "number"],
     ],
   });

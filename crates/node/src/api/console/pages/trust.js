@@ -78,7 +78,15 @@ const overview = (firms) =>
     ],
   });
 
-function change({ trust, put_node, retire_node, rotate_admin, admit, expel }) {
+function amendment({ add_asset, set_issuer, set_charter }) {
+  const signers = ({ need, keys }) => [`${need} of `, keys.map((key) => [shortCode(key), " "])];
+  if (add_asset) return [`to add ${add_asset.code}, issued by `, signers(add_asset.issuer)];
+  if (set_issuer) return [`to have ${set_issuer.code} issued by `, signers(set_issuer.issuer)];
+  return `to make the charter: ${list(Object.entries(set_charter).map(([name, value]) => `${name} ${value}`))}`;
+}
+
+function change({ trust, put_node, retire_node, rotate_admin, admit, expel, amend }) {
+  if (amend) return amendment(amend);
   if (trust) return `to need ${inWords(trust)}`;
   if (put_node) return `to run ${put_node.name} as a ${put_node.role} at ${put_node.address}`;
   if (rotate_admin) return ["to change its admin key to ", shortCode(rotate_admin)];

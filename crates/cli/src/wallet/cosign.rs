@@ -1,0 +1,187 @@
+//! `trellis wallet sign` and `send`: gathering a draft's signatures, and delivering it.
+//!
+//! The file is the one record of the payment. Sending it again is always safe, since a ledger takes it at most once.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use trellis_client::wallet::{Outcome, Paid};
+use trellis_ledger::{Hash, NEWEST_PROTOCOL, Payment};
+
+use super::home::Money;
+use super::pay::describe;
+use super::{Connection, Home, Reply};
+use crate::files;
+use crate::signer::Signer;
+
+#[derive(clap::Args)]
+pub struct SignArgs {
+    /// The file that `wallet draft` wrote. The signature is added to it
+    draft: PathBuf,
+    /// The name of a key in this wallet, or a key's file. Without it, the draft is only shown
+    key: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct SendArgs {
+    /// The file that `wallet sign` completed
+    draft: PathBuf,
+    /// Stop waiting after this many seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 180)]
+    timeout: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Draft {
+    pub network: Hash,
+    /// With zeros for the signatures that it lacks.
+    pub payment: Payment,
+}
+
+pub fn sign(home: &Home, args: &SignArgs) -> Result<Reply> {
+    let connection = home.connection()?;
+    let mut draft = Draft::read(&args.draft, &connection)?;
+    // Showing it comes first, so that a draft which cannot be shown in full is never signed.
+    draft.show(&connection)?;
+    if let Some(key) = &args.key {
+        let signer = if key.contains(['.', '/', ':']) {
+            Signer::open(key)?
+        } else {
+            home.keyring().unlock(key)?.into()
+        };
+        let signed = draft
+            .payment
+            .with_signature(&signer.public(), signer.sign(&draft.id())?);
+        draft.payment = signed.with_context(|| {
+            format!(
+                "{} is not one of the draft's signers",
+                signer.public().address()
+            )
+        })?;
+        files::write_json(&args.draft, &draft)?;
+    }
+    draft.show(&connection)
+}
+
+pub async fn send(home: &Home, args: &SendArgs) -> Result<Reply> {
+    let (connection, began) = (home.connection()?, Instant::now());
+    let draft = Draft::read(&args.draft, &connection)?;
+    let missing = draft.missing_signers();
+    ensure!(
+        missing.is_empty(),
+        "these have yet to sign: {}",
+        missing.join(", ")
+    );
+    let delivered = connection.nodes.deliver(&draft.payment);
+    let Ok(outcome) = tokio::time::timeout(Duration::from_secs(args.timeout), delivered).await
+    else {
+        let text = "no final answer yet. It may still go through: send the same file again".into();
+        return Ok(Reply {
+            holds: false,
+            ..Reply::new(text, json!({ "status": "pending" }))?
+        });
+    };
+    let paid = Paid {
+        id: draft.id(),
+        outcome: outcome?,
+    };
+    let text = match paid.outcome {
+        Outcome::Expired => format!(
+            "expired, and no money moved; make a new draft\npayment {}",
+            paid.id
+        ),
+        _ => describe(paid, &args.draft.display().to_string(), began.elapsed()),
+    };
+    Ok(Reply {
+        holds: matches!(paid.outcome, Outcome::Confirmed { .. }),
+        ..Reply::new(text, paid)?
+    })
+}
+
+impl Draft {
+    fn read(path: &Path, connection: &Connection) -> Result<Draft> {
+        let draft: Draft = files::read_json(path, "a draft of a payment")?;
+        ensure!(
+            draft.network == connection.genesis.hash(),
+            "the draft is for another network, {}",
+            draft.network
+        );
+        Ok(draft)
+    }
+
+    fn id(&self) -> Hash {
+        self.payment.view().id(&self.network)
+    }
+
+    fn missing_signers(&self) -> Vec<String> {
+        let (payment, id) = (self.payment.view(), self.id());
+        let signed = payment.signers().zip(payment.signatures());
+        let missing = signed.filter(|(signer, signature)| !signer.verifies(&id, signature));
+        missing.map(|(signer, _)| signer.address()).collect()
+    }
+
+    /// All that a signer agrees to. A payment balances, so its outputs and what it redeems are all that it can spend.
+    pub fn show(&self, connection: &Connection) -> Result<Reply> {
+        let (payment, missing) = (self.payment.view(), self.missing_signers());
+        ensure!(
+            u16::from(payment.version()) <= NEWEST_PROTOCOL,
+            "the draft needs version {} of the protocol; install a newer program",
+            payment.version()
+        );
+        let money = |asset, units: u64| Money::new(&connection.rulebook, asset, units);
+        let inputs: Vec<String> = payment.inputs().map(|input| input.to_string()).collect();
+        let mut text = format!(
+            "Payment {} spends the outputs numbered {}, and",
+            self.id(),
+            inputs.join(", ")
+        );
+        for keys in payment.key_sets() {
+            text += &format!(
+                "\n  may spend from the joint address {}, which is {keys}",
+                keys.joint_address().address()
+            );
+        }
+        for change in payment.supply_changes() {
+            for (verb, units) in [("issues", change.issued), ("redeems", change.redeemed)] {
+                if units > 0 {
+                    text += &format!("\n  {verb} {}", money(change.asset, units));
+                }
+            }
+        }
+        for output in payment.outputs() {
+            text += &format!(
+                "\n  pays {} to {}",
+                money(output.asset, output.amount),
+                output.owner.address()
+            );
+        }
+        if !payment.reference().is_empty() {
+            text += &format!(
+                "\nreference: {}",
+                String::from_utf8_lossy(payment.reference()).escape_debug()
+            );
+        }
+        let opens_ms = payment
+            .expiry_ms()
+            .saturating_sub(connection.rulebook.charter.max_lifetime_ms);
+        text += &format!(
+            "\nA ledger can take it from {} to {}.\n",
+            utc(opens_ms),
+            utc(payment.expiry_ms())
+        );
+        text += &match &missing[..] {
+            [] => "It has all its signatures.".into(),
+            missing => format!("These have yet to sign: {}", missing.join(", ")),
+        };
+        Reply::new(text, json!({ "id": self.id(), "missing": missing }))
+    }
+}
+
+fn utc(time_ms: u64) -> String {
+    let time = jiff::Timestamp::from_millisecond(time_ms.try_into().unwrap_or(i64::MAX));
+    time.map_or_else(|_| time_ms.to_string(), |time| format!("{time:.0}"))
+}

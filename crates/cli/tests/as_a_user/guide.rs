@@ -1,0 +1,150 @@
+//! Four firms, each in a folder of its own, that run the commands of `docs/operating.md` as they are written.
+
+use std::process::{Command, Stdio};
+
+use crate::harness::*;
+
+pub const FIRMS: [&str; 4] = ["north", "east", "south", "west"];
+/// All that ever passes between the folders.
+const PUBLIC_FILES: [&str; 5] = [
+    ".firm.json",
+    ".pub",
+    "terms.toml",
+    "motion.json",
+    "payment.json",
+];
+
+/// A block of commands, with the words after its `sh` that say who runs it.
+pub struct Step {
+    who: String,
+    pub script: String,
+}
+
+pub fn steps(heading: &str) -> Vec<Step> {
+    let guide = std::fs::read_to_string(in_repository("docs/operating.md")).unwrap();
+    let (_, rest) = guide.split_once(&format!("\n## {heading}\n")).unwrap();
+    let step = |block: &str| {
+        let (who, script) = block.strip_prefix("sh ")?.split_once('\n')?;
+        Some(Step {
+            who: who.into(),
+            script: script.into(),
+        })
+    };
+    let section = rest.split("\n## ").next().unwrap();
+    let steps: Vec<Step> = section.split("```").filter_map(step).collect();
+    assert!(!steps.is_empty(), "{heading} has no commands");
+    steps
+}
+
+pub struct Firms {
+    nodes: [Option<Running>; 4],
+    pub folders: [User; 4],
+    pub ports: Ports,
+    network: String,
+    /// The command that runs a firm's node.
+    node_script: String,
+}
+
+impl Firms {
+    pub fn found() -> Firms {
+        Firms::found_with("")
+    }
+
+    /// `charter` is more lines for that table of the terms.
+    pub fn found_with(charter: &str) -> Firms {
+        let mut firms = Firms {
+            nodes: Default::default(),
+            folders: FIRMS.map(|_| User::new()),
+            ports: Ports::claim(),
+            network: String::new(),
+            node_script: String::new(),
+        };
+        for mut step in steps("Founding a network") {
+            step.script = step
+                .script
+                .replace("[charter]", &format!("[charter]\n{charter}"));
+            firms.take(step);
+        }
+        firms
+    }
+
+    /// Returns all that the commands printed.
+    pub fn follow(&mut self, heading: &str) -> String {
+        steps(heading)
+            .into_iter()
+            .map(|step| self.take(step))
+            .collect()
+    }
+
+    fn take(&mut self, Step { who, script }: Step) -> String {
+        if who == "each, left running" {
+            self.node_script = script;
+            (0..4).for_each(|firm| self.start(firm));
+            (0..4).for_each(|firm| self.until_it_serves(firm));
+            return String::new();
+        }
+        let is_named =
+            |firm: &usize| who == "each" || who.split(", ").any(|name| name == FIRMS[*firm]);
+        let run = |firm| {
+            let said = self.run(firm, &script).says(0, "").out;
+            self.publish(firm);
+            said
+        };
+        let said: Vec<String> = (0..4).filter(is_named).map(run).collect();
+        assert!(!said.is_empty(), "the guide has a step for {who}");
+        if script.contains("trellis genesis") {
+            self.network = said[0].lines().last().unwrap().into();
+            assert!(
+                said.iter()
+                    .all(|said| said.trim_end().ends_with(&self.network))
+            );
+        }
+        said.concat()
+    }
+
+    pub fn run(&self, firm: usize, script: &str) -> Ran {
+        Ran::of(&mut self.shell(firm, script))
+    }
+
+    fn shell(&self, firm: usize, script: &str) -> Command {
+        let mut shell = self.folders[firm].program("sh");
+        let [api, address] = [0, 1]
+            .map(|second| format!("127.0.0.1:{}", self.ports.first + 2 * firm as u16 + second));
+        shell.envs([
+            ("FIRM", FIRMS[firm]),
+            ("API", &api),
+            ("ADDRESS", &address),
+            ("NETWORK", &self.network),
+            ("TRELLIS_NODE", &format!("http://{api}")),
+        ]);
+        shell.args(["-euc", script]);
+        shell
+    }
+
+    pub fn start(&mut self, firm: usize) {
+        let mut shell = self.shell(firm, &format!("exec {}", self.node_script));
+        self.nodes[firm] = Some(Running(shell.stderr(Stdio::null()).spawn().unwrap()));
+    }
+
+    pub fn stop(&mut self, firm: usize) {
+        self.nodes[firm] = None;
+    }
+
+    pub fn until_it_serves(&self, firm: usize) {
+        eventually("a node serves", || {
+            self.run(firm, "trellis status").code == 0
+        });
+    }
+
+    /// Gives every firm the public files that `firm` has.
+    pub fn publish(&self, firm: usize) {
+        let from = &self.folders[firm];
+        for entry in std::fs::read_dir(from.path("")).unwrap() {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            if PUBLIC_FILES.iter().any(|ending| name.ends_with(ending)) {
+                let text = from.read(&name);
+                self.folders.iter().for_each(|to| to.write(&name, &text));
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The charter: the pace, margins, ceilings and protocol version that the firms have agreed on.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_BATCH_BYTES;
+
+/// This build can run every version of the protocol up to this one. `docs/protocol.md` says what each adds.
+pub const NEWEST_PROTOCOL: u16 = 2;
+
+/// No charter can allow a larger ledger, so that messages and buffers have a bound that is known beforehand.
+const LARGEST_LEDGER_BYTES: u64 = 48 << 20;
+
+/// No charter can open more slots at once.
+pub const MAX_WINDOW: u64 = 32;
+/// A slot among distant firms ends within about this time, so slots that begin further apart need not overlap.
+const OVERLAP_MS: u64 = 1_000;
+
+/// An [`Amendment`](crate::Amendment) can change all of it but the lifetime and the window.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct Charter {
+    /// The least time between ledgers. With 0 the network sets its own pace, and rests while it has nothing to do.
+    pub ledger_ms: u64,
+    /// The network must stay safe with this many firms lying.
+    pub safety_margin: u32,
+    /// Firms must stay live with this many others down.
+    pub liveness_margin: u32,
+    /// How long before its expiry a ledger can first take a payment.
+    pub max_lifetime_ms: u64,
+    pub max_ledger_bytes: u64,
+    /// The most of one ledger that a firm's lanes can take.
+    pub max_firm_bytes: u64,
+    /// The most slots that may be open at once. See [`Charter::window`].
+    pub max_open_slots: u32,
+    /// The version of the protocol in force. A node that cannot run it stops.
+    pub protocol: u16,
+}
+
+impl Charter {
+    /// How many slots may be open at once: no more than would begin within a second.
+    pub fn window(&self) -> u64 {
+        let overlapping = OVERLAP_MS.checked_div(self.ledger_ms).unwrap_or(u64::MAX);
+        overlapping.min(self.max_open_slots.into()).max(1)
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let sizes = [
+            4 * MAX_BATCH_BYTES as u64,
+            self.max_firm_bytes,
+            self.max_ledger_bytes,
+            LARGEST_LEDGER_BYTES,
+        ];
+        self.max_lifetime_ms >= 1_000
+            && (1..=MAX_WINDOW).contains(&self.max_open_slots.into())
+            && sizes.is_sorted()
+            && self.protocol >= 1
+    }
+}
+
+impl Default for Charter {
+    fn default() -> Charter {
+        Charter {
+            ledger_ms: 0,
+            safety_margin: 0,
+            liveness_margin: 0,
+            max_lifetime_ms: 150_000,
+            max_ledger_bytes: 32 << 20,
+            max_firm_bytes: 12 << 20,
+            max_open_slots: 12,
+            protocol: NEWEST_PROTOCOL,
+        }
+    }
+}
+
+impl fmt::Display for Charter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Charter {
+            ledger_ms,
+            safety_margin,
+            liveness_margin,
+            max_lifetime_ms,
+            max_ledger_bytes,
+            max_firm_bytes,
+            max_open_slots,
+            protocol,
+        } = self;
+        write!(
+            f,
+            "protocol={protocol} safety_margin={safety_margin} liveness_margin={liveness_margin} ledger_ms={ledger_ms} \
+             max_open_slots={max_open_slots} max_lifetime_ms={max_lifetime_ms} max_ledger_bytes={max_ledger_bytes} \
+             max_firm_bytes={max_firm_bytes}"
+        )
+    }
+}

@@ -1,0 +1,167 @@
+//! The charter and the assets in force, and the amendments that change them.
+//!
+//! The rulebook is ledger state, and each header has its hash. An amendment is one kind of trust edit, so it is signed,
+//! checked, endorsed and enacted as those are, and no slot ever runs under two rulebooks.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{AssetId, Charter, Domain, Hash, KeySet, KeySetError};
+
+/// Every ledger hashes each asset's supply.
+pub const MAX_ASSETS: usize = 1_024;
+
+const RULEBOOK: Domain = Domain::new("trellis/rulebook");
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Rulebook {
+    pub charter: Charter,
+    /// An asset's id is its position here. None is ever removed, or given another code or other decimals.
+    pub assets: Vec<AssetRules>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct AssetRules {
+    pub code: String,
+    /// Where wallets put the decimal point. The ledger knows only whole numbers.
+    pub decimals: u8,
+    /// Who must sign a payment that changes the supply.
+    pub issuer: KeySet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Amendment {
+    /// It gets the next id, and starts with no supply.
+    AddAsset(AssetRules),
+    SetIssuer {
+        code: String,
+        issuer: KeySet,
+    },
+    SetCharter(Charter),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RulebookError {
+    #[error(
+        "asset {0:?} needs a code of its own, of 1 to 12 capitals or digits, and at most 18 decimals"
+    )]
+    Asset(String),
+    #[error("a network has at most {MAX_ASSETS} assets")]
+    TooManyAssets,
+    #[error("the network has no asset {0:?}")]
+    UnknownAsset(String),
+    #[error(transparent)]
+    Issuer(#[from] KeySetError),
+    #[error(
+        "the charter needs a lifetime of at least a second, 1 to 32 open slots, a protocol version above 0, and \
+         1 MiB <= max_firm_bytes <= max_ledger_bytes <= 48 MiB"
+    )]
+    Charter,
+    #[error(
+        "max_lifetime_ms cannot change, because nodes rely on it to say that a payment was never applied"
+    )]
+    LifetimeChanged,
+    #[error(
+        "the number of slots open at once must stay {0}, because it bounds the votes that a node may have forgotten; \
+         it follows from ledger_ms and max_open_slots"
+    )]
+    WindowChanged(u64),
+    #[error("the protocol is at version {0}, and can only stay there or move to the next")]
+    ProtocolStep(u16),
+}
+
+impl Rulebook {
+    pub fn hash(&self) -> Hash {
+        RULEBOOK.hash_of(self)
+    }
+
+    pub fn asset(&self, id: AssetId) -> Option<&AssetRules> {
+        self.assets.get(usize::from(id))
+    }
+
+    pub fn asset_id(&self, code: &str) -> Option<AssetId> {
+        let position = self.assets.iter().position(|asset| asset.code == code)?;
+        position.try_into().ok()
+    }
+
+    pub fn issuer_of(&self, code: &str) -> Option<&KeySet> {
+        Some(&self.asset(self.asset_id(code)?)?.issuer)
+    }
+
+    pub fn check(&self) -> Result<(), RulebookError> {
+        if self.assets.len() > MAX_ASSETS {
+            return Err(RulebookError::TooManyAssets);
+        }
+        let mut codes = BTreeSet::new();
+        for asset in &self.assets {
+            if !is_code(&asset.code) || asset.decimals > 18 || !codes.insert(&asset.code) {
+                return Err(RulebookError::Asset(asset.code.clone()));
+            }
+            asset.issuer.check()?;
+        }
+        if self.charter.is_well_formed() {
+            Ok(())
+        } else {
+            Err(RulebookError::Charter)
+        }
+    }
+
+    /// The well-formed rulebook that `amendment` makes of this one. Whether the network can bear it is for the safety
+    /// check to say.
+    pub fn amended(&self, amendment: &Amendment) -> Result<Rulebook, RulebookError> {
+        let mut amended = self.clone();
+        match amendment {
+            Amendment::AddAsset(asset) => amended.assets.push(asset.clone()),
+            Amendment::SetIssuer { code, issuer } => {
+                let unknown = || RulebookError::UnknownAsset(code.clone());
+                let id = self.asset_id(code).ok_or_else(unknown)?;
+                amended.assets[usize::from(id)].issuer = issuer.clone();
+            }
+            Amendment::SetCharter(charter) => {
+                check_succession(&self.charter, charter)?;
+                amended.charter = charter.clone();
+            }
+        }
+        amended.check()?;
+        Ok(amended)
+    }
+}
+
+fn is_code(code: &str) -> bool {
+    let is_plain = |byte: u8| byte.is_ascii_uppercase() || byte.is_ascii_digit();
+    (1..=12).contains(&code.len()) && code.bytes().all(is_plain)
+}
+
+fn check_succession(old: &Charter, new: &Charter) -> Result<(), RulebookError> {
+    if new.max_lifetime_ms != old.max_lifetime_ms {
+        Err(RulebookError::LifetimeChanged)
+    } else if new.window() != old.window() {
+        Err(RulebookError::WindowChanged(old.window()))
+    } else if !matches!(new.protocol.checked_sub(old.protocol), Some(0 | 1)) {
+        Err(RulebookError::ProtocolStep(old.protocol))
+    } else {
+        Ok(())
+    }
+}
+
+impl fmt::Display for Amendment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Amendment::AddAsset(asset) => write!(
+                f,
+                "add the asset {}, with {} decimals, to be issued by {}",
+                asset.code, asset.decimals, asset.issuer
+            ),
+            Amendment::SetIssuer { code, issuer } => write!(f, "have {code} issued by {issuer}"),
+            Amendment::SetCharter(charter) => write!(f, "make the charter: {charter}"),
+        }
+    }
+}

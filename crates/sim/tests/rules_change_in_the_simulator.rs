@@ -1,0 +1,143 @@
+//! Amendments and upgrades among seven firms that each need five. Machine `n` is the validator of firm `fn`.
+
+use trellis_ledger::trust::{Change, Refusal, SignedEdit, Verdict};
+use trellis_ledger::{Amendment, Charter};
+use trellis_quorum::NodeId;
+use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
+
+const LONG_MS: u64 = 60_000;
+
+fn started(window: u32, outdated: &[u16]) -> World {
+    let mut plan = Plan::calm(1, Graph::flat(5, 7));
+    plan.charter = Charter {
+        ledger_ms: 0,
+        max_open_slots: window,
+        safety_margin: 1,
+        protocol: 1,
+        ..plan.charter
+    };
+    plan.outdated = outdated.iter().copied().map(NodeId).collect();
+    let mut world = World::new(plan);
+    until(&mut world, |world| world.height() >= 3);
+    world
+}
+
+fn until(world: &mut World, holds: impl Fn(&World) -> bool) {
+    assert!(
+        world.run_until(LONG_MS, holds).unwrap(),
+        "{}",
+        world.account()
+    );
+}
+
+fn charter(world: &World, machine: usize) -> Option<Charter> {
+    Some(world.replica(machine)?.state().rulebook().charter.clone())
+}
+
+fn runs_version_two(world: &World, machine: usize) -> bool {
+    charter(world, machine).is_some_and(|charter| charter.protocol == 2)
+}
+
+fn propose(world: &mut World, change: impl FnOnce(&mut Charter)) -> SignedEdit {
+    let mut charter = charter(world, 0).unwrap();
+    change(&mut charter);
+    let signed = world.sign_edit(
+        0,
+        Change::Amend(Amendment::SetCharter(charter)),
+        10 * LONG_MS,
+    );
+    assert!(world.submit_edit(0, signed.clone()));
+    signed
+}
+
+fn refusal(world: &World, signed: &SignedEdit) -> Option<Refusal> {
+    let edits = world.replica(0)?.edits();
+    match edits
+        .into_iter()
+        .find(|(motion, _)| motion.id == signed.edit.id())?
+    {
+        (_, Some(Verdict::Refuse(refusal))) => Some(refusal),
+        _ => None,
+    }
+}
+
+#[test]
+fn an_upgrade_waits_for_the_last_firm_and_then_passes_by_itself() {
+    for window in [1, 5] {
+        let mut world = started(window, &[5, 6]);
+        let signed = propose(&mut world, |charter| charter.protocol = 2);
+        world.run_for(5_000).unwrap();
+        assert!(
+            matches!(refusal(&world, &signed), Some(Refusal::Outdated { outdated, .. }) if outdated == ["f5", "f6"])
+        );
+        world.upgrade_program(5);
+        world.run_for(5_000).unwrap();
+        assert!(!runs_version_two(&world, 0));
+        world.upgrade_program(6);
+        until(&mut world, |world| {
+            (0..7).all(|at| runs_version_two(world, at))
+        });
+        world.heal().unwrap();
+    }
+}
+
+#[test]
+fn a_node_that_missed_the_upgrade_stops_on_that_ledger_and_goes_on_with_a_newer_program() {
+    for window in [1, 5] {
+        let mut world = started(window, &[6]);
+        let away = world.begin(Fault::Crash {
+            machines: vec![6],
+            fuse: None,
+            disk: Aftermath::Kept,
+        });
+        propose(&mut world, |charter| charter.protocol = 2);
+        until(&mut world, |world| runs_version_two(world, 0));
+        world.run_for(2_000).unwrap();
+        world.end(away);
+        until(&mut world, |world| {
+            world
+                .status(6)
+                .is_some_and(|status| status.newest_protocol == 1)
+        });
+        until(&mut world, |world| world.replica(6).is_none());
+        assert!(world.account().contains("can run only up to version 1"));
+        // The simulated operator installs the newer program on the same disk.
+        world.heal().unwrap();
+        assert!(runs_version_two(&world, 6));
+    }
+}
+
+#[test]
+fn validators_refuse_a_margin_that_the_map_does_not_have() {
+    let mut world = started(5, &[]);
+    let too_high = propose(&mut world, |charter| charter.safety_margin = 3);
+    world.run_for(5_000).unwrap();
+    assert!(
+        matches!(refusal(&world, &too_high), Some(Refusal::Split { liars, .. }) if liars.len() == 3)
+    );
+    propose(&mut world, |charter| charter.safety_margin = 2);
+    until(&mut world, |world| {
+        charter(world, 3).unwrap().safety_margin == 2
+    });
+    world.heal().unwrap();
+}
+
+#[test]
+fn a_blackout_at_any_point_of_an_upgrade_loses_nothing() {
+    for ledgers_after in 0..12 {
+        let mut world = started(5, &[]);
+        let signed = propose(&mut world, |charter| charter.protocol = 2);
+        let cut_at = world.height() + ledgers_after;
+        until(&mut world, |world| world.height() >= cut_at);
+        world.begin(Fault::Crash {
+            machines: (0..7).collect(),
+            fuse: None,
+            disk: Aftermath::Synced,
+        });
+        world.heal().unwrap();
+        world.submit_edit(0, signed);
+        until(&mut world, |world| {
+            (0..7).all(|at| runs_version_two(world, at))
+        });
+    }
+}

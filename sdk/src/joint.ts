@@ -1,0 +1,61 @@
+// Joint addresses, which take several keys to spend from: docs/protocol.md, section 2.
+
+import { sum } from "./amount.js";
+import type { LargestOutputs } from "./api.js";
+import { encode, hash } from "./codec.js";
+import { check } from "./error.js";
+import { addressOf, keyOf } from "./keys.js";
+import type { Network } from "./network.js";
+import { type Order, outputsOf, referenceOf } from "./order.js";
+import { MAX_PARTS, type Payment } from "./payment.js";
+import { type KeySet, keySet } from "./rulebook.js";
+
+const MAX_KEYS = 16;
+
+/** `need` of the keys with these addresses, which may come in any order. */
+export function keySetOf(need: number, addresses: string[]): KeySet {
+  const keys = [...new Set(addresses.map(keyOf))].sort();
+  const isSound = keys.length === addresses.length && keys.length <= MAX_KEYS && need >= 1 && need <= keys.length;
+  check(isSound, "malformed", `a key set has up to ${MAX_KEYS} different keys, and needs from one to all of them`);
+  return { need, keys };
+}
+
+export function jointAddress(set: KeySet): string {
+  return addressOf(hash("joint-address", encode(keySet, set)));
+}
+
+/**
+ * An unsigned payment of `order` from the joint address of `from`. Each of `signers` adds to it with `signPayment`, and
+ * `network.send` delivers it. Keep the signed bytes until they have a final answer, and draft no replacement before then.
+ */
+export async function draftJoint(network: Network, from: KeySet, signers: string[], order: Order): Promise<Payment> {
+  const isMet = from.keys.filter((key) => signers.map(keyOf).includes(key)).length >= from.need;
+  check(isMet, "malformed", `the signers must include ${from.need} of the joint address's keys`);
+  const [owner, outputs, { asset }] = [jointAddress(from), outputsOf(order), order];
+  const { as_of } = await network.tip();
+  const held = await network.nodes.ask(async (node) => {
+    const page = await node.get<LargestOutputs>(
+      `/v1/addresses/${owner}/outputs/largest?asset=${asset}&limit=${MAX_PARTS}`,
+    );
+    check(page.as_of >= as_of, "unavailable", "its indexes lag");
+    return page.outputs;
+  });
+  const inputs: number[] = [];
+  let change = -sum(outputs);
+  for (const { number, amount } of held) {
+    if (change >= 0n) break;
+    inputs.push(number);
+    change += BigInt(amount);
+  }
+  check(change >= 0n, "insufficient", `one payment from the joint address is ${-change} units of asset ${asset} short`);
+  return {
+    expiryMs: await network.expiryMs(),
+    inputs,
+    outputs: change > 0n ? [...outputs, { owner, asset, amount: change }] : outputs,
+    supplyChanges: [],
+    signers: signers.map((signer) => addressOf(keyOf(signer))),
+    reference: referenceOf(order),
+    keySets: [from],
+    signatures: [],
+  };
+}

@@ -1,0 +1,29 @@
+// The charter and the assets in force: docs/protocol.md, sections 5 and 9.
+
+import { type Hex, type Value, decode, encode, hash, hex32, list, struct, text, u16, u32, u64, u8 } from "./codec.js";
+
+export const charter = struct({
+  ledger_ms: u64,
+  safety_margin: u32,
+  liveness_margin: u32,
+  max_lifetime_ms: u64,
+  max_ledger_bytes: u64,
+  max_firm_bytes: u64,
+  max_open_slots: u32,
+  protocol: u16,
+});
+export const keySet = struct({ need: u8, keys: list(hex32) });
+const rulebook = struct({ charter, assets: list(struct({ code: text, decimals: u8, issuer: keySet })) });
+
+/** `need` of the `keys` must sign. They are in hexadecimal, and in rising order. */
+export type KeySet = Value<typeof keySet>;
+export type Rulebook = Value<typeof rulebook>;
+
+export function rulebookHash(rules: Rulebook): Hex {
+  return hash("rulebook", encode(rulebook, rules));
+}
+
+/** A copy with nothing in it that the hash leaves out. */
+export function canonical(rules: Rulebook): Rulebook {
+  return decode(rulebook, encode(rulebook, rules));
+}
