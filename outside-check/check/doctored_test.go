@@ -201,7 +201,7 @@ var doctorings = []doctoring{
 	{Reasons, "a false reason", change(submission, `"reason":"spent_input"`, "rejection.reason", "wrong_owner")},
 	{Reasons, "expired too soon", change(submission, `"status":"expired"`, "as_of", 0)},
 	{Reasons, "a reason that need not last", func(s specimen) {
-		e := s.last(submission, `"reason":"unknown_input"`)
+		e := s.last(submission, "output 1099511627776 does not exist")
 		set(e, "status", "rejected")
 		set(e, "rejection", map[string]any{"reason": "unknown_input", "input": uint64(1) << 40})
 	}},

@@ -51,12 +51,12 @@ pub fn liars_proposal(world: &World, sequence: u64, manifest: Vec<BatchRef>) -> 
 
 /// Proposes `manifest` as soon as `slot` is open, and freezes the liar's own replica before it can.
 fn propose_early(world: &mut World, slot: u64, manifest: Vec<BatchRef>) -> Result<Hash, Broken> {
+    world.begin(Fault::Pause(LIAR));
     world.wait_for("the slot to open", |world| {
         HONEST
             .iter()
             .all(|machine| world.tip_of(*machine) >= Some(slot - WINDOW))
     })?;
-    world.begin(Fault::Pause(LIAR));
     let proposal = liars_proposal(world, slot, manifest);
     let value = proposal.value.hash();
     let statement = Statement {

@@ -73,7 +73,7 @@ fn unspent(chain: &Chain) -> Vec<u64> {
 /// The ledger after the chain's tip, the state that it leaves, and how many inputs had to be read for it.
 fn close(chain: &Chain, batch: &Batch, checked: &[Checked]) -> (Ledger, Vec<u8>, usize) {
     let (mut state, mut reads) = (chain.state(chain.tip()), 0);
-    let proposal = state.propose(&key(), chain.tip() + 1, std::slice::from_ref(&batch));
+    let proposal = state.propose(&key(), chain.tip() + 1, std::slice::from_ref(batch));
     let read = |number: u64| {
         reads += 1;
         Ok::<_, Infallible>(chain.outputs[number as usize])
