@@ -105,13 +105,17 @@ fn run(args: &Args, graph: &Graph, seed: u64) -> Result<Vec<u64>> {
 
 /// Returns the slot and those firms. They are found by running the network without liars, as it runs until the attack.
 fn slot_led_by_top_firms(args: &Args, plan: Plan, roster: &Roster) -> Result<(u64, Vec<usize>)> {
-    let find = |world: &World| {
-        let sequence = Some(world.height() + 1).filter(|it| *it >= FIRST_ATTACKED_SLOT)?;
+    let top_leaders_of = |world: &World, sequence| {
         let slot = world.replica(0)?.slot(sequence)?;
         let top_firm =
             |round| Some(roster.firm_index(slot.leader_of(round)?)).filter(|it| *it < args.among);
         let firms: Option<Vec<usize>> = (1..=args.firms as u32).map(top_firm).collect();
         Some((sequence, firms?))
+    };
+    let window = plan.charter.window();
+    let find = |world: &World| {
+        let mut open = FIRST_ATTACKED_SLOT.max(world.height() + 1)..=world.height() + window;
+        open.find_map(|sequence| top_leaders_of(world, sequence))
     };
     let mut world = World::new(plan);
     let reached = world.run_until(60_000, |world| find(world).is_some());
