@@ -227,7 +227,7 @@ impl Replica {
     }
 
     /// A node that holds the proof of a fork records it and stops, until its operator gives it an empty folder.
-    fn halt_if_forked(&mut self, sequence: u64) -> Result<(), Halt> {
+    pub(super) fn halt_if_forked(&mut self, sequence: u64) -> Result<(), Halt> {
         let Some(fork) = self
             .recovery
             .find_fork(&self.shared.view(), self.records(), sequence)?

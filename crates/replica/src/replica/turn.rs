@@ -283,6 +283,8 @@ impl Replica {
             .judge_lanes(cx, self.consensus.listed_batches());
         self.append(ledger, applied, Some(arrived_ms))?;
         self.announce_tip(Seals::announce_agreed)?;
+        // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
+        self.halt_if_forked(self.state().tip().sequence + 1)?;
         let cx = &mut self.shared.context();
         if self.recovery.is_serving(cx) {
             self.consensus.forget_forgeries(cx);

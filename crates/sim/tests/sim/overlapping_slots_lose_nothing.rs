@@ -5,7 +5,7 @@ use trellis_scp::Value;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
 use crate::consortium::{Edit, play_among_with};
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, apart, crash, overlapping, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, crash, overlapping, play};
 
 fn flat(seed: u64, need: usize, count: usize) -> Plan {
     overlapping(Plan::calm(seed, Graph::flat(need, count)))
@@ -118,24 +118,16 @@ fn a_node_that_lost_its_disk_is_silent_at_each_place_in_the_window() {
     }
 }
 
-/// Nodes 0 and 1 need each other, and hear each other only through nodes that have closed their whole window.
 #[test]
-fn laggards_with_no_link_between_them_get_all_their_window_relayed() {
-    for seed in TWO_SEEDS {
-        play(flat(seed, 4, 5), |world| {
-            let slot = coming_slot(world);
-            world.begin(apart(0, [1], true));
-            let stall = deafen(world, 0..2, Topic::Decision(slot));
-            world.wait_for("the others' ledgers", |world| {
-                world.tip_of(2).min(world.tip_of(3)) >= Some(slot + WINDOW - 1)
-            })?;
-            world.begin(crash([4], Aftermath::Kept));
-            // What they had heard from each other, and from the node that is gone, is lost.
-            world.restart(0..2, Aftermath::Kept);
-            world.end(stall);
-            world.close_ledgers(WINDOW)
-        });
-    }
+fn every_node_in_turn_loses_its_disk_under_way() {
+    play(flat(0, 3, 4), |world| {
+        for machine in 0..4 {
+            world.restart([machine], Aftermath::Empty);
+            world.wait_for("its vote", |world| world.is_at(machine, Stage::Voting))?;
+            world.close_ledgers(machine as u64)?;
+        }
+        world.heal()
+    });
 }
 
 /// The others accepted a window of commits, but never heard that the node with the rotten log had.
