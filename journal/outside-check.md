@@ -225,8 +225,10 @@ losses of power, which made the check less strict. It is back before them, and t
 ## With overlapping slots
 
 The new formats came out byte for byte from the page at the first try, stale entries and delayed edits included. The vectors have a
-window of one, so only live records show those. With `ledger_ms = 0` the five promises held in every run. Two lesser ones broke:
+window of one, so only live records show those. With `ledger_ms = 0` the five promises held in every run. Three lesser ones broke:
 
+- **An overloaded node put off payments that it had confirmed**, 50 times in two runs. A full queue refuses without asking the replica,
+  and the reply was checked again only if a ledger had closed meanwhile. Now such a refusal always is.
 - **`trellis audit` called healthy folders unsound** after a loss of power, 4 times in one run: it allowed four unsealed ledgers, and
   twelve had closed at once. It now allows four windows.
 - **A watcher refused every payment** for 72 ledgers after its only validator had been cut off. At rest that would be ten minutes, since

@@ -335,3 +335,34 @@ async fn an_address_shows_a_payment_as_soon_as_it_is_confirmed() {
         .unwrap_err();
     assert_eq!(refused.code(), Some(ErrorCode::NoIndex));
 }
+
+/// The copies come faster than their signatures are checked, so most of them find no place in the queue to the replica.
+#[tokio::test]
+async fn a_full_queue_does_not_put_off_copies_of_a_confirmed_payment() {
+    const COPIES: usize = 4_096;
+    let mut network = Network::running().await;
+    let payment = network.pay(0, 1, network.expiry_ms().await, "");
+    network.settle(VALIDATOR, &payment).await;
+    // From here on no ledger closes, which would give the node another reason to look again.
+    network.kill(OTHER);
+
+    let request = format!("POST /v1/submissions?retried={COPIES}");
+    let body = serde_json::json!({ "payments": vec![payment; COPIES] }).to_string();
+    let rest = format!(
+        "content-type: application/json\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let replies: Vec<String> = std::thread::scope(|scope| {
+        let send = |_| scope.spawn(|| network.raw(VALIDATOR, &request, &rest));
+        let senders: Vec<_> = (0..16).map(send).collect();
+        senders.into_iter().map(|it| it.join().unwrap()).collect()
+    });
+    let count = |status: &str| {
+        replies
+            .concat()
+            .matches(&format!(r#""status":"{status}""#))
+            .count()
+    };
+    assert_eq!(count("try_later"), 0);
+    assert!(count("confirmed") >= COPIES);
+}

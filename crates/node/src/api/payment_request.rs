@@ -50,8 +50,8 @@ pub(crate) struct PaymentRequest {
     deadline: Option<Instant>,
     /// When the payments will be [`OVERDUE`]. `None` once that has passed.
     overdue: Option<Instant>,
-    /// The tip when it began. Every update from the replica reflects at least that ledger.
-    began_at: u64,
+    /// A ledger that every update reflects: the tip when it began, or 0 if some payment was refused without the replica.
+    known_at: u64,
 }
 
 /// What is known of the ledger when a round of updates becomes replies.
@@ -102,7 +102,9 @@ impl PaymentRequest {
                 attempt: classify(index, life_ms.min(charter.max_lifetime_ms)),
             });
         }
-        api.submit_queue.push(api.client(), queued);
+        if !api.submit_queue.push(api.client(), queued) {
+            request.known_at = 0;
+        }
         request
     }
 
@@ -125,7 +127,7 @@ impl PaymentRequest {
             updates,
             deadline,
             overdue: None,
-            began_at: api.handle.view().borrow().tip.sequence,
+            known_at: api.handle.view().borrow().tip.sequence,
         };
         let subscriber = Subscriber {
             updates: sender,
@@ -221,7 +223,7 @@ impl PaymentRequest {
         let (mut view, mut rechecked_at) = (handle.served().await.ok(), None);
         let has_moved = view
             .as_ref()
-            .is_some_and(|view| view.tip.sequence > self.began_at);
+            .is_some_and(|view| view.tip.sequence > self.known_at);
         if has_moved && updates.iter().any(|indexed| indexed.update.can_go_stale()) {
             rechecked_at = self.recheck(&mut updates).await;
             view = handle

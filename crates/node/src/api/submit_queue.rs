@@ -44,16 +44,18 @@ impl SubmitQueue {
         }
     }
 
-    /// Payments that there is no room for are told "try later".
-    pub fn push(&self, client: Option<&Arc<Client>>, mut payments: Vec<QueuedPayment>) {
-        let refuse = |queued: QueuedPayment| {
+    /// Payments that there is no room for are told "try later". Returns whether all found room.
+    pub fn push(&self, client: Option<&Arc<Client>>, mut payments: Vec<QueuedPayment>) -> bool {
+        let mut all_fit = true;
+        let mut refuse = |queued: QueuedPayment| {
+            all_fit = false;
             queued
                 .subscriber
                 .send(StatusUpdate::try_later(TryLater::Overloaded))
         };
         if self.room.available_permits() < KEPT_FOR_FIRST_TRIES {
             let retries = payments.extract_if(.., |queued| queued.attempt == Try::Again);
-            retries.for_each(refuse);
+            retries.for_each(&mut refuse);
         }
         let queue = self.queue_of(client.map(Arc::as_ref));
         // Each part of a long request queues by itself, so that no group is much larger than it should be.
@@ -63,7 +65,7 @@ impl SubmitQueue {
             let places = [&queue.room, &self.room]
                 .map(|room| room.clone().try_acquire_many_owned(payments.len() as u32));
             let [Ok(own), Ok(shared)] = places else {
-                payments.into_iter().for_each(refuse);
+                payments.into_iter().for_each(&mut refuse);
                 continue;
             };
             _ = queue.submissions.send(Submission {
@@ -72,6 +74,7 @@ impl SubmitQueue {
                 places: QueuePlaces { own, shared },
             });
         }
+        all_fit
     }
 
     fn queue_of(&self, client: Option<&Client>) -> ClientQueue {
