@@ -144,12 +144,21 @@ impl Pacemaker {
         }
         let ceiling = self.ceiling.at(now_ms).max(self.requested);
         let rounds: BTreeSet<u32> = self.requests.values().map(|it| ceiling.min(*it)).collect();
-        let requesters = |round: u32| {
-            let reached = self.requests.iter().filter(|(_, it)| **it >= round);
-            reached.map(|(node, _)| *node).collect()
-        };
         let above = rounds.into_iter().filter(|round| *round > floor);
-        above.take_while(|round| enough(requesters(*round))).last()
+        above
+            .take_while(|round| enough(self.requesters(*round)))
+            .last()
+    }
+
+    /// Those who have requested `round` or a later one.
+    fn requesters(&self, round: u32) -> NodeSet {
+        let reached = self.requests.iter().filter(|(_, it)| **it >= round);
+        reached.map(|(node, _)| *node).collect()
+    }
+
+    /// Once we have given up on our round: those who count toward entering the one that we have requested.
+    pub fn supporters(&self) -> Option<NodeSet> {
+        (!self.is_hopeful()).then(|| self.requesters(self.requested) | self.externalized)
     }
 
     pub fn note_named(&mut self, now_ms: u64) {

@@ -14,7 +14,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_quorum::NodeId;
+use trellis_quorum::{NodeId, NodeSet};
 
 use crate::balloting::Balloting;
 use crate::pacemaker::Pacemaker;
@@ -50,6 +50,11 @@ impl Rotation {
     /// The highest round that we have requested or entered.
     pub fn requested(&self) -> u32 {
         self.pacemaker.requested()
+    }
+
+    /// Those who have requested that round too, if our next step is to enter it.
+    pub fn supporters(&self) -> Option<NodeSet> {
+        self.pacemaker.supporters()
     }
 
     pub fn set_leaders(&mut self, schedule: Vec<NodeId>, start_ms: u64) {

@@ -1,4 +1,4 @@
-//! One slot at one node: nomination and ballots behind a single door.
+//! One slot at one node: nomination and ballots behind one interface.
 
 use std::collections::BTreeSet;
 
@@ -336,8 +336,10 @@ impl Slot {
             return NodeSet::EMPTY;
         }
         let supporters = self
-            .balloting
-            .supporters()
+            .rotation
+            .as_ref()
+            .and_then(Rotation::supporters)
+            .or_else(|| self.balloting.supporters())
             .unwrap_or_else(|| self.nominating.supporters());
         self.trust.counted.without(self.trust.node) - supporters
     }

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use trellis_scp::{Path, Paths, Phase};
 
-use crate::node::{Node, plain};
+use crate::node::{Node, led, plain};
 
 fn waiting_for(node: &mut Node) -> Vec<u16> {
     node.is_quiet()
@@ -35,6 +35,16 @@ fn a_stalled_node_names_those_who_have_not_come_as_far() {
     }
     assert_eq!(waiting_for(&mut Node::new(plain())), [1, 2, 3, 4]);
     assert_eq!(waiting_for(&mut Node::at("EXTERNALIZE 1x h=1")), []);
+}
+
+/// Peers cannot follow its ballot until a quorum has requested the round, so they are not to blame for that.
+#[test]
+fn a_leader_whose_round_lacks_a_quorum_names_only_those_who_have_not_requested_it() {
+    let mut node = Node::new(led(4))
+        .having_said("PREPARE 2x + ROUND 2")
+        .led_by(&[4, 0, 1]);
+    assert_eq!(waiting_for(node.hears(&[1, 2], "ROUND 2")), [3, 4]);
+    assert_eq!(waiting_for(node.hears(&[3], "ROUND 2")), [1, 2, 3, 4]);
 }
 
 #[test]
