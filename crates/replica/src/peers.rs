@@ -38,10 +38,19 @@ struct Peer {
     samples: [Option<Sample>; 2],
 }
 
+/// What the order of leaders depends on. It is read for every open slot whenever any peer closes a ledger.
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    closed: u64,
+    leads_from: Option<u64>,
+}
+
 #[derive(Default)]
 pub(crate) struct Peers {
     by_key: BTreeMap<PublicKey, Peer>,
     linked: NodeSet,
+    /// A copy from `by_key`, by number in the map, since a row of small records is many times quicker to go through.
+    standings: Vec<Standing>,
     /// The furthest ledger that any peer claims.
     highest: u64,
 }
@@ -61,6 +70,7 @@ impl Peers {
         if let Some(id) = peer.id {
             self.linked.insert(id);
         }
+        self.copy_standing(&key);
     }
 
     pub fn link_down(&mut self, key: &PublicKey) {
@@ -79,6 +89,9 @@ impl Peers {
             .iter_mut()
             .for_each(|(key, peer)| peer.id = roster.id(key));
         self.linked = self.those(|_| true);
+        for key in Vec::from_iter(self.by_key.keys().copied()) {
+            self.copy_standing(&key);
+        }
     }
 
     pub fn heard_from(&mut self, now: Now, key: &PublicKey) {
@@ -88,11 +101,12 @@ impl Peers {
     }
 
     pub fn reached(&mut self, key: &PublicKey, sequence: u64) {
-        if let Some(peer) = self.by_key.get_mut(key) {
-            if sequence > peer.closed {
-                (peer.closed, peer.moved_ms) = (sequence, peer.heard_ms);
-            }
+        if let Some(peer) = self.by_key.get_mut(key)
+            && sequence > peer.closed
+        {
+            (peer.closed, peer.moved_ms) = (sequence, peer.heard_ms);
             self.highest = self.highest.max(sequence);
+            self.copy_standing(key);
         }
     }
 
@@ -101,6 +115,7 @@ impl Peers {
         if let Some(peer) = self.by_key.get_mut(key) {
             (peer.leads_from, peer.close_time_ms) =
                 (leads_from, peer.close_time_ms.max(header.close_time_ms));
+            self.copy_standing(key);
         }
     }
 
@@ -169,7 +184,7 @@ impl Peers {
         if self.highest < sequence {
             NodeSet::EMPTY
         } else {
-            self.those(|peer| peer.closed >= sequence)
+            self.those_standing(|it| it.closed >= sequence)
         }
     }
 
@@ -195,7 +210,7 @@ impl Peers {
     }
 
     pub fn willing_to_lead(&self, slot: u64) -> NodeSet {
-        self.those(|peer| peer.leads_from.is_some_and(|first| first <= slot))
+        self.those_standing(|it| it.leads_from.is_some_and(|first| first <= slot))
     }
 
     pub fn heard_since(&self, since_ms: u64) -> NodeSet {
@@ -205,6 +220,25 @@ impl Peers {
     pub fn one_way_ms(&self, key: &PublicKey) -> u64 {
         self.best_sample(key)
             .map_or(UNMEASURED_DELAY_MS, |sample| sample.one_way_ms)
+    }
+
+    fn copy_standing(&mut self, key: &PublicKey) {
+        if let Some(&Peer {
+            id: Some(id),
+            closed,
+            leads_from,
+            ..
+        }) = self.by_key.get(key)
+        {
+            let count = self.standings.len().max(id.index() + 1);
+            self.standings.resize_with(count, Standing::default);
+            self.standings[id.index()] = Standing { closed, leads_from };
+        }
+    }
+
+    fn those_standing(&self, test: impl Fn(&Standing) -> bool) -> NodeSet {
+        let passing = (0..).zip(&self.standings).filter(|(_, it)| test(it));
+        self.linked & passing.map(|(id, _)| NodeId(id)).collect()
     }
 
     fn those(&self, test: impl Fn(&Peer) -> bool) -> NodeSet {
