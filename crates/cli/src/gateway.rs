@@ -19,6 +19,7 @@ use trellis_ledger::{Hash, PublicKey, SecretKey};
 use trellis_node::key_file;
 
 use crate::files;
+use crate::signer::Signer;
 
 pub const CONFIG: &str = "gateway.toml";
 const CUSTOMERS_IN_A_TRANSACTION: usize = 5_000;
@@ -94,7 +95,7 @@ struct CertifyArgs {
     gateway_key: PublicKey,
     /// The firm's admin key
     #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    key: String,
     #[arg(long, default_value_t = 365)]
     days: u32,
     #[arg(long, value_name = "FILE", default_value = "certificate.json")]
@@ -106,7 +107,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         None => serve(&args.config, args.stop_with_stdin)?,
         Some(Command::Init(args)) => init(args)?,
         Some(Command::Certify(args)) => {
-            let admin = key_file::read(&args.key)?;
+            let admin = Signer::open(&args.key)?;
             files::write_json(
                 &args.out,
                 &certify(
@@ -216,16 +217,16 @@ pub fn certify(
     firm: &str,
     gateway_key: PublicKey,
     days: u32,
-    admin: &SecretKey,
+    admin: &Signer,
 ) -> Result<Certificate> {
     let expiry = SystemTime::now().duration_since(UNIX_EPOCH)? + Duration::from_secs(86_400) * days;
-    Ok(Certificate::sign(
-        network,
-        firm,
+    let expires_ms = expiry.as_millis() as u64;
+    Ok(Certificate {
+        signature: admin.sign(&Certificate::digest(network, firm, gateway_key, expires_ms))?,
+        firm: firm.into(),
         gateway_key,
-        expiry.as_millis() as u64,
-        admin,
-    ))
+        expires_ms,
+    })
 }
 
 fn add_token(path: &Path, name: &str, scopes: &[Scope]) -> Result<()> {

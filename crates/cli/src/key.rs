@@ -1,24 +1,38 @@
-//! `trellis key`: the private keys of nodes and of firms' admins.
+//! `trellis key`: the private keys of nodes, admins and issuers.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use trellis_node::key_file;
 
+use crate::signer::Signer;
+use crate::token::{self, TokenKey};
+
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a key, in a file that only you can read, and print its public half
-    New { file: PathBuf },
+    /// Make a key, in a file that only you can read or on a hardware token, and print its public half
+    New {
+        /// A file, or pkcs11:token=LABEL;object=LABEL?module-path=FILE
+        place: String,
+    },
     /// Print the public half of a key
-    Show { file: PathBuf },
+    Show { place: String },
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
-    let (Command::New { file } | Command::Show { file }) = &command;
-    if matches!(command, Command::New { .. }) {
-        key_file::write(file, &key_file::generate())?;
-    }
-    println!("{}", key_file::read(file)?.public());
+    let public = match &command {
+        Command::New { place } if place.starts_with(token::SCHEME) => {
+            let key = TokenKey::log_in(place)?;
+            key.generate()?;
+            key.public()?
+        }
+        Command::New { place } => {
+            let key = key_file::generate();
+            key_file::write(place.as_ref(), &key)?;
+            key.public()
+        }
+        Command::Show { place } => Signer::open(place)?.public(),
+    };
+    println!("{public}");
     Ok(ExitCode::SUCCESS)
 }

@@ -13,6 +13,7 @@ mod node;
 mod remote;
 mod signer;
 mod status;
+mod token;
 mod trust;
 mod wallet;
 

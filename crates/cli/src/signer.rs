@@ -7,16 +7,27 @@ use trellis_ledger::trust::{Approval, SignedEdit};
 use trellis_ledger::{Hash, PublicKey, SecretKey, Signature};
 use trellis_node::key_file;
 
+use crate::token::{self, TokenKey};
 use crate::wallet::Keyring;
 
-pub struct Signer(SecretKey);
+pub enum Signer {
+    InMemory(Box<SecretKey>),
+    OnToken { key: TokenKey, public: PublicKey },
+}
 
 impl Signer {
-    /// `place` is a file that `trellis key new` or `trellis wallet new` wrote.
+    /// `place` is a file that `trellis key new` or `trellis wallet new` wrote, or a `pkcs11:` URI.
     pub fn open(place: &str) -> Result<Signer> {
+        if place.starts_with(token::SCHEME) {
+            let key = TokenKey::log_in(place)?;
+            return Ok(Signer::OnToken {
+                public: key.public()?,
+                key,
+            });
+        }
         let path = Path::new(place);
         if path.extension().is_none_or(|ending| ending != "json") {
-            return Ok(Signer(key_file::read(path)?));
+            return Ok(key_file::read(path)?.into());
         }
         let name = path.file_stem().and_then(|name| name.to_str());
         let keyring = Keyring::new(path.with_file_name(""));
@@ -26,11 +37,17 @@ impl Signer {
     }
 
     pub fn public(&self) -> PublicKey {
-        self.0.public()
+        match self {
+            Signer::InMemory(key) => key.public(),
+            Signer::OnToken { public, .. } => *public,
+        }
     }
 
     pub fn sign(&self, digest: &Hash) -> Result<Signature> {
-        Ok(self.0.sign(digest))
+        match self {
+            Signer::InMemory(key) => Ok(key.sign(digest)),
+            Signer::OnToken { key, .. } => key.sign(digest),
+        }
     }
 
     pub fn approve(&self, signed: SignedEdit) -> Result<SignedEdit> {
@@ -41,6 +58,6 @@ impl Signer {
 
 impl From<SecretKey> for Signer {
     fn from(key: SecretKey) -> Signer {
-        Signer(key)
+        Signer::InMemory(key.into())
     }
 }

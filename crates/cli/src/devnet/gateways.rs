@@ -96,7 +96,8 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
         };
         let key = gateway::create(&devnet.file(&process, ""), &config)?;
         let admin = key_file::read(&devnet.dir.join(format!("admin/{firm}.key")))?;
-        let certificate = gateway::certify(&devnet.network, firm, key, CERTIFICATE_DAYS, &admin)?;
+        let certificate =
+            gateway::certify(&devnet.network, firm, key, CERTIFICATE_DAYS, &admin.into())?;
         files::write_json(&devnet.file(&process, CERTIFICATE), &certificate)?;
         gateways.push(process);
     }

@@ -21,7 +21,7 @@ use crate::signer::Signer;
 pub struct SignArgs {
     /// The file that `wallet draft` wrote. The signature is added to it
     draft: PathBuf,
-    /// The name of a key in this wallet, or a key's file. Without it, the draft is only shown
+    /// The name of a key in this wallet, a key's file, or a pkcs11: URI. Without it, the draft is only shown
     key: Option<String>,
 }
 

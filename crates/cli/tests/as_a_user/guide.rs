@@ -115,6 +115,9 @@ impl Firms {
             ("API", &api),
             ("ADDRESS", &address),
             ("NETWORK", &self.network),
+            ("SOFTHSM2_CONF", "softhsm2.conf"),
+            ("TRELLIS_PIN", "1234"),
+            ("TRELLIS_PKCS11_MODULE", "/usr/lib/softhsm/libsofthsm2.so"),
             ("TRELLIS_NODE", &format!("http://{api}")),
         ]);
         shell.args(["-euc", script]);

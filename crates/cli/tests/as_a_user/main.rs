@@ -6,6 +6,7 @@ mod dust_hides_no_money;
 mod founding_follows_the_guide;
 mod guide;
 mod harness;
+mod keys_stay_in_hardware;
 mod rules_change_by_the_guide;
 mod wallet_commands;
 mod wallet_pays_exactly_once;

@@ -21,14 +21,20 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    pub fn sign(
+    /// What the firm's admin key signs.
+    pub fn digest(network: &Hash, firm: &str, gateway_key: PublicKey, expires_ms: u64) -> Hash {
+        CERTIFICATE.hash_of(&(network, firm, gateway_key, expires_ms))
+    }
+
+    #[cfg(test)]
+    fn sign(
         network: &Hash,
         firm: &str,
         gateway_key: PublicKey,
         expires_ms: u64,
         admin: &SecretKey,
     ) -> Certificate {
-        let signature = admin.sign(&CERTIFICATE.hash_of(&(network, firm, gateway_key, expires_ms)));
+        let signature = admin.sign(&Certificate::digest(network, firm, gateway_key, expires_ms));
         Certificate {
             firm: firm.into(),
             gateway_key,
@@ -44,7 +50,7 @@ impl Certificate {
         now_ms: u64,
     ) -> Result<(), Impostor> {
         let admin = map.firm(&self.firm).ok_or(Impostor::NoMember)?.admin;
-        let digest = CERTIFICATE.hash_of(&(network, &self.firm, self.gateway_key, self.expires_ms));
+        let digest = Certificate::digest(network, &self.firm, self.gateway_key, self.expires_ms);
         if !admin.verifies(&digest, &self.signature) {
             Err(Impostor::NotCertified)
         } else if self.expires_ms < now_ms {
