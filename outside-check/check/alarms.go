@@ -13,13 +13,7 @@ const lateness = 500 * millisecond
 
 // falseAlarms requires that a node which no fault touches, and whose ledgers come on time, never says "stalled".
 func (j *judge) falseAlarms() {
-	arrivals, tips := map[string][]record.Micros{}, map[string]uint64{}
-	for _, h := range j.heard {
-		if asOf := h.reply.AsOf; asOf != nil && *asOf > tips[h.Node] {
-			tips[h.Node], arrivals[h.Node] = *asOf, append(arrivals[h.Node], h.Ended)
-		}
-	}
-	excuses := j.excuses()
+	arrivals, excuses := j.arrivals(), j.excuses()
 	for _, h := range j.heard {
 		if h.Sent == nil || h.reply.AsOf == nil || slices.ContainsFunc(excuses[h.Node], func(e excuse) bool {
 			return e.from <= h.Ended && *h.reply.AsOf <= e.lastLedger
@@ -32,6 +26,17 @@ func (j *judge) falseAlarms() {
 			j.Counts["answers: try_later, stalled, from a node without a fault whose ledgers were late"]++
 		}
 	}
+}
+
+// arrivals are the moments at which each node first spoke of a later ledger.
+func (j *judge) arrivals() map[string][]record.Micros {
+	arrivals, tips := map[string][]record.Micros{}, map[string]uint64{}
+	for _, h := range j.heard {
+		if asOf := h.reply.AsOf; asOf != nil && *asOf > tips[h.Node] {
+			tips[h.Node], arrivals[h.Node] = *asOf, append(arrivals[h.Node], h.Ended)
+		}
+	}
+	return arrivals
 }
 
 // An excuse lasts from a fault's beginning until the node is past a ledger that was proposed well after its end.

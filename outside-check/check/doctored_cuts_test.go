@@ -24,6 +24,24 @@ func (s specimen) attended(kind string) record.Fault {
 	return record.Fault{}
 }
 
+// calmAnswer is one about a payment, ten seconds after any fault that struck a node, from a node whose ledgers came on time.
+func (s specimen) calmAnswer() *exchange {
+	j := newJudge(s.Record)
+	j.listen()
+	j.replay()
+	arrivals := j.arrivals()
+	for _, h := range j.heard {
+		isNear := func(f record.Fault) bool {
+			return slices.Contains(f.Nodes, h.Node) && f.Began <= h.Ended && h.Ended <= f.Until+10_000*millisecond
+		}
+		if h.Sent != nil && h.reply.AsOf != nil && !h.stalled() && j.onTime(arrivals[h.Node], h.Ended) && !slices.ContainsFunc(s.Faults, isNear) {
+			return h.Exchange
+		}
+	}
+	s.t.Fatal("the record has no calm moment")
+	return nil
+}
+
 func during(f record.Fault) func(*exchange) bool {
 	return func(e *exchange) bool { return e.Node == f.Nodes[0] && f.From < e.Ended && e.Ended < f.Until }
 }
@@ -99,8 +117,9 @@ var doctoringsOfCuts = []doctoring{
 		s.replacePayment(e.Sent)
 	}},
 	{NotCutOff, "a node that no fault touches says that it is cut off", func(s specimen) {
-		f := s.attended(record.OneWayCut)
-		s.Faults = slices.DeleteFunc(s.Faults, func(other record.Fault) bool { return other.From == f.From })
+		e := s.calmAnswer()
+		set(e, "status", "try_later")
+		set(e, "reason", "stalled")
 	}},
 	{Rest, "an idle node is not ready", func(s specimen) { s.last("/ready", "").Status = 503 }},
 	{Rest, "an idle node takes the quiet for a stall", func(s specimen) {

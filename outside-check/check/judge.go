@@ -52,8 +52,7 @@ func (h *heard) number() uint64 {
 }
 
 func Judge(r *record.Record) *Report {
-	j := &judge{Report: &Report{map[Promise]int{}, map[Promise][]string{}, map[string]int{}}, record: r, sent: map[protocol.Hash]*protocol.Payment{},
-		tries: map[protocol.Hash][]*heard{}}
+	j := newJudge(r)
 	j.listen()
 	if j.replay() {
 		j.leaveOutTheUncollected()
@@ -70,6 +69,11 @@ func Judge(r *record.Record) *Report {
 		j.Counts["faults, by the nodes struck"] += len(fault.Nodes)
 	}
 	return j.Report
+}
+
+func newJudge(r *record.Record) *judge {
+	return &judge{Report: &Report{map[Promise]int{}, map[Promise][]string{}, map[string]int{}}, record: r, sent: map[protocol.Hash]*protocol.Payment{},
+		tries: map[protocol.Hash][]*heard{}}
 }
 
 // lied says whether the node was told to lie at any time from `from` to `to`.

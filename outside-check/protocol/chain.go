@@ -10,6 +10,8 @@ import (
 type Chain struct {
 	Network Hash
 	Genesis Genesis
+	// The ids of the restarts that it accepts.
+	Restarts []Hash
 
 	// By sequence number.
 	Headers   []Header
@@ -189,6 +191,11 @@ func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []*Payment, er
 		case len(b.Notices) > 64 || len(b.Payments)+len(EndToEnd(b.Notices)) > 262144 ||
 			total > charter.MaxLedgerBytes || byFirm[author.Firm] > charter.MaxFirmBytes:
 			return nil, fmt.Errorf("batch %d goes over a limit", i)
+		}
+		for _, notice := range b.Notices {
+			if e := notice.Edit; e != nil && e.Edit.Change.Restart != nil && !slices.Contains(c.Restarts, H("trust-edit", e.Edit)) {
+				return nil, fmt.Errorf("batch %d carries a restart that was not accepted", i)
+			}
 		}
 		c.lanes.take(b.Lane, b.Number, charter.Window())
 		all = append(all, payments...)

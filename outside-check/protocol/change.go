@@ -13,12 +13,26 @@ type Change struct {
 	Admit       *Firm
 	Expel       *string
 	Amend       *Amendment
+	Restart     *Restart
+}
+
+type Restart struct {
+	Map             Hash
+	SafetyMargin    uint32
+	Survivors, Gone []string
+	QuorumSets      []struct {
+		Firm   string
+		Trusts QuorumSet
+	}
 }
 
 func (Change) isChoice() {}
 
 // Changed is the map that an edit leaves, or nil if that is not well formed.
 func (m *TrustMap) Changed(edit Edit) *TrustMap {
+	if edit.Change.Restart != nil {
+		return m.restarted(edit.Change.Restart)
+	}
 	next := &TrustMap{}
 	if Decode(Encode(*m), next) != nil || next.Firm(edit.Firm) == nil {
 		return nil
@@ -71,6 +85,40 @@ func (set *QuorumSet) strike(names map[string]bool) {
 		return member.Firm != nil && names[*member.Firm] || member.Validator != nil && names[*member.Validator]
 	})
 	set.Need = min(set.Need, uint32(len(set.Members)))
+}
+
+func (m *TrustMap) restarted(r *Restart) *TrustMap {
+	survivors := QuorumSet{Need: uint32(len(r.Survivors))}
+	for _, name := range r.Survivors {
+		survivors.Members = append(survivors.Members, Member{Firm: &name})
+	}
+	next := &TrustMap{}
+	if m.Hash() != r.Map || len(r.Gone) == 0 || Decode(Encode(*m), next) != nil {
+		return nil
+	}
+	for _, name := range r.Gone {
+		if next.Firm(name) == nil {
+			return nil
+		}
+		gone := map[string]bool{name: true}
+		for _, node := range next.Firm(name).Nodes {
+			gone[node.Name] = true
+		}
+		next.Firms = slices.DeleteFunc(next.Firms, func(f Firm) bool { return f.Name == name })
+		for i := range next.Firms {
+			next.Firms[i].Trusts.strike(gone)
+		}
+	}
+	for _, set := range r.QuorumSets {
+		if next.Firm(set.Firm) == nil {
+			return nil
+		}
+		next.Firm(set.Firm).Trusts = set.Trusts
+	}
+	if !next.wellFormed() || !next.usable(survivors, 1, Keys{}) {
+		return nil
+	}
+	return next
 }
 
 var namePattern, addressPattern = regexp.MustCompile(`^[a-z0-9-]{1,32}$`), regexp.MustCompile(`:[0-9]{1,5}$`)

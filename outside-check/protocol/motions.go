@@ -63,6 +63,8 @@ type inForce struct {
 // moment is the ledger that is being closed.
 type moment struct{ sequence, closeTime uint64 }
 
+const restartSponsor = "(survivors)"
+
 var lapsed = Stage{Lapsed: &struct{}{}}
 
 func (motion *Motion) end(stage Stage) {
@@ -96,7 +98,7 @@ func (motions Motions) pending() (found []*Motion) {
 // advance takes the five steps of section 9, and gives the map that the ledger leaves.
 func (e *Edits) advance(network Hash, m inForce, batches []Batch, at moment) inForce {
 	for _, motion := range e.Motions.pending() {
-		if motion.Lapses < at.closeTime {
+		if motion.Lapses < at.closeTime && motion.Edit.Change.Restart == nil {
 			motion.end(lapsed)
 		}
 	}
@@ -159,6 +161,9 @@ func (motions Motions) takeEndorsements(m *TrustMap, batches []Batch) {
 
 // firstReady is nil if no motion is ready.
 func (motions Motions) firstReady(m *TrustMap, now uint64) *Motion {
+	if restart := motions[restartSponsor]; restart != nil && restart.Stage.Pending != nil {
+		return restart
+	}
 	for _, motion := range motions.pending() {
 		nodes, endorsers := m.Nodes(), Keys{}
 		for _, number := range motion.Endorsers {
@@ -199,6 +204,9 @@ func (motions Motions) enact(chosen *Motion, m inForce, at moment) inForce {
 
 // ownKeys are the keys that an edit needs by name. Its firm is in the map.
 func (m *TrustMap) ownKeys(edit Edit) []Key {
+	if edit.Change.Restart != nil {
+		return nil
+	}
 	keys := []Key{m.Firm(edit.Firm).Admin}
 	if edit.Change.RotateAdmin != nil {
 		keys = append(keys, *edit.Change.RotateAdmin)
@@ -210,9 +218,15 @@ func (m *TrustMap) ownKeys(edit Edit) []Key {
 	return keys
 }
 
-func (c Change) needsMembers() bool { return c.Admit != nil || c.Expel != nil || c.Amend != nil }
+func (c Change) needsMembers() bool {
+	return c.Admit != nil || c.Expel != nil || c.Amend != nil || c.Restart != nil
+}
 
 func (m inForce) hasNeededKeys(edit Edit, signers []Key) bool {
+	if r := edit.Change.Restart; r != nil {
+		lacking := func(name string) bool { return m.Firm(name) == nil || !slices.Contains(signers, m.Firm(name).Admin) }
+		return edit.Firm == restartSponsor && r.Map == m.Hash() && !slices.ContainsFunc(r.Survivors, lacking)
+	}
 	if m.Firm(edit.Firm) == nil || slices.ContainsFunc(m.ownKeys(edit), func(k Key) bool { return !slices.Contains(signers, k) }) {
 		return false
 	}
@@ -231,7 +245,7 @@ func (m inForce) hasNeededKeys(edit Edit, signers []Key) bool {
 // authorizers gives an authorized edit's signers in order, and nil for any other.
 func (m inForce) authorizers(signed *SignedEdit) (signers []Key) {
 	edit := signed.Edit
-	if m.Firm(edit.Firm) == nil || edit.Change.Amend != nil && len(edit.Change.Amend.incomingKeys()) > 16 {
+	if m.Firm(edit.Firm) == nil && edit.Change.Restart == nil || edit.Change.Amend != nil && len(edit.Change.Amend.incomingKeys()) > 16 {
 		return nil
 	}
 	issuer := m.rules.outgoingIssuer(edit.Change)

@@ -21,6 +21,10 @@ type vectors struct {
 		Bytes string
 		Hash  Hash
 	}
+	Restart struct {
+		ID     Hash
+		Ledger string
+	}
 	Keys []struct {
 		Public  Key
 		Address string
@@ -59,7 +63,7 @@ func readVectors(t *testing.T) (v vectors, genesis Genesis) {
 	return v, genesis
 }
 
-func TestTheVectorsLedgersReplayByTheText(t *testing.T) {
+func atGenesis(t *testing.T) (vectors, *Chain) {
 	v, genesis := readVectors(t)
 	keys := map[string]Key{}
 	for _, k := range v.Keys {
@@ -73,6 +77,24 @@ func TestTheVectorsLedgersReplayByTheText(t *testing.T) {
 	if err != nil || len(v.Ledgers) == 0 {
 		t.Fatal("no genesis, or no ledgers: ", err)
 	}
+	return v, chain
+}
+
+func TestARestartReplaysOnlyIfItWasAccepted(t *testing.T) {
+	for _, accepted := range []bool{false, true} {
+		v, chain := atGenesis(t)
+		if accepted {
+			chain.Restarts = []Hash{v.Restart.ID}
+		}
+		raw, _ := hex.DecodeString(v.Restart.Ledger)
+		if err := chain.Append(raw); (err == nil) != accepted {
+			t.Errorf("accepted: %v, but: %v", accepted, err)
+		}
+	}
+}
+
+func TestTheVectorsLedgersReplayByTheText(t *testing.T) {
+	v, chain := atGenesis(t)
 	for i, ledger := range v.Ledgers {
 		raw, _ := hex.DecodeString(ledger.Bytes)
 		if err := chain.Append(raw); err != nil || chain.Headers[chain.Tip()].Hash() != ledger.Hash {

@@ -11,4 +11,5 @@ export { Verifier, verifyReceipt, type MapStore, type Proved, type Receipt, type
 export { decodeGenesis, networkOf, type Genesis } from "./genesis.js";
 export { draftJoint, jointAddress, keySetOf } from "./joint.js";
 export type { KeySet, Rulebook } from "./rulebook.js";
+export type { Restart } from "./trust.js";
 export { Wallet, type Paid } from "./wallet.js";

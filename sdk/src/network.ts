@@ -9,6 +9,7 @@ import { type Node, Nodes, sleep } from "./nodes.js";
 import { type Payment, encodePayment } from "./payment.js";
 import { type MapChange, type MapStore, type Proved, type Receipt, type SealedRulebook, Verifier } from "./receipt.js";
 import type { Rulebook } from "./rulebook.js";
+import type { Restart } from "./trust.js";
 
 const POLL_MS = 250;
 
@@ -22,6 +23,8 @@ export interface NetworkOptions {
   token?: string;
   /** Keeps the newest verified trust map. Without it, each connection follows the map from the genesis again. */
   mapStore?: MapStore;
+  /** The restarts of the network to follow, from someone you trust: `signed.edit.change.restart` of each one's file. */
+  restarts?: Restart[];
 }
 
 export class Network {
@@ -44,14 +47,21 @@ export class Network {
     this.#known = { sequence: 0, rulebook: firstRulebook(genesis) };
   }
 
-  static async connect({ network, nodes: urls, firm, token, mapStore }: NetworkOptions): Promise<Network> {
+  static async connect({ network, nodes: urls, firm, token, mapStore, restarts }: NetworkOptions): Promise<Network> {
     const nodes = new Nodes(urls, token);
     const genesis = await nodes.ask(async (node) => {
       const bytes = new Uint8Array(await node.request("/v1/genesis", (reply) => reply.arrayBuffer()));
       check(hash("genesis", bytes) === network, "unproved", "it belongs to another network");
       return decodeGenesis(bytes);
     });
-    return new Network(network, genesis, firm, nodes, new Verifier(genesis, firm, await mapStore?.load()), mapStore);
+    return new Network(
+      network,
+      genesis,
+      firm,
+      nodes,
+      new Verifier(genesis, firm, await mapStore?.load(), restarts),
+      mapStore,
+    );
   }
 
   /** Ends every request. Payments that were on their way stay in their journals, for the next wallet to send. */

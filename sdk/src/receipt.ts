@@ -7,7 +7,17 @@ import { type Genesis, networkOf } from "./genesis.js";
 import { verifies } from "./keys.js";
 import { type Payment, decodePayment, paymentId } from "./payment.js";
 import { type Rulebook, canonical, rulebookHash } from "./rulebook.js";
-import { type Edit, type TrustMap, convinces, edited, mapHash, trustMap, validatorsOf } from "./trust.js";
+import {
+  type Edit,
+  type Restart,
+  type TrustMap,
+  convinces,
+  edited,
+  hasSurvivors,
+  mapHash,
+  trustMap,
+  validatorsOf,
+} from "./trust.js";
 
 const header = struct({
   sequence: u64,
@@ -102,6 +112,8 @@ export class Verifier {
     private readonly genesis: Genesis,
     private readonly firm: string,
     maps: SealedMap[] = [],
+    /** It follows no restart of the network but these. */
+    private readonly restarts: Restart[] = [],
   ) {
     this.#network = networkOf(genesis);
     this.#maps = maps;
@@ -119,6 +131,13 @@ export class Verifier {
 
   /** Takes in the next change of the map, as a node lists it. */
   follow({ header, seals, edit }: MapChange): void {
+    const { restart } = edit.change;
+    const isKnown = !restart || this.restarts.some(({ map }) => map === restart.map);
+    check(
+      isKnown,
+      "unproved",
+      `the network was restarted in ledger ${header.sequence}; if you trust that, pass it in \`restarts\``,
+    );
     this.#skipTo({ header, seals, map: edited(this.#mapAfter(this.#maps.length), edit) });
   }
 
@@ -167,10 +186,11 @@ export class Verifier {
       map: decode(trustMap, encode(trustMap, given.map)),
     };
     const { sequence, trust_map } = sealed.header;
-    const follows = sequence > this.sequence && mapHash(sealed.map) === trust_map && this.#isSealed(count, sealed);
+    const follows =
+      sequence > this.sequence && mapHash(sealed.map) === trust_map && this.#isSealed(count, sealed, this.restarts);
     check(follows, "unproved", `the trust map given for ledger ${sequence} does not follow from the one in hand`);
     // The last map goes if the chain holds without it, so the chain does not grow with the number of edits.
-    const kept = count > 0 && this.#isSealed(count - 1, sealed) ? count - 1 : count;
+    const kept = count > 0 && this.#isSealed(count - 1, sealed, this.restarts) ? count - 1 : count;
     this.#maps = [...this.#maps.slice(0, kept), sealed];
   }
 
@@ -183,13 +203,14 @@ export class Verifier {
     return this.#mapAfter(count).firms.some(({ name }) => name === this.firm) && this.#isSealed(count, receipt);
   }
 
-  #isSealed(count: number, { header, seals }: Sealed): boolean {
+  #isSealed(count: number, { header, seals }: Sealed, restarts: Restart[] = []): boolean {
     const [map, digest] = [this.#mapAfter(count), sealDigest(this.#network, header)];
     const sealers = validatorsOf(map.firms).filter(({ key }) => {
       const seal = seals.find(({ signer }) => signer === key);
       return seal && verifies(key, digest, seal.signature);
     });
-    return convinces(map, new Set(sealers.map((node) => node.name)), this.firm);
+    const names = new Set(sealers.map((node) => node.name));
+    return convinces(map, names, this.firm) || restarts.some((restart) => hasSurvivors(map, names, restart));
   }
 }
 

@@ -24,6 +24,15 @@ export type Member = { firm: string } | { validator: string } | { group: QuorumS
 export type TrustMap = Value<typeof trustMap>;
 export type Firm = Value<typeof firm>;
 
+/** How the survivors of a halted network left out the firms that were gone. */
+export interface Restart {
+  /** The hash of the map under which it halted. */
+  map: Hex;
+  survivors: string[];
+  gone: string[];
+  quorum_sets: { firm: string; trusts: Firm["trusts"] }[];
+}
+
 export interface Edit {
   firm: string;
   change: {
@@ -33,6 +42,7 @@ export interface Edit {
     rotate_admin?: Hex;
     admit?: Firm;
     expel?: string;
+    restart?: Restart;
   };
 }
 
@@ -97,6 +107,7 @@ export function convinces(map: TrustMap, names: Set<string>, firm: string): bool
 
 /** Checks nothing: the caller compares the result's hash with the one in a sealed header. */
 export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap {
+  if (change.restart) return restarted(map, change.restart);
   const expelled = map.firms.find((firm) => firm.name === change.expel);
   const leavers = [change.retire_node, change.expel, ...(expelled?.nodes.map((node) => node.name) ?? [])];
   const firms = map.firms
@@ -120,6 +131,17 @@ export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap 
       };
     });
   return { firms: change.admit ? [...firms, change.admit] : firms };
+}
+
+function restarted(map: TrustMap, { gone, quorum_sets }: Restart): TrustMap {
+  const smaller = gone.reduce((map, expel) => edited(map, { firm: "", change: { expel } }), map);
+  return quorum_sets.reduce((map, { firm, trusts }) => edited(map, { firm, change: { trust: trusts } }), smaller);
+}
+
+/** Whether `restart` is of `map`, and `names` has most validators of each of its survivors. */
+export function hasSurvivors(map: TrustMap, names: Set<string>, restart: Restart): boolean {
+  const members = restart.survivors.map((firm) => ({ firm }));
+  return restart.map === mapHash(map) && satisfies(map, names, { need: Math.max(1, members.length), members });
 }
 
 function without(set: QuorumSet, leavers: (string | undefined)[]): QuorumSet {

@@ -114,6 +114,14 @@ test("only the keys of the reader's newest map count", () => {
   }
 });
 
+test("a reader follows a restart only if it was given it, and all its survivors have sealed it", () => {
+  const { change } = vectors.restart;
+  const willing = () => new sdk.Verifier(genesis, "north", [], [change.edit.change.restart]);
+  assert.throws(() => new sdk.Verifier(genesis, "north").follow(change), /was restarted/);
+  assert.throws(() => willing().follow({ ...change, seals: change.seals.slice(0, -1) }), { kind: "unproved" });
+  willing().follow(change);
+});
+
 test("a map keeps nothing that its hash leaves out", () => {
   const { firm, proof } = vectors.proofs[0];
   const smuggled = structuredClone(proof);

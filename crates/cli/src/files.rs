@@ -25,6 +25,18 @@ pub fn write_text(path: &Path, text: &str) -> Result<()> {
     fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// After a crash the file is whole or absent.
+pub fn write_durably(path: &Path, text: &str) -> Result<()> {
+    let write = || -> std::io::Result<()> {
+        let draft = path.with_extension("new");
+        fs::write(&draft, text)?;
+        fs::File::open(&draft)?.sync_all()?;
+        fs::rename(&draft, path)?;
+        fs::File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
 pub fn write_json(path: &Path, item: &impl Serialize) -> Result<()> {
     write_text(path, &(serde_json::to_string_pretty(item)? + "\n"))
 }

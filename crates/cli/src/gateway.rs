@@ -15,7 +15,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use trellis_gateway::config::{Config, Scope, Token};
 use trellis_gateway::{Certificate, Coverage, CustomerDetails, Day, Reconciliation};
-use trellis_ledger::{Hash, PublicKey, SecretKey};
+use trellis_ledger::{Hash, PublicKey};
 use trellis_node::key_file;
 
 use crate::files;

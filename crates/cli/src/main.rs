@@ -10,6 +10,7 @@ mod gateway;
 mod key;
 mod key_set;
 mod node;
+mod recover;
 mod remote;
 mod signer;
 mod status;
@@ -65,6 +66,9 @@ enum Command {
     /// Analyse and edit whom the firms trust, and amend the charter and the assets
     #[command(subcommand)]
     Trust(trust::Command),
+    /// Restart a network that has lost its quorum for good
+    #[command(subcommand)]
+    Recover(recover::Command),
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
@@ -81,6 +85,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Join(args) => founding::init::join(args),
         Command::Key(command) => key::run(command),
         Command::Trust(command) => trust::run(command),
+        Command::Recover(command) => recover::run(command),
     }
 }
 

@@ -145,6 +145,12 @@ impl Report {
         if !self.healthy && !slot.waiting_for.is_empty() {
             lines.push(("waiting for", slot.waiting_for.join(", ")));
         }
+        if let Some(id) = self.status.restart {
+            lines.push((
+                "restart",
+                format!("{id} is installed, and waits for all its survivors"),
+            ));
+        }
         if let Some(slot) = slot.override_amnesia_from {
             let advice = format!(
                 "it lost its votes; if no other validator can return, set override_amnesia_from = {slot}"

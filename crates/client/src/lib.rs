@@ -5,6 +5,7 @@
 
 pub mod api;
 mod client;
+pub mod restarts;
 pub mod wallet;
 
 pub use client::{Answers, Client, ClientError, ClientOptions, LedgerStream};

@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use trellis_client::restarts;
 use trellis_ledger::Hash;
+use trellis_ledger::trust::Restarts;
 
 use crate::SetupError;
 use crate::keys::Keys;
@@ -21,6 +23,9 @@ pub struct Config {
     /// The gateway believes a ledger once it is sealed by a quorum that this firm relies on.
     pub firm: String,
     pub nodes: Vec<String>,
+    /// The restarts of the network that are installed beside the file.
+    #[serde(skip)]
+    pub restarts: Restarts,
     pub node_token: Option<String>,
     /// Certificates (PEM) to trust instead of the system's, for nodes, partners and webhooks.
     pub ca_file: Option<PathBuf>,
@@ -138,6 +143,7 @@ impl Config {
     /// With an SQLite file, no tokens, no webhook and no remittances.
     pub fn new(network: Hash, firm: &str, nodes: Vec<String>, listen: SocketAddr) -> Config {
         Config {
+            restarts: Restarts::default(),
             network,
             firm: firm.into(),
             nodes,
@@ -158,7 +164,10 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config, SetupError> {
         let mut config: Config =
             toml::from_slice(&read_file(path)?).map_err(|error| SetupError::file(path, error))?;
-        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        let folder = path.parent().unwrap_or(Path::new(""));
+        config.resolve_paths(folder);
+        config.restarts = restarts::installed(folder, &config.network)
+            .map_err(|error| SetupError::Config(error.to_string()))?;
         config.check()?;
         Ok(config)
     }

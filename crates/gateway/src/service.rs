@@ -123,7 +123,9 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     if let Some(webhooks) = webhooks {
         tasks.spawn(webhooks.deliver(books.clone(), feed.clone(), metrics.clone()));
     }
-    tasks.spawn(Follower::new(books, &config.firm, feed, metrics).run(nodes));
+    tasks.spawn(
+        Follower::new(books, &config.firm, config.restarts.clone(), feed, metrics).run(nodes),
+    );
     tracing::info!(firm = config.firm, listen = %config.listen, "the gateway is running");
 
     // A task ends only by a bug. Going on without it would be worse than being restarted.
@@ -200,7 +202,10 @@ async fn opening(config: &Config, nodes: Nodes) -> Result<Opening, SetupError> {
                 .sequence
         }
     };
-    let from_genesis = &trust::Follower::from_genesis(&genesis, &config.firm);
+    let from_genesis = &trust::Follower {
+        restarts: config.restarts.clone(),
+        ..trust::Follower::from_genesis(&genesis, &config.firm)
+    };
     let follow = |node: Client| async move {
         let mut reader = from_genesis.clone();
         node.follow_trust_map(&mut reader, ledger)

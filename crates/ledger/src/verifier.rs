@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::trust::{FollowError, Follower, MapChange, MapError, Roster, SealedMap};
+use crate::trust::{FollowError, Follower, MapChange, MapError, Restarts, Roster, SealedMap};
 use crate::{Genesis, Receipt, ReceiptError};
 
 /// A receipt, with all that it takes to check it offline against the genesis. In JSON it is a receipt with one more field.
@@ -72,6 +72,12 @@ impl Verifier {
         };
         verifier.newest = verifier.after(verifier.maps.len());
         Ok(verifier)
+    }
+
+    /// The same reader, willing to follow these restarts of the network.
+    pub fn with_restarts(mut self, restarts: Restarts) -> Verifier {
+        (self.at_genesis.restarts, self.newest.restarts) = (restarts.clone(), restarts);
+        self
     }
 
     /// What to save.

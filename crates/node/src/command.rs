@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
-use trellis_ledger::trust::{Motion, Roster, SignedEdit, Verdict};
+use trellis_ledger::trust::{Governance, Motion, Roster, SignedEdit, Verdict};
 use trellis_ledger::{Hash, Payment, PaymentView, Rejection, Rulebook, Seal, State};
 use trellis_replica::{
     Answer, EditNotTaken, Evidence, Halt, Now, OutputState, Replica, Status, Try, TryLater,
@@ -18,6 +18,7 @@ pub(crate) enum Command {
     /// Shows that the replica's thread is running.
     Ping(oneshot::Sender<()>),
     Status(oneshot::Sender<Status>),
+    Governance(oneshot::Sender<(u64, Governance)>),
     /// Asks which payments would be refused, before their signatures are checked.
     Screen {
         payments: Vec<QueuedPayment>,
@@ -99,6 +100,10 @@ impl Command {
         match self {
             Command::Ping(reply) => _ = reply.send(()),
             Command::Status(reply) => _ = reply.send(replica.status(now)),
+            Command::Governance(reply) => {
+                let state = replica.state();
+                _ = reply.send((state.tip().sequence, state.governance().clone()));
+            }
             Command::Screen { payments, reply } => _ = reply.send(screen(replica, now, payments)),
             Command::Submit { payments, places } => {
                 let statuses = payments

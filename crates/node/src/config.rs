@@ -5,8 +5,10 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use trellis_client::restarts::{self, RestartFileError};
 use trellis_ledger::Hash;
 use trellis_ledger::snapshot::Schedule;
+use trellis_ledger::trust::Restarts;
 
 use crate::ArchiveConfig;
 use crate::api_config::ApiConfig;
@@ -276,6 +278,14 @@ impl NodeConfig {
         config.archive.start_from(folder);
         config.file = Some(path.into());
         Ok(config)
+    }
+
+    /// Those that are installed beside the file.
+    pub(crate) fn restarts(&self) -> Result<Restarts, RestartFileError> {
+        match self.file.as_deref().and_then(Path::parent) {
+            Some(folder) => restarts::installed(folder, &self.network),
+            None => Ok(Restarts::default()),
+        }
     }
 
     /// Writes it with a comment on each setting.

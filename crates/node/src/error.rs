@@ -14,6 +14,8 @@ pub enum NodeError {
     #[error(transparent)]
     Key(#[from] KeyFileError),
     #[error(transparent)]
+    Restart(#[from] trellis_client::restarts::RestartFileError),
+    #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(
         "cannot listen on {address}: {error}; stop whatever uses it, or change `listen` in the configuration"

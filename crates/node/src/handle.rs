@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Semaphore, oneshot, watch};
-use trellis_ledger::trust::{Motion, Roster, SignedEdit, Verdict};
+use trellis_ledger::trust::{Governance, Motion, Restarts, Roster, SignedEdit, Verdict};
 use trellis_ledger::{Genesis, Hash, Header, Rulebook, Seal};
 use trellis_replica::{
     Answer, EditNotTaken, Evidence, History, Now, OutputState, Replica, Status, TryLater,
@@ -33,6 +33,7 @@ pub(crate) struct View {
     pub tip: Header,
     pub roster: Arc<Roster>,
     pub rulebook: Arc<Rulebook>,
+    pub restarts: Restarts,
     /// Why all new payments would be refused now.
     pub refusal: Option<TryLater>,
     /// Whether admission control is shedding load, so that some new payments may be refused.
@@ -46,6 +47,7 @@ impl View {
             tip: replica.state().tip().clone(),
             roster: replica.state().roster().clone(),
             rulebook: replica.state().rulebook().clone(),
+            restarts: replica.restarts().clone(),
             refusal: replica.refusal(now),
             overloaded: replica.is_overloaded(),
         }
@@ -145,6 +147,11 @@ impl Handle {
         let status = self.request(Command::Status).await?;
         self.note_shown(status.tip.sequence);
         Ok(status)
+    }
+
+    /// With the last ledger applied, whether or not the replica is serving.
+    pub async fn governance(&self) -> Result<(u64, Governance), Unavailable> {
+        self.request(Command::Governance).await
     }
 
     pub async fn screen(&self, payments: Vec<QueuedPayment>) -> Result<Screened, Unavailable> {

@@ -224,6 +224,7 @@ impl Node {
                 .newest_protocol
                 .unwrap_or(u16::MAX)
                 .min(NEWEST_PROTOCOL),
+            restarts: config.restarts()?,
             tuning: hooks.tuning,
         };
         let replica = Replica::start(settings, Box::new(store), recovered, clock.now())?;

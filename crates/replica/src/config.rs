@@ -1,6 +1,7 @@
-//! A replica's settings. None of them can affect safety, except the one that says so.
+//! A replica's settings. None of them can affect safety, except those that say so.
 
 use trellis_ledger::SecretKey;
+use trellis_ledger::trust::Restarts;
 use trellis_scp::Timing;
 
 #[derive(Clone)]
@@ -13,6 +14,8 @@ pub struct Config {
     pub override_amnesia_from: Option<u64>,
     /// The newest version of the protocol that this node says it can run. It stops if the network moves past it.
     pub newest_protocol: u16,
+    /// The restarts of the network that the operator has installed. One without a proof can break safety.
+    pub restarts: Restarts,
     pub tuning: Tuning,
 }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use trellis_ledger::trust::{Edit, MAX_PENDING_MS, MapChange, Notice, TrustMap};
-use trellis_ledger::{Hash, Header};
+use trellis_ledger::{Hash, Header, MAX_WINDOW};
 
 use crate::{History, StorageError};
 
@@ -128,7 +128,10 @@ impl MapHistory {
             let Some(ledger) = self.history.ledger(sequence)? else {
                 return Ok(None);
             };
-            if changed.close_time_ms - ledger.header.close_time_ms > MAX_PENDING_MS {
+            // A restart does not lapse, but is enacted within a window.
+            if changed.close_time_ms - ledger.header.close_time_ms > MAX_PENDING_MS
+                && changed.sequence - sequence >= MAX_WINDOW
+            {
                 break;
             }
             for notice in ledger.batches.iter().flat_map(|batch| batch.notices()) {

@@ -43,6 +43,8 @@ pub struct Status {
     pub linked: Vec<String>,
     /// Validators that keep up with the ledgers, as far as it can tell, itself included.
     pub present: Vec<String>,
+    /// The id of the restart of the network that is under way.
+    pub restart: Option<trellis_ledger::Hash>,
     pub newest_protocol: u16,
     /// Nodes that say that they can run the version of the protocol after the one in force.
     pub upgraded: Vec<String>,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{Batch, Hash, Payment, PublicKey, SecretKey};
 use trellis_quorum::NodeId;
 use trellis_replica::{History, Input, Joining, Now, Replica};
@@ -30,6 +31,8 @@ pub struct Machine {
     pub override_amnesia_from: Option<u64>,
     /// The newest version of the protocol that its program can run.
     pub newest_protocol: u16,
+    /// The restarts of the network that its operator has installed.
+    pub restarts: Vec<SignedEdit>,
     pub fault_state: FaultState,
     pub record: Record,
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, thread};
 
 use serde::Serialize;
+use trellis_ledger::trust::Restarts;
 use trellis_ledger::{
     Batch, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError, Hash, InvalidProposal, Ledger,
     LedgerMismatch, OUTPUT_BYTES, Output, PaymentView, PublicKey, Seal, State, check_payments,
@@ -61,6 +62,10 @@ pub enum LedgerFlaw {
     Forbidden(Hash),
     #[error("it passed over the payment {0}, which the rules allow")]
     PassedOver(Hash),
+    #[error(
+        "it carries a restart of the network that you have not installed; if you trust that, see --restarts-in"
+    )]
+    Restart,
     #[error("its header is not the one that its body leads to")]
     Header,
 }
@@ -107,6 +112,8 @@ pub struct Tally {
 
 pub struct Auditor<'a> {
     state: State,
+    /// Any other restart is a flaw, since no quorum stands behind it.
+    pub restarts: Restarts,
     outputs: Outputs,
     /// What each asset's unspent outputs add up to, counted apart from the state's supplies.
     unspent: BTreeMap<u16, i128>,
@@ -125,6 +132,7 @@ impl<'a> Auditor<'a> {
         let state = State::at_genesis(genesis);
         let mut auditor = Auditor {
             state,
+            restarts: Restarts::default(),
             outputs,
             unspent: BTreeMap::new(),
             tally,
@@ -151,7 +159,10 @@ impl<'a> Auditor<'a> {
 
     /// Checks the next ledger.
     pub fn check(&mut self, found: Option<(Ledger, Vec<Seal>)>) -> Result<(), Stop> {
-        let (sequence, roster) = (self.state.tip().sequence + 1, self.state.roster().clone());
+        let (sequence, roster) = (
+            self.state.tip().sequence + 1,
+            self.restarts.widen(self.state.roster()),
+        );
         let flawed = |flaw| Flaw::Ledger(sequence, flaw);
         let (ledger, seals) = found.ok_or(flawed(LedgerFlaw::Unreadable))?;
         self.check_proposal(&ledger).map_err(flawed)?;
@@ -203,6 +214,13 @@ impl<'a> Auditor<'a> {
         }
         self.state
             .check_batches(&ledger.proposal.manifest, &ledger.batches)?;
+        if !ledger
+            .batches
+            .iter()
+            .all(|batch| self.restarts.allow_batch(batch))
+        {
+            return Err(LedgerFlaw::Restart);
+        }
         if !ledger.proposal.value.is_signed() {
             return Err(LedgerFlaw::ValueSignature);
         }

@@ -11,7 +11,9 @@ use std::sync::mpsc::sync_channel;
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
+use trellis_client::restarts;
 use trellis_ledger::Hash;
+use trellis_ledger::trust::Restarts;
 
 use crate::remote::Access;
 use auditor::{Auditor, Flaw, Stop, Tally};
@@ -34,6 +36,9 @@ pub struct Args {
     /// A folder with room for 42 bytes for each output ever created [default: the system's temporary one]
     #[arg(long, value_name = "FOLDER")]
     scratch: Option<PathBuf>,
+    /// A folder in which the restarts of the network that you accept are installed
+    #[arg(long, value_name = "FOLDER", default_value = ".")]
+    restarts_in: PathBuf,
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -59,7 +64,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let (network, mut tally) = (source.genesis.hash(), Tally::default());
     let outcome = match args.network.filter(|wanted| *wanted != network) {
         Some(wanted) => Err(Flaw::OtherNetwork(wanted).into()),
-        None => audit(&source, outputs, &mut tally),
+        None => audit(
+            &source,
+            restarts::installed(&args.restarts_in, &network)?,
+            outputs,
+            &mut tally,
+        ),
     };
     let flaw = match outcome {
         Ok(()) => None,
@@ -89,12 +99,18 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     })
 }
 
-fn audit(source: &Source, outputs: Outputs, tally: &mut Tally) -> Result<(), Stop> {
+fn audit(
+    source: &Source,
+    restarts: Restarts,
+    outputs: Outputs,
+    tally: &mut Tally,
+) -> Result<(), Stop> {
     let chunks = progress("first outputs", source.genesis.chunks.len() as u64);
     let mut auditor = Auditor::new(&source.genesis, outputs, tally, |index| {
         chunks.set_position(index);
         source.chunk(index)
     })?;
+    auditor.restarts = restarts;
     chunks.finish_and_clear();
     let bar = progress("ledgers", source.tip);
     let outcome = std::thread::scope(|scope| {

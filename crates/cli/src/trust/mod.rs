@@ -3,7 +3,7 @@
 mod amendment;
 mod check;
 mod draft;
-mod expression;
+pub mod expression;
 mod network;
 mod offline;
 mod plan;
@@ -53,7 +53,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
 }
 
 #[derive(clap::Args)]
-struct Remote {
+pub struct Remote {
     /// The API of the node to ask
     #[arg(
         long,
@@ -67,7 +67,7 @@ struct Remote {
 }
 
 impl Remote {
-    fn client(&self) -> Result<Client> {
+    pub fn client(&self) -> Result<Client> {
         self.access.client(&self.node)
     }
 }

@@ -1,11 +1,11 @@
 //! `trellis trust show`: the trust map, on a node's word or verified from the genesis.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use trellis_client::Client;
 use trellis_client::api::TrustMapReply;
+use trellis_client::{Client, restarts};
 use trellis_ledger::trust::{Follower, Role, Roster};
 
 use super::{Remote, stellarbeat};
@@ -22,6 +22,9 @@ pub struct Args {
     /// The founding firm whose quorum set must have sealed each change
     #[arg(long, requires = "genesis")]
     firm: Option<String>,
+    /// With --genesis: a folder in which restarts of the network are installed
+    #[arg(long, value_name = "FOLDER", default_value = ".")]
+    restarts_in: PathBuf,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -44,7 +47,9 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         .context("the node gave an ill-formed trust map")?;
     let roster = Roster::new(map);
     if let Some((genesis, firm)) = args.genesis.as_ref().zip(args.firm.as_ref()) {
-        verify(&node, genesis, firm, as_of, &roster).await?;
+        let mut follower = Follower::from_genesis(&GenesisFile::read(genesis)?.genesis, firm);
+        follower.restarts = restarts::installed(&args.restarts_in, &follower.network)?;
+        verify(&node, follower, as_of, &roster).await?;
     }
     if args.stellarbeat {
         println!(
@@ -73,18 +78,12 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn verify(
-    node: &Client,
-    genesis: &Path,
-    firm: &str,
-    until: u64,
-    shown: &Roster,
-) -> Result<()> {
+async fn verify(node: &Client, mut follower: Follower, until: u64, shown: &Roster) -> Result<()> {
     ensure!(
-        shown.map().firm(firm).is_some(),
-        "that trust map has no firm called {firm:?}; rely on a firm that is in it"
+        shown.map().firm(&follower.firm).is_some(),
+        "that trust map has no firm called {:?}; rely on a firm that is in it",
+        follower.firm
     );
-    let mut follower = Follower::from_genesis(&GenesisFile::read(genesis)?.genesis, firm);
     node.follow_trust_map(&mut follower, until).await?;
     ensure!(
         follower.roster.hash() == shown.hash(),

@@ -5,6 +5,7 @@
 //! genesis.json                 checked against the network's hash whenever it is read
 //! NETWORK.maps.json            the newest trust map that it has verified, and a chain to it from the genesis
 //! NETWORK.rulebook.json        the newest list of assets that it has verified
+//! restarts/ID.json             the restarts of the network that it has opted in to
 //! keys/NAME.json
 //! keys/NAME.joint              the public keys of a joint address
 //! payments/NETWORK/ADDRESS/    every payment signed, by its idempotency key
@@ -14,7 +15,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use trellis_client::restarts;
 use trellis_client::wallet::{MapFile, Nodes, Verifier, Wallet, format_amount, parse_amount};
+use trellis_ledger::trust::Restarts;
 use trellis_ledger::{AssetId, Genesis, Hash, Rulebook};
 
 use super::Keyring;
@@ -45,6 +48,7 @@ pub struct Connection {
     pub nodes: Nodes,
     /// Its assets keep their codes and decimals for ever. All else in it may be out of date.
     pub rulebook: Rulebook,
+    pub restarts: Restarts,
     rulebook_file: PathBuf,
     maps: MapFile,
 }
@@ -56,6 +60,10 @@ impl Home {
 
     pub fn keyring(&self) -> Keyring {
         Keyring::new(self.path.join("keys"))
+    }
+
+    pub fn restarts(&self, network: &Hash) -> Result<Restarts> {
+        Ok(restarts::installed(&self.path, network)?)
     }
 
     /// Fetches the genesis and the trust map, keeps them with the settings, and returns the network's name.
@@ -104,6 +112,7 @@ impl Home {
             rulebook: files::read_json(&rulebook_file, "a rulebook")
                 .unwrap_or_else(|_| genesis.rulebook()),
             rulebook_file,
+            restarts: self.restarts(&settings.network)?,
             nodes: self.nodes(&settings)?,
             maps: MapFile(self.path.join(format!("{}.maps.json", settings.network))),
             firm: settings.firm,
@@ -135,7 +144,10 @@ impl Home {
 impl Connection {
     /// A reader who relies on `firm`, at the newest trust map that this wallet has verified.
     pub fn verifier(&self, firm: &str) -> Result<Verifier> {
-        let loaded = self.maps.load(&self.genesis, firm);
+        let loaded = self
+            .maps
+            .load(&self.genesis, firm)
+            .map(|verifier| verifier.with_restarts(self.restarts.clone()));
         loaded.with_context(|| format!("cannot read {}", self.maps.0.display()))
     }
 

@@ -45,7 +45,7 @@ pub async fn fetch(home: &Home, args: &ReceiptArgs) -> Result<Reply> {
     let mut prover = if *firm == connection.firm {
         connection.verifier(firm)?
     } else {
-        Verifier::new(&connection.genesis, firm)
+        Verifier::new(&connection.genesis, firm).with_restarts(connection.restarts.clone())
     };
     let proof = connection.nodes.prove(&mut prover, &args.id, None).await?;
     connection.keep_map(&prover)?;
@@ -72,7 +72,7 @@ pub async fn verify(home: &Home, args: &VerifyArgs) -> Result<Reply> {
         return judge(
             &proof,
             &genesis.rulebook(),
-            &mut Verifier::new(&genesis, firm),
+            &mut Verifier::new(&genesis, firm).with_restarts(home.restarts(&genesis.hash())?),
         );
     }
     let mut connection = home.connection()?;

@@ -6,7 +6,8 @@ use crate::harness::*;
 
 pub const FIRMS: [&str; 4] = ["north", "east", "south", "west"];
 /// All that ever passes between the folders.
-const PUBLIC_FILES: [&str; 5] = [
+const PUBLIC_FILES: [&str; 6] = [
+    "restart.json",
     ".firm.json",
     ".pub",
     "terms.toml",
@@ -81,6 +82,14 @@ impl Firms {
             self.node_script = script;
             (0..4).for_each(|firm| self.start(firm));
             (0..4).for_each(|firm| self.until_it_serves(firm));
+            return String::new();
+        }
+        if let Some(who) = who.strip_suffix(", left running") {
+            for firm in (0..4).filter(|firm| who.contains(FIRMS[*firm])) {
+                self.stop(firm);
+                self.start(firm);
+            }
+            assert_eq!(script, self.node_script);
             return String::new();
         }
         let is_named =

@@ -1,6 +1,7 @@
 //! The `trellis` program and the wallet library, used as their documents say, against real processes.
 
 mod a_frozen_node_costs_a_wallet_little;
+mod a_halted_network_restarts_by_the_guide;
 mod devnet_cleans_up_and_continues;
 mod dust_hides_no_money;
 mod founding_follows_the_guide;
@@ -8,6 +9,7 @@ mod guide;
 mod harness;
 mod keys_stay_in_hardware;
 mod rules_change_by_the_guide;
+mod under_load;
 mod wallet_commands;
 mod wallet_pays_exactly_once;
 mod wallets;

@@ -29,7 +29,9 @@ pub use node::{
     Wait, WrongClock,
 };
 pub use text::{Address, Amount};
-pub use trust::{EditInfo, EditList, EditState, EditSubmitted, MapChangePage, TrustMapReply};
+pub use trust::{
+    EditInfo, EditList, EditState, EditSubmitted, MapChangePage, RecoveryInfo, TrustMapReply,
+};
 
 /// The most payments in one request.
 pub const MAX_SUBMIT_PAYMENTS: usize = 4_096;

@@ -99,6 +99,8 @@ pub struct NodeStatus {
     pub linked: Vec<String>,
     /// Validators that keep up with the ledgers, as far as it can tell, itself included.
     pub present: Vec<String>,
+    /// The id of the restart of the network that it has been given, until a ledger has enacted it.
+    pub restart: Option<Hash>,
     /// The newest version of the protocol that it can run.
     pub newest_protocol: u16,
     /// Nodes that say that they can run the version after the one in force, itself included.

@@ -12,6 +12,17 @@ pub struct TrustMapReply {
     pub map: TrustMap,
 }
 
+/// What a node's disk has in force. It is no read: a node that is not serving may be behind what it served before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryInfo {
+    pub network: Hash,
+    pub applied: u64,
+    pub map: TrustMap,
+    pub safety_margin: u32,
+    /// The serial of the last restart that a ledger has taken, or 0.
+    pub last_restart: u64,
+}
+
 /// Consecutive changes of the trust map, oldest first. An empty page means that there are no more up to `as_of`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MapChangePage {

@@ -3,12 +3,17 @@
 use trellis_ledger::trust::{Follower, SignedEdit};
 
 use super::{Client, ClientError};
-use crate::api::{EditList, EditSubmitted, MapChangePage, TrustMapReply};
+use crate::api::{EditList, EditSubmitted, MapChangePage, RecoveryInfo, TrustMapReply};
 
 impl Client {
     /// The map in force, on the node's word.
     pub async fn trust_map(&self) -> Result<TrustMapReply, ClientError> {
         self.get("/v1/trust/map").await
+    }
+
+    /// A node gives it even while it is not serving.
+    pub async fn recovery_info(&self) -> Result<RecoveryInfo, ClientError> {
+        self.get("/v1/node/recovery").await
     }
 
     pub async fn submit_edit(&self, edit: &SignedEdit) -> Result<EditSubmitted, ClientError> {

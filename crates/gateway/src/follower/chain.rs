@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use trellis_client::api::SealedHeader;
 use trellis_client::{Client, ClientError};
-use trellis_ledger::trust::{self, Roster, SealedMap};
+use trellis_ledger::trust::{self, Restarts, Roster, SealedMap};
 use trellis_ledger::{Hash, Header, Rulebook, Seal};
 
 use super::error::FollowError;
@@ -31,13 +31,20 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(network: Hash, firm: &str, progress: Progress, trust: Trust) -> Chain {
+    pub fn new(
+        network: Hash,
+        firm: &str,
+        progress: Progress,
+        trust: Trust,
+        restarts: Restarts,
+    ) -> Chain {
         let roster = Roster::new(trust.map).into();
         let reader = trust::Follower {
             network,
             firm: firm.into(),
             sequence: trust.ledger,
             roster,
+            restarts,
         };
         Chain {
             reader,
@@ -134,7 +141,7 @@ impl Chain {
             .iter()
             .filter_map(|seal| roster.validator(&seal.signer))
             .collect();
-        roster.convinces(&self.reader.firm, &claimed) && self.reader.is_convinced_by(header, seals)
+        self.reader.would_be_convinced_by(&claimed) && self.reader.is_convinced_by(header, seals)
     }
 
     fn changes_map(&self, ledger: &AppliedLedger) -> bool {

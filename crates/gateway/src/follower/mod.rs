@@ -16,7 +16,7 @@ use futures_util::{StreamExt, stream};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_client::Client;
-use trellis_ledger::trust::Roster;
+use trellis_ledger::trust::{Restarts, Roster};
 use trellis_ledger::{Hash, Header};
 
 use self::chain::{Chain, Run};
@@ -75,6 +75,7 @@ impl Feed {
 pub struct Follower {
     books: Arc<Books>,
     firm: String,
+    restarts: Restarts,
     feed: Feed,
     metrics: Arc<Metrics>,
     /// The last ledger that the feed has told of.
@@ -84,11 +85,18 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(books: Arc<Books>, firm: &str, feed: Feed, metrics: Arc<Metrics>) -> Follower {
+    pub fn new(
+        books: Arc<Books>,
+        firm: &str,
+        restarts: Restarts,
+        feed: Feed,
+        metrics: Arc<Metrics>,
+    ) -> Follower {
         Follower {
             rulebook: books.first_rulebook_hash(),
             books,
             firm: firm.into(),
+            restarts,
             feed,
             metrics,
             announced: 0,
@@ -110,7 +118,13 @@ impl Follower {
 
     async fn follow(&mut self, node: &Client) -> Result<Infallible, FollowError> {
         let (progress, trust) = self.books.bookmark().await?;
-        let mut chain = Chain::new(self.books.network(), &self.firm, progress, trust);
+        let mut chain = Chain::new(
+            self.books.network(),
+            &self.firm,
+            progress,
+            trust,
+            self.restarts.clone(),
+        );
         self.feed.roster.send_replace(chain.roster());
         if std::mem::replace(&mut self.announced, progress.ledger) != progress.ledger {
             let _ = self.feed.postings.send(Posting::Unseen.into());

@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Edit, EditError, Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
+use super::{Edit, EditError, Firm, Member, NamedQuorumSet, Node, Restart, Role, TrustMap};
 use crate::{Amendment, PublicKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub enum Change {
     Expel(String),
     /// Changes the rulebook, and leaves the map as it is.
     Amend(Amendment),
+    /// Replaces the map of a network that has halted.
+    Restart(Restart),
 }
 
 impl Change {
@@ -45,14 +47,11 @@ impl Change {
 impl Edit {
     /// The well-formed map that this edit makes of `map`. Whether that one is safe is for the safety check to say.
     pub fn applied_to(&self, map: &TrustMap) -> Result<TrustMap, EditError> {
-        let position = |name: &String| {
-            map.firms
-                .iter()
-                .position(|firm| firm.name == *name)
-                .ok_or_else(|| EditError::UnknownFirm(name.clone()))
-        };
+        if let Change::Restart(restart) = &self.change {
+            return restart.applied_to(map);
+        }
         let mut edited = map.clone();
-        let firm = &mut edited.firms[position(&self.firm)?];
+        let firm = &mut edited.firms[map.position(&self.firm)?];
         match &self.change {
             Change::Trust(trusts) => firm.trusts = trusts.clone(),
             Change::PutNode(node) => {
@@ -78,20 +77,34 @@ impl Edit {
                     .for_each(|firm| firm.trusts.forget(name));
             }
             Change::RotateAdmin(key) => firm.admin = *key,
-            Change::Amend(_) => {}
+            Change::Amend(_) | Change::Restart(_) => {}
             Change::Admit(newcomer) => edited.firms.push(newcomer.clone()),
-            Change::Expel(name) => {
-                let expelled = edited.firms.remove(position(name)?);
-                for name in expelled.nodes.iter().map(|node| &node.name).chain([name]) {
-                    edited
-                        .firms
-                        .iter_mut()
-                        .for_each(|firm| firm.trusts.forget(name));
-                }
-            }
+            Change::Expel(name) => edited.expel(name)?,
         }
         edited.check_after(map)?;
         Ok(edited)
+    }
+}
+
+impl TrustMap {
+    pub(super) fn position(&self, firm: &str) -> Result<usize, EditError> {
+        let position = self.firms.iter().position(|it| it.name == firm);
+        position.ok_or_else(|| EditError::UnknownFirm(firm.into()))
+    }
+
+    pub(super) fn expel(&mut self, firm: &str) -> Result<(), EditError> {
+        let expelled = self.firms.remove(self.position(firm)?);
+        for name in expelled
+            .nodes
+            .iter()
+            .map(|node| &node.name)
+            .chain([&expelled.name])
+        {
+            self.firms
+                .iter_mut()
+                .for_each(|firm| firm.trusts.forget(name));
+        }
+        Ok(())
     }
 }
 
@@ -166,6 +179,14 @@ impl fmt::Display for Change {
             }
             Change::Expel(name) => write!(f, "expel {name}"),
             Change::Amend(amendment) => amendment.fmt(f),
+            Change::Restart(Restart {
+                gone, survivors, ..
+            }) => write!(
+                f,
+                "restart without {}, on the word of {}",
+                gone.join(", "),
+                survivors.join(", ")
+            ),
         }
     }
 }

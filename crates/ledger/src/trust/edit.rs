@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Change, MapError, Roster};
+use super::{Change, MapError, RESTART_SPONSOR, Restart, Roster};
 use crate::{
     Amendment, Domain, Hash, KeySet, MAX_SIGNERS, PublicKey, Rulebook, SecretKey, Signature, encode,
 };
@@ -71,6 +71,10 @@ pub enum EditError {
         "replacing an issuer needs {0} of its present keys, or else the admin keys of a quorum of firms; collect more signatures"
     )]
     NoIssuer(u8),
+    #[error("the restart is for another trust map; plan it again")]
+    OtherMap,
+    #[error("a restart must leave out at least one firm")]
+    NobodyGone,
     #[error("key {0} signed twice, or has no say in this edit; remove its signature")]
     StraySigner(PublicKey),
     #[error("the signature of key {0} is not for this edit; have it sign again")]
@@ -99,6 +103,9 @@ impl Edit {
         rulebook: &Rulebook,
         signers: &BTreeSet<PublicKey>,
     ) -> Result<(), EditError> {
+        if let Some(restart) = self.restart() {
+            return self.check_restart_authority(restart, roster, signers);
+        }
         let firm = roster
             .map()
             .firm(&self.firm)
@@ -126,6 +133,24 @@ impl Edit {
         }
     }
 
+    fn check_restart_authority(
+        &self,
+        restart: &Restart,
+        roster: &Roster,
+        signers: &BTreeSet<PublicKey>,
+    ) -> Result<(), EditError> {
+        if self.firm != RESTART_SPONSOR || restart.map != roster.hash() {
+            return Err(EditError::OtherMap);
+        }
+        for name in &restart.survivors {
+            let firm = &roster.map().firms[roster.map().position(name)?];
+            if !signers.contains(&firm.admin) {
+                return Err(EditError::Unsigned(format!("the admin key of {name}")));
+            }
+        }
+        Ok(())
+    }
+
     fn outgoing_issuer<'a>(&self, rulebook: &'a Rulebook) -> Option<&'a KeySet> {
         match &self.change {
             Change::Amend(Amendment::SetIssuer { code, .. }) => rulebook.issuer_of(code),
@@ -134,11 +159,9 @@ impl Edit {
     }
 
     fn gives_a_say_to(&self, roster: &Roster, rulebook: &Rulebook, key: PublicKey) -> bool {
-        let mut with_a_say = roster
-            .map()
-            .firms
-            .iter()
-            .filter(|firm| firm.name == self.firm || self.change.needs_the_members());
+        let mut with_a_say = roster.map().firms.iter().filter(|firm| {
+            firm.name == self.firm || self.change.needs_the_members() || self.restart().is_some()
+        });
         self.change.incoming_keys().contains(&key)
             || with_a_say.any(|firm| firm.admin == key)
             || self

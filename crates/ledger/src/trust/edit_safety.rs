@@ -33,6 +33,10 @@ impl Edit {
             charter,
             keep_going,
         };
+        if self.restart().is_some() {
+            let reason = "a restart is not endorsed, but installed; see `trellis recover`".into();
+            return Refusal::Unusable { reason }.into();
+        }
         let Change::Amend(amendment) = &self.change else {
             return under(&rulebook.charter).judge(roster, self, &presence.present);
         };

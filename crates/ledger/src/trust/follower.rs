@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use trellis_quorum::NodeSet;
 
-use super::{Edit, Roster, TrustMap};
+use super::{Edit, Restarts, Roster, TrustMap};
 use crate::{Genesis, Hash, Header, Receipt, ReceiptError, Rulebook, Seal};
 
 /// The header of a ledger that changed the trust map, the edit that did it, and seals under the map before.
@@ -46,6 +47,8 @@ pub struct Follower {
     /// A ledger that left `roster` in force.
     pub sequence: u64,
     pub roster: Arc<Roster>,
+    /// It follows no restart of the network but these.
+    pub restarts: Restarts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,6 +65,11 @@ pub enum FollowError {
     WrongEdit(u64),
     #[error("the map given for ledger {0} is not the one in its header")]
     WrongMap(u64),
+    #[error(
+        "the node says that the network was restarted in ledger {ledger}. If someone you trust confirms the restart {id}, \
+         get its file and run `trellis recover install`"
+    )]
+    Restarted { ledger: u64, id: Hash },
 }
 
 impl Follower {
@@ -72,6 +80,7 @@ impl Follower {
             firm: firm.into(),
             sequence: 0,
             roster: Roster::new(genesis.map.clone()).into(),
+            restarts: Restarts::default(),
         }
     }
 
@@ -82,6 +91,12 @@ impl Follower {
             edit,
             seals,
         } = change;
+        if !self.restarts.allow(edit) {
+            return Err(FollowError::Restarted {
+                ledger: header.sequence,
+                id: edit.id(),
+            });
+        }
         self.check_newer_and_sealed(header, seals)?;
         let map = edit
             .leading_to(self.roster.map(), header)
@@ -113,7 +128,13 @@ impl Follower {
 
     pub fn is_convinced_by(&self, header: &Header, seals: &[Seal]) -> bool {
         let sealers = self.roster.sealers(&self.network, header, seals);
-        self.roster.convinces(&self.firm, &sealers)
+        self.would_be_convinced_by(&sealers)
+    }
+
+    pub fn would_be_convinced_by(&self, sealers: &NodeSet) -> bool {
+        self.restarts
+            .widen(&self.roster)
+            .convinces(&self.firm, sealers)
     }
 
     fn check_newer_and_sealed(&self, header: &Header, seals: &[Seal]) -> Result<(), FollowError> {

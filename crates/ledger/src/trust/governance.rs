@@ -76,6 +76,16 @@ impl Motion {
         self.stage == Stage::Pending && refill_ms > (CHANGE_BURST - 1) * CHANGE_INTERVAL_MS
     }
 
+    /// A restart needs no endorsements, does not lapse with time, and goes before any other edit.
+    pub fn is_restart(&self) -> bool {
+        self.edit.restart().is_some()
+    }
+
+    fn is_ready(&self, roster: &Roster, close_time_ms: u64) -> bool {
+        self.is_restart()
+            || !self.is_rate_limited(close_time_ms) && roster.holds_a_quorum(&self.endorsers())
+    }
+
     fn take_token(&mut self, close_time_ms: u64) {
         self.bucket_full_ms = self
             .bucket_full_ms
@@ -206,13 +216,10 @@ impl Governance {
         batches: &[Batch],
         window: u64,
     ) {
-        self.lapse(|motion| motion.lapses_ms < close_time_ms);
+        self.lapse(|motion| motion.lapses_ms < close_time_ms && !motion.is_restart());
         self.take_edits(network, sequence, close_time_ms, batches);
         self.count_endorsements(batches);
-        let is_ready = |motion: &&Motion| {
-            !motion.is_rate_limited(close_time_ms)
-                && self.roster.holds_a_quorum(&motion.endorsers())
-        };
+        let is_ready = |motion: &&Motion| motion.is_ready(&self.roster, close_time_ms);
         if self.changes_at.is_none() && self.pending().iter().any(is_ready) {
             self.changes_at = Some(sequence + window - 1);
         }
@@ -293,10 +300,9 @@ impl Governance {
             .motions
             .values_mut()
             .filter(|motion| motion.stage == Stage::Pending);
-        let endorsed = pending
-            .filter(|motion| !motion.is_rate_limited(close_time_ms))
-            .filter(|motion| self.roster.holds_a_quorum(&motion.endorsers()));
-        let Some(motion) = endorsed.min_by_key(|motion| motion.taken_in) else {
+        let ready = pending.filter(|motion| motion.is_ready(&self.roster, close_time_ms));
+        let Some(motion) = ready.min_by_key(|motion| (!motion.is_restart(), motion.taken_in))
+        else {
             return;
         };
         let rulebook = match &motion.edit.change {

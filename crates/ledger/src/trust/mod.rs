@@ -11,6 +11,7 @@ mod governance;
 mod map;
 mod network_file;
 mod refusal;
+mod restart;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -25,4 +26,5 @@ pub use governance::{
 pub use map::{Firm, MAX_FIRM_NODES, MapError, Member, NamedQuorumSet, Node, Role, TrustMap};
 pub use network_file::{FirmEntry, NetworkFile, NetworkFileError, NodeEntry};
 pub use refusal::Refusal;
+pub use restart::{Doubt, FirmSet, RESTART_SPONSOR, Restart, RestartVerdict, Restarts};
 pub use roster::Roster;

@@ -10,7 +10,7 @@ use super::{Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
 use crate::{Hash, Header, PublicKey, Seal};
 
 /// Nodes are numbered in the map's order, so a [`NodeId`] means nothing under another map.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Roster {
     map: TrustMap,
     hash: Hash,
@@ -61,6 +61,39 @@ impl Roster {
             validators,
             fbas,
         }
+    }
+
+    /// The same map and numbers, but any of `sets` satisfies every node too. Only restarts need this.
+    pub(super) fn widened(&self, sets: &[QuorumSet]) -> Roster {
+        let either = |node| {
+            let own = self.fbas.quorum_set(node);
+            QuorumSet::nested(1, sets.iter().chain([own]).cloned().collect())
+        };
+        let fbas = Arc::new(Fbas::new(self.fbas.nodes().iter().map(either).collect()));
+        Roster {
+            fbas,
+            ..self.clone()
+        }
+    }
+
+    /// The firms that more than half of all firms name in their quorum sets, or all firms if there are none such.
+    pub fn core_firms(&self) -> Vec<String> {
+        let firms = &self.map.firms;
+        let sets = firms
+            .iter()
+            .filter_map(|firm| self.quorum_set_of(&firm.name));
+        let named: Vec<NodeSet> = sets.map(QuorumSet::members).collect();
+        let is_core = |index: &usize| {
+            let nodes = self.nodes_of(*index);
+            2 * named
+                .iter()
+                .filter(|members| !(**members & nodes).is_empty())
+                .count()
+                > firms.len()
+        };
+        let has_core = (0..firms.len()).any(|index| is_core(&index));
+        let core = (0..firms.len()).filter(|index| !has_core || is_core(index));
+        core.map(|index| firms[index].name.clone()).collect()
     }
 
     pub fn map(&self) -> &TrustMap {

@@ -10,8 +10,8 @@ use crate::batch_checks_agree_with_single::edge_cases;
 use crate::merkle_paths_prove_one_leaf::leaves;
 use crate::world::*;
 use crate::{
-    amendments_change_the_rules, joint_outputs_need_enough_keys, receipts_cannot_be_forged,
-    retired_keys_prove_nothing, rules_name_each_rejection,
+    amendments_change_the_rules, joint_outputs_need_enough_keys, readers_opt_in_to_restarts,
+    receipts_cannot_be_forged, retired_keys_prove_nothing, rules_name_each_rejection,
 };
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
@@ -190,6 +190,12 @@ fn edits() -> Vec<Value> {
     (1..).zip(changes).map(entry).collect()
 }
 
+/// Another ledger 1, which restarts the network.
+fn restart() -> Value {
+    let (signed, ledger, change) = readers_opt_in_to_restarts::restart();
+    json!({ "id": signed.edit.id(), "ledger": hex::encode(encode(&ledger)), "change": change })
+}
+
 fn receipts() -> Vec<Value> {
     let entry = |(what, receipt, firm, verdict): (
         &str,
@@ -236,6 +242,7 @@ fn vectors() -> Value {
         "receipts": receipts(),
         "proofs": proofs(),
         "edits": edits(),
+        "restart": restart(),
     })
 }
 

@@ -10,6 +10,7 @@ mod joint_outputs_need_enough_keys;
 mod ledgers_spend_once;
 mod merkle_paths_prove_one_leaf;
 mod overlapping_slots_take_each_batch_once;
+mod readers_opt_in_to_restarts;
 mod receipts_cannot_be_forged;
 mod retired_keys_prove_nothing;
 mod rules_name_each_rejection;

@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::PublicKey;
-use trellis_ledger::trust::Roster;
-use trellis_quorum::{NodeId, NodeSet};
+use trellis_ledger::trust::{RESTART_SPONSOR, Restart, Restarts, Roster, SignedEdit, Stage};
+use trellis_ledger::{PublicKey, State};
+use trellis_quorum::{Fbas, NodeId, NodeSet};
 
 pub(crate) struct Membership {
+    /// While a restart is under way, its survivors are one more quorum of this.
     pub roster: Arc<Roster>,
+    /// The quorum sets that we vote by. They are the roster's, unless a restart is under way.
+    pub voting_sets: Arc<Fbas>,
+    /// The restart that is under way, for us to carry to a ledger.
+    pub restart: Option<SignedEdit>,
     /// `None` before the edit that admits this node, and after the one that retires it.
     pub me: Option<NodeId>,
     /// The nodes of our own firm.
@@ -22,6 +27,31 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
+    /// Under the map that `state` has in force. A restart of that map is under way until a ledger has enacted it.
+    pub fn of(state: &State, restarts: &Restarts, key: &PublicKey) -> Membership {
+        let (roster, last) = (
+            state.roster(),
+            state.governance().motions().get(RESTART_SPONSOR),
+        );
+        let is_under_way = |(signed, restart): &(&SignedEdit, &Restart)| {
+            let is_past = last.is_some_and(|last| {
+                last.stage != Stage::Pending && last.edit.serial >= signed.edit.serial
+            });
+            !is_past && restart.safety_margin >= state.rulebook().charter.safety_margin
+        };
+        let Some((signed, restart)) = restarts.of_map(roster.hash()).rfind(is_under_way) else {
+            return Membership::new(roster.clone(), key);
+        };
+        // If the old sets could satisfy us too, one survivor's word would not block us. It must: that one may be the only
+        // survivor to have accepted a commit, with the help of firms that are now gone.
+        let survivors = vec![restart.quorum_set(roster); roster.node_count()];
+        Membership {
+            voting_sets: Arc::new(Fbas::new(survivors)),
+            restart: Some(signed.clone()),
+            ..Membership::new(restarts.widen(roster), key)
+        }
+    }
+
     pub fn new(roster: Arc<Roster>, key: &PublicKey) -> Membership {
         let (fbas, me) = (roster.fbas(), roster.id(key));
         let firms: Vec<NodeSet> = (0..roster.map().firms.len())
@@ -47,6 +77,8 @@ impl Membership {
             }
         }
         Membership {
+            voting_sets: fbas.clone(),
+            restart: None,
             roster,
             me,
             colleagues,

@@ -10,7 +10,7 @@ mod membership;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use trellis_ledger::trust::Roster;
+use trellis_ledger::trust::{Restarts, Roster};
 use trellis_ledger::{
     Applied, Batch, Checked, Diverged, Genesis, Hash, Header, Ledger, Output, Payment, PaymentView,
     Proposal, PublicKey, Rejection, State, Summary,
@@ -34,6 +34,7 @@ pub enum OutputState {
 
 pub(crate) struct Chain {
     key: PublicKey,
+    restarts: Restarts,
     genesis: Arc<Genesis>,
     network: Hash,
     history: Arc<dyn History>,
@@ -52,6 +53,7 @@ impl Chain {
     /// `salt` must be secret.
     pub fn load(
         key: PublicKey,
+        restarts: Restarts,
         state: State,
         history: Arc<dyn History>,
         salt: u64,
@@ -61,7 +63,8 @@ impl Chain {
             key,
             genesis: history.genesis(),
             network: state.network(),
-            membership: Membership::new(state.roster().clone(), &key),
+            membership: Membership::of(&state, &restarts, &key),
+            restarts,
             tip_roster: state.roster().clone(),
             last_ledgers: VecDeque::new(),
             confirmations: RecentConfirmations::load(&*history, &state, salt)?,
@@ -103,7 +106,7 @@ impl Chain {
         disk.append_ledger(&ledger, &applied, &self.state)?;
         self.tip_roster = self.membership.roster.clone();
         if self.state.roster().hash() != self.tip_roster.hash() {
-            self.membership = Membership::new(self.state.roster().clone(), &self.key);
+            self.membership = Membership::of(&self.state, &self.restarts, &self.key);
         }
         self.confirmations.push(
             &ledger.header,

@@ -206,7 +206,12 @@ impl Consensus {
         let is_valid = state.check_proposal(proposal).is_ok()
             && pool
                 .batches(state, &proposal.manifest)
-                .is_some_and(|batches| state.check_batches(&proposal.manifest, &batches).is_ok());
+                .is_some_and(|batches| {
+                    state.check_batches(&proposal.manifest, &batches).is_ok()
+                        && batches
+                            .iter()
+                            .all(|batch| cx.config.restarts.allow_batch(batch))
+                });
         body.valid = Some(is_valid);
         if !is_valid {
             return Ok(None);

@@ -152,7 +152,7 @@ impl OpenSlot {
 
 fn scp_config(view: &View, voting: bool) -> trellis_scp::Config {
     trellis_scp::Config {
-        fbas: view.roster().fbas().clone(),
+        fbas: view.membership.voting_sets.clone(),
         // A node outside the map never runs the slot, so whose view it would take does not matter.
         node: view.membership.me.unwrap_or(NodeId(0)),
         voting,

@@ -40,7 +40,14 @@ impl Shared {
     ) -> Result<Shared, StorageError> {
         let (key, mut rng) = (config.key.public(), SeededRng::new(config.seed));
         Ok(Shared {
-            chain: Chain::load(key, state, storage.history(), rng.next_u64(), now)?,
+            chain: Chain::load(
+                key,
+                config.restarts.clone(),
+                state,
+                storage.history(),
+                rng.next_u64(),
+                now,
+            )?,
             peers: Peers::default(),
             disk_state: DiskState::of(&*storage),
             outbox: Outbox {

@@ -14,6 +14,10 @@ pub enum EditNotTaken {
     Invalid(#[from] EditError),
     #[error("this node has just taken another edit of this firm; try again after the next ledger")]
     TooSoon,
+    #[error(
+        "a restart cannot be sent to a node; its operator installs it with `trellis recover install`"
+    )]
+    Restart,
     #[error(transparent)]
     TryLater(#[from] TryLater),
 }

@@ -40,7 +40,7 @@ impl Endorser {
         for tier in [CheckTier::Quick, CheckTier::Thorough] {
             let waiting = pending
                 .iter()
-                .filter(|motion| !self.running.contains(&Some(motion.id)));
+                .filter(|motion| !motion.is_restart() && !self.running.contains(&Some(motion.id)));
             let due = waiting
                 .filter_map(|motion| Some((self.tries_if_due(state, motion, &presence)?, motion)));
             let next = due

@@ -5,8 +5,8 @@ mod endorser;
 mod limits;
 mod safety_check;
 
-use trellis_ledger::Amendment;
 use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Verdict};
+use trellis_ledger::{Amendment, Hash};
 
 use self::edit_queue::EditQueue;
 use self::endorser::Endorser;
@@ -23,6 +23,8 @@ pub(crate) struct Governance {
     endorser: Endorser,
     /// The tip when we last told everyone which version of the protocol we can run.
     announced_in: u64,
+    /// The last map for which we queued the operator's restart.
+    offered_restart_under: Option<Hash>,
 }
 
 impl Governance {
@@ -31,11 +33,21 @@ impl Governance {
         !self.queue.is_empty()
     }
     pub fn submit(&mut self, view: &View, signed: SignedEdit) -> Result<(), EditNotTaken> {
+        if !view.config.restarts.allow(&signed.edit) {
+            return Err(EditNotTaken::Restart);
+        }
         self.queue.submit(view.state, signed)
     }
 
     /// The submitted edits that should go into a batch now.
     pub fn edits_to_send(&mut self, view: &View) -> Vec<SignedEdit> {
+        if let Some(restart) = &view.membership.restart
+            && self.offered_restart_under.replace(view.roster().hash())
+                != Some(view.roster().hash())
+            && let Err(error) = self.queue.submit(view.state, restart.clone())
+        {
+            tracing::error!(%error, "no ledger would take the restart that is installed");
+        }
         self.queue.due(view.state)
     }
 

@@ -46,7 +46,7 @@ impl Mempool {
         let mut mempool = Mempool::default();
         for (batch, kept_at) in batches {
             let held = Held::new(batch, kept_at);
-            if held.is_current(cx.state) {
+            if held.is_current(cx.state) && cx.config.restarts.allow_batch(&held.batch) {
                 if held.batch.lane() == cx.key {
                     mempool.lane.numbered_up_to(held.batch.number());
                 }

@@ -57,7 +57,9 @@ impl Mempool {
             return Ok(());
         }
         let is_stale = cx.state.is_stale(&batch.lane(), batch.number());
-        let is_welcome = !is_stale && (asked_for || self.has_room_for(cx, &batch));
+        let is_welcome = !is_stale
+            && cx.config.restarts.allow_batch(&batch)
+            && (asked_for || self.has_room_for(cx, &batch));
         // From anyone but its author, an unchecked batch could use up that author's budget.
         if !is_welcome || !(is_direct || batch.is_signed_by_its_author(cx.network)) {
             return Ok(());

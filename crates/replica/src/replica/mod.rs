@@ -8,7 +8,7 @@ mod turn;
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Motion, Roster, SignedEdit, Verdict};
+use trellis_ledger::trust::{Motion, Restarts, Roster, SignedEdit, Verdict};
 use trellis_ledger::{Genesis, Hash, Payment, PaymentView, Seal, State};
 use trellis_scp::Paths;
 
@@ -222,6 +222,10 @@ impl Replica {
         self.shared.chain().state()
     }
 
+    pub fn restarts(&self) -> &Restarts {
+        &self.shared.view().config.restarts
+    }
+
     pub fn genesis(&self) -> &Arc<Genesis> {
         self.shared.chain().genesis()
     }
@@ -320,6 +324,7 @@ impl Replica {
             fence: self.consensus.journal().fence(),
             linked: roster.names(&view.peers.linked()),
             present: roster.names(&view.present()),
+            restart: membership.restart.as_ref().map(|signed| signed.edit.id()),
             newest_protocol: view.config.newest_protocol,
             upgraded: roster.names(&view.upgraded()),
             passed_over: passed_over

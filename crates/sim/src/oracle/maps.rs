@@ -19,6 +19,8 @@ pub struct Maps {
     pub state: State,
     /// The ids of the edits that admins have signed.
     pub signed: BTreeSet<Hash>,
+    /// The ids of the restarts that any operator has installed.
+    pub installed: BTreeSet<Hash>,
     /// By edit and map.
     endorsers: BTreeMap<(Hash, Hash), BTreeSet<PublicKey>>,
     /// By firm, the serial of its last edit that took effect.
@@ -32,6 +34,7 @@ impl Maps {
             charter,
             state,
             signed: BTreeSet::new(),
+            installed: BTreeSet::new(),
             endorsers: BTreeMap::new(),
             serials: BTreeMap::new(),
         }
@@ -78,6 +81,15 @@ impl Maps {
             edits.len()
         );
         let (edit, old) = (edits[0].edit.clone(), Sets::of(before.map()));
+        if edit.restart().is_some() {
+            ensure!(
+                self.installed.contains(&edit.id()),
+                Trust,
+                "no operator installed {edit:?}, which took effect"
+            );
+            self.check_safety(&edit, &Sets::of(self.state.roster().map()))?;
+            return Ok(Some(edit));
+        }
         ensure!(
             self.signed.contains(&edit.id()),
             Trust,

@@ -232,7 +232,14 @@ impl World {
             .collect::<NodeSet>()
             .with(node)
             | unreliable;
-        let backed = fbas.has_quorum_for(node, &behind_it, &unreliable);
+        let installed = self.machines[at].restarts.iter();
+        let mut restarts = installed.filter_map(|signed| signed.edit.restart());
+        let backed = fbas.has_quorum_for(node, &behind_it, &unreliable)
+            || restarts.any(|restart| {
+                let survivors = restart.quorum_set(&self.roster);
+                restart.map == self.maps.state.roster().hash()
+                    && survivors.is_satisfied_by(&behind_it)
+            });
         ensure!(
             backed,
             Quorum,

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use trellis_ledger::trust::{
-    Change, Edit, Firm, NamedQuorumSet, Node, Role, SignedEdit, Stage, Verdict as GateVerdict,
+    Change, Edit, Firm, NamedQuorumSet, Node, RESTART_SPONSOR, Restart, Role, SignedEdit, Stage,
+    Verdict as GateVerdict,
 };
 use trellis_ledger::{Charter, Ledger, SecretKey};
 
@@ -15,10 +16,14 @@ use trellis_replica::{CheckTier, Input, SafetyCheck};
 use super::World;
 use crate::clients::wallets;
 use crate::event::{Event, Incarnation};
+use crate::fault::Aftermath;
 use crate::network::test_key;
 use crate::oracle::Verdict;
 use crate::plan::MOST_UNRUN;
 use crate::tally::RarePath;
+
+/// The most that an operator takes to start a node again.
+const RESTART_MS: u64 = 500;
 
 /// Each firm takes turns between two admin keys.
 fn admin_keys(firm: &Firm) -> (SecretKey, SecretKey) {
@@ -63,6 +68,34 @@ impl World {
         };
         self.maps.signed.insert(edit.id());
         signers.iter().fold(edit.unsigned(), SignedEdit::signed_by)
+    }
+
+    /// A restart of the chain's map, signed by the admins of its survivors.
+    pub fn sign_restart(&self, restart: Restart) -> SignedEdit {
+        let firms = self
+            .map()
+            .firms
+            .iter()
+            .filter(|firm| restart.survivors.contains(&firm.name));
+        let admins: Vec<SecretKey> = firms.map(|firm| admin_keys(firm).0).collect();
+        let last = self.maps.state.governance().motions().get(RESTART_SPONSOR);
+        let edit = restart.into_edit(
+            self.chain.network,
+            last.map_or(1, |last| last.edit.serial + 1),
+        );
+        admins.iter().fold(edit.unsigned(), SignedEdit::signed_by)
+    }
+
+    /// The machine's operator opts in to the restart, and starts its node again.
+    pub fn install_restart(&mut self, at: usize, signed: &SignedEdit) {
+        self.log.record(
+            self.now_ms,
+            format_args!("node {at} is told to {}", signed.edit.change),
+        );
+        self.maps.installed.insert(signed.edit.id());
+        self.machines[at].restarts.push(signed.clone());
+        self.crash(at, Aftermath::Kept);
+        self.start_soon(at, RESTART_MS);
     }
 
     /// Whether the machine took it on.

@@ -81,6 +81,7 @@ impl World {
             seed: self.rng.bytes(),
             override_amnesia_from,
             newest_protocol: machine.newest_protocol,
+            restarts: trellis_ledger::trust::Restarts::new(machine.restarts.clone()),
             tuning: self.plan.tuning,
         };
         let steady_offset_ms = self.rng.one_of([0, 1_000_000_000]);

@@ -359,6 +359,7 @@ fn machines(
             joining: None,
             incarnations: 0,
             override_amnesia_from: None,
+            restarts: Vec::new(),
             newest_protocol: plan.charter.protocol + u16::from(!plan.outdated.contains(node)),
             fault_state,
             record,

@@ -12,6 +12,7 @@ mod drawn_runs_hold;
 mod far_statements_are_judged;
 mod forgotten_votes_still_count;
 mod go_betweens_fail_only_their_firm;
+mod halted_networks_restart;
 mod known_forks_stop_a_node;
 mod laggards_come_back;
 mod left_out_lanes_say_so;

@@ -59,6 +59,7 @@ fn rotate_every_key(small: &mut Small) -> Vec<MapChange> {
 
 fn follower(small: &Small) -> Follower {
     Follower {
+        restarts: Restarts::default(),
         network: NETWORK,
         firm: "m09".into(),
         sequence: 0,

@@ -3,6 +3,7 @@
 mod follower_verifies_each_change;
 mod harmful_edits_are_refused;
 mod only_endorsed_edits_take_effect;
+mod restarts_need_enough_survivors;
 
 use trellis_quorum::NodeSet;
 

@@ -81,6 +81,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(network::genesis_chunk))
         .routes(routes!(margins::margins))
         .routes(routes!(node::node_status))
+        .routes(routes!(node::recovery_info))
         .routes(routes!(node::evidence))
         .routes(routes!(node::health))
         .routes(routes!(node::ready))

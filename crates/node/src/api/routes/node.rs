@@ -3,9 +3,9 @@
 use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use trellis_client::api::{EvidenceInfo, EvidenceKind, EvidenceList, NodeStatus};
+use trellis_client::api::{EvidenceInfo, EvidenceKind, EvidenceList, NodeStatus, RecoveryInfo};
 use trellis_ledger::encode;
-use trellis_ledger::trust::Roster;
+use trellis_ledger::trust::{RESTART_SPONSOR, Roster};
 use trellis_replica::{Evidence, TryLater};
 
 use crate::api::context::Context;
@@ -37,6 +37,7 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         fence: status.fence,
         linked: status.linked,
         present: status.present,
+        restart: status.restart,
         newest_protocol: status.newest_protocol,
         upgraded: status.upgraded,
         passed_over: status.passed_over,
@@ -50,6 +51,24 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         counters: from_replica::counters(status.counters),
         index: api.indexes.status(applied),
     }))
+}
+
+/// What it takes to plan a restart
+///
+/// For `trellis recover`, when the network has halted. It is given even while the node is not serving.
+#[utoipa::path(get, path = "/v1/node/recovery", tag = "node",
+    responses((status = 200, description = "The trust map on its disk", body = RecoveryInfo)))]
+pub(super) async fn recovery_info(api: Context) -> Result<Response, Failure> {
+    let (applied, governance) = api.handle.governance().await?;
+    let last_restart = governance.motions().get(RESTART_SPONSOR);
+    let info = RecoveryInfo {
+        network: api.network,
+        applied,
+        map: governance.roster().map().clone(),
+        safety_margin: governance.rulebook().charter.safety_margin,
+        last_restart: last_restart.map_or(0, |motion| motion.edit.serial),
+    };
+    api.download_json(0, &info)
 }
 
 /// Proof that validators lied

@@ -66,7 +66,7 @@ pub(super) async fn map_changes(
         let roster = api
             .work(move |api| api.roster_after(&served, before))
             .await?;
-        let firm = own_firm(&api, &view.roster);
+        let (firm, roster) = (own_firm(&api, &view.roster), view.restarts.widen(&roster));
         change.seals = enough_seals(&api, &change.header, &roster, &firm)
             .await?
             .value;
@@ -102,7 +102,7 @@ pub(super) async fn submit_edit(
 
 impl From<EditNotTaken> for Failure {
     fn from(why: EditNotTaken) -> Failure {
-        let code = if matches!(why, EditNotTaken::Invalid(_)) {
+        let code = if matches!(why, EditNotTaken::Invalid(_) | EditNotTaken::Restart) {
             ErrorCode::BadEdit
         } else {
             ErrorCode::TryLater

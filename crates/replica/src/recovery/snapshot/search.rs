@@ -177,7 +177,10 @@ impl Search {
         cx.disk.append_seals(header.sequence, &seals)?;
         self.later_map = Some(LaterMap {
             sequence: header.sequence,
-            membership: Membership::new(Arc::new(Roster::new(map)), &cx.key),
+            membership: Membership::new(
+                cx.config.restarts.widen(&Arc::new(Roster::new(map))),
+                &cx.key,
+            ),
         });
         Ok(true)
     }

@@ -85,7 +85,8 @@ function amendment({ add_asset, set_issuer, set_charter }) {
   return `to make the charter: ${list(Object.entries(set_charter).map(([name, value]) => `${name} ${value}`))}`;
 }
 
-function change({ trust, put_node, retire_node, rotate_admin, admit, expel, amend }) {
+function change({ trust, put_node, retire_node, rotate_admin, admit, expel, amend, restart }) {
+  if (restart) return `to restart without ${list(restart.gone)}`;
   if (amend) return amendment(amend);
   if (trust) return `to need ${inWords(trust)}`;
   if (put_node) return `to run ${put_node.name} as a ${put_node.role} at ${put_node.address}`;

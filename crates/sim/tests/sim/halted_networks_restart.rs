@@ -1,0 +1,325 @@
+//! Restarts among ten firms that each need seven, with a safety margin of one. When four are lost the rest have no
+//! quorum, and are just enough for a proof. Machine `n` is the validator of firm `fn`.
+//!
+//! The oracles hold the lost firms to the promises too, so a restart that dropped a ledger of theirs would fail here.
+
+use std::ops::Range;
+
+use trellis_ledger::trust::{Doubt, Notice, Restart, RestartVerdict, Roster, SignedEdit};
+use trellis_ledger::{Batch, Charter, Proposal};
+use trellis_replica::{Message, Stage};
+use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
+use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Promise, Topic, World};
+
+use crate::stage::{Scene, crash, play, with_liars};
+
+const SURVIVORS: Range<usize> = 0..6;
+const LOST: Range<usize> = 6..10;
+const WINDOWS: [u32; 2] = [1, 5];
+
+fn plan(seed: u64, window: u32, liars: &[(u16, Lie)]) -> Plan {
+    let mut plan = with_liars(seed, Graph::flat(7, 10), liars);
+    plan.charter = Charter {
+        ledger_ms: 0,
+        max_open_slots: window,
+        safety_margin: 1,
+        ..plan.charter
+    };
+    plan.payment_gap_ms = Some(30);
+    plan
+}
+
+fn names(machines: impl IntoIterator<Item = usize>) -> Vec<String> {
+    machines.into_iter().map(|at| format!("f{at}")).collect()
+}
+
+/// Leaves out all firms but the survivors.
+fn propose(world: &World, survivors: Range<usize>) -> (SignedEdit, RestartVerdict) {
+    let halted = Roster::new(world.map().clone());
+    let gone = (0..world.machine_count()).filter(|at| !survivors.contains(at));
+    let restart = Restart::propose(&halted, 1, names(survivors.clone()), names(gone), &|| true);
+    let verdict = restart.judge(&halted, &|| true).unwrap();
+    (world.sign_restart(restart), verdict)
+}
+
+fn install_proved(world: &mut World, survivors: Range<usize>) -> SignedEdit {
+    let (signed, verdict) = propose(world, survivors.clone());
+    assert_eq!(verdict, RestartVerdict::Proved);
+    survivors.for_each(|at| world.install_restart(at, &signed));
+    signed
+}
+
+fn has_restarted(world: &World, at: usize) -> bool {
+    let firms = world
+        .replica(at)
+        .map(|replica| replica.state().roster().map().firms.len());
+    firms.is_some_and(|firms| firms < world.machine_count())
+}
+
+fn see_it_through(world: &mut World, machines: Range<usize>) -> Result<(), Broken> {
+    world.wait_for("the restart", |world| {
+        machines.clone().all(|at| has_restarted(world, at))
+    })?;
+    let confirmed = world.tally().payments_confirmed;
+    for _ in 0..100 {
+        if world.tally().payments_confirmed > confirmed {
+            return Ok(());
+        }
+        world.close_ledgers(1)?;
+    }
+    panic!(
+        "{}no payment was confirmed after the restart",
+        world.account()
+    );
+}
+
+fn cut_off(world: &mut World, side: Range<usize>) -> trellis_sim::FaultId {
+    world.begin(Fault::partition(
+        &Vec::from_iter(side),
+        world.machine_count(),
+        true,
+    ))
+}
+
+#[test]
+fn the_survivors_go_on_whenever_the_others_are_lost() {
+    for seed in 0..24 {
+        play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
+            world.run_for(seed * 7)?;
+            world.begin(crash(LOST, Aftermath::Synced));
+            world.run_for(5_000)?;
+            install_proved(world, SURVIVORS);
+            see_it_through(world, SURVIVORS)
+        });
+    }
+}
+
+#[test]
+fn the_gone_firms_return_from_a_partition_at_any_moment_and_confirm_nothing_that_conflicts() {
+    for seed in 0..24 {
+        play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
+            let cut = cut_off(world, LOST);
+            world.run_for(3_000)?;
+            let (signed, _) = propose(world, SURVIVORS);
+            for at in SURVIVORS {
+                world.install_restart(at, &signed);
+                if at as u64 == seed % 8 {
+                    world.end(cut);
+                }
+                world.run_for(seed * 40)?;
+            }
+            see_it_through(world, SURVIVORS)?;
+            if seed % 8 >= SURVIVORS.end as u64 {
+                world.end(cut);
+            }
+            world.run_for(10_000)
+        });
+    }
+}
+
+/// The lost firms close a ledger with the votes of three survivors, which never hear that it was decided. The other
+/// three survivors hear nothing of that slot at all.
+fn close_a_ledger_that_no_survivor_sees(world: &mut World) -> Result<u64, Broken> {
+    let excluded = cut_off(world, 3..6);
+    world.close_ledgers(2)?;
+    let deaf = [Topic::AcceptedCommits, Topic::Seals, Topic::History].map(|to| {
+        world.begin(Fault::Deaf {
+            machines: (0..3).collect(),
+            to,
+        })
+    });
+    let furthest =
+        |world: &World, machines: Range<usize>| machines.filter_map(|at| world.tip_of(at)).max();
+    world.run_for(5_000)?;
+    let unseen = furthest(world, LOST).unwrap();
+    world.begin(crash(LOST, Aftermath::Synced));
+    world.run_for(1_000)?;
+    deaf.into_iter()
+        .chain([excluded])
+        .for_each(|fault| world.end(fault));
+    world.run_for(5_000)?;
+    Ok(unseen.saturating_sub(furthest(world, SURVIVORS).unwrap()))
+}
+
+#[test]
+fn a_last_ledger_that_no_survivor_saw_close_is_kept() {
+    let mut unseen = 0;
+    for seed in 0..12 {
+        play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
+            unseen += close_a_ledger_that_no_survivor_sees(world)?;
+            install_proved(world, SURVIVORS);
+            see_it_through(world, SURVIVORS)
+        });
+    }
+    assert!(unseen > 0, "no run had such a ledger");
+}
+
+#[test]
+fn a_survivor_that_lies_about_what_it_accepted_can_stall_a_restart_but_not_fork_it() {
+    let lies = [
+        Lie::Equivocate,
+        Lie::Flatter,
+        Lie::Scramble,
+        Lie::Recant,
+        Lie::FalseSeal,
+        Lie::FalseWitness,
+    ];
+    for (seed, lie) in (0..24).zip(lies.into_iter().cycle()) {
+        play(
+            plan(seed, WINDOWS[seed as usize / 6 % 2], &[(0, lie)]),
+            |world| {
+                world.run_for(seed * 13)?;
+                // The liar stays in touch with both sides.
+                let pairs =
+                    (1..6).flat_map(|near| LOST.flat_map(move |far| [(near, far), (far, near)]));
+                let cut = world.begin(Fault::Cut {
+                    pairs: pairs.collect(),
+                    noticed: true,
+                });
+                world.run_for(2_000)?;
+                install_proved(world, SURVIVORS);
+                world.run_for(15_000)?;
+                world.end(cut);
+                world.run_for(5_000)
+            },
+        );
+    }
+}
+
+#[test]
+fn of_two_rival_restarts_only_one_comes_into_force() {
+    for seed in 0..8 {
+        play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
+            let cut = cut_off(world, LOST);
+            world.run_for(3_000)?;
+            let ((first, _), (second, verdict)) =
+                (propose(world, SURVIVORS), propose(world, 4..10));
+            assert_eq!(verdict, RestartVerdict::Proved);
+            SURVIVORS.for_each(|at| world.install_restart(at, &first));
+            LOST.for_each(|at| world.install_restart(at, &second));
+            // The two firms that both need change sides while the first is under way.
+            world.run_for(seed * 150)?;
+            world.end(cut);
+            cut_off(world, 0..4);
+            (4..6).for_each(|at| world.install_restart(at, &second));
+            world.run_for(20_000)?;
+            assert!(world.map_changes().len() <= 1);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_survivor_that_loses_its_disk_holds_the_restart_up_and_votes_in_no_slot_that_it_forgot() {
+    play(plan(0, 5, &[]), |world| {
+        let lost = world.begin(crash(LOST, Aftermath::Synced));
+        world.run_for(3_000)?;
+        install_proved(world, SURVIVORS);
+        world.restart([0], Aftermath::Empty);
+        let height = world.height();
+        world.run_for(20_000)?;
+        assert!(world.height() == height && !world.is_at(0, Stage::Voting));
+        world.end(lost);
+        world.run_for(10_000)
+    });
+}
+
+#[test]
+fn a_node_with_an_empty_disk_crosses_a_restart_only_once_it_is_installed() {
+    let mut plan = plan(0, 5, &[]);
+    plan.graph = plan.graph.with_watcher(5);
+    // The watcher comes between the survivors' machines and the others'.
+    let watcher = SURVIVORS.end;
+    play(plan, |world| {
+        world.begin(crash(watcher + 1..=LOST.end, Aftermath::Synced));
+        world.run_for(3_000)?;
+        let halted = Roster::new(world.map().clone());
+        let signed = world.sign_restart(Restart::propose(
+            &halted,
+            1,
+            names(SURVIVORS),
+            names(LOST),
+            &|| true,
+        ));
+        SURVIVORS.for_each(|at| world.install_restart(at, &signed));
+        world.restart([watcher], Aftermath::Empty);
+        world.close_ledgers(30)?;
+        let change = world.map_changes()[0];
+        assert!(world.tip_of(watcher) < Some(change));
+        world.install_restart(watcher, &signed);
+        world.wait_for("the watcher", |world| {
+            world.is_at(watcher, Stage::Following) && world.tip_of(watcher) > Some(change)
+        })
+    });
+}
+
+#[test]
+fn no_firm_can_slip_a_restart_into_a_running_network() {
+    play(plan(0, 1, &[(0, Lie::Meddle)]), |world| {
+        let (coup, _) = propose(world, 0..2);
+        assert!(!world.submit_edit(1, coup.clone()));
+        let (key, others) = (test_key("f0-1"), Vec::from_iter(1..10));
+        for round in 0..60 {
+            let state = world.replica(1).unwrap().state().clone();
+            let notices = vec![Notice::Edit(coup.clone().into())];
+            let batch = Batch::sign(
+                &state.network(),
+                &key,
+                u64::MAX / 2 + round,
+                notices,
+                Vec::new(),
+            )
+            .unwrap();
+            let manifest = world.manifest(1, std::slice::from_ref(&batch));
+            let proposal = Proposal::sign(
+                &key,
+                state.next_slot(),
+                state.tip().close_time_ms + 1,
+                manifest,
+            );
+            world.forge(0, &others, Message::Batch(batch));
+            world.forge(0, &others, Message::Proposal(proposal));
+            world.close_ledgers(1)?;
+        }
+        assert!(world.map_changes().is_empty());
+        Ok(())
+    });
+}
+
+/// The control: the shipped code forks where `judge` gives no proof.
+#[test]
+fn a_restart_that_skips_the_checks_forks() {
+    let mut world = World::new(plan(0, 5, &[]));
+    world.close_ledgers(3).unwrap();
+    cut_off(&mut world, 0..3);
+    let (signed, verdict) = propose(&world, 0..3);
+    assert!(matches!(verdict, RestartVerdict::Unproved(Doubt::Split(_))));
+    world.close_ledgers(10).unwrap();
+    (0..3).for_each(|at| world.install_restart(at, &signed));
+    assert_eq!(
+        world.run_for(30_000).unwrap_err().promise,
+        Promise::Agreement
+    );
+}
+
+/// The other control: each half is part of every quorum, but not of the other half.
+#[test]
+fn two_halves_that_both_restart_fork() {
+    let mut world = World::new(plan(0, 5, &[]));
+    world.close_ledgers(3).unwrap();
+    cut_off(&mut world, 0..5);
+    world.run_for(3_000).unwrap();
+    for half in [0..5, 5..10] {
+        let (signed, verdict) = propose(&world, half.clone());
+        assert!(matches!(
+            verdict,
+            RestartVerdict::Unproved(Doubt::Rival { .. })
+        ));
+        half.for_each(|at| world.install_restart(at, &signed));
+    }
+    assert_eq!(
+        world.run_for(30_000).unwrap_err().promise,
+        Promise::Agreement
+    );
+}

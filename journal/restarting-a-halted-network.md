@@ -1,0 +1,22 @@
+# Restarting a halted network
+
+**The problem.** Edits go through ledgers, so a network that had lost five of its thirteen top firms could never drop them, and everyone's
+money stayed inside.
+
+| Option | Why not, or why |
+| --- | --- |
+| Found a new network from a snapshot | Every address's history and receipt is orphaned, and nothing says which snapshot is the last |
+| Each survivor signs a *stop* with its tip and the commits that it accepted, and a tool builds the next ledgers from those, as Solana's restart does | With a window of open slots, a stop is a list. The tool must fetch bodies and rebuild ledgers outside agreement, a stop must outlive its disk, and a false claim needs its own rule. It is a second consensus protocol, run once in years |
+| **Give the running protocol one more quorum** | Chosen. Agreement already carries accepted values from ballot to ballot, from a journal that already survives crashes and is fenced after a lost disk. What is new is an offline check and a few lines in `Membership` |
+
+Both of the last two need the same survivors: 8 of 13 at a margin of two.
+
+**Nobody accepts a restart unasked, even with a proof.** The proof holds for the charter's margin, and `meridian.toml` bears more liars than that.
+If nodes and wallets accepted any proved restart, the real margin of a healthy network would fall to the charter's, and the promise to intertwined
+nodes would be false. The price is that every firm and wallet must be handed one file. A wallet that lacks it can still pay.
+
+**A wrong guess.** One set of slices, "the old ones or the survivors", seemed enough. It is right for proofs, where old ledgers have old seals. But a
+ballot under it can wedge: one survivor may have accepted a commit with the help of firms now gone, and it takes five firms to block the others. For
+voting the survivors replace the old slices, so that any one of them blocks. The cost is that one lying survivor can stall the restart.
+
+**Not done.** The simulator's campaigns draw no restarts; the scenarios vary the moment and the liar by seed.
