@@ -17,7 +17,7 @@ fn two_firms_of_four_restart_without_a_proof_and_only_those_who_opt_in_follow() 
     firms
         .run(
             NORTH,
-            "cp -r $TRELLIS_HOME other-wallet; trellis recover plan",
+            "cp before.json old.json; cp -r $TRELLIS_HOME other-wallet; trellis recover plan",
         )
         .says(1, "needs no restart");
 
@@ -54,11 +54,11 @@ fn two_firms_of_four_restart_without_a_proof_and_only_those_who_opt_in_follow() 
 
     let other = "trellis wallet --home other-wallet verify";
     firms
-        .run(NORTH, &format!("{other} before.json"))
+        .run(NORTH, &format!("{other} old.json"))
         .says(0, "valid");
     firms
         .run(NORTH, &format!("{other} after.json --update"))
-        .says(2, "was restarted");
+        .says(1, "was restarted");
     firms
         .run(NORTH, &format!("{other} after.json"))
         .says(1, "NOT valid");

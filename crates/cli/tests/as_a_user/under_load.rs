@@ -200,7 +200,8 @@ fn an_upgrade_and_motions_lose_no_payment() {
         network.user.write(&Network::config(firm), config);
         network.start(firm, TRELLIS);
         eventually("the node votes again", || {
-            network.at(firm, "trellis status").out.contains("voting")
+            let status = network.at(firm, "trellis status");
+            status.code == 0 && status.out.contains("in sync, voting")
         });
     }
     load.end_phase("upgrading node by node");
