@@ -35,3 +35,9 @@ Anything else with the same reference is an ordinary deposit, so nothing is stra
 
 URLs stay in each firm's configuration. Firms that exchange customers' names have a contract anyway, and the list doubles as the
 list of who may ask.
+
+## The SDK
+
+Its `exchange` now goes the same way: `offer` leases, the sender signs, and `countersign` signs last and sends. Its retry used to get
+`key_reused`, because the desk had recorded the first draft under the key and a second draft has another expiry. An offer records
+nothing, so a second simply replaces the first.

@@ -18,9 +18,11 @@ await onDevnet(async (network, wallet) => {
     payees: [{ address: mother.address, amount: parseAmount("25840.00", 2) }],
   };
 
-  // In real life this function is a request to the desk's own server.
-  const askTheDesk = async (draft: Uint8Array) => (await desk.countersign(quote, draft, shillings, dollars)).payment;
-  const paid = await alice.exchange(quote, dollars, shillings, askTheDesk);
+  // In real life these two functions are requests to the desk's own server.
+  const paid = await alice.exchange(quote, dollars, shillings, {
+    offer: (draft) => desk.offer(quote, draft, shillings, dollars),
+    countersign: (signed) => desk.countersign(quote, signed),
+  });
   assert.equal(paid.status, "confirmed");
 
   // The mother's wallet sees the money arrive, and takes no node's word for it.

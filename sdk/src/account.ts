@@ -26,7 +26,7 @@ export class Account {
   constructor(
     private readonly network: Network,
     private readonly owner: string,
-    private readonly asset: number,
+    readonly asset: number,
   ) {}
 
   /** Sets outputs aside. Where that would take too many, it hands some to `merge` first. */

@@ -1,12 +1,29 @@
 // An exchange is one payment made of two legs, each one party's inputs and what it pays out of them. A signature covers
 // the whole, and lets it spend any of the signer's outputs, so each party must check the other's leg before signing.
+//
+// Whoever signs first must keep its outputs until the expiry, whatever the other does. A desk serves many, so it signs last.
 
 import { hex } from "@scure/base";
 import type { Account } from "./account.js";
+import type { Hex } from "./codec.js";
 import { check } from "./error.js";
+import { keyOf, verifies } from "./keys.js";
 import type { Network } from "./network.js";
 import { type Order, describe, outputsOf } from "./order.js";
 import { type Payment, encodePayment } from "./payment.js";
+
+/** How to reach the other party's wallet: its methods of the same names, with the key and orders that were agreed. */
+export interface Counterparty {
+  offer(draft: Uint8Array): Promise<Uint8Array>;
+  countersign(signed: Uint8Array): Promise<unknown>;
+}
+
+/** With a bad signature on it, a payment would never get a final answer. */
+export function checkSignedByOthers(id: Hex, { signers, signatures }: Payment, own: string): void {
+  const isSigned = (signer: string, place: number) =>
+    signer === own || verifies(keyOf(signer), id, signatures[place] ?? "");
+  check(signers.every(isSigned), "unfair", "the other party has not signed the payment");
+}
 
 /** The first leg sets the expiry and the reference. */
 export function joinLegs(first: Payment, second: Payment, network: Network): Payment {

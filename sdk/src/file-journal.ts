@@ -1,8 +1,9 @@
 // A journal for Node: one line of JSON for each change, with all the records also held in memory.
 
-import { type FileHandle, open, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { type FileHandle, open, readFile, rename } from "node:fs/promises";
 import { dirname } from "node:path";
-import { TrellisError, check } from "./error.js";
+import { TrellisError } from "./error.js";
+import { type Unlock, lock } from "./file-lock.js";
 import type { Journal, PaymentRecord } from "./journal.js";
 import type { MapStore, SealedMap } from "./receipt.js";
 
@@ -13,15 +14,16 @@ export class FileJournal implements Journal {
   #last: Promise<void> = Promise.resolve();
 
   private constructor(
-    private readonly path: string,
+    private readonly unlock: Unlock,
     private readonly file: FileHandle,
     private readonly records: Map<string, PaymentRecord>,
   ) {}
 
   static async open(path: string): Promise<FileJournal> {
-    await lock(`${path}.lock`);
-    const file = await open(path, "a+", 0o600);
+    const unlock = await lock(`${path}.lock`);
+    let file: FileHandle | undefined;
     try {
+      file = await open(path, "a+", 0o600);
       const bytes = await file.readFile();
       // A line without its end was never synced, so its payment was never sent.
       const whole = bytes.subarray(0, bytes.lastIndexOf("\n") + 1);
@@ -36,9 +38,9 @@ export class FileJournal implements Journal {
       await file.sync();
       const folder = await open(dirname(path));
       await folder.sync().finally(() => folder.close());
-      return new FileJournal(path, file, records);
+      return new FileJournal(unlock, file, records);
     } catch (error) {
-      await Promise.all([file.close(), rm(`${path}.lock`)]);
+      await Promise.all([file?.close(), unlock()]);
       throw new TrellisError("journal", `cannot use ${path}: ${error}`);
     }
   }
@@ -67,8 +69,7 @@ export class FileJournal implements Journal {
   }
 
   async close(): Promise<void> {
-    await this.#last.finally(() => this.file.close());
-    await rm(`${this.path}.lock`);
+    await this.#last.finally(() => this.file.close()).finally(this.unlock);
   }
 }
 
@@ -91,24 +92,5 @@ export class FileMapStore implements MapStore {
     await rename(`${this.path}.new`, this.path);
     const folder = await open(dirname(this.path));
     await folder.sync().finally(() => folder.close());
-  }
-}
-
-/** Node has no file locks, so this is a file that names its holder, and is taken over from a process that has died. */
-async function lock(path: string): Promise<void> {
-  const holder = Number(await readFile(path, "utf8").catch(() => 0));
-  if (holder > 0 && !isAlive(holder)) await rm(path);
-  const isOurs = await writeFile(path, `${process.pid}`, { flag: "wx" }).then(
-    () => true,
-    (error) => (error.code === "EEXIST" ? false : Promise.reject(error)),
-  );
-  check(isOurs, "journal", `process ${holder} is using this journal; if it is not, delete ${path}`);
-}
-
-function isAlive(pid: number): boolean {
-  try {
-    return process.kill(pid, 0);
-  } catch (error) {
-    return (error as NodeJS.ErrnoException).code !== "ESRCH";
   }
 }

@@ -91,6 +91,10 @@ export class Purse {
     return low;
   }
 
+  areFree(coins: Coin[]): boolean {
+    return coins.every((coin) => this.#free[this.#placeOf(coin)]?.number === coin.number);
+  }
+
   holds(number: number): boolean {
     return this.#reserved.has(number) || this.#free.some((coin) => coin.number === number);
   }

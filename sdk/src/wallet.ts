@@ -9,10 +9,11 @@ import { sum } from "./amount.js";
 import type { Outcome } from "./api.js";
 import type { Hex } from "./codec.js";
 import { check } from "./error.js";
-import { checkLeg, joinLegs, otherLeg } from "./exchange.js";
+import { type Counterparty, checkLeg, checkSignedByOthers, joinLegs, otherLeg } from "./exchange.js";
 import type { Journal, PaymentRecord } from "./journal.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
+import { type Draft, Offers } from "./offers.js";
 import { type Order, fingerprint, outputsOf, referenceOf } from "./order.js";
 import { MAX_PARTS, type Payment, decodePayment, encodePayment, paymentId, signPayment } from "./payment.js";
 import type { Reservation } from "./purse.js";
@@ -40,6 +41,7 @@ export class Wallet {
   readonly #accounts: Account[] = [];
   /** By idempotency key, while they have no outcome. */
   readonly #sending = new Map<string, Sending>();
+  readonly #offers = new Offers();
 
   private constructor(
     private readonly network: Network,
@@ -68,55 +70,56 @@ export class Wallet {
    * with that key. It waits out a stalled network. Ask for many at once, and they go into the same ledgers.
    */
   async pay(idempotencyKey: string, order: Order): Promise<Paid> {
-    return this.#once(idempotencyKey, "pay", [order], (request) =>
-      this.#sign(request, order, MAX_PARTS, async (leg) => leg),
+    return this.#once(idempotencyKey, "pay", [order], async (request) =>
+      this.#sign(request, await this.#draft(request, order, MAX_PARTS, async (leg) => leg), false),
     ).paid;
   }
 
   /**
-   * Pays `gives` only if, in the same payment, the other party pays `wants`. `counterparty` takes this side, unsigned, to
-   * the other's `countersign`, and brings back what that returns.
+   * Pays `gives` only if, in the same payment, the other party pays `wants`. This side signs first, so its outputs stay
+   * reserved until the payment's expiry if the other never signs. After an error, call it again with the same key.
    */
-  async exchange(
-    idempotencyKey: string,
-    gives: Order,
-    wants: Order,
-    counterparty: (draft: Uint8Array) => Promise<Uint8Array>,
-  ): Promise<Paid> {
+  async exchange(idempotencyKey: string, gives: Order, wants: Order, counterparty: Counterparty): Promise<Paid> {
     const complete = async (leg: Payment) => {
-      const whole = decodePayment(await counterparty(encodePayment(leg)));
+      const whole = decodePayment(await counterparty.offer(encodePayment(leg)));
       await checkLeg(this.network, this.address, this.#accounts, otherLeg(whole, leg), wants);
       return whole;
     };
-    return this.#once(idempotencyKey, "exchange", [gives, wants], (request) =>
-      this.#sign(request, gives, HALF, complete),
-    ).paid;
+    const { recorded, paid } = this.#once(idempotencyKey, "exchange", [gives, wants], async (request) =>
+      this.#sign(request, await this.#draft(request, gives, HALF, complete), true),
+    );
+    // If it was not recorded, `paid` says why.
+    const record = await recorded.catch(() => undefined);
+    if (record && !record.outcome) await Promise.race([paid, counterparty.countersign(base64.decode(record.payment))]);
+    return paid;
   }
 
   /**
-   * The other side of `exchange`: if `draft` pays `wants`, adds `gives` and signs. The outputs that it spends stay
-   * reserved until `paid` resolves, which is at the payment's expiry if the other party never sends it.
+   * The other side's first step in an `exchange`: if `draft` pays `wants`, adds `gives`. It signs nothing, and sets its
+   * outputs aside for only a few seconds. A later offer under the same key replaces this one.
    */
-  async countersign(
-    idempotencyKey: string,
-    draft: Uint8Array,
-    gives: Order,
-    wants: Order,
-  ): Promise<{ payment: Uint8Array; paid: Promise<Paid> }> {
+  async offer(idempotencyKey: string, draft: Uint8Array, gives: Order, wants: Order): Promise<Uint8Array> {
     const theirs = decodePayment(draft);
-    const { recorded, paid } = this.#once(
-      idempotencyKey,
-      `countersign ${base64.encode(draft)}`,
-      [gives, wants],
-      async (request) => {
-        await checkLeg(this.network, this.address, this.#accounts, theirs, wants);
-        const { record, reservation } = await this.#sign(request, gives, HALF, async (leg) =>
-          joinLegs(theirs, leg, this.network),
-        );
-        return { record: { ...record, isHalfSigned: true }, reservation };
-      },
-    );
-    return { payment: base64.decode((await recorded).payment), paid };
+    await checkLeg(this.network, this.address, this.#accounts, theirs, wants);
+    this.#offers.withdraw(idempotencyKey);
+    const request = fingerprint([this.network.id, this.address, "offer"], [gives, wants]);
+    const offered = await this.#draft(request, gives, HALF, async (leg) => joinLegs(theirs, leg, this.network));
+    this.#offers.add(idempotencyKey, offered, this.network.rulebook.charter.max_lifetime_ms);
+    return encodePayment(offered.payment);
+  }
+
+  /** The other side's last step: if `signed` is what it offered under that key, signs it too and sends it. */
+  async countersign(idempotencyKey: string, signed: Uint8Array): Promise<Paid> {
+    const payment = decodePayment(signed);
+    const id = paymentId(this.network.id, payment);
+    return this.#once(idempotencyKey, `countersign ${id}`, [], async (request) => {
+      const offered = this.#offers.get(idempotencyKey);
+      const isOffered = offered && paymentId(this.network.id, offered.payment) === id;
+      check(isOffered, "unfair", "that is not the payment which this wallet last offered under that key");
+      checkSignedByOthers(id, payment, this.address);
+      check(this.#offers.take(idempotencyKey), "unavailable", "the offer lapsed, and its outputs have been used");
+      return this.#sign(request, { ...offered, payment }, false);
+    }).paid;
   }
 
   #account(asset: number): Account {
@@ -181,13 +184,19 @@ export class Wallet {
     return sending;
   }
 
-  /** Reserves outputs for `order`, lets `complete` make a whole payment of that leg, and signs it. */
-  async #sign(
+  #sign(request: Hex, { payment, account, reservation }: Draft, isHalfSigned: boolean): Signed {
+    const bytes = base64.encode(encodePayment(signPayment(this.network.id, payment, this.key)));
+    const coins = reservation.coins.map(({ number, amount }) => ({ number, amount: `${amount}` }));
+    return { record: { request, payment: bytes, asset: account.asset, coins, isHalfSigned }, reservation };
+  }
+
+  /** Reserves outputs for `order`, and lets `complete` make a whole payment of that leg. */
+  async #draft(
     request: Hex,
     order: Order,
     maxParts: number,
     complete: (leg: Payment) => Promise<Payment>,
-  ): Promise<Signed> {
+  ): Promise<Draft> {
     if (!this.network.rulebook.assets[order.asset]) {
       const { assets } = await this.network.updateRulebook();
       check(assets[order.asset], "malformed", `the network has no asset ${order.asset}`);
@@ -203,21 +212,18 @@ export class Wallet {
       reference: paying === outputs ? referenceOf(order) : new Uint8Array(),
       signatures: [],
     });
-    const signed = (payment: Payment, reservation: Reservation): Signed => {
-      const bytes = base64.encode(encodePayment(signPayment(this.network.id, payment, this.key)));
-      const coins = reservation.coins.map(({ number, amount }) => ({ number, amount: `${amount}` }));
-      return { record: { request, payment: bytes, asset, coins, isHalfSigned: false }, reservation };
-    };
     const merge = (reservation: Reservation, expiryMs: number) => {
       const payment = leg(reservation, expiryMs, []);
-      this.#start(`merge/${paymentId(this.network.id, payment)}`, request, async () => signed(payment, reservation));
+      this.#start(`merge/${paymentId(this.network.id, payment)}`, request, async () =>
+        this.#sign(request, { payment, account, reservation }, false),
+      );
     };
     const { reservation, expiryMs } = await account.reserve(
       { spend: sum(outputs), maxInputs: maxParts, maxChange: maxParts - outputs.length },
       merge,
     );
     try {
-      return signed(await complete(leg(reservation, expiryMs)), reservation);
+      return { payment: await complete(leg(reservation, expiryMs)), account, reservation };
     } catch (error) {
       account.release(reservation);
       throw error;

@@ -10,7 +10,7 @@ import { build } from "esbuild";
 import { keyOf, optionsOf } from "../examples/devnet.js";
 import { FileJournal, FileMapStore } from "../src/file-journal.js";
 import { Key, Network, type Order, Wallet, addressOf, decodePayment, encodePayment } from "../src/index.js";
-import { draftJoint, jointAddress, keySetOf, paymentId, signPayment } from "../src/index.js";
+import { type Counterparty, draftJoint, jointAddress, keySetOf, paymentId, signPayment } from "../src/index.js";
 import { PATIENCE_MS } from "../src/nodes.js";
 import { forward, inRepository, relay, run, serve, startDevnet, trellis } from "./live.js";
 
@@ -216,39 +216,64 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     assert.equal((await wallet.pay("all", to(payee, 4_000n))).status, "confirmed");
   });
 
+  const at = (desk: Wallet, key: string, gives: Order, wants: Order): Counterparty => ({
+    offer: (draft) => desk.offer(key, draft, gives, wants),
+    countersign: (signed) => desk.countersign(key, signed),
+  });
+
   test("neither side of an exchange signs what was not agreed", async (context) => {
     const [{ wallet: sender }, { wallet: desk }] = [
       await open(context, await funded("10")),
       await open(context, await funded("99", "KES")),
     ];
     const [dollars, shillings] = [to(desk, 1_000n), to(sender, 9_000n, KES)];
-    const asking = (key: string, gives: Order, wants: Order) => async (draft: Uint8Array) =>
-      (await desk.countersign(key, draft, gives, wants)).payment;
     const unfair = { kind: "unfair" };
-    await assert.rejects(sender.exchange("a", to(desk, 999n), shillings, asking("a", shillings, dollars)), unfair);
+    const asking = (key: string, gives = shillings) => at(desk, key, gives, dollars);
+    await assert.rejects(sender.exchange("a", to(desk, 999n), shillings, asking("a")), unfair);
 
     const { outputs } = await network.nodes.ask((node) =>
       node.get<{ outputs: { number: number }[] }>(`/v1/addresses/${desk.address}/outputs`),
     );
     const altered = (bytes: Uint8Array, change: object) => encodePayment({ ...decodePayment(bytes), ...change });
-    const thief = (draft: Uint8Array) =>
-      asking("b", shillings, dollars)(altered(draft, { inputs: [outputs[0]!.number] }));
-    await assert.rejects(sender.exchange("b", dollars, shillings, thief), unfair);
-    await assert.rejects(
-      sender.exchange("c", dollars, shillings, async (draft) => altered(draft, { outputs: [] })),
-      unfair,
-    );
+    const thief = (draft: Uint8Array) => asking("b").offer(altered(draft, { inputs: [outputs[0]!.number] }));
+    await assert.rejects(sender.exchange("b", dollars, shillings, { ...asking("b"), offer: thief }), unfair);
+    const emptying = async (draft: Uint8Array) => altered(draft, { outputs: [] });
+    await assert.rejects(sender.exchange("c", dollars, shillings, { ...asking("c"), offer: emptying }), unfair);
+    await assert.rejects(sender.exchange("d", dollars, shillings, asking("d", to(sender, 8_999n, KES))), unfair);
 
-    // The desk signs for too little, the sender walks away, and the desk gets its outputs back at the expiry.
-    let abandoned: Promise<{ status: string }> | undefined;
-    const stingy = async (draft: Uint8Array) => {
-      const { payment, paid } = await desk.countersign("d", draft, to(sender, 8_999n, KES), dollars);
-      abandoned = paid;
-      return payment;
+    // The desk signs only what it offered, and only once the sender has.
+    const countersign = async (signed: Uint8Array) => {
+      await assert.rejects(desk.countersign("d", altered(signed, { signatures: [] })), unfair);
+      await assert.rejects(desk.countersign("d", altered(signed, { expiryMs: 1 })), unfair);
+      await assert.rejects(desk.countersign("never offered", signed), unfair);
+      return desk.countersign("d", signed);
     };
-    await assert.rejects(sender.exchange("d", dollars, shillings, stingy), unfair);
-    assert.equal((await abandoned)?.status, "expired");
-    assert.equal((await sender.exchange("e", dollars, shillings, asking("e", shillings, dollars))).status, "confirmed");
+    assert.equal((await sender.exchange("d", dollars, shillings, { ...asking("d"), countersign })).status, "confirmed");
+  });
+
+  test("a sender that dies holds up a desk's only output briefly, and can go on later with the same key", async (context) => {
+    const { wallet: desk } = await open(context, await funded("99", "KES"));
+    const { wallet: first } = await open(context, await funded("10"));
+    const { wallet: second } = await open(context, await funded("10"));
+    const trade = (sender: Wallet, key: string, change: Partial<Counterparty> = {}) => {
+      const [dollars, shillings] = [to(desk, 100n), to(sender, 900n, KES)];
+      return sender.exchange(key, dollars, shillings, { ...at(desk, key, shillings, dollars), ...change });
+    };
+    const dies = () => Promise.reject(new Error("died"));
+    const offering = (key: string) => at(desk, key, to(first, 900n, KES), to(desk, 100n)).offer;
+
+    // Had the desk signed, the next customer would wait for the expiry, and expire too.
+    await assert.rejects(trade(first, "a", { offer: (draft) => offering("a")(draft).then(dies) }), /died/);
+    assert.equal((await trade(second, "b")).status, "confirmed");
+    assert.equal((await trade(first, "a")).status, "confirmed");
+
+    // This time it has signed, and comes back after the lease has lapsed.
+    await assert.rejects(trade(first, "c", { countersign: dies }), /died/);
+    await new Promise((resume) => setTimeout(resume, 5_500));
+    const paid = await trade(first, "c");
+    assert.equal(paid.status, "confirmed");
+    assert.deepEqual(await trade(first, "c", { offer: dies, countersign: dies }), paid);
+    assert.equal(await network.balance(first.address, KES), 1_800n);
   });
 
   test("the examples run, and a payroll that is killed and run again pays everyone once", async () => {

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
-import { appendFile, mkdtemp, rm } from "node:fs/promises";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { appendFile, mkdir, mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { FileJournal } from "../src/file-journal.js";
@@ -23,4 +25,29 @@ test("a file journal drops a torn line, refuses other damage, and has one user a
 
   await appendFile(path, "damage\n");
   await assert.rejects(FileJournal.open(path), { kind: "journal" });
+});
+
+test("a file journal reopens after a crash, also if the new process has the id of the dead one", async (context) => {
+  const dir = await mkdtemp(`${tmpdir()}/trellis-`);
+  context.after(() => rm(dir, { recursive: true }));
+  const path = `${await mkdir(`${dir}/${"deep".repeat(40)}`, { recursive: true })}/journal`;
+  const script = `
+    Object.defineProperty(process, "pid", { value: ${process.pid} });
+    const { FileJournal } = await import("${new URL("../src/file-journal.js", import.meta.url)}");
+    globalThis.journal = await FileJournal.open("${path}");
+    console.log("open");
+    setInterval(() => {}, 1000);`;
+  const holder = spawn(process.execPath, ["--input-type=module", "-e", script], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  context.after(() => holder.kill());
+  await once(holder.stdout, "data");
+  await assert.rejects(FileJournal.open(path), { kind: "journal" });
+  holder.kill("SIGKILL");
+  await once(holder, "exit");
+  await (await FileJournal.open(path)).close();
+
+  // As earlier versions left it.
+  await writeFile(`${path}.lock`, `${process.pid}`);
+  await (await FileJournal.open(path)).close();
 });
