@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { startDevnet } from "./devnet.js";
+import { Site, startNetwork } from "./gateway/processes.js";
 
 /** Fixed, so that a commit passes or fails by its own merits. Set another to search further. */
 const SEED = process.env.OPENAPI_SEED ?? "1";
@@ -40,4 +41,17 @@ test("no request gets a server error, and every reply is as documented", async (
     const child = spawn(program, ["--config-file", config, ...run, ...options], { cwd: devnet.folder, stdio: "inherit" });
     assert.deepEqual(await once(child, "exit"), [0, null]);
   }
+});
+
+test("the same holds for a gateway", async (t) => {
+  const site = await Site.open();
+  t.after(() => site.close());
+  const [{ api }] = (await startNetwork(site, { options: ["--gateways"] })).gateways;
+  const config = join(site.folder, "schemathesis.toml");
+  // It also has refusals of its own, such as for a customer that does not exist.
+  await writeFile(config, CHECKS.replace('"200", "400", "404"', '"200", "400", "404", "409", "422"'));
+  const run = ["run", `${api}/openapi.json`, "--header", "Authorization: Bearer devnet"];
+  const options = ["--seed", SEED, "--max-examples", "20", "--suppress-health-check", "all", "--request-timeout", "120"];
+  const child = spawn(process.env.SCHEMATHESIS ?? "schemathesis", ["--config-file", config, ...run, ...options], { cwd: site.folder, stdio: "inherit" });
+  assert.deepEqual(await once(child, "exit"), [0, null]);
 });

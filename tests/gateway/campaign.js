@@ -29,8 +29,8 @@ function seeded(seed) {
 const phoneOf = (firm, number) => `+${firm.name.length}${firm.name.charCodeAt(0)}${String(number).padStart(7, "0")}`;
 
 /** Three firms with two gateways each. With `sqlite`, one firm's share a file instead of a server. */
-export async function setUp(site, { customers, sqlite }) {
-  const network = await startNetwork(site);
+export async function setUp(site, { customers, sqlite, ledgerMs }) {
+  const network = await startNetwork(site, { charter: { ledger_ms: ledgerMs } });
   const firm = async (name) => {
     const database = sqlite && name === "east" ? sqliteFile(site, name) : await startPostgres(site, `${name}-postgres`);
     const remittances = `default_desk = "${DESK}"\n${name === DESK ? 'desk_customer = "desk"' : ""}`;
@@ -154,9 +154,9 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
 }
 
 if (process.argv[1] === new URL(import.meta.url).pathname) {
-  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1" };
+  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", "ledger-ms": "0" };
   const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
-  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed };
+  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, ledgerMs: +values["ledger-ms"] };
   const site = await Site.open();
   try {
     const world = await setUp(site, sizes);

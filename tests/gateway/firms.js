@@ -79,7 +79,7 @@ export class Firm {
     Object.assign(this, { site, network, name, database, options, dir: join(site.folder, folder) });
     this.gateways = Array.from({ length: options.gateways ?? 1 }, (_, place) => {
       const [port, config] = [site.ports(2), join(this.dir, place ? `gateway-${place}.toml` : "gateway.toml")];
-      const gateway = new Process(site, `${folder}-gateway-${place}`, TRELLIS, ["gateway", "--stop-with-stdin", config]);
+      const gateway = new Process(site, `${folder}-gateway-${place}`, TRELLIS, ["gateway", "--stop-with-stdin", config], { detached: true });
       return Object.assign(gateway, { config, port, url: `http://127.0.0.1:${port}`, partnerUrl: `http://127.0.0.1:${port + 1}` });
     });
     this.config = this.gateways[0].config;

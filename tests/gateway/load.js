@@ -118,9 +118,8 @@ function percentiles(waits) {
 
 async function measure(site, options) {
   const [customers, seconds] = [+options.customers, +options.seconds];
-  const edit = (text) => (options["ledger-ms"] ? text.replace(/ledger_ms = \d+/, `ledger_ms = ${options["ledger-ms"]}`) : text);
-  const network = await startNetwork(site, { edit });
-  const database = options.sqlite ? sqliteFile(site, "books") : await startPostgres(site, "postgres", ["shared_buffers=4GB", "max_wal_size=4GB"]);
+  const network = await startNetwork(site, { charter: { ledger_ms: +options["ledger-ms"] } });
+  const database = options.sqlite ? sqliteFile(site, "books") : await startPostgres(site, "postgres", ["shared_buffers=4GB", "max_wal_size=2GB"]);
   const port = site.ports(1);
   await onThread("receiver", { port });
   const firm = new Firm(site, network, "north", database, { webhook: { url: `http://127.0.0.1:${port}`, secret: "whsec_c2VjcmV0" } });
@@ -170,7 +169,7 @@ async function measure(site, options) {
 if (isMainThread) {
   const text = (fallback) => ({ type: "string", default: fallback });
   const flags = { sqlite: { type: "boolean" }, reconcile: { type: "boolean" } };
-  const { values } = parseArgs({ options: { customers: text("1000000"), rates: text("1400"), seconds: text("60"), "ledger-ms": text(""), ...flags } });
+  const { values } = parseArgs({ options: { customers: text("1000000"), rates: text("1400"), seconds: text("60"), "ledger-ms": text("0"), ...flags } });
   const site = await Site.open();
   await measure(site, values).finally(() => site.close());
 } else {

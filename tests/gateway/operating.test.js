@@ -1,4 +1,4 @@
-// What docs/gateway.md tells an operator: restoring the books, and serving TLS.
+// What docs/gateway.md tells an operator: restoring the books, serving TLS, and failing over to another node.
 
 import assert from "node:assert/strict";
 import { appendFile, copyFile, readFile, rm, writeFile } from "node:fs/promises";
@@ -60,4 +60,15 @@ test("the API and the partners' port speak TLS, and a partner's certificate is c
   assert.equal((await lookUpAfterRestart()).code, "partner_unavailable");
   await prepend(firm.config, 'ca_file = "tls.pem"');
   assert.deepEqual(await lookUpAfterRestart(), { name: "Ida" });
+});
+
+test("it goes on through another node while its first is frozen", async (t) => {
+  const firm = new Firm(site, network, "west", sqliteFile(site, "west"));
+  await firm.setUp([]);
+  await firm.addCustomer("payer", {}, { USD: "1" });
+  await firm.addCustomer("payee");
+  const frozen = network.nodes.find((node) => node.firm === "west");
+  await frozen.signal("SIGSTOP");
+  t.after(() => frozen.signal("SIGCONT"));
+  assert.equal((await firm.settle("/v1/payments", { from: "payer", to: "payee", amount: "1", asset: "USD" })).status, "confirmed");
 });

@@ -64,8 +64,9 @@ export class Site {
   }
 }
 
-/** `networks/quick.toml`, or another, as a devnet. */
-export async function startNetwork(site, { file = "quick.toml", edit = (text) => text, options = [] } = {}) {
+/** `networks/quick.toml`, or another, as a devnet. `charter` replaces some of its numbers. */
+export async function startNetwork(site, { file = "quick.toml", charter = {}, options = [] } = {}) {
+  const edit = (text) => text.replace(/^(\w+) = \d+/gm, (line, name) => (charter[name] === undefined ? line : `${name} = ${charter[name]}`));
   const [dir, description] = [join(site.folder, "devnet"), join(site.folder, "network.toml")];
   await writeFile(description, edit(await readFile(new URL(`../../networks/${file}`, import.meta.url), "utf8")));
   const words = ["devnet", "--dir", dir, "--network", description, "--port", site.ports(40), "--for", 3600, ...options];
@@ -86,6 +87,7 @@ export async function startNetwork(site, { file = "quick.toml", edit = (text) =>
       process.kill(Number(await readFile(join(dir, "nodes", node.name, "pid"), "utf8")), "SIGKILL");
       await eventually(`${node.name} is seen to be dead`, () => !readdirSync(join(dir, "nodes", node.name)).includes("pid"));
     },
+    signal: async (name) => process.kill(Number(await readFile(join(dir, "nodes", node.name, "pid"), "utf8")), name),
     start: () => trellis("devnet", "--dir", dir, "start", node.name),
   });
   return { dir, hash: network, nodes: nodes.map(control), gateways, wallet, printed };

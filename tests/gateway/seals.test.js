@@ -16,7 +16,7 @@ let [liar, lies] = [{}, 0];
 
 before(async () => {
   site = await Site.open();
-  network = await startNetwork(site, { edit: (text) => text.replace(/max_lifetime_ms = \d+/, "max_lifetime_ms = 16000") });
+  network = await startNetwork(site, { charter: { max_lifetime_ms: 16_000 } });
   const port = site.ports(1);
   const proxy = createServer((request, reply) => relay(request, reply).catch(() => reply.destroy()));
   await once(proxy.listen(port, "127.0.0.1").unref(), "listening");

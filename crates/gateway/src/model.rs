@@ -24,13 +24,11 @@ pub type Details = BTreeMap<String, String>;
 #[serde(deny_unknown_fields)]
 pub struct CustomerDetails {
     /// In E.164 form. It stands for the customer wherever the id can.
-    #[schema(example = "+254700000001", nullable = false)]
+    #[schema(example = "+254700000001")]
     pub phone: Option<String>,
     /// Shown to partners that look the customer up.
-    #[schema(nullable = false)]
     pub name: Option<String>,
     /// By default true.
-    #[schema(nullable = false)]
     pub accepts_remittances: Option<bool>,
 }
 
@@ -118,7 +116,6 @@ pub struct PaymentRequest {
     #[schema(example = "USD")]
     pub asset: String,
     /// Up to 64 bytes that go on the ledger, for anyone to read.
-    #[schema(nullable = false)]
     pub reference: Option<String>,
 }
 
@@ -135,16 +132,12 @@ pub struct RemittanceRequest {
     pub amount: String,
     pub asset: String,
     /// What the payee is paid in. By default the same, which needs no desk.
-    #[schema(nullable = false)]
     pub payee_asset: Option<String>,
     /// From `/v1/quotes`. Without one, the desk's present price is taken.
-    #[schema(nullable = false)]
     pub quote: Option<String>,
     /// The firm that makes the exchange, if not the configured one.
-    #[schema(nullable = false)]
     pub desk: Option<String>,
     /// Refuse to pay if the payee would get less.
-    #[schema(nullable = false)]
     pub min_received: Option<String>,
     /// For the payee's firm alone. `sender_name` and `sender_phone` are filled in from the customer if missing.
     #[serde(default)]
@@ -206,7 +199,6 @@ pub struct QuoteRequest {
     pub amount: String,
     pub asset: String,
     pub payee_asset: String,
-    #[schema(nullable = false)]
     pub desk: Option<String>,
 }
 

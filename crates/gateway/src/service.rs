@@ -180,7 +180,8 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
     })
 }
 
-/// New books have no customers, so no earlier ledger can concern them.
+/// New books have no customers, so no earlier ledger can concern them. They begin with the newest one, so that they
+/// are in sync without waiting for another.
 async fn opening(config: &Config, nodes: Nodes) -> Result<Opening, SetupError> {
     let genesis = nodes
         .ask(|node| async move { node.genesis().await })

@@ -40,6 +40,9 @@ use crate::money::{AssetName, Assets};
 /// Each takes the schema from one version to the next. Never change one that has been released.
 const MIGRATIONS: [&str; 1] = [include_str!("schema.sql")];
 
+/// Well above the few seconds for which a network with nothing to do closes no ledger.
+const MAX_LAG_MS: u64 = 30_000;
+
 pub struct Books {
     database: Database,
     keys: Arc<Keys>,
@@ -165,9 +168,10 @@ impl Books {
         self.genesis.charter.max_lifetime_ms / 2
     }
 
-    /// Books that are further behind than this may lack deposits, and payments signed now could expire unseen.
+    /// Books that are far behind may lack deposits, and payments signed then could expire unseen.
     pub fn is_in_sync(&self, progress: &Progress, now_ms: u64) -> bool {
-        progress.close_time_ms + self.lifetime_ms() >= now_ms
+        let gap_ms = self.genesis.charter.ledger_ms.saturating_add(MAX_LAG_MS);
+        now_ms.saturating_sub(progress.close_time_ms) <= gap_ms
     }
 
     pub async fn progress(&self) -> Result<Progress> {

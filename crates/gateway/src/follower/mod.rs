@@ -12,6 +12,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -24,10 +25,11 @@ use self::error::FollowError;
 use crate::books::{Applied, AppliedLedger, Books};
 use crate::metrics::Metrics;
 
-/// A node that shows no new ledger, or no seals, for this long may be cut off, so the next is tried.
+/// A node that shows no new ledger, or no seals, for this long may be cut off, so the others are asked.
 const QUIET_TIME: Duration = Duration::from_secs(4);
 /// Seals reach a node a little after it has closed a ledger.
 const SEALS_POLL: Duration = Duration::from_millis(10);
+const PROBE_TIME: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const DOWNLOADS_AT_ONCE: usize = 8;
 const READ_AHEAD_LEDGERS: usize = 32;
@@ -104,15 +106,20 @@ impl Follower {
     }
 
     pub async fn run(mut self, nodes: Vec<Client>) -> Infallible {
+        let mut place = 0;
         loop {
-            for node in &nodes {
-                let Err(error) = self.follow(node).await;
-                if !matches!(error, FollowError::Quiet) {
-                    tracing::warn!(node = node.url(), %error, "stopped following a node");
-                    self.metrics.follower_failures.inc();
-                    sleep(PAUSE_AFTER_FAILURE).await;
-                }
-            }
+            let Err(error) = self.follow(&nodes[place]).await;
+            let mut others = (place + 1..nodes.len()).chain(0..place);
+            place = if let FollowError::Quiet = error {
+                first_ahead(&nodes, others.collect(), self.announced)
+                    .await
+                    .unwrap_or(place)
+            } else {
+                tracing::warn!(node = nodes[place].url(), %error, "stopped following a node");
+                self.metrics.follower_failures.inc();
+                sleep(PAUSE_AFTER_FAILURE).await;
+                others.next().unwrap_or(place)
+            };
         }
     }
 
@@ -232,6 +239,22 @@ impl Follower {
         let _ = self.feed.postings.send(posting.into());
         self.announced = last.sequence;
     }
+}
+
+/// The first of the nodes at `places` that says it is past `ledger`. If none is, the network has nothing to do.
+async fn first_ahead(nodes: &[Client], places: Vec<usize>, ledger: u64) -> Option<usize> {
+    let probe = |place: usize| async move {
+        let latest = timeout(PROBE_TIME, nodes[place].latest_ledger())
+            .await
+            .ok()?
+            .ok()?;
+        (latest.header.sequence > ledger).then_some(place)
+    };
+    join_all(places.into_iter().map(probe))
+        .await
+        .into_iter()
+        .flatten()
+        .next()
 }
 
 /// Sends on the node's ledgers from `first`, in order. Their headers are not proved yet.
