@@ -98,6 +98,28 @@ test("a payment, its ledger and its payee are found by keyboard alone", async (t
   await titled(page, "Not here yet");
 });
 
+test("a payment's page says who paid whom, marks the change, and links each input to the payment that made it", async (t) => {
+  const page = await open(t, `#/payment/${paid.id}`);
+  const card = (title) => page.locator(`[data-key="${title}"] tbody tr`);
+  await card("Who paid whom").waitFor();
+  const links = await card("Who paid whom").locator("a").evaluateAll((links) => links.map((link) => link.hash));
+  assert.deepEqual(links, [devnet.addresses.alice, devnet.addresses.bob].map((address) => `#/address/${address}`));
+  assert.match(await card("Who paid whom").innerText(), /12\.50\sUSD/);
+  assert.deepEqual((await card("Outputs").allInnerTexts()).map((row) => row.includes("change")), [false, true]);
+  await card("Inputs").locator('a[href^="#/payment/"]').first().click();
+  await shows(page, "1,234.56");
+  await shows(page, "the genesis");
+});
+
+test("a ledger has totals, and a statement has counterparties and true dates", async (t) => {
+  const page = await open(t, `#/ledger/${paid.ledger}`);
+  assert.match(await page.locator("[data-key=Totals] tbody tr").innerText(), /^USD\s+12\.50\s+8,752\.94$/);
+  const statement = await (await fetch(`${devnet.url}/v1/addresses/${devnet.addresses.bob}/statement`)).text();
+  const lines = statement.split("\r\n").map((line) => line.split(","));
+  assert.equal(lines.find((cells) => cells[4] === paid.id)[8], devnet.addresses.alice);
+  assert.ok(Date.now() - Date.parse(lines.find((cells) => cells[1] === "genesis")[2]) < 3_600_000);
+});
+
 test("a reference is shown as text, whatever it holds", async (t) => {
   await shows(await open(t, `#/address/${devnet.addresses.desk}`), MARKUP);
 });
@@ -115,10 +137,37 @@ test("the trust page shows who is down, the margins, and why an edit is refused"
   await page.locator(".tiles .card", { hasText: "More that m01 can lose" }).getByText("1", { exact: true }).waitFor();
 });
 
+test("the day's page shows the payments, their wait, and the firm that has just been down", async (t) => {
+  const page = await open(t, "#/day");
+  await page.getByRole("img", { name: /m05 was first down/ }).waitFor();
+  await page.getByRole("img", { name: "m01 was never down" }).waitFor();
+  await devnet.wallet("pay", "bob", "desk", "1", "USD");
+  for (const name of [/highest is (?!0\.00)[\d.]+ a second/, /highest is (?!0\.00)[\d.]+\ss$/]) await page.getByRole("img", { name }).waitFor();
+});
+
+/** A made-up day, with a gap where the node itself was down, and an hour without m03. */
+function wholeDay() {
+  const minute = (_, place) => {
+    const [busy, isOut] = [1.2 + Math.sin(place / 229), place >= 600 && place < 660];
+    const wait = { payments: 100, p50_ms: 700 + 50 * busy, p99_ms: isOut ? 1900 : 900 + 80 * busy };
+    return { start_ms: place * 60_000, observed_ms: 60_000, payments: 150_000 * busy, wait, down_ms: isOut ? { m03: 60_000 } : {} };
+  };
+  return { minutes: Array.from({ length: 1440 }, minute).toSpliced(200, 40) };
+}
+
 for (const screen of Object.keys(SCREENS)) {
+  test(`a whole day fits a ${screen}`, async (t) => {
+    const page = await open(t, "#/", { screen });
+    await page.route("**/v1/activity", (route) => route.fulfill({ json: wholeDay() }));
+    await page.getByRole("link", { name: "Day" }).click();
+    await page.locator("tr", { hasText: "m03" }).getByText("95.71%", { exact: true }).first().waitFor();
+    await isFitForAll(page, "whole-day");
+  });
+
   test(`every page fits a ${screen}, and passes the accessibility rules`, async (t) => {
     const pages = [
       ["overview", "#/", "devnet"],
+      ["day", "#/day", "The last day"],
       ["trust", "#/trust", "Trust"],
       ["node", "#/node", "Node m01-1"],
       ["ledger", `#/ledger/${paid.ledger}`, "Ledger"],

@@ -99,7 +99,7 @@ func (b *books) statement(h *heard, asOf uint64) (got, want any) {
 	closing, held := map[string]string{}, map[string]string{}
 	rows, _ := csv.NewReader(bytes.NewReader(h.Bytes)).ReadAll()
 	for _, row := range rows {
-		if len(row) == 8 && row[1] == "closing" && row[7] != "0" {
+		if len(row) >= 8 && row[1] == "closing" && row[7] != "0" {
 			closing[row[0]] = row[7]
 		}
 	}

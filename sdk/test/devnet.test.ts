@@ -148,7 +148,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     await wallet.pay("fund", to({ address: jointAddress(keys) }, 500n));
     const draft = await draftJoint(network, keys, [first.address, third.address], to(second, 200n));
     const borrowing = encodePayment({ ...draft, signers: [third.address] });
-    await assert.rejects(wallet.countersign("trap", borrowing, to(third, 1n), to(second, 200n)), { kind: "unfair" });
+    await assert.rejects(wallet.offer("trap", borrowing, to(third, 1n), to(second, 200n)), { kind: "unfair" });
 
     const signed = [first, third].reduce((payment, key) => signPayment(network.id, payment, key), draft);
     assert.equal((await network.send(signed)).status, "confirmed");

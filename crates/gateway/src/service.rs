@@ -195,13 +195,12 @@ async fn opening(config: &Config, nodes: Nodes) -> Result<Opening, SetupError> {
     }
     let ledger = match config.start_after_ledger {
         Some(ledger) => ledger,
-        None => {
-            nodes
-                .ask(|node| async move { node.latest_ledger().await })
-                .await?
-                .header
-                .sequence
-        }
+        None => nodes
+            .ask(|node| async move { node.latest_ledger().await })
+            .await?
+            .header
+            .sequence
+            .saturating_sub(1),
     };
     let from_genesis = &trust::Follower {
         restarts: config.restarts.clone(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use trellis_ledger::trust::NetworkFile;
@@ -160,7 +160,7 @@ fn terms(charter: Charter, keyring: &Keyring) -> Result<Terms> {
     };
     Ok(Terms {
         name: "devnet".into(),
-        founded_ms: 0,
+        founded_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64,
         charter,
         assets: ["USD", "KES"]
             .map(|code| AssetTerms {

@@ -328,6 +328,14 @@ async fn an_address_shows_a_payment_as_soon_as_it_is_confirmed() {
         "closing|||29997.45",
     ];
     assert_eq!(Vec::from_iter(statement.lines().map(cells)), expected);
+    let counterparties = statement
+        .lines()
+        .map(|line| line.split(',').nth(8).unwrap());
+    let payee = bob().public().address();
+    assert_eq!(
+        Vec::from_iter(counterparties),
+        ["counterparty", "", &payee, &payee, ""]
+    );
     let refused = network
         .client(VALIDATOR)
         .balances(&bob().public())

@@ -86,6 +86,34 @@ pub struct PaymentReply {
     pub ledger: u64,
     pub close_time_ms: u64,
     pub payment: PaymentInfo,
+    /// What its inputs were, in their order. Only a node whose indexes are ready can tell.
+    pub spent: Option<Vec<SpentOutput>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SpentOutput {
+    pub output: OutputInfo,
+    /// The payment that created it. Missing if the genesis did.
+    pub created_by: Option<Hash>,
+}
+
+/// What the payments of one ledger come to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LedgerTotals {
+    pub as_of: u64,
+    /// Only the assets that they touch.
+    pub totals: Vec<AssetTotal>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AssetTotal {
+    pub asset: AssetId,
+    /// In outputs for others than their payment's signers.
+    pub paid: Amount,
+    /// In outputs for the signers or their joint addresses: change, and what the sides of an exchange get from each other.
+    pub to_signers: Amount,
+    pub issued: Amount,
+    pub redeemed: Amount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

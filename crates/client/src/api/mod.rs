@@ -19,14 +19,14 @@ pub use address::{
 pub use answer::{Answer, AnswerLine, Delay, PaymentStatus, SubmitMany, SubmitOne};
 pub use error::{ApiError, ErrorCode};
 pub use ledger::{
-    HeaderPage, LedgerInfo, PaymentInfo, PaymentPage, PaymentReply, ReceiptReply, SealedHeader,
-    SupplyChangeInfo,
+    AssetTotal, HeaderPage, LedgerInfo, LedgerTotals, PaymentInfo, PaymentPage, PaymentReply,
+    ReceiptReply, SealedHeader, SpentOutput, SupplyChangeInfo,
 };
 pub use margins::{FirmMargin, Margin, Margins};
 pub use node::{
-    AssetInfo, CatchUpStatus, Counters, EvidenceInfo, EvidenceKind, EvidenceList, IndexStatus,
-    Keys, LedgerRange, Network, NodeStatus, RulebookReply, SlotStatus, SnapshotProgress, Stage,
-    Wait, WrongClock,
+    Activity, AssetInfo, CatchUpStatus, Counters, EvidenceInfo, EvidenceKind, EvidenceList,
+    IndexStatus, Keys, LedgerRange, Minute, Network, NodeStatus, RulebookReply, SlotStatus,
+    SnapshotProgress, Stage, Wait, WrongClock,
 };
 pub use text::{Address, Amount};
 pub use trust::{

@@ -238,3 +238,24 @@ pub enum EvidenceKind {
     Statements,
     Seals,
 }
+
+/// What one node has seen in the last 24 hours, or since it started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Activity {
+    /// Oldest first. Those in which it was not serving are left out.
+    pub minutes: Vec<Minute>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Minute {
+    /// By the node's clock.
+    pub start_ms: u64,
+    /// For how much of the minute the node was serving.
+    pub observed_ms: u64,
+    /// Applied in that time, from all of the network.
+    pub payments: u64,
+    /// Of payments sent to this node; under load, of a sample.
+    pub wait: Option<Wait>,
+    /// For how long each firm was down: half or more of its validators did not keep up. Firms never down are left out.
+    pub down_ms: std::collections::BTreeMap<String, u64>,
+}

@@ -21,6 +21,7 @@ use trellis_replica::{History, MapHistory};
 use trellis_store::index::{IndexError, Reader};
 
 use super::access::Permit;
+use super::activity::ActivityLog;
 use super::budget::{Budget, DOWNLOAD_BYTES, MAX_WORKERS, UPLOAD_BYTES};
 use super::caches::{CachedMargins, VerifiedSeals};
 use super::clients::Client;
@@ -46,6 +47,7 @@ pub(crate) struct Api {
     pub submit_queue: SubmitQueue,
     pub answers: Arc<AnswerQueue>,
     pub confirmation_times: Arc<ConfirmationTimes>,
+    pub activity: ActivityLog,
     pub indexes: Indexes,
     pub maps: Mutex<MapHistory>,
     pub margins: tokio::sync::Mutex<Option<CachedMargins>>,
@@ -67,6 +69,7 @@ impl Api {
             submit_queue: SubmitQueue::new(handle.clone()),
             confirmation_times: pending::start(handle.metrics(), answers.clone()),
             answers,
+            activity: ActivityLog::default(),
             indexes: Indexes::default(),
             maps: Mutex::new(MapHistory::new(handle.history().clone())),
             margins: Default::default(),

@@ -1,9 +1,42 @@
 //! The media types of requests and replies.
 
+use std::convert::Infallible;
+
+use axum::extract::FromRequestParts;
+use axum::http::header::{ACCEPT, HeaderValue};
+use axum::http::request::Parts;
+
 pub(crate) const JSON: &str = "application/json";
 pub(crate) const BYTES: &str = "application/octet-stream";
 /// One JSON value on each line.
 pub(crate) const LINES: &str = "application/x-ndjson";
+
+/// What a client takes. Generated clients know only the commonest media types, so whatever is text can be had as that.
+pub(crate) struct Accepts {
+    only_plain_text: bool,
+}
+
+impl<S: Sync> FromRequestParts<S> for Accepts {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Accepts, Infallible> {
+        let only_plain_text = parts
+            .headers
+            .get(ACCEPT)
+            .is_some_and(|types| types == "text/plain");
+        Ok(Accepts { only_plain_text })
+    }
+}
+
+impl Accepts {
+    pub fn or_plain_text(&self, media_type: &'static str) -> HeaderValue {
+        HeaderValue::from_static(if self.only_plain_text {
+            "text/plain; charset=utf-8"
+        } else {
+            media_type
+        })
+    }
+}
 
 /// Adds `item` as one line of JSON.
 pub(crate) fn push_line(lines: &mut Vec<u8>, item: &impl serde::Serialize) {

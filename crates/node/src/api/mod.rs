@@ -15,6 +15,7 @@
 //! queue on the way has a bound beyond which clients are told "try later". So no client can starve agreement.
 
 mod access;
+mod activity;
 mod body;
 mod browsers;
 mod budget;
@@ -83,6 +84,13 @@ pub(crate) fn start(
     tokio::spawn(async move {
         let indexes = &indexed.indexes;
         indexes.follow(&indexed.handle, key, wanted, &folder).await
+    });
+    let sampled = api.clone();
+    tokio::spawn(async move {
+        sampled
+            .activity
+            .record(&sampled.handle, &sampled.confirmation_times)
+            .await
     });
     tokio::spawn(server.run(access, routes::router(api)));
     Ok(())

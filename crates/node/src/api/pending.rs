@@ -4,6 +4,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -45,6 +46,7 @@ pub(super) fn start(metrics: &Metrics, answers: Arc<AnswerQueue>) -> Arc<Confirm
         Arc::new(ConfirmationTimes {
             histogram,
             latest_ms: Mutex::default(),
+            new: AtomicUsize::new(0),
         }),
         Gauge::default(),
     );
@@ -151,7 +153,10 @@ impl PendingPayments {
 
 pub(crate) struct ConfirmationTimes {
     histogram: Histogram,
+    /// Newest first.
     latest_ms: Mutex<VecDeque<u64>>,
+    /// How many have been recorded since `take_new`.
+    new: AtomicUsize,
 }
 
 impl ConfirmationTimes {
@@ -160,17 +165,33 @@ impl ConfirmationTimes {
         let mut latest_ms = self.latest_ms.lock();
         latest_ms.truncate(LATEST_WAITS - 1);
         latest_ms.push_front(wait.as_millis() as u64);
+        self.new.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// The times since the last call, or the latest of them if there were many.
+    pub fn take_new(&self) -> Vec<u64> {
+        let latest_ms = self.latest_ms.lock();
+        latest_ms
+            .iter()
+            .take(self.new.swap(0, Ordering::Relaxed))
+            .copied()
+            .collect()
     }
 
     /// `None` before the first confirmation.
     pub fn summary(&self) -> Option<Wait> {
-        let mut sorted = Vec::from(self.latest_ms.lock().clone());
-        sorted.sort_unstable();
-        let percentile = |percent: usize| sorted.get(sorted.len() * percent / 100).copied();
-        Some(Wait {
-            payments: sorted.len() as u32,
-            p50_ms: percentile(50)?,
-            p99_ms: percentile(99)?,
-        })
+        summarize(self.latest_ms.lock().clone().into())
     }
+}
+
+/// `None` if there are no times.
+pub(super) fn summarize(times_ms: Vec<u64>) -> Option<Wait> {
+    let mut sorted = times_ms;
+    sorted.sort_unstable();
+    let percentile = |percent: usize| sorted.get(sorted.len() * percent / 100).copied();
+    Some(Wait {
+        payments: sorted.len() as u32,
+        p50_ms: percentile(50)?,
+        p99_ms: percentile(99)?,
+    })
 }

@@ -36,6 +36,13 @@ pub struct Entry {
     pub movements: BTreeMap<AssetId, Movement>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    pub output: OwnedOutput,
+    /// The payment that made it, or `None` if the genesis did.
+    pub payment: Option<Hash>,
+}
+
 /// Totals of the owner's outputs of one asset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Movement {
@@ -109,7 +116,8 @@ impl Reader<'_> {
                 let owned = posting
                     .inputs
                     .iter()
-                    .filter_map(|input| self.owned(&tag, &founding, *input).transpose());
+                    .filter_map(|input| self.owned(&tag, &founding, *input).transpose())
+                    .map(|found| found.map(|(output, _)| output));
                 entries.push(self.entry(&posting, owned.collect::<Result<_, _>>()?)?);
             }
         }
@@ -176,19 +184,36 @@ impl Reader<'_> {
         Ok(low)
     }
 
-    /// Output `number`, if it was ever the owner's.
+    /// Those of the outputs `numbers` that were ever the owner's, spent or not, and where each came from.
+    pub fn origins(&self, owner: &PublicKey, numbers: &[u64]) -> Result<Vec<Origin>, IndexError> {
+        let (tag, founding) = (self.tables.salt.of_owner(owner), self.founding(owner)?);
+        let mut origins = Vec::new();
+        for number in numbers {
+            if let Some((output, made)) = self.owned(&tag, &founding, *number)? {
+                let named = (made.ledger > 0)
+                    .then(|| self.tables.id_and_reference(made.ledger, made.index));
+                origins.push(Origin {
+                    output,
+                    payment: named.transpose()?.map(|(id, _)| id),
+                });
+            }
+        }
+        Ok(origins)
+    }
+
+    /// Output `number`, if it was ever the owner's, and the place of the payment that made it.
     fn owned(
         &self,
         owner: &Tag,
         founding: &Posting,
         number: u64,
-    ) -> Result<Option<OwnedOutput>, IndexError> {
+    ) -> Result<Option<(OwnedOutput, Cursor)>, IndexError> {
         let among = |posting: &Posting| {
             let place = posting
                 .outputs
                 .binary_search_by_key(&number, |output| output.number)
                 .ok()?;
-            Some(posting.outputs[place])
+            Some((posting.outputs[place], posting.cursor()))
         };
         if let Some(found) = among(founding) {
             return Ok(Some(found));

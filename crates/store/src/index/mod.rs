@@ -21,7 +21,7 @@ mod tests;
 
 pub use entries::OwnedOutput;
 pub use feed::Index;
-pub use history::{Cursor, Entry, Movement, Order, Statement};
+pub use history::{Cursor, Entry, Movement, Order, Origin, Statement};
 pub use holdings::{Balance, BySize, Holdings, Largest};
 pub use keys::Place;
 pub use reader::Reader;

@@ -6,6 +6,7 @@
 import { get, Refused, useToken } from "./api.js";
 import { h, patch } from "./dom.js";
 import * as address from "./pages/address.js";
+import * as day from "./pages/day.js";
 import * as ledger from "./pages/ledger.js";
 import * as node from "./pages/node.js";
 import * as overview from "./pages/overview.js";
@@ -13,7 +14,7 @@ import * as payment from "./pages/payment.js";
 import * as trust from "./pages/trust.js";
 import { badge, card, condition, heading, note, sentence } from "./parts.js";
 
-const PAGES = new Map(Object.entries({ "": overview, trust, node, ledger, payment, address }));
+const PAGES = new Map(Object.entries({ "": overview, day, trust, node, ledger, payment, address }));
 const REFRESH_MS = 1000;
 const [main, state, search] = ["main", "#state", "#search"].map((selector) => document.querySelector(selector));
 

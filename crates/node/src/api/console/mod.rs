@@ -40,6 +40,7 @@ const FILES: &[File] = &[
     file!("main.js", SCRIPT),
     file!("parts.js", SCRIPT),
     file!("pages/address.js", SCRIPT),
+    file!("pages/day.js", SCRIPT),
     file!("pages/ledger.js", SCRIPT),
     file!("pages/node.js", SCRIPT),
     file!("pages/overview.js", SCRIPT),

@@ -6,7 +6,8 @@ export const count = (number) => number.toLocaleString("en");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const seconds = (ms) => `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)}\u00a0s`;
 export const clock = (ms) => new Date(ms).toISOString().slice(11, 19);
-export const moment = (ms) => `${new Date(ms).toISOString().slice(0, 10)} ${clock(ms)} UTC`;
+/** A genesis that names no time has 0, which is no date. */
+export const moment = (ms) => (ms ? `${new Date(ms).toISOString().slice(0, 10)} ${clock(ms)} UTC` : "at the founding");
 export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 export const list = (names) => names.join(", ") || "none";
 

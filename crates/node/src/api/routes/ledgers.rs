@@ -1,11 +1,16 @@
 //! Ledgers by number.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
-use trellis_client::api::{HeaderPage, LedgerInfo, PaymentInfo, PaymentPage, SealedHeader};
-use trellis_ledger::encode;
+use trellis_client::api::{
+    Amount, AssetTotal, HeaderPage, LedgerInfo, LedgerTotals, PaymentInfo, PaymentPage,
+    SealedHeader,
+};
 use trellis_ledger::trust::TrustMap;
+use trellis_ledger::{AssetId, Ledger, encode};
 use utoipa::IntoParams;
 
 use super::{RawBytes, page_size};
@@ -108,6 +113,58 @@ pub(super) async fn ledger_payments(
         api.download_json(reply.as_of, &reply)
     })
     .await
+}
+
+/// What a ledger's payments come to
+#[utoipa::path(get, path = "/v1/ledgers/{sequence}/totals", tag = "ledgers", params(("sequence" = u64, Path)),
+    responses((status = 200, description = "For each asset", body = LedgerTotals)))]
+pub(super) async fn ledger_totals(
+    api: Context,
+    InPath(sequence): InPath<u64>,
+) -> Result<Json<LedgerTotals>, Failure> {
+    let view = api.served().await?;
+    api.work(move |api| {
+        let ledger = (sequence > 0)
+            .then(|| api.ledger(&view, sequence))
+            .transpose()?;
+        let totals = ledger.as_ref().map(totals).unwrap_or_default();
+        Ok(Json(LedgerTotals {
+            as_of: view.tip.sequence,
+            totals,
+        }))
+    })
+    .await
+}
+
+fn totals(ledger: &Ledger) -> Vec<AssetTotal> {
+    let mut totals = BTreeMap::<AssetId, AssetTotal>::new();
+    // Only an issuer that issues and redeems again and again within one ledger could reach the limit.
+    let add = |total: &mut Amount, amount: u64| total.0 = total.0.saturating_add(amount);
+    for (payment, _) in ledger.applied() {
+        let joint = payment.joint_owners();
+        for output in payment.outputs() {
+            let total = totals.entry(output.asset).or_default();
+            let is_signer = joint.contains(&output.owner)
+                || payment.signers().any(|signer| signer == output.owner);
+            add(
+                if is_signer {
+                    &mut total.to_signers
+                } else {
+                    &mut total.paid
+                },
+                output.amount,
+            );
+        }
+        for change in payment.supply_changes() {
+            let total = totals.entry(change.asset).or_default();
+            add(&mut total.issued, change.issued);
+            add(&mut total.redeemed, change.redeemed);
+        }
+    }
+    totals
+        .into_iter()
+        .map(|(asset, total)| AssetTotal { asset, ..total })
+        .collect()
 }
 
 /// A whole ledger's canonical bytes

@@ -10,6 +10,7 @@ mod receipts;
 mod statement;
 mod stream;
 mod trust;
+mod unions;
 
 use std::sync::{Arc, LazyLock};
 
@@ -63,6 +64,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(stream::stream_ledgers))
         .routes(routes!(ledgers::ledger))
         .routes(routes!(ledgers::ledger_payments))
+        .routes(routes!(ledgers::ledger_totals))
         .routes(routes!(ledgers::ledger_bytes))
         .routes(routes!(ledgers::seals))
         .routes(routes!(ledgers::trust_map_after))
@@ -82,6 +84,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(margins::margins))
         .routes(routes!(node::node_status))
         .routes(routes!(node::recovery_info))
+        .routes(routes!(node::activity))
         .routes(routes!(node::evidence))
         .routes(routes!(node::health))
         .routes(routes!(node::ready))
@@ -116,10 +119,9 @@ pub(super) fn router(api: Arc<Api>) -> Router {
 pub fn openapi() -> OpenApi {
     let mut document = documented().into_openapi();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document
-        .components
-        .get_or_insert_default()
-        .add_security_scheme("token", token);
+    let components = document.components.get_or_insert_default();
+    components.add_security_scheme("token", token);
+    unions::spell_out(&mut components.schemas);
     let paths = document.paths.paths.values_mut();
     for operation in paths
         .flat_map(|path| [&mut path.get, &mut path.post])

@@ -3,7 +3,9 @@
 use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use trellis_client::api::{EvidenceInfo, EvidenceKind, EvidenceList, NodeStatus, RecoveryInfo};
+use trellis_client::api::{
+    Activity, EvidenceInfo, EvidenceKind, EvidenceList, NodeStatus, RecoveryInfo,
+};
 use trellis_ledger::encode;
 use trellis_ledger::trust::{RESTART_SPONSOR, Roster};
 use trellis_replica::{Evidence, TryLater};
@@ -11,6 +13,7 @@ use trellis_replica::{Evidence, TryLater};
 use crate::api::context::Context;
 use crate::api::failure::Failure;
 use crate::api::from_replica;
+use crate::api::media::Accepts;
 
 /// The node's status
 ///
@@ -69,6 +72,17 @@ pub(super) async fn recovery_info(api: Context) -> Result<Response, Failure> {
         last_restart: last_restart.map_or(0, |motion| motion.edit.serial),
     };
     api.download_json(0, &info)
+}
+
+/// The last day, minute by minute
+///
+/// The rate, the wait and which firms were down, as this node saw them. It forgets them when it stops.
+#[utoipa::path(get, path = "/v1/activity", tag = "node",
+    responses((status = 200, description = "Up to 1,440 minutes", body = Activity)))]
+pub(super) async fn activity(api: Context) -> Result<Response, Failure> {
+    let as_of = api.served().await?.tip.sequence;
+    api.work(move |api| api.download_json(as_of, &api.activity.report()))
+        .await
 }
 
 /// Proof that validators lied
@@ -137,9 +151,10 @@ pub(super) async fn ready(api: Context) -> Result<&'static str, Failure> {
 
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", tag = "node",
-    responses((status = 200, description = "Metrics", body = String, content_type = "application/openmetrics-text")))]
-pub(super) async fn metrics(api: Context) -> Result<Response, Failure> {
-    let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    responses((status = 200, description = "Metrics", content((String = "application/openmetrics-text"), (String = "text/plain")))))]
+pub(super) async fn metrics(api: Context, accepts: Accepts) -> Result<Response, Failure> {
+    let media_type =
+        accepts.or_plain_text("application/openmetrics-text; version=1.0.0; charset=utf-8");
     let status = api.handle.status().await?;
     Ok((
         [(CONTENT_TYPE, media_type)],

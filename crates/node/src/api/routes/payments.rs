@@ -21,7 +21,7 @@ use crate::api::body::Upload;
 use crate::api::budget::Budget;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
-use crate::api::media::{BYTES, LINES};
+use crate::api::media::{Accepts, BYTES, LINES};
 use crate::api::payment_request::PaymentRequest;
 
 #[derive(Deserialize, IntoParams)]
@@ -76,12 +76,13 @@ pub(super) async fn submit(
 /// its answer is known, so not in order.
 #[utoipa::path(post, path = "/v1/submissions", tag = "payments", params(Waiting, Retrying),
     request_body(content((SubmitMany = "application/json"), (RawBytes = "application/octet-stream"))),
-    responses((status = 200, description = "A line each", body = AnswerLine, content_type = "application/x-ndjson")))]
+    responses((status = 200, description = "A line each", content((AnswerLine = "application/x-ndjson"), (String = "text/plain")))))]
 pub(super) async fn submit_many(
     api: Context,
     Extension(permit): Extension<Permit>,
     query: InQuery<Waiting>,
     retrying: InQuery<Retrying>,
+    accepts: Accepts,
     upload: Upload,
 ) -> Result<Response, Failure> {
     let payments = unpack(upload, &api.uploads)?;
@@ -110,14 +111,7 @@ pub(super) async fn submit_many(
             },
         ))
     };
-    Ok((
-        [(
-            CONTENT_TYPE,
-            const { axum::http::HeaderValue::from_static(LINES) },
-        )],
-        body,
-    )
-        .into_response())
+    Ok(([(CONTENT_TYPE, accepts.or_plain_text(LINES))], body).into_response())
 }
 
 fn charge_for(api: &Context, payments: &[Result<Payment, Malformed>]) -> Result<(), Failure> {

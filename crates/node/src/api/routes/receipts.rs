@@ -4,8 +4,12 @@ use std::time::Duration;
 
 use axum::Json;
 use serde::Deserialize;
-use trellis_client::api::{ErrorCode, PaymentInfo, PaymentReply, PaymentStatus, ReceiptReply};
+use trellis_client::api::{
+    Address, Amount, ErrorCode, OutputInfo, PaymentInfo, PaymentReply, PaymentStatus, ReceiptReply,
+    SpentOutput,
+};
 use trellis_ledger::{Hash, Receipt};
+use trellis_store::index::{IndexError, Origin, Reader};
 use utoipa::IntoParams;
 
 use crate::api::context::Context;
@@ -22,24 +26,59 @@ pub(super) async fn payment_details(
 ) -> Result<Json<PaymentReply>, Failure> {
     let sequence = ledger_of(&api, id).await?;
     let view = api.served().await?;
-    api.work(move |api| {
+    let tip = view.tip.clone();
+    let decoded = api.work(move |api| {
         let ledger = api.ledger(&view, sequence)?;
         let found = ledger
             .applied()
             .find(|(payment, _)| payment.id(&api.network) == id);
         let (payment, first_output) = found.ok_or_else(|| not_in(sequence))?;
-        let (payment, close_time_ms) = (
-            PaymentInfo::new(&api.network, payment, first_output),
-            ledger.header.close_time_ms,
-        );
-        Ok(Json(PaymentReply {
+        let spenders = Vec::from_iter(payment.signers().chain(payment.joint_owners()).map(Address));
+        let reply = PaymentReply {
             as_of: view.tip.sequence,
             ledger: sequence,
-            close_time_ms,
-            payment,
-        }))
-    })
-    .await
+            close_time_ms: ledger.header.close_time_ms,
+            payment: PaymentInfo::new(&api.network, payment, first_output),
+            spent: None,
+        };
+        Ok((reply, spenders))
+    });
+    let (mut reply, spenders) = decoded.await?;
+    let inputs = reply.payment.inputs.clone();
+    reply.spent = api
+        .read_index(tip, move |_, reader| spent_by(&spenders, &inputs, reader))
+        .await
+        .ok();
+    Ok(Json(reply))
+}
+
+/// Each input belonged to one of the `spenders`: a signer, or a joint address.
+fn spent_by(
+    spenders: &[Address],
+    inputs: &[u64],
+    reader: &Reader,
+) -> Result<Vec<SpentOutput>, IndexError> {
+    let (mut spent, mut unknown) = (Vec::new(), inputs.to_vec());
+    for &owner in spenders {
+        for Origin { output, payment } in reader.origins(&owner.0, &unknown)? {
+            unknown.retain(|number| *number != output.number);
+            spent.push(SpentOutput {
+                output: OutputInfo {
+                    number: output.number,
+                    owner,
+                    asset: output.asset,
+                    amount: Amount(output.amount),
+                },
+                created_by: payment,
+            });
+        }
+    }
+    spent.sort_by_key(|spent| {
+        inputs
+            .iter()
+            .position(|number| *number == spent.output.number)
+    });
+    Ok(spent)
 }
 
 #[derive(Deserialize, IntoParams)]

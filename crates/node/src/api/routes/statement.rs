@@ -1,19 +1,23 @@
 //! An address's statement for a period, as CSV.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::http::header::{CONTENT_DISPOSITION, HeaderValue};
 use axum::response::Response;
 use serde::Deserialize;
 use trellis_client::api::{Address, ErrorCode};
-use trellis_ledger::{AssetId, AssetRules};
-use trellis_store::index::Statement;
+use trellis_ledger::{AssetId, AssetRules, PaymentView, PublicKey};
+use trellis_store::index::{Cursor, Entry, Statement};
 use utoipa::IntoParams;
 
-use crate::api::context::Context;
+use crate::api::context::{Api, Context};
 use crate::api::failure::{Failure, InPath, InQuery};
+use crate::handle::View;
 
 const MAX_ENTRIES: usize = 50_000;
+/// Counterparties are read from the ledgers themselves, and those may hold this many payments together.
+const MAX_PAYMENTS_READ: u64 = 2_000_000;
+const MAX_NAMED_COUNTERPARTIES: usize = 3;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -22,11 +26,14 @@ pub(super) struct Period {
     from_ms: Option<u64>,
     /// The earliest close time to leave out. By default none is.
     to_ms: Option<u64>,
+    /// False leaves that column empty, which makes a long statement much cheaper.
+    counterparties: Option<bool>,
 }
 
 /// An address's statement, as CSV
 ///
-/// For each asset: the opening balance, a line for each payment with the balance after it, and the closing balance.
+/// For each asset: the opening balance, a line for each payment with the balance after it and the other
+/// party, and the closing balance.
 /// Amounts are in whole units, with the asset's decimals.
 #[utoipa::path(get, path = "/v1/addresses/{address}/statement", tag = "addresses",
     params(("address" = Address, Path), Period),
@@ -38,18 +45,28 @@ pub(super) async fn statement(
 ) -> Result<Response, Failure> {
     let from_ms = period.from_ms.unwrap_or(0);
     let period_ms = from_ms..period.to_ms.unwrap_or(u64::MAX).max(from_ms);
-    let tip = api.served().await?.tip;
-    let as_of = tip.sequence;
-    let written = api.read_index(tip, move |api, reader| {
-        let statement = reader.statement(&owner.0, period_ms, MAX_ENTRIES)?;
-        // Read after the statement, so that it has every asset that the statement can name.
-        let rulebook = api.handle.view().borrow().rulebook.clone();
-        Ok(statement.map(|statement| csv(&statement, &rulebook.assets)))
+    let view = api.served().await?;
+    let as_of = view.tip.sequence;
+    let read = api.read_index(view.tip.clone(), move |_, reader| {
+        reader.statement(&owner.0, period_ms, MAX_ENTRIES)
     });
     let too_long = format!("the period has over {MAX_ENTRIES} payments; ask for a shorter one");
-    let text = written
+    let statement = read
         .await?
         .ok_or_else(|| Failure::new(ErrorCode::TooLarge, too_long))?;
+    let written = api.work(move |api| {
+        let named = if period.counterparties == Some(false) {
+            &[][..]
+        } else {
+            &statement.entries
+        };
+        Ok(csv(
+            &statement,
+            &counterparties(api, &view, owner.0, named)?,
+            &view.rulebook.assets,
+        ))
+    });
+    let text = written.await?;
     let mut response = api.download(as_of, "text/csv; charset=utf-8", text.into())?;
     response.headers_mut().insert(
         CONTENT_DISPOSITION,
@@ -58,19 +75,82 @@ pub(super) async fn statement(
     Ok(response)
 }
 
-fn csv(statement: &Statement, assets: &[AssetRules]) -> String {
+fn counterparties(
+    api: &Api,
+    view: &View,
+    owner: PublicKey,
+    entries: &[Entry],
+) -> Result<BTreeMap<Cursor, String>, Failure> {
+    let ledgers = || {
+        entries
+            .chunk_by(|a, b| a.cursor.ledger == b.cursor.ledger)
+            .filter(|run| run[0].payment.is_some())
+    };
+    let mut to_read = 0;
+    for run in ledgers() {
+        to_read += u64::from(api.header(view, run[0].cursor.ledger)?.confirmed_count);
+        if to_read > MAX_PAYMENTS_READ {
+            let message = "the period's ledgers are too large to search; ask for a shorter one, or for counterparties=false";
+            return Err(Failure::new(ErrorCode::TooLarge, message));
+        }
+    }
+    let mut found = BTreeMap::new();
+    for run in ledgers() {
+        let ledger = api.ledger(view, run[0].cursor.ledger)?;
+        let payments = Vec::from_iter(ledger.applied());
+        for Entry { cursor, .. } in run {
+            let payment = payments.get(cursor.index as usize);
+            found.extend(payment.map(|(payment, _)| (*cursor, others_in(*payment, owner))));
+        }
+    }
+    Ok(found)
+}
+
+/// For a payer, whom it paid and who else paid. For anyone else, who paid. A joint address stands for its signers.
+fn others_in(payment: PaymentView, owner: PublicKey) -> String {
+    let joint = payment.joint_owners();
+    let payers = if joint.is_empty() {
+        payment.signers().collect()
+    } else {
+        joint
+    };
+    let is_payer = payers.contains(&owner) || payment.signers().any(|signer| signer == owner);
+    let payees = payment
+        .outputs()
+        .map(|output| output.owner)
+        .filter(|_| is_payer);
+    let mut seen = BTreeSet::from([owner]);
+    let others = Vec::from_iter(payees.chain(payers).filter(|key| seen.insert(*key)));
+    let mut words = Vec::from_iter(
+        others
+            .iter()
+            .take(MAX_NAMED_COUNTERPARTIES)
+            .map(PublicKey::address),
+    );
+    if others.len() > words.len() {
+        words.push(format!("and {} more", others.len() - words.len()));
+    }
+    words.join(" ")
+}
+
+fn csv(
+    statement: &Statement,
+    counterparties: &BTreeMap<Cursor, String>,
+    assets: &[AssetRules],
+) -> String {
     let moved = statement
         .entries
         .iter()
         .flat_map(|entry| entry.movements.keys());
     let involved: BTreeSet<&AssetId> = statement.opening.keys().chain(moved).collect();
-    let mut text = String::from("asset,kind,time,ledger,payment,reference,amount,balance\r\n");
+    let mut text =
+        String::from("asset,kind,time,ledger,payment,reference,amount,balance,counterparty\r\n");
     for (id, AssetRules { code, decimals, .. }) in
         (0..).zip(assets).filter(|(id, _)| involved.contains(id))
     {
         let decimal = |amount: i128| decimal(amount, *decimals);
         let mut balance = i128::from(statement.opening.get(&id).copied().unwrap_or(0));
-        text += &format!("{code},opening,,,,,,{}\r\n", decimal(balance));
+        text += &format!("{code},opening,,,,,,{},\r\n", decimal(balance));
         for (entry, moved) in statement
             .entries
             .iter()
@@ -86,13 +166,14 @@ fn csv(statement: &Statement, assets: &[AssetRules]) -> String {
                 entry.cursor.ledger,
                 reference(&entry.reference),
             );
+            let others = counterparties.get(&entry.cursor).map_or("", String::as_str);
             let (amount, balance) = (decimal(amount), decimal(balance));
             text += &format!(
-                "{code},{kind},{time},{ledger},{payment},{reference},{amount},{balance}\r\n"
+                "{code},{kind},{time},{ledger},{payment},{reference},{amount},{balance},{others}\r\n"
             );
         }
         text += &format!(
-            "{code},closing,,,,,,{}\r\n",
+            "{code},closing,,,,,,{},\r\n",
             decimal(statement.closing.get(&id).copied().unwrap_or(0).into())
         );
     }
@@ -113,7 +194,11 @@ fn decimal(amount: i128, decimals: u8) -> String {
     )
 }
 
+/// A genesis that names no time has 0, which is no date.
 fn utc(time_ms: u64) -> String {
+    if time_ms == 0 {
+        return String::new();
+    }
     let time = i64::try_from(time_ms)
         .ok()
         .and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());

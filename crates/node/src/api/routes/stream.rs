@@ -15,7 +15,7 @@ use utoipa::IntoParams;
 use crate::api::access::Permit;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InQuery};
-use crate::api::media::{LINES, push_line};
+use crate::api::media::{Accepts, LINES, push_line};
 use crate::handle::Unavailable;
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -33,11 +33,12 @@ pub(super) struct Start {
 /// One line for each ledger, in order and without gaps, and an empty line after five seconds without one. It ends if the
 /// node stops serving or the token is revoked; open it again, at any node, from the next ledger that you need.
 #[utoipa::path(get, path = "/v1/ledgers/stream", tag = "ledgers", params(Start),
-    responses((status = 200, description = "Endless", body = LedgerInfo, content_type = "application/x-ndjson")))]
+    responses((status = 200, description = "Endless", content((LedgerInfo = "application/x-ndjson"), (String = "text/plain")))))]
 pub(super) async fn stream_ledgers(
     api: Context,
     Extension(permit): Extension<Permit>,
     InQuery(start): InQuery<Start>,
+    accepts: Accepts,
 ) -> Result<Response, Failure> {
     let from = start.from.unwrap_or(api.served().await?.tip.sequence);
     let lines = stream::unfold((api, permit, from), async |(api, permit, next)| {
@@ -47,7 +48,8 @@ pub(super) async fn stream_ledgers(
         (!is_revoked).then_some((Ok::<_, Infallible>(lines), (api, permit, next)))
     });
     Ok((
-        [(CONTENT_TYPE, LINES), (CACHE_CONTROL, "no-store")],
+        [(CONTENT_TYPE, accepts.or_plain_text(LINES))],
+        [(CACHE_CONTROL, "no-store")],
         Body::from_stream(lines),
     )
         .into_response())

@@ -1,16 +1,17 @@
 // One ledger, and the payments that it applied.
 
 import { get, network } from "../api.js";
-import { actions, addressLink, card, code, count, facts, go, heading, moment, money, note, paymentLink } from "../parts.js";
+import { actions, addressLink, card, code, count, decimal, facts, go, heading, moment, money, note, paymentLink } from "../parts.js";
 import { reference, table } from "../parts.js";
 
 const PAGE = 25;
 
 export async function show({ status, id, query }) {
-  const [{ assets }, { hash, header }, page] = await Promise.all([
+  const [{ assets }, { hash, header }, page, { totals }] = await Promise.all([
     network(status),
     get(`/v1/ledgers/${id}`),
     get(`/v1/ledgers/${id}/payments`, { from: query.from, limit: PAGE }),
+    get(`/v1/ledgers/${id}/totals`),
   ]);
   const [{ sequence }, from] = [header, Number(query.from ?? 0)];
   // What goes back to a signer is most likely change, so the first output that does not is the one to show.
@@ -33,6 +34,7 @@ export async function show({ status, id, query }) {
         ["Trust map", code(header.trust_map)],
       ),
     ),
+    totals.length > 0 && card("Totals", totalsTable(totals, assets)),
     card(
       "Payments",
       page.payments.length > 0 && note(`${count(from + 1)} to ${count(from + page.payments.length)} of ${count(header.confirmed_count)}.`),
@@ -53,4 +55,19 @@ export async function show({ status, id, query }) {
       ),
     ),
   ];
+}
+
+function totalsTable(totals, assets) {
+  const column = (title, field, classes = "number") => [title, (total) => decimal(total[field], assets[total.asset]), classes];
+  const any = (field) => totals.some((total) => total[field] !== "0");
+  return table(totals, {
+    key: (total) => total.asset,
+    columns: [
+      ["Asset", (total) => assets[total.asset].code],
+      column("Paid to others", "paid"),
+      column("Change, or between signers", "to_signers", "number spare"),
+      any("issued") && column("Issued", "issued"),
+      any("redeemed") && column("Redeemed", "redeemed"),
+    ].filter(Boolean),
+  });
 }

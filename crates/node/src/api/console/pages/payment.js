@@ -3,7 +3,7 @@
 import { get, getFor, network } from "../api.js";
 import { h } from "../dom.js";
 import { addressLink, asOf, badge, card, code, count, facts, heading, ledgerLink, list, moment, money } from "../parts.js";
-import { reference, save, sentence, table } from "../parts.js";
+import { columns, note, paymentLink, plural, reference, save, sentence, table } from "../parts.js";
 
 export const live = true;
 
@@ -16,39 +16,85 @@ export async function show({ status, id }) {
   if (answer.status !== "confirmed") {
     return [top, card("How it stands", facts(state, ["Meaning", meaning(answer)]), answer.as_of != null && asOf(answer.as_of))];
   }
-  const [{ assets }, { payment, close_time_ms }] = await Promise.all([
+  const [{ assets }, { payment, spent, close_time_ms }] = await Promise.all([
     network(status),
-    getFor(id, `/v1/payments/${id}/details`),
+    getFor(`${id} ${status.index?.serving}`, `/v1/payments/${id}/details`),
   ]);
   const supply = ({ asset, issued, redeemed }) => money(BigInt(issued) - BigInt(redeemed), assets[asset]);
   return [
     top,
+    card("Who paid whom", transfersTable(transfers(payment, spent), assets)),
     card(
       "How it stands",
       facts(
         state,
         ["Ledger", ledgerLink(answer.ledger), `, closed ${moment(close_time_ms)}`],
         ["Signed by", payment.signers.map((signer) => [addressLink(signer), " "])],
-        ["Spent outputs", payment.inputs.map(count).join(" · ")],
         payment.supply_changes.length > 0 && ["Changed the supply by", list(payment.supply_changes.map(supply))],
         payment.reference && ["Reference", reference(payment.reference)],
       ),
       h("form", { "data-form": "receipt", class: "fields" }, h("button", {}, "Download a receipt"), h("output")),
     ),
-    card(
-      "Outputs",
-      table(payment.outputs, {
-        key: (output) => output.number,
-        empty: "None: it redeemed all that it spent.",
-        columns: [
-          ["Number", (output) => count(output.number), "spare"],
-          ["Owner", (output) => addressLink(output.owner)],
-          ["Amount", (output) => money(output.amount, assets[output.asset]), "number"],
-        ],
-      }),
-    ),
+    columns(card("Inputs", inputsTable(payment, spent, assets)), card("Outputs", outputsTable(payment, spent, assets))),
   ];
 }
+
+/** Who put in each asset: the owners of its inputs. Without an index, all that is known is that they signed. */
+function payersOf(asset, payment, spent) {
+  const owners = spent?.filter(({ output }) => output.asset === asset).map(({ output }) => output.owner);
+  return [...new Set(owners?.length ? owners : payment.signers)];
+}
+
+/** An output is change if it goes back to the only one who put that asset in. */
+function isChange({ owner, asset }, payment, spent) {
+  const payers = payersOf(asset, payment, spent);
+  return payers.length === 1 && payers[0] === owner;
+}
+
+/** What each payee got of each asset, without change. */
+function transfers(payment, spent) {
+  const byPayee = new Map();
+  for (const { owner, asset, amount } of payment.outputs.filter((output) => !isChange(output, payment, spent))) {
+    const key = `${owner} ${asset}`;
+    const total = (byPayee.get(key)?.amount ?? 0n) + BigInt(amount);
+    byPayee.set(key, { key, from: payersOf(asset, payment, spent), to: owner, asset, amount: total });
+  }
+  return [...byPayee.values()];
+}
+
+const transfersTable = (rows, assets) =>
+  table(rows, {
+    key: (row) => row.key,
+    empty: "Nobody else: all that it made went back to its signer.",
+    columns: [
+      ["From and to", (row) => [row.from.map((payer) => [addressLink(payer), " "]), "paid ", addressLink(row.to)]],
+      ["Amount", (row) => h("strong", {}, money(row.amount, assets[row.asset])), "number"],
+    ],
+  });
+
+function inputsTable(payment, spent, assets) {
+  if (!spent) return note(`It spent ${plural(payment.inputs.length, "output")}. Only a node with indexes knows what they were.`);
+  return table(spent, {
+    key: ({ output }) => output.number,
+    columns: [
+      ["Number", ({ output }) => count(output.number), "spare"],
+      ["Owner", ({ output }) => addressLink(output.owner), "spare"],
+      ["Made by", ({ created_by }) => (created_by ? paymentLink(created_by) : "the genesis")],
+      ["Amount", ({ output }) => money(output.amount, assets[output.asset]), "number"],
+    ],
+  });
+}
+
+const outputsTable = (payment, spent, assets) =>
+  table(payment.outputs, {
+    key: (output) => output.number,
+    empty: "None: it redeemed all that it spent.",
+    columns: [
+      ["Number", (output) => count(output.number), "spare"],
+      ["Owner", (output) => [addressLink(output.owner), " ", isChange(output, payment, spent) && badge("plain", "change")]],
+      ["Amount", (output) => money(output.amount, assets[output.asset]), "number"],
+    ],
+  });
 
 function meaning({ status, message, watchers }) {
   if (message) return sentence(message);

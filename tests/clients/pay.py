@@ -1,0 +1,48 @@
+"""Pays through a gateway, and then through a node, with nothing but the clients generated from their documents."""
+
+import base64
+import struct
+import sys
+
+from blake3 import blake3
+from nacl.signing import SigningKey
+
+import gateway_client
+import node_client
+from gateway_client.api.payments import create_payment
+from gateway_client.models import ApiError, ErrorCode, PaymentRequest, PaymentStatus
+from node_client.api.addresses import output, outputs
+from node_client.api.ledgers import latest_ledger
+from node_client.api.payments import submit
+from node_client.models import AnswerConfirmed, OutputReplySpent, OutputReplyUnspent, SubmitOne
+
+gateway_url, node_url, network, seed, address = sys.argv[1:]
+gateway = gateway_client.AuthenticatedClient(gateway_url, token="devnet", raise_on_unexpected_status=True)
+node = node_client.Client(node_url, raise_on_unexpected_status=True)
+
+
+def pay(amount):
+    request = PaymentRequest(from_="maria", to=address, amount=amount, asset="USD")
+    return create_payment.sync(client=gateway, body=request, idempotency_key=f"python-{amount}", wait_ms=60_000)
+
+
+refused = pay("1000000")
+assert isinstance(refused, ApiError) and refused.code == ErrorCode.INSUFFICIENT_FUNDS, refused
+assert pay("3.50").status == PaymentStatus.CONFIRMED
+
+# The key that was paid now pays itself, as docs/protocol.md has it.
+key = SigningKey(bytes.fromhex(seed))
+while not hasattr(page := outputs.sync(address, client=node), "outputs") or not page.outputs:
+    pass
+[held] = page.outputs
+assert isinstance(output.sync(held.number, client=node), OutputReplyUnspent)
+expiry_ms = latest_ledger.sync(client=node).header.close_time_ms + 30_000
+owner = bytes(key.verify_key)
+body = struct.pack("<6BQQ32sHQ32s", 1, 1, 1, 0, 1, 0, expiry_ms, held.number, owner, held.asset, int(held.amount), owner)
+payment_id = blake3(bytes.fromhex(network) + body, key=b"trellis/payment".ljust(32, b"\0")).digest()
+signed = base64.b64encode(body + key.sign(payment_id).signature).decode()
+
+answer = submit.sync(client=node, body=SubmitOne(payment=signed), wait_ms=60_000)
+assert isinstance(answer, AnswerConfirmed) and answer.id == payment_id.hex(), answer
+assert isinstance(output.sync(held.number, client=node), OutputReplySpent)
+print(f"confirmed in ledger {answer.ledger}")
