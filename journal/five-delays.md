@@ -26,3 +26,5 @@ runs after a failed first ballot, and its scenarios test it from the start.
 About 600 statements a ledger at 45 µs is as much as half of all the wallet signatures now cost. The link has already proved who is
 speaking, so the check adds nothing for the receiver. What is given up: a liar can send statements that cannot be relayed or held against
 it. It could as well have sent those peers nothing.
+
+**Since then** a good slot has come down to [four delays](four-delays.md).

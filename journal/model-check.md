@@ -24,12 +24,13 @@ Checked in every state:
 4. Every statement is sane, sorts after its sender's last, and does not contradict it.
 5. A round with an honest leader decides. All enter the next round or the one after, each in turn leads it with either value, and
    the liar completes any one ballot for any one node at any of the round's first five message delays. A leader that has confirmed nothing
-   while others are locked is left out: that is the exception in [`safety.md`](../docs/safety.md).
+   while others are locked is the exception in [`safety.md`](../docs/safety.md): its round need only end with every node having confirmed something.
 
 Each value must also be decided by everyone in some state.
 
 ## What was covered
 
+The table is from before the early commit vote, which has [its own runs](four-delays.md#the-model-check).
 Every run in the table went through its whole state space and found nothing. Most times are from a busy machine.
 Only the rows in CI have been run since [leader rotation](leader-rotation.md), and together they take 30 to 50 s.
 

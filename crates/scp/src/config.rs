@@ -16,9 +16,9 @@ pub struct Config {
 /// Timeouts grow by a fixed step with each round or counter, up to `max_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
-    /// With 0 this is SCP as published, which takes seven message delays and which one liar can stall. Otherwise a
-    /// leader names every ballot. The number itself is for whoever draws up the schedule: so many rounds go to
-    /// leaders of good reputation, and the rest to all validators in an order that every node shares.
+    /// With 0 this is in essence SCP as published, which takes seven message delays and which one liar can stall.
+    /// Otherwise a leader names every ballot. The number itself is for whoever draws up the schedule: so many rounds go
+    /// to leaders of good reputation, and the rest to all validators in an order that every node shares.
     pub led_rounds: u32,
     /// How long a node waits for a leader's value. It should cover two message delays.
     pub first_round_ms: u64,

@@ -19,13 +19,15 @@ pub enum Path {
     PreparedValueLeft,
     PrepareAcceptedByBlockingSet,
     PreparedPrimeSet,
+    /// We accepted the ballot of an early commit vote only thanks to nodes that had left counter 1.
+    EarlyVotePrepared,
     CommitVoteAwaitedBody,
     CommitVoteWithdrawn,
     CommitAcceptedByBlockingSet,
 }
 
 impl Path {
-    pub const ALL: [Path; 16] = [
+    pub const ALL: [Path; 17] = [
         Path::RoundAboveOne,
         Path::RoundCutShort,
         Path::NominationAcceptedByBlockingSet,
@@ -39,6 +41,7 @@ impl Path {
         Path::PreparedValueLeft,
         Path::PrepareAcceptedByBlockingSet,
         Path::PreparedPrimeSet,
+        Path::EarlyVotePrepared,
         Path::CommitVoteAwaitedBody,
         Path::CommitVoteWithdrawn,
         Path::CommitAcceptedByBlockingSet,
@@ -59,19 +62,20 @@ impl Path {
             Path::LeaderFollowed => "later leader's ballot followed",
             Path::PrepareAcceptedByBlockingSet => "prepare accepted by a blocking set",
             Path::PreparedPrimeSet => "two values accepted as prepared",
+            Path::EarlyVotePrepared => "early vote prepared by those who left ballot 1",
             Path::CommitVoteAwaitedBody => "commit vote awaited the body",
             Path::CommitVoteWithdrawn => "commit vote withdrawn",
             Path::CommitAcceptedByBlockingSet => "commit accepted by a blocking set",
         }
     }
 
-    fn bit(self) -> u16 {
-        1 << self as u16
+    fn bit(self) -> u32 {
+        1 << self as u32
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Paths(u16);
+pub struct Paths(u32);
 
 impl Paths {
     pub fn insert(&mut self, path: Path) {

@@ -268,7 +268,8 @@ impl Rotation {
 ///
 /// No lock is higher than the round before, so a leader that has confirmed that one knows enough. A leader that has
 /// confirmed nothing takes it that there are no locks, so that a silent leader costs one timeout and no more. It can
-/// be wrong only while news of the slot's first lock is on its way.
+/// be wrong only while news of the slot's first lock is on its way. If that is an early vote, it is confirmed in the
+/// course of this round.
 fn must_wait(balloting: &Balloting, round: u32) -> bool {
     balloting
         .confirmed_prepared()

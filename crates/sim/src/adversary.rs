@@ -1,12 +1,14 @@
 //! Liars that act as one, see every honest node's ballot and timer, and choose their moments.
 //!
 //! Their replicas run as usual, so that they seem fit to lead, but none of their own votes or proposals leave. The
-//! adversary speaks for them, and its messages arrive at once. It has three moves:
+//! adversary speaks for them, and its messages arrive at once. It has four moves:
 //!
 //! - **Split late.** A liar that leads mostly waits until each node is about to give up on it. Then it names one value to
 //!   *the many*, who need only the liars to make a quorum, and another to the rest.
 //! - **Complete late.** A ballot that lacks only the liars' votes gets them so late that some nodes confirm it before
 //!   their timers fire and the others after. Repeated, that keeps published SCP from ever deciding.
+//! - **Strand.** Ballot 1 is completed only for a few nodes that the rest cannot do without, so that they alone cast an
+//!   early commit vote. To the rest, the liars claim such a vote for another value.
 //! - **Hurry.** The liars request far-off rounds of some nodes only, to put the nodes out of step.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,6 +58,7 @@ pub struct Attack {
     sequence: u64,
     liars: BTreeMap<NodeId, SecretKey>,
     tactics: Tactics,
+    strands: bool,
     split: Option<Split>,
     /// The rounds that each victim has had a liar's word for.
     named: BTreeSet<(NodeId, u32)>,
@@ -122,6 +125,7 @@ impl Attack {
             sequence: sight.slot.sequence,
             liars,
             tactics: Tactics::draw(&mut rng, sight),
+            strands: SeededRng::new(!seed).percent(30),
             split: None,
             named: BTreeSet::new(),
             voters: BTreeMap::new(),
@@ -149,7 +153,12 @@ impl Attack {
             }
         }
         for (ballot, voters) in voters {
-            if self.lacks_only_liars(sight.fbas, ballot, voters) {
+            if !self.lacks_only_liars(sight.fbas, ballot, voters) {
+                continue;
+            }
+            if self.strands && ballot.counter == 1 {
+                self.strand(sight, ballot, voters);
+            } else {
                 self.complete_late(sight, ballot, voters);
             }
         }
@@ -241,6 +250,33 @@ impl Attack {
         *lacks_only_liars
     }
 
+    fn strand(&mut self, sight: &Sight, ballot: Ballot, voters: NodeSet) {
+        if self.completed.iter().any(|(_, done)| *done == ballot) {
+            return;
+        }
+        let mut stranded = voters;
+        for node in voters.iter() {
+            if quorum_within(sight.fbas, sight.running - stranded.without(node)).is_empty() {
+                stranded.remove(node);
+            }
+        }
+        let rivals = self.split.iter().flat_map(|split| &split.proposals);
+        let rival = rivals.map(value_of).find(|value| *value != ballot.value);
+        for node in sight.running.iter() {
+            self.completed.insert((node, ballot));
+            let lie = if stranded.contains(node) {
+                prepare(ballot, false)
+            } else {
+                early_vote(rival.unwrap_or(Value([0; 32])))
+            };
+            let statement = Statement {
+                ballot: Some(lie),
+                ..Statement::default()
+            };
+            self.say(sight.now_ms, self.liar_set(), node, statement);
+        }
+    }
+
     /// Each voter gets the liars' votes just in time for its acceptance to reach the others before their timers fire.
     /// The others get the liars' acceptance at the last moment, so that their own comes too late for the voters.
     fn complete_late(&mut self, sight: &Sight, ballot: Ballot, voters: NodeSet) {
@@ -328,6 +364,17 @@ fn prepare(ballot: Ballot, is_accepted: bool) -> BallotStatement {
         prepared: is_accepted.then_some(ballot),
         prepared_prime: None,
         commit_counter: 0,
+        high_counter: 0,
+    }
+}
+
+fn early_vote(value: Value) -> BallotStatement {
+    let ballot = Ballot { counter: 1, value };
+    BallotStatement::Prepare {
+        ballot,
+        prepared: Some(ballot),
+        prepared_prime: None,
+        commit_counter: 1,
         high_counter: 0,
     }
 }

@@ -69,12 +69,11 @@ impl Balloting {
                 ..
             } => {
                 let high = self.confirmed_prepared;
-                let value = high
-                    .map(|high| high.value)
-                    .or(self.composite)
-                    .unwrap_or(ballot.value);
+                let value = self.inherited_value().unwrap_or(ballot.value);
                 *ballot = Ballot { counter, value };
-                *high_counter = high.map_or(0, |high| high.counter);
+                *high_counter = high
+                    .filter(|high| high.value == value)
+                    .map_or(0, |high| high.counter);
             }
             Confirm { ballot, .. } => ballot.counter = counter,
             Externalize { .. } => return None,

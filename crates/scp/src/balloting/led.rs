@@ -47,7 +47,7 @@ impl Balloting {
         true
     }
 
-    fn lock(&self) -> Option<Value> {
+    pub(super) fn lock(&self) -> Option<Value> {
         let own = self.own?;
         own.commit_boundaries().next().map(|_| own.ballot().value)
     }
@@ -61,11 +61,10 @@ impl Balloting {
         is_known.then_some(value)
     }
 
-    /// The value to try when the choice is ours and must not be a fresh one: that of the highest ballot confirmed as
-    /// prepared, since every lock on another value is lower and will be released; or else nomination's.
+    /// The value to try when the choice is ours and must not be a fresh one: that of our lock, or of the highest
+    /// ballot confirmed as prepared, since every lock on another value will be released; or else nomination's.
     pub fn inherited_value(&self) -> Option<Value> {
-        let committed = self.own.and_then(|own| own.accepted_commit());
-        committed
+        self.lock()
             .or(self.confirmed_prepared.map(|high| high.value))
             .or(self.composite)
     }
@@ -105,8 +104,9 @@ impl Balloting {
         let counters = ballot.counter..=ballot.counter;
         let gone = self.tally.who(|other| {
             if own.accepts_prepare(ballot) {
-                // Those below a prepared ballot will come up to it.
-                other.ballot() > ballot && !other.votes_commit(ballot.value, &counters)
+                // Those below a prepared ballot will come up to it, unless they are at counter 1 with it.
+                let stays_away = other.ballot() > ballot || other.ballot().aborts(ballot);
+                stays_away && !other.votes_commit(ballot.value, &counters)
             } else {
                 other.ballot().counter >= ballot.counter && !other.votes_prepare(ballot)
             }

@@ -2,6 +2,7 @@
 
 mod commit;
 mod counter;
+mod early;
 mod led;
 #[cfg(test)]
 mod model_check;
@@ -127,7 +128,7 @@ impl Balloting {
 
     /// Whether ballot 1 looks set to finish without nomination.
     pub fn first_ballot_is_winning(&self) -> bool {
-        let chosen = self.confirmed_prepared.is_some() || self.phase() == Phase::Confirm;
+        let chosen = self.confirmed_prepared.is_some() || self.lock().is_some();
         chosen && self.counter() == 1
     }
 
@@ -143,7 +144,8 @@ impl Balloting {
                 commit_counter: 0, ..
             } => other.votes_prepare(ballot),
             Prepare { high_counter, .. } => {
-                other.votes_commit(ballot.value, &(high_counter..=high_counter))
+                let counter = high_counter.max(1);
+                other.votes_commit(ballot.value, &(counter..=counter))
             }
             Confirm { .. } | Externalize { .. } => other.accepted_commit() == Some(ballot.value),
         }))
@@ -179,6 +181,7 @@ impl Balloting {
         while let Some(next) = self
             .accept_prepared(trust, validated)
             .or_else(|| self.confirm_prepared(trust, validated))
+            .or_else(|| self.vote_early(trust, validated))
             .or_else(|| self.accept_commit(trust))
             .or_else(|| self.confirm_commit(trust))
             .or_else(|| is_leaderless.then(|| self.catch_up(trust, now_ms))?)

@@ -17,19 +17,25 @@ impl Balloting {
         self.awaited.clear();
         for ballot in self.tally.ballots(|ballot| self.would_report(*ballot)) {
             let votes = |said: &BallotStatement| said.votes_prepare(ballot);
+            let is_early_vote = self.tally.has_early_vote(ballot);
+            let implies_vote = |said: &BallotStatement| {
+                votes(said) || is_early_vote && said.abandons_first_counter()
+            };
             let Some(grounds) = self
                 .tally
-                .grounds(trust, votes, |s| s.implies_prepared(ballot))
+                .grounds(trust, implies_vote, |s| s.implies_prepared(ballot))
             else {
                 continue;
             };
             // What is only implied holds of any value. To accept one that a liar made up would let it be confirmed.
-            if validated.contains(&ballot.value)
-                || self
-                    .tally
-                    .grounds(trust, votes, |s| s.accepts_prepare(ballot))
-                    .is_some()
-            {
+            let is_stated = self
+                .tally
+                .grounds(trust, votes, |s| s.accepts_prepare(ballot))
+                .is_some();
+            if is_stated || validated.contains(&ballot.value) {
+                if !is_stated && grounds == Grounds::Quorum {
+                    self.paths.insert(Path::EarlyVotePrepared);
+                }
                 return Some((ballot, grounds));
             }
             self.awaited.push(ballot.value);
@@ -66,14 +72,14 @@ impl Balloting {
             *prepared = (*prepared).max(Some(accepted));
             if lower
                 .zip(*prepared)
-                .is_some_and(|(lower, higher)| higher.aborts(lower))
+                .is_some_and(|(lower, higher)| higher.outranks(lower))
             {
                 *prepared_prime = lower;
                 self.paths.insert(Path::PreparedPrimeSet);
             }
             if *commit_counter != 0
                 && accepted.aborts(Ballot {
-                    counter: *high_counter,
+                    counter: (*high_counter).max(1),
                     ..*ballot
                 })
             {
@@ -90,7 +96,7 @@ impl Balloting {
             None => true,
             Some(own @ Prepare { prepared_prime, .. }) => {
                 !own.accepts_prepare(candidate)
-                    && prepared_prime.is_none_or(|prime| !prime.aborts(candidate))
+                    && prepared_prime.is_none_or(|prime| !prime.outranks(candidate))
             }
             Some(own @ Confirm { ballot, .. }) => {
                 candidate.value == ballot.value && !own.accepts_prepare(candidate)
@@ -142,7 +148,8 @@ impl Balloting {
         self.raise_confirmed_prepared(trust, validated);
         let high = self.confirmed_prepared?;
 
-        let ballot = old.max(high);
+        // We stand on one value at counter 1, and have voted to abort all others there.
+        let ballot = if high.counter > 1 { old.max(high) } else { old };
         // If the values differ, what we last confirmed for our own still stands. Dropping it would look like old news.
         // While we vote to commit, raising `high_counter` is one more such vote.
         let is_open = high.counter >= self.lowest_open_counter;

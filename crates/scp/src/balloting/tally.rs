@@ -68,8 +68,14 @@ impl Tally {
                 .prepared()
                 .chain([statement.preparing()])
                 .chain(statement.confirmed_prepared())
+                .chain(statement.early_vote())
         });
         descending(named.filter(interest))
+    }
+
+    pub fn has_early_vote(&self, ballot: Ballot) -> bool {
+        let mut statements = self.senders.keys();
+        statements.any(|statement| statement.early_vote() == Some(ballot))
     }
 
     /// The values that someone would commit, highest first.

@@ -25,9 +25,14 @@ impl Ballot {
         self.value == other.value && self.counter >= other.counter
     }
 
-    /// Whether preparing `self` aborts `other`.
-    pub(crate) fn aborts(self, other: Ballot) -> bool {
+    /// Whether `self` is the higher ballot, and has another value.
+    pub(crate) fn outranks(self, other: Ballot) -> bool {
         self.value != other.value && self > other
+    }
+
+    /// Whether preparing `self` aborts `other`. At counter 1 the order of values plays no part: each aborts the rest.
+    pub(crate) fn aborts(self, other: Ballot) -> bool {
+        self.value != other.value && (self > other || other.counter == 1)
     }
 }
 
@@ -43,7 +48,8 @@ pub enum BallotStatement {
         prepared: Option<Ballot>,
         /// The highest such ballot with another value than `prepared` (p').
         prepared_prime: Option<Ballot>,
-        /// The sender votes to commit from this counter up to `high_counter` (c).
+        /// The sender votes to commit from this counter up to `high_counter` (c). An *early* vote is for counter 1
+        /// alone, and has a `high_counter` of 0.
         commit_counter: u32,
         /// The highest counter confirmed as prepared (h).
         high_counter: u32,
@@ -75,17 +81,20 @@ impl BallotStatement {
                 high_counter,
             } => {
                 if prepared_prime
-                    .is_some_and(|prime| !prepared.is_some_and(|prepared| prepared.aborts(prime)))
+                    .is_some_and(|prime| !prepared.is_some_and(|prepared| prepared.outranks(prime)))
                 {
                     return Err(Insane::PreparedPrime);
                 }
                 let prepared_counter = prepared.map_or(0, |prepared| prepared.counter);
-                [
-                    commit_counter,
-                    high_counter,
-                    prepared_counter.min(ballot.counter),
-                ]
-                .is_sorted()
+                match self.early_vote() {
+                    Some(first) => self.accepts_prepare(first),
+                    None => [
+                        commit_counter,
+                        high_counter,
+                        prepared_counter.min(ballot.counter),
+                    ]
+                    .is_sorted(),
+                }
             }
             Confirm {
                 ballot,
@@ -197,6 +206,28 @@ impl BallotStatement {
         }
     }
 
+    /// The ballot at counter 1 that the sender votes to commit without saying that it has confirmed it as prepared.
+    pub(crate) fn early_vote(&self) -> Option<Ballot> {
+        match *self {
+            Prepare {
+                ballot,
+                commit_counter: 1,
+                high_counter: 0,
+                ..
+            } => Some(Ballot {
+                counter: 1,
+                ..ballot
+            }),
+            _ => None,
+        }
+    }
+
+    /// Whether the sender has left counter 1 and has no commit vote. It will never cast one at that counter, so it
+    /// votes to abort all ballots there, which is to prepare any of them.
+    pub(crate) fn abandons_first_counter(&self) -> bool {
+        matches!(*self, Prepare { ballot, commit_counter: 0, .. } if ballot.counter > 1)
+    }
+
     /// Here and for commit, having accepted counts as a vote.
     pub(crate) fn votes_prepare(&self, ballot: Ballot) -> bool {
         self.preparing().covers(ballot) || self.accepts_prepare(ballot)
@@ -210,7 +241,7 @@ impl BallotStatement {
                 commit_counter,
                 high_counter,
                 ..
-            } => spans(commit_counter, high_counter, counters),
+            } => spans(commit_counter, high_counter.max(1), counters),
             Confirm { .. } | Externalize { .. } => true,
         }
     }

@@ -54,11 +54,10 @@ fn a_plain_slot_takes_seven_statements() {
 }
 
 #[test]
-fn an_early_ballot_takes_five() {
+fn an_early_ballot_takes_four() {
     let steps = [
         "NOMINATE x + PREPARE 1x",
-        "NOMINATE x/x + PREPARE 1x p=1x",
-        "NOMINATE x/x + PREPARE 1x p=1x c=1 h=1",
+        "NOMINATE x/x + PREPARE 1x p=1x c=1",
         "NOMINATE x/x + CONFIRM 1x p=1 c=1 h=1",
         "NOMINATE x/x + EXTERNALIZE 1x h=1",
     ];

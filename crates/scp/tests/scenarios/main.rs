@@ -3,6 +3,7 @@
 mod commit;
 mod counters;
 mod early_ballot;
+mod early_vote;
 mod evidence;
 mod good_path;
 mod missing_bodies;

@@ -41,9 +41,18 @@ fn a_vote_for_a_higher_counter_covers_the_lower() {
 
 #[test]
 fn a_higher_rival_once_confirmed_becomes_our_ballot() {
+    let mut node = Node::at("PREPARE 2x p=2y");
+    node.hears(&[1, 2, 3], "PREPARE 2y p=2y")
+        .says("PREPARE 2y p=2y c=2 h=2");
+}
+
+#[test]
+fn at_counter_one_even_a_higher_rival_waits_for_the_next_counter() {
     let mut node = Node::at("PREPARE 1x p=1y");
     node.hears(&[1, 2, 3], "PREPARE 1y p=1y")
-        .says("PREPARE 1y p=1y c=1 h=1");
+        .is_quiet()
+        .times_out()
+        .says("PREPARE 2y p=1y h=1");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The claim that progress rests on: from any state, one timely round with an honest leader decides the slot, even
-//! if the liar completes some ballot for one node at the worst moment.
+//! if the liar completes some ballot for one node at the worst moment. The one exception is a leader who has yet
+//! to confirm anything while others are locked. Its round must leave no such leader behind.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +30,7 @@ struct Round<'a> {
     nodes: Vec<Node<'a>>,
     leader: usize,
     number: u32,
+    is_exception: bool,
     /// How many message delays have passed.
     delays: usize,
 }
@@ -38,15 +40,10 @@ pub fn always_decides(trusts: &[Trust], positions: &[Position], counters: u32) -
     let counter_of = |at: &Position| at.said.map_or(0, |said| said.ballot().counter);
     let finite = positions.iter().map(counter_of).filter(|it| *it < INFINITY);
     let highest = finite.max().unwrap_or(0).max(counters);
-    let is_locked = |at: &Position| at.said.is_some_and(|it| it.commit_boundaries().count() > 0);
-    // The one exception is a leader who has yet to confirm anything while others are locked.
-    let can_lead = |at: &Position| {
-        counter_of(at) < INFINITY
-            && (at.confirmed_prepared.is_some() || !positions.iter().any(is_locked))
-    };
-    let leaders = (0..trusts.len()).filter(|leader| can_lead(&positions[*leader]));
-    let lies: Vec<Ballot> = pairs(&Vec::from_iter(1..=counters), &VALUES)
-        .map(|(counter, value)| Ballot { counter, value })
+    let leaders = (0..trusts.len()).filter(|leader| counter_of(&positions[*leader]) < INFINITY);
+    let lies: Vec<BallotStatement> = pairs(&Vec::from_iter(1..=counters), &VALUES)
+        .map(|(counter, value)| prepared(Ballot { counter, value }, 0))
+        .chain(VALUES.map(|value| prepared(Ballot { counter: 1, value }, 1)))
         .collect();
     pairs(&leaders.collect::<Vec<_>>(), &[highest + 1, highest + 2]).all(|(leader, number)| {
         let mut rounds = VALUES
@@ -85,7 +82,11 @@ impl<'a> Round<'a> {
             node.run();
             node
         };
+        let is_locked =
+            |at: &Position| at.said.is_some_and(|it| it.commit_boundaries().count() > 0);
         Round {
+            is_exception: positions[leader].confirmed_prepared.is_none()
+                && positions.iter().any(is_locked),
             nodes: trusts.iter().zip(positions).map(node).collect(),
             leader,
             number,
@@ -93,13 +94,13 @@ impl<'a> Round<'a> {
         }
     }
 
-    fn decides_despite_any_of(mut self, lies: &[Ballot]) -> bool {
+    fn decides_despite_any_of(mut self, lies: &[BallotStatement]) -> bool {
         let victims = Vec::from_iter(0..self.nodes.len());
         while self.delays <= WAIT + 1 && !self.is_decided() {
-            let survives = |(victim, lie): (usize, Ballot)| {
+            let survives = |(victim, lie): (usize, BallotStatement)| {
                 let mut round = self.clone();
                 let before = round.nodes[victim].balloting.own();
-                round.nodes[victim].hear(NodeId(victims.len() as u16), prepared(lie));
+                round.nodes[victim].hear(NodeId(victims.len() as u16), lie);
                 round.nodes[victim].run();
                 round.nodes[victim].balloting.own() == before || round.decides()
             };
@@ -115,7 +116,10 @@ impl<'a> Round<'a> {
         while self.delays < PATIENCE && !self.is_decided() {
             self.exchange();
         }
-        self.is_decided()
+        let knows_of_locks = |node: &Node| {
+            node.balloting.confirmed_prepared().is_some() || node.balloting.phase() > Phase::Prepare
+        };
+        self.is_decided() || self.is_exception && self.nodes.iter().all(knows_of_locks)
     }
 
     fn is_decided(&self) -> bool {
@@ -164,12 +168,12 @@ impl Node<'_> {
     }
 }
 
-fn prepared(ballot: Ballot) -> BallotStatement {
+fn prepared(ballot: Ballot, commit_counter: u32) -> BallotStatement {
     BallotStatement::Prepare {
         ballot,
         prepared: Some(ballot),
         prepared_prime: None,
-        commit_counter: 0,
+        commit_counter,
         high_counter: 0,
     }
 }

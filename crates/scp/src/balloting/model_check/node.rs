@@ -75,13 +75,12 @@ impl Position {
         rounds: u32,
     ) -> Vec<Position> {
         let mut reached = self.after_rules(self.restore(trust, TIMING), trust, heard);
-        // With leaders there is less that a node does unasked, so where it stays put without them it does with them.
-        if reached.iter().any(|position| *position != self) {
-            for round in 1..=rounds {
-                let mut led = self.restore(trust, LED);
-                led.close_counters_below(round);
-                reached.extend(self.after_rules(led, trust, heard));
-            }
+        // Leaders add only the early vote of round 1 to what a node does unasked.
+        let stays_put = reached.iter().all(|position| *position == self);
+        for round in 1..=if stays_put { 1 } else { rounds } {
+            let mut led = self.restore(trust, LED);
+            led.close_counters_below(round);
+            reached.extend(self.after_rules(led, trust, heard));
         }
         reached
     }
@@ -109,7 +108,7 @@ impl Position {
         let asked = [Path::CommitVoteAwaitedBody, Path::CounterCaughtUp]
             .iter()
             .any(|path| bare.paths.contains(*path));
-        if self.said.is_some() && !asked {
+        if self.said.is_some() && !asked && bare.awaited().next().is_none() {
             return vec![Position::of(&bare)];
         }
         let composites = [None, Some(VALUES[0]), Some(VALUES[1])];
