@@ -98,3 +98,50 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TrellisWrongClock", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_disk_free_bytes{job="trellis", instance="ailing"}', values: 1000-10x30 }
+      - { series: 'trellis_disk_free_bytes{job="trellis", instance="well"}', values: 1000-1x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisDiskFilling", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_folder_bytes{job="trellis", instance="ailing"}', values: 11x30 }
+      - { series: 'trellis_folder_budget_bytes{job="trellis", instance="ailing"}', values: 10x30 }
+      - { series: 'trellis_folder_bytes{job="trellis", instance="well"}', values: 11x30 }
+      - { series: 'trellis_folder_budget_bytes{job="trellis", instance="well"}', values: 0x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisOverBudget", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_archive_failures_total{job="trellis", instance="ailing"}', values: 0+1x30 }
+      - { series: 'trellis_archive_failures_total{job="trellis", instance="well"}', values: 0x20 1x9 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisArchiveFailing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_snapshot_age_ledgers{job="trellis", instance="ailing"}', values: 30000+900x30 }
+      - { series: 'trellis_snapshot_age_ledgers{job="trellis", instance="well"}', values: 8000x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisNoSnapshots", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_skipped_ledgers{job="trellis", instance="ailing"}', values: 500x30 }
+      - { series: 'trellis_skipped_ledgers{job="trellis", instance="well"}', values: 500-10x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisHistoryNotComing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]

@@ -70,3 +70,38 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "A peer keeps misbehaving. `trellis status` says who, and how."
+
+      - alert: TrellisDiskFilling
+        expr: predict_linear(trellis_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "At this rate the disk is full within six hours, which stops the node. Make room, or set an archive and a budget."
+
+      - alert: TrellisOverBudget
+        expr: trellis_folder_bytes > trellis_folder_budget_bytes and trellis_folder_budget_bytes > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The data folder is over its budget. The archive is behind, or outputs and indexes alone need more."
+
+      - alert: TrellisArchiveFailing
+        expr: increase(trellis_archive_failures_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive cannot be written, so it falls behind and nothing is pruned. The node's log says why."
+
+      - alert: TrellisNoSnapshots
+        expr: trellis_snapshot_age_ledgers > 3 * 8192
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The node has missed two snapshots, so it cannot help a peer to catch up quickly. Its log says why."
+
+      - alert: TrellisHistoryNotComing
+        expr: trellis_skipped_ledgers > 0 and delta(trellis_skipped_ledgers[5m]) >= 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No peer gives the node the ledgers that a snapshot let it skip. `trellis status` names them."

@@ -2,6 +2,7 @@
 //!
 //! Exit codes: 0 when what was asked holds or was done, 1 when it does not hold, 2 for bad input.
 
+mod archive;
 mod audit;
 mod devnet;
 mod files;
@@ -52,6 +53,9 @@ enum Command {
     Status(status::Args),
     /// Replay a node's history from the genesis, check everything, and name the first thing wrong
     Audit(audit::Args),
+    /// Rebuild a node, or get an old receipt, from an archive alone
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Founding, step 1: make a firm's keys and its public file
     Firm(founding::firm::Args),
     /// Founding, step 2: assemble the genesis from all firms' public files, if it is safe
@@ -79,6 +83,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Gateway(args) => gateway::run(args),
         Command::Status(args) => status::run(&args),
         Command::Audit(args) => audit::run(&args),
+        Command::Archive(command) => archive::run(command),
         Command::Firm(args) => founding::firm::run(&args),
         Command::Genesis(args) => founding::genesis::run(&args),
         Command::Init(args) => founding::init::init(&args),

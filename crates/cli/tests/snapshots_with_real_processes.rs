@@ -3,15 +3,13 @@
 #[expect(dead_code, reason = "the tests of membership use the rest")]
 #[path = "membership_changes_live/consortium.rs"]
 mod consortium;
+#[path = "membership_changes_live/issuer.rs"]
+mod issuer;
 
 use std::fs;
-use std::time::Duration;
 
 use consortium::Consortium;
-use trellis_client::Client;
-use trellis_client::api::PaymentStatus;
-use trellis_ledger::{Output, Payment, PaymentBuilder};
-use trellis_node::key_file;
+use issuer::{final_answer, pay};
 
 const NODES: [&str; 4] = ["a/a-1", "b/b-1", "c/c-1", "d/d-1"];
 const WATCHER: &str = "a/a-w1";
@@ -31,48 +29,6 @@ fn found() -> Consortium {
     }
     NODES.iter().for_each(|node| it.until_in_step(node));
     it
-}
-
-fn with_client<T>(it: &Consortium, node: &str, ask: impl AsyncFnOnce(Client) -> T) -> T {
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(async { ask(Client::new(&it.api(node)).unwrap()).await })
-}
-
-fn final_answer(it: &Consortium, node: &str, payment: &Payment) -> PaymentStatus {
-    with_client(it, node, async |client| {
-        loop {
-            let answer = client.submit(payment, Duration::from_secs(5)).await;
-            if let Some(answer) = answer.ok().filter(|answer| answer.status.is_final()) {
-                return answer.status;
-            }
-        }
-    })
-}
-
-/// The issuer pays itself the one unit that it holds in output `input`.
-fn pay(it: &Consortium, node: &str, input: u64) -> Payment {
-    let issuer = key_file::read(&it.path("issuer.key")).unwrap();
-    let now_ms = with_client(it, node, async |client| {
-        client.network().await.unwrap().close_time_ms
-    });
-    let payment = PaymentBuilder {
-        expiry_ms: now_ms + 140_000,
-        inputs: vec![input],
-        outputs: vec![Output {
-            owner: issuer.public(),
-            asset: 0,
-            amount: 1,
-        }],
-        ..Default::default()
-    };
-    let payment = payment
-        .sign(&it.network.parse().unwrap(), &[&issuer])
-        .unwrap();
-    assert!(matches!(
-        final_answer(it, node, &payment),
-        PaymentStatus::Confirmed { .. }
-    ));
-    payment
 }
 
 /// Until the nodes that are up have made two snapshots since now.

@@ -23,6 +23,8 @@ pub fn setting(workload: &str) -> Setting {
         upload: Vec::new(),
         cores: None,
         unmarked_retries: false,
+        archive: None,
+        disk_budget_mb: None,
     };
     let hosts = vec![Host {
         name: "127.0.0.1".into(),

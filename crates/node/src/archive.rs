@@ -1,26 +1,28 @@
-//! An archive for old history in a folder or in S3.
+//! An archive in a folder or in S3.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::{Deserialize, Serialize};
-use trellis_store::{Archive, Archiving};
+use tokio::sync::watch;
+use trellis_store::Archive;
 
 use crate::NodeError;
 use crate::threads::{Priority, TaskThread};
 
 const S3: &str = "s3://";
-/// A start reads the last few minutes of ledgers, and must not depend on the archive for them.
-const LEAST_KEPT_MB: u64 = 4_096;
-/// Long enough to send a whole segment over a slow link.
-const REQUEST_TIMEOUT: &str = "300s";
-/// A move that fails is tried again at the next checkpoint, and a reader can ask another node.
+const DEFAULT_EVERY_S: NonZeroU64 = NonZeroU64::new(60).unwrap();
+/// Long enough to send the largest bundle over a slow link.
+const REQUEST_TIMEOUT: &str = "120s";
+/// An upload that fails is tried again in the next round, and a reader can ask another node.
 const RETRY_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,14 +30,14 @@ const RETRY_TIME: Duration = Duration::from_secs(10);
 pub struct ArchiveConfig {
     /// A folder, or `s3://bucket/prefix`. Without it, the data folder keeps all history.
     pub location: Option<String>,
-    pub keep_mb: u64,
+    pub every_s: NonZeroU64,
 }
 
 impl Default for ArchiveConfig {
     fn default() -> ArchiveConfig {
         ArchiveConfig {
             location: None,
-            keep_mb: 16 * LEAST_KEPT_MB,
+            every_s: DEFAULT_EVERY_S,
         }
     }
 }
@@ -51,27 +53,19 @@ impl ArchiveConfig {
         }
     }
 
-    /// Nothing is sent to S3 yet, so a node starts also while its archive is down.
-    pub fn open(&self) -> Result<Option<Archiving>, NodeError> {
-        let Some(location) = &self.location else {
-            return Ok(None);
-        };
-        let refuse = |problem: String| NodeError::Archive {
-            location: location.clone(),
-            problem,
-        };
-        if self.keep_mb < LEAST_KEPT_MB {
-            return Err(refuse(format!(
-                "`keep_mb` must be at least {LEAST_KEPT_MB}"
-            )));
-        }
-        let store = connect(location, AmazonS3Builder::from_env())
-            .map_err(|error| refuse(error.to_string()))?;
-        Ok(Some(Archiving {
-            archive: Arc::new(Objects::new(store)?),
-            keep_bytes: self.keep_mb.saturating_mul(1 << 20),
-        }))
+    pub(crate) fn open(&self) -> Result<Option<Arc<Objects>>, NodeError> {
+        self.location.as_deref().map(open_archive).transpose()
     }
+}
+
+/// `location` is a folder, or `s3://bucket/prefix`. Nothing is sent to S3 yet, so a node starts also while its archive is down.
+pub fn open_archive(location: &str) -> Result<Arc<Objects>, NodeError> {
+    let store =
+        connect(location, AmazonS3Builder::from_env()).map_err(|error| NodeError::Archive {
+            location: location.into(),
+            problem: error.to_string(),
+        })?;
+    Ok(Arc::new(Objects::new(store)?))
 }
 
 fn connect(location: &str, s3: AmazonS3Builder) -> object_store::Result<Arc<dyn ObjectStore>> {
@@ -100,9 +94,10 @@ fn connect(location: &str, s3: AmazonS3Builder) -> object_store::Result<Arc<dyn 
     Ok(Arc::new(PrefixStore::new(s3.build()?, prefix)))
 }
 
-struct Objects {
+pub struct Objects {
     store: Arc<dyn ObjectStore>,
     thread: TaskThread,
+    is_interrupted: watch::Sender<bool>,
 }
 
 impl Objects {
@@ -110,39 +105,62 @@ impl Objects {
         Ok(Objects {
             store,
             thread: TaskThread::spawn("archive", Priority::Background, || ())?,
+            is_interrupted: watch::Sender::new(false),
         })
+    }
+
+    /// After this time every request fails at once, so that an archive that hangs cannot keep the node from stopping.
+    pub(crate) fn interrupt_after(&self, time: Duration) {
+        let is_interrupted = self.is_interrupted.clone();
+        self.thread.handle.spawn(async move {
+            tokio::time::sleep(time).await;
+            is_interrupted.send_replace(true);
+        });
     }
 
     /// The caller may be on any thread, so the work runs on ours.
     fn wait_for<T: Send + 'static>(
         &self,
-        work: impl Future<Output = T> + Send + 'static,
+        work: impl Future<Output = object_store::Result<T>> + Send + 'static,
     ) -> io::Result<T> {
-        let (done, outcome) = mpsc::channel();
-        self.thread
-            .handle
-            .spawn(async move { done.send(work.await) });
-        outcome.recv().map_err(io::Error::other)
+        let ((done, outcome), mut interruption) =
+            (mpsc::channel(), self.is_interrupted.subscribe());
+        self.thread.handle.spawn(async move {
+            done.send(tokio::select! {
+                biased;
+                _ = interruption.wait_for(|is_interrupted| *is_interrupted) => Err(io::Error::other("the node is stopping")),
+                outcome = work => outcome.map_err(io::Error::other),
+            })
+        });
+        outcome.recv().map_err(io::Error::other)?
     }
 }
 
 impl Archive for Objects {
     fn put(&self, object: &str, bytes: Vec<u8>) -> io::Result<()> {
         let (store, path) = (self.store.clone(), object.into());
-        self.wait_for(async move { store.put(&path, bytes.into()).await })?
-            .map(drop)
-            .map_err(io::Error::other)
+        self.wait_for(async move { store.put(&path, bytes.into()).await.map(drop) })
     }
 
-    fn read(&self, object: &str, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
+    fn get(&self, object: &str) -> io::Result<Option<Vec<u8>>> {
         let (store, path) = (self.store.clone(), object.into());
-        match self
-            .wait_for(async move { store.get_range(&path, offset..offset + length as u64).await })?
-        {
-            Ok(bytes) => Ok(Some(bytes.into())),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(io::Error::other(error)),
-        }
+        self.wait_for(async move {
+            match store.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => Ok(Some(found?.bytes().await?.into())),
+            }
+        })
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let (store, path) = (self.store.clone(), folder.into());
+        self.wait_for(async move {
+            let objects = store.list(Some(&path));
+            objects
+                .map_ok(|object| object.location.to_string())
+                .try_collect()
+                .await
+        })
     }
 }
 

@@ -1,17 +1,19 @@
 //! The one file that configures a node.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_client::restarts::{self, RestartFileError};
-use trellis_ledger::Hash;
 use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::trust::Restarts;
+use trellis_ledger::{Hash, SecretKey};
+use trellis_store::{Archive, Options};
 
-use crate::ArchiveConfig;
 use crate::api_config::ApiConfig;
+use crate::{ArchiveConfig, Objects};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +29,8 @@ pub struct NodeConfig {
     #[serde(default)]
     pub api: ApiConfig,
     #[serde(default)]
+    pub disk: DiskConfig,
+    #[serde(default)]
     pub snapshots: SnapshotsConfig,
     #[serde(default)]
     pub archive: ArchiveConfig,
@@ -35,6 +39,18 @@ pub struct NodeConfig {
     /// The file that this was loaded from, from which a running node reloads the API's clients.
     #[serde(skip)]
     pub file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskConfig {
+    pub budget_mb: Option<NonZeroU32>,
+}
+
+impl DiskConfig {
+    pub(crate) fn budget_bytes(self) -> Option<u64> {
+        self.budget_mb.map(|mb| u64::from(mb.get()) << 20)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,6 +215,13 @@ const NOTES: &[Note] = &[
         example: "true",
     },
     Note {
+        table: "disk",
+        key: "budget_mb",
+        comment: "What `data` may take in all. To stay within it, the node removes old history that its archive has given back, and\n\
+         serves it from there. It removes nothing else, and nothing at all without an archive; it then only warns.",
+        example: "65536",
+    },
+    Note {
         table: "snapshots",
         key: "every_ledgers",
         comment: "A snapshot is made this often, and sooner under load. It proves nothing unless a quorum has made the same one,\n\
@@ -208,14 +231,14 @@ const NOTES: &[Note] = &[
     Note {
         table: "archive",
         key: "location",
-        comment: "Move old history to this folder, or to s3://bucket/prefix with credentials, region and endpoint from the\n\
-         usual AWS_ variables. The node goes on serving it from there. By default all history stays in `data`.",
+        comment: "Copy all history to this folder, or to s3://bucket/prefix with credentials, region and endpoint from the usual\n\
+         AWS_ variables. It can be audited and restored from without the node. A firm's nodes may share one.",
         example: "\"s3://ledger-history/this-node\"",
     },
     Note {
         table: "archive",
-        key: "keep_mb",
-        comment: "How much of the newest history stays in `data` all the same.",
+        key: "every_s",
+        comment: "How often new ledgers are copied there. The archive lags by up to this long, and ten seconds more.",
         example: "",
     },
     Note {
@@ -243,10 +266,19 @@ impl NodeConfig {
             newest_protocol: None,
             links: LinksConfig::default(),
             api: ApiConfig::default(),
+            disk: DiskConfig::default(),
             snapshots: SnapshotsConfig::default(),
             archive: ArchiveConfig::default(),
             log: LogConfig::default(),
             file: None,
+        }
+    }
+
+    pub(crate) fn store_options(&self, key: &SecretKey, archive: Option<&Arc<Objects>>) -> Options {
+        Options {
+            snapshots: Some(self.snapshots.schedule()),
+            archive: archive.map(|archive| archive.clone() as Arc<dyn Archive>),
+            ..Options::new(key)
         }
     }
 

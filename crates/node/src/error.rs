@@ -38,6 +38,8 @@ pub enum NodeError {
     Open(#[from] OpenError),
     #[error("the system refused this node a resource: {0}")]
     System(#[from] io::Error),
+    #[error(transparent)]
+    Restore(#[from] trellis_store::RestoreError),
 }
 
 impl From<StorageError> for NodeError {

@@ -17,6 +17,7 @@ mod checker;
 mod clock;
 mod command;
 mod config;
+mod disk_keeper;
 mod error;
 mod folder;
 mod handle;
@@ -30,18 +31,22 @@ mod logging;
 mod metrics;
 mod open_files;
 mod preparer;
+mod restore;
 mod run;
 mod safety_checker;
 mod threads;
 mod token_bucket;
 mod turns;
 
-pub use archive::ArchiveConfig;
-pub use config::{ConfigError, LinksConfig, LogConfig, LogLevel, NodeConfig, SnapshotsConfig};
+pub use archive::{ArchiveConfig, Objects, open_archive};
+pub use config::{
+    ConfigError, DiskConfig, LinksConfig, LogConfig, LogLevel, NodeConfig, SnapshotsConfig,
+};
 pub use error::NodeError;
 pub use folder::{DataFolder, FolderError, FolderProblem};
 pub use hooks::{Hooks, Interceptor, Sender};
 use metrics::Metrics;
+pub use restore::restore;
 pub use run::run;
 
 #[cfg(test)]

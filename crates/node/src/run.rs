@@ -11,12 +11,13 @@ use tokio::sync::{oneshot, watch};
 use trellis_ledger::NEWEST_PROTOCOL;
 use trellis_ledger::{Genesis, SecretKey};
 use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
-use trellis_store::{Opened, Options, Store, read_genesis, write_genesis};
+use trellis_store::{Opened, Store, Unfinished, read_genesis, write_genesis};
 
 use crate::answer_queue::AnswerQueue;
 use crate::api_config::Tokens;
 use crate::checker::Checker;
 use crate::clock::Clock;
+use crate::disk_keeper::DiskKeeper;
 use crate::handle::{Handle, View};
 use crate::history_server::HistoryServer;
 use crate::inbox::Inbox;
@@ -33,6 +34,9 @@ use crate::{
 
 /// Damage that reopening does not cure must not become a busy loop.
 const REOPEN_GAP: Duration = Duration::from_secs(2);
+
+/// How long a node that is stopping goes on copying its last ledgers to the archive.
+const LAST_ARCHIVING: Duration = Duration::from_secs(20);
 
 /// Runs a node until SIGTERM or SIGINT. On SIGHUP it reloads the API's clients from its configuration file.
 pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
@@ -76,7 +80,17 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
                 tracing::info!("reopening the store: {halt}");
                 continue;
             }
-            ended => return ended.inspect(|()| tracing::info!("stopped")),
+            Err(error) => return Err(error),
+            Ok(()) => {
+                drop(runtime);
+                if let Err(error) = node.finish_archive() {
+                    tracing::warn!(
+                        "the archive lacks this node's last ledgers until it runs again: {error}"
+                    );
+                }
+                tracing::info!("stopped");
+                return Ok(());
+            }
         }
         drop(runtime);
         std::thread::sleep(REOPEN_GAP.saturating_sub(began.elapsed()));
@@ -119,26 +133,20 @@ impl Node {
         let mut stopped = pin!(async {
             tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () }
         });
-        let disk = self
-            .hooks
-            .disk
-            .clone()
-            .map_or_else(|| self.folder.disk(), Ok)?;
+        let disk = self.disk()?;
         if read_genesis(disk.clone())?.is_none() {
             let Some(genesis) = self.fetch_genesis(&mut stopped).await? else {
                 return Ok(());
             };
             write_genesis(disk.clone(), &genesis, &[])?;
         }
-        let options = Options {
-            snapshots: Some(self.config.snapshots.schedule()),
-            archiving: self.config.archive.open()?,
-            ..Options::new(&self.key)
-        };
+        let archive = self.config.archive.open()?;
+        let options = self.config.store_options(&self.key, archive.as_ref());
         let Opened {
             store,
             recovered,
             maintenance,
+            archiver,
         } = Store::open(disk, options)?;
         let (found, wanted) = (recovered.state.network(), self.config.network);
         if found != wanted {
@@ -151,7 +159,9 @@ impl Node {
         }
         tracing::info!(key = %self.key.public(), ledger = recovered.state.tip().sequence, "starting");
 
+        let history = store.history();
         let turns = self.assemble(store, recovered)?;
+        let _disk_keeper = DiskKeeper::start(&self.config, history, archiver, &turns.metrics)?;
         let inbox = turns.inbox.clone();
         let (end, mut ended) = oneshot::channel();
         let _replica = Thread::spawn("replica", Priority::Votes, move || {
@@ -166,7 +176,39 @@ impl Node {
             () = stopped => Ok(()),
         };
         inbox.close();
+        archive.inspect(|archive| archive.interrupt_after(Duration::ZERO));
         Ok(ended?)
+    }
+
+    /// After the replica has stopped, so that the archive gets its very last ledger.
+    fn finish_archive(&self) -> Result<(), NodeError> {
+        let Some(archive) = self.config.archive.open()? else {
+            return Ok(());
+        };
+        archive.interrupt_after(LAST_ARCHIVING);
+        let opened = Store::open(
+            self.disk()?,
+            self.config.store_options(&self.key, Some(&archive)),
+        )?;
+        let unfinished = Unfinished {
+            proposals: opened.recovered.proposals,
+            batches: opened
+                .recovered
+                .batches
+                .into_iter()
+                .map(|(batch, _)| batch)
+                .collect(),
+        };
+        opened
+            .archiver
+            .map_or(Ok(()), |mut archiver| Ok(archiver.finish(&unfinished)?))
+    }
+
+    fn disk(&self) -> std::io::Result<Arc<dyn trellis_store::Disk>> {
+        self.hooks
+            .disk
+            .clone()
+            .map_or_else(|| self.folder.disk(), Ok)
     }
 
     /// `None` if the node is stopped first.

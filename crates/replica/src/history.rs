@@ -15,6 +15,9 @@ pub(crate) const MAX_LEDGERS: u32 = 256;
 pub(crate) const MAX_MAP_CHANGES: usize = 16;
 /// A reply takes no further ledger once it is this long.
 const FULL_REPLY_BYTES: usize = 2 << 20;
+/// The same for earlier ledgers, which can be asked for only one reply at a time.
+const FULL_EARLIER_BYTES: usize = 6 << 20;
+const MAX_SHARED_REPLY_BYTES: usize = 50 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum HistoryRequest {
@@ -74,11 +77,11 @@ pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryRe
         HistoryRequest::Headers { from } => headers(history, from)?,
         HistoryRequest::Ledgers { from, count } => {
             let sequences = (from..=u64::MAX).take(count.min(MAX_LEDGERS) as usize);
-            ledgers(history, sequences)?.map(HistoryReply::Ledgers)
+            ledgers(history, sequences, FULL_REPLY_BYTES)?.map(HistoryReply::Ledgers)
         }
         HistoryRequest::EarlierLedgers { first, last } => {
             let sequences = (first..=last).rev().take(MAX_HEADERS);
-            ledgers(history, sequences)?.map(HistoryReply::EarlierLedgers)
+            ledgers(history, sequences, FULL_EARLIER_BYTES)?.map(HistoryReply::EarlierLedgers)
         }
         HistoryRequest::MapChanges { after } => Some(map_changes(history, after)?),
         HistoryRequest::SnapshotPart { sequence, part } => history
@@ -117,6 +120,7 @@ fn headers(history: &dyn History, from: u64) -> Result<Option<HistoryReply>, Sto
 fn ledgers(
     history: &dyn History,
     sequences: impl Iterator<Item = u64>,
+    full_bytes: usize,
 ) -> Result<Option<Vec<Ledger>>, StorageError> {
     let (mut ledgers, mut bytes) = (Vec::new(), 0);
     for sequence in sequences {
@@ -124,8 +128,11 @@ fn ledgers(
             break;
         };
         bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
-        ledgers.push(ledger);
-        if bytes >= FULL_REPLY_BYTES {
+        // The largest ledger must travel alone, or the reply would be longer than a message may be.
+        if bytes < MAX_SHARED_REPLY_BYTES || ledgers.is_empty() {
+            ledgers.push(ledger);
+        }
+        if bytes >= full_bytes {
             break;
         }
     }

@@ -72,7 +72,7 @@ mod map_history;
 
 pub use admission::Try;
 pub use answer::{Answer, TryLater};
-pub use chain::OutputState;
+pub use chain::{OutputState, is_read_at_start};
 pub use config::{Config, Tuning};
 pub use envelope::{Envelope, Position};
 pub use evidence::Evidence;

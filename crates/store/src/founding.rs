@@ -89,7 +89,7 @@ pub fn link_history(from: &Path, to: &Path) -> io::Result<()> {
         .max();
     share(from, to, |name| match name {
         Name::Votes(_) => None,
-        Name::LedgerIndex | Name::SealIndex => Some(Sharing::Copy),
+        Name::LedgerIndex | Name::SealIndex | Name::Catalog => Some(Sharing::Copy),
         _ if Some(name) == last_outputs => Some(Sharing::Copy),
         _ => Some(Sharing::Link),
     })

@@ -3,7 +3,7 @@
 //! ```text
 //! write_genesis(disk, &genesis, &outputs)?;   // or GenesisWriter, or link_genesis(from, to)
 //! Store::init(disk, owner)?;                  // once, when the network is founded: the first vote journal
-//! let Opened { store, recovered, maintenance } = Store::open(disk, Options::new(&key))?;
+//! let Opened { store, recovered, maintenance, .. } = Store::open(disk, Options::new(&key))?;
 //! Replica::start(config, Box::new(store), recovered, now)
 //! ```
 //!
@@ -12,13 +12,16 @@
 //! No maintenance task stands between a ledger and "confirmed".
 //!
 //! The log is the truth. The indexes, the checkpoints and the outputs all follow from it, are synced only by a
-//! checkpoint, and are made again from it where they turn out to be damaged. Nothing in the log is ever overwritten
-//! or cut off: a damaged ledger is fetched from a peer and appended anew, and the index then points there.
+//! checkpoint, and are made again from it where they turn out to be damaged. Nothing in the log is ever overwritten:
+//! a damaged ledger is fetched from a peer and appended anew, and the index then points there. Only an [`Archiver`] removes
+//! old segments, once the archive has given their ledgers back. They are then read from there.
 //!
 //! What clients search by, payments' ids and owners, is apart from all that, in [`index`]. It has threads of its own,
 //! and reads the store only through its `History`.
 
 mod archive;
+mod archiver;
+mod catalog;
 mod checkpoint;
 mod compaction;
 mod damage;
@@ -34,6 +37,8 @@ mod name;
 mod open;
 mod options;
 mod outputs;
+mod pruning;
+mod restore;
 mod scrub;
 mod shared_store;
 mod snapshots;
@@ -41,7 +46,8 @@ mod snapshotting;
 mod store;
 mod task_queue;
 
-pub use archive::{Archive, Archiving};
+pub use archive::{Archive, ArchivedHistory, Unfinished};
+pub use archiver::Archiver;
 pub use disk::{Disk, File, Folder};
 pub use error::OpenError;
 pub use founding::{GenesisWriter, link_genesis, link_history, read_genesis, write_genesis};
@@ -49,6 +55,7 @@ pub use maintenance::Maintenance;
 pub use open::{Opened, read_history};
 pub use options::Options;
 pub use outputs::CHUNKS_PER_FILE;
+pub use restore::{RestoreError, Restored, restore};
 pub use store::Store;
 
 use name::Name;

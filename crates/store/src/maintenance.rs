@@ -7,6 +7,7 @@ use trellis_replica::{History, StorageError};
 
 use crate::compaction::compact;
 use crate::log::{self, Position};
+use crate::pruning::Horizon;
 use crate::scrub::{Scrub, survey};
 use crate::shared_store::SharedStore;
 use crate::snapshotting::make_snapshot;
@@ -58,10 +59,13 @@ impl Maintenance {
             } => {
                 checkpoint.save(&shared.files, &shared.index, &outputs)?;
                 shared.queue.note_checkpoint_saved();
-                if shared.options.archiving.is_some() {
-                    shared
-                        .queue
-                        .add(Task::Archive(checkpoint.tail.segment.into()));
+                if shared.options.archive.is_some() {
+                    shared.horizons.add(Horizon {
+                        segment: checkpoint.tail.segment,
+                        // Ledgers beyond a damaged one stay where they were, which may be before the tail.
+                        last: checkpoint.state.tip().sequence.max(shared.last_found()),
+                        gaps: checkpoint.gaps.ranges(),
+                    });
                 }
                 shared.queue.add(Task::Compact(Box::new(checkpoint.state)));
                 shared.queue.add(Task::Scrub);
@@ -78,13 +82,6 @@ impl Maintenance {
             Task::Snapshot(state) => {
                 if let Some(schedule) = shared.options.snapshots {
                     make_snapshot(&self.shared, *state, schedule.chunk_outputs)?
-                }
-            }
-            Task::Archive(below) => {
-                if let Some(archiving) = &shared.options.archiving
-                    && archiving.move_oldest(&shared.files, below)?
-                {
-                    shared.queue.add(Task::Archive(below));
                 }
             }
             Task::Reindex => reindex(shared)?,

@@ -12,8 +12,10 @@ pub(crate) enum Name {
     GenesisOutputs(u64),
     /// A segment of the log.
     Log(u64),
-    /// Stands for a segment of the log that was moved to the archive.
-    Archived(u64),
+    /// Which ledgers the archive has, and where.
+    Catalog,
+    /// The seals on changes of the trust map, from segments that were pruned.
+    KeptSeals,
     LedgerIndex,
     SealIndex,
     /// The state that this ledger left.
@@ -46,7 +48,8 @@ impl Name {
             Name::Genesis => ("genesis", None),
             Name::GenesisOutputs(number) => ("genesis-outputs", Some(number)),
             Name::Log(number) => ("log", Some(number)),
-            Name::Archived(number) => ("archived-log", Some(number)),
+            Name::Catalog => ("archive-catalog", None),
+            Name::KeptSeals => ("kept-seals", None),
             Name::LedgerIndex => ("ledger-index", None),
             Name::SealIndex => ("seal-index", None),
             Name::Checkpoint(number) => ("checkpoint", Some(number)),
@@ -71,6 +74,8 @@ impl Name {
         else {
             return [
                 Genesis,
+                Catalog,
+                KeptSeals,
                 LedgerIndex,
                 SealIndex,
                 Staging,
@@ -83,7 +88,6 @@ impl Name {
         let numbered = [
             GenesisOutputs,
             Log,
-            Archived,
             Checkpoint,
             Outputs,
             Packed,

@@ -16,7 +16,7 @@ use crate::shared_store::SharedStore;
 use crate::snapshots::staged_sequence;
 use crate::store::{Loose, Unsynced};
 use crate::task_queue::Task;
-use crate::{Disk, Maintenance, Name, OpenError, Options, Store};
+use crate::{Archiver, Disk, Maintenance, Name, OpenError, Options, Store};
 
 /// A first journal is only this large. It is brought to its full size when it is opened.
 const FIRST_JOURNAL_BYTES: u64 = 4096;
@@ -25,6 +25,8 @@ pub struct Opened {
     pub store: Store,
     pub recovered: Recovered,
     pub maintenance: Maintenance,
+    /// `None` without an archive.
+    pub archiver: Option<Archiver>,
 }
 
 impl Store {
@@ -121,6 +123,7 @@ impl Store {
                 proposals,
                 journal,
             },
+            archiver: Archiver::new(&shared),
             maintenance: Maintenance::new(shared),
         })
     }
@@ -150,7 +153,7 @@ fn open_shared_store(files: Files, options: Options) -> Result<SharedStore, Open
 fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
     let mut last = u64::from(from.segment);
     for name in files.list()? {
-        if let Name::Log(segment) | Name::Archived(segment) = name
+        if let Name::Log(segment) = name
             && segment >= from.segment.into()
         {
             files.open(name)?.map(|file| file.sync()).transpose()?;

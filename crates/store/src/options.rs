@@ -1,9 +1,11 @@
 //! What differs from one store to the next.
 
+use std::sync::Arc;
+
 use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::{Domain, Hash, PublicKey, SecretKey};
 
-use crate::Archiving;
+use crate::Archive;
 
 const SALT: Domain = Domain::new("trellis/store-salt");
 
@@ -26,7 +28,7 @@ pub struct Options {
     /// Without it, the node neither makes snapshots nor fetches them.
     pub snapshots: Option<Schedule>,
     /// Without it, the folder keeps all history.
-    pub archiving: Option<Archiving>,
+    pub archive: Option<Arc<dyn Archive>>,
 }
 
 impl Options {
@@ -40,7 +42,7 @@ impl Options {
             segment_outputs: 1 << 20,
             journal_bytes: 1 << 20,
             snapshots: Some(Schedule::default()),
-            archiving: None,
+            archive: None,
         }
     }
 

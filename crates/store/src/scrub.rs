@@ -3,7 +3,6 @@
 use trellis_ledger::{Batch, Domain};
 use trellis_replica::{History, StorageError};
 
-use crate::Name;
 use crate::shared_store::SharedStore;
 
 /// A round reads this part of what the log grows by between two checkpoints.
@@ -41,7 +40,7 @@ impl Scrub {
             } else {
                 tip
             };
-            if !is_archived(shared, self.ledger)? {
+            if shared.catalog.bundle_of(self.ledger).is_none() {
                 let ledger = shared.ledger(self.ledger)?;
                 bytes += ledger
                     .iter()
@@ -55,16 +54,6 @@ impl Scrub {
         }
         Ok(())
     }
-}
-
-fn is_archived(shared: &SharedStore, sequence: u64) -> Result<bool, StorageError> {
-    let Some(entry) = shared.index.ledgers.get(sequence)? else {
-        return Ok(false);
-    };
-    Ok(shared
-        .files
-        .open(Name::Archived(entry.place.start.segment.into()))?
-        .is_some())
 }
 
 /// Damage comes in runs, as when a segment is lost. This notes the whole run that a damaged ledger is in.

@@ -2,6 +2,7 @@
 //!
 //! A reader that meets damage is told that this node does not hold the thing, and the damage is noted for repair.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,11 +12,14 @@ use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::{Genesis, Header, Ledger, Output, Seal, State};
 use trellis_replica::{History, KnownChanges, StorageError};
 
+use crate::archive::{BundleCache, Entry, unreachable};
+use crate::catalog::Catalog;
 use crate::damage::Damage;
 use crate::disk::Files;
 use crate::gaps::Gaps;
 use crate::log::{Index, LedgerEntry, Place, Reader};
 use crate::outputs::Layout;
+use crate::pruning::{Horizons, KeptSeals};
 use crate::snapshots::HeldSnapshots;
 use crate::task_queue::{Task, TaskQueue};
 use crate::{Name, Options, outputs};
@@ -26,6 +30,10 @@ pub(crate) struct SharedStore {
     pub genesis: Arc<Genesis>,
     pub reader: Reader,
     pub index: Index,
+    pub catalog: Catalog,
+    bundles: BundleCache,
+    pub horizons: Horizons,
+    pub kept_seals: KeptSeals,
     pub damage: Mutex<Damage>,
     pub gaps: Mutex<Gaps>,
     pub snapshots: HeldSnapshots,
@@ -46,17 +54,16 @@ impl SharedStore {
         options: Options,
         genesis: Genesis,
     ) -> Result<SharedStore, StorageError> {
-        let archive = options
-            .archiving
-            .as_ref()
-            .map(|archiving| archiving.archive.clone());
         let genesis = Arc::new(genesis);
         let layout = Layout::new(genesis.output_count, options.segment_outputs);
         Ok(SharedStore {
             reader: Reader {
                 files: files.clone(),
-                archive,
             },
+            catalog: Catalog::open(&files, options.archive.is_some())?,
+            bundles: BundleCache::default(),
+            horizons: Horizons::default(),
+            kept_seals: KeptSeals::load(&files)?,
             index: Index::open(&files)?,
             first_header: State::at_genesis(&genesis).tip().clone(),
             output_count: AtomicU64::new(genesis.output_count),
@@ -90,12 +97,48 @@ impl SharedStore {
         self.last_found.store(sequence, Ordering::Release);
     }
 
-    /// The ledger, if the log holds all of it, whether or not it should.
+    pub fn last_found(&self) -> u64 {
+        self.last_found.load(Ordering::Acquire)
+    }
+
+    fn read_ledger(&self, entry: &LedgerEntry) -> Result<Option<Ledger>, StorageError> {
+        match self.reader.ledger(entry)? {
+            Some(ledger) => Ok(Some(ledger)),
+            None => self.read_archived(&entry.header, |archived| archived.ledger.clone()),
+        }
+    }
+
+    /// A bundle that the archive has lost is forgotten. Its ledgers are then fetched from peers, and archived again.
+    fn read_archived<T>(
+        &self,
+        header: &Header,
+        look: impl FnOnce(&Entry) -> T,
+    ) -> Result<Option<T>, StorageError> {
+        let Some(id) = self.catalog.bundle_of(header.sequence) else {
+            return Ok(None);
+        };
+        let archive = self.options.archive.as_deref();
+        let archive = archive.ok_or_else(|| unreachable(&id.name(), "no archive is configured"))?;
+        let bundle = self.bundles.get(archive, id)?;
+        let entry = bundle
+            .as_ref()
+            .and_then(|bundle| bundle.entry(header.sequence));
+        let found = entry
+            .filter(|entry| entry.ledger.header == *header)
+            .map(look);
+        if found.is_none() {
+            tracing::error!("{} is missing or damaged in the archive", id.name());
+            self.catalog.forget(header.sequence)?;
+        }
+        Ok(found)
+    }
+
+    /// The ledger, if the log or the archive holds all of it, whether or not it should.
     pub fn find_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
         self.index
             .ledgers
             .get(sequence)?
-            .map_or(Ok(None), |entry| self.reader.ledger(&entry))
+            .map_or(Ok(None), |entry| self.read_ledger(&entry))
     }
 
     fn last_seals(&self, sequence: u64) -> Result<Option<Place>, StorageError> {
@@ -174,7 +217,7 @@ impl History for SharedStore {
         let Some(entry) = self.entry(sequence)? else {
             return Ok(None);
         };
-        let ledger = self.reader.ledger(&entry)?;
+        let ledger = self.read_ledger(&entry)?;
         if ledger.is_none() && self.damage.lock().note_ledger(sequence) {
             self.queue.add(Task::Survey(sequence));
         }
@@ -182,7 +225,7 @@ impl History for SharedStore {
     }
 
     fn stranded_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
-        let stranded = sequence > self.tip() && sequence <= self.last_found.load(Ordering::Acquire);
+        let stranded = sequence > self.tip() && sequence <= self.last_found();
         if stranded {
             self.find_ledger(sequence)
         } else {
@@ -191,14 +234,22 @@ impl History for SharedStore {
     }
 
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
-        self.reader
-            .seals(sequence, self.last_seals(sequence)?, |_| Ok(true))
+        let at_hand = self.seals_at_hand(sequence)?;
+        let may_be_pruned =
+            self.catalog.bundle_of(sequence).is_some() && self.kept_seals.on(sequence).is_empty();
+        if may_be_pruned
+            && let Some(entry) = self.entry(sequence)?
+            && self.reader.segment(entry.place.start.segment)?.is_none()
+        {
+            let archived = self.read_archived(&entry.header, |archived| archived.seals.clone())?;
+            return Ok(merged(archived.unwrap_or_default(), at_hand));
+        }
+        Ok(at_hand)
     }
 
     fn seals_at_hand(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
-        let is_at_hand = |segment: u32| Ok(self.files.open(Name::Log(segment.into()))?.is_some());
-        self.reader
-            .seals(sequence, self.last_seals(sequence)?, is_at_hand)
+        let in_log = self.reader.seals(sequence, self.last_seals(sequence)?)?;
+        Ok(merged(self.kept_seals.on(sequence), in_log))
     }
 
     fn gaps(&self) -> Vec<RangeInclusive<u64>> {
@@ -228,4 +279,12 @@ impl History for SharedStore {
                 changes: newest.contents.map_changes.clone(),
             })
     }
+}
+
+/// A signer's later seal replaces its earlier one.
+fn merged(earlier: Vec<Seal>, later: Vec<Seal>) -> Vec<Seal> {
+    let all = earlier.into_iter().chain(later);
+    BTreeMap::from_iter(all.map(|seal| (seal.signer, seal)))
+        .into_values()
+        .collect()
 }

@@ -20,8 +20,6 @@ pub(crate) enum Task {
     Compact(Box<State>),
     /// Makes the snapshot of a state that is durable.
     Snapshot(Box<State>),
-    /// Moves a segment below this one to the archive.
-    Archive(u64),
     /// Makes lost entries of the index again from the log.
     Reindex,
     /// Reads a little of the history, to find damage early.

@@ -25,12 +25,12 @@ const READ_AHEAD: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A node's API (http://...), or the data folder of a node that is stopped
+    /// A node's API (http://...), the data folder of a node that is stopped, or an archive (a folder, or s3://...)
     source: String,
     /// The hash of the genesis that it must have. Without this, compare the one that is printed
     #[arg(long, value_name = "HASH")]
     network: Option<Hash>,
-    /// Where the data folder's old segments were archived: a folder, or s3://bucket/prefix
+    /// Where the data folder's pruned ledgers were archived: a folder, or s3://bucket/prefix
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
     /// A folder with room for 42 bytes for each output ever created [default: the system's temporary one]

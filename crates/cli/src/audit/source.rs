@@ -7,9 +7,11 @@ use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
 use trellis_client::Client;
 use trellis_ledger::{Genesis, Ledger, Seal, SecretKey};
-use trellis_node::{ArchiveConfig, DataFolder};
+use trellis_node::{DataFolder, open_archive};
 use trellis_replica::History;
-use trellis_store::{Folder, OpenError, Options, read_genesis, read_history};
+use trellis_store::{
+    Archive, ArchivedHistory, Folder, OpenError, Options, read_genesis, read_history,
+};
 
 use crate::remote::Access;
 
@@ -21,9 +23,10 @@ pub struct Source {
 }
 
 enum Kind {
-    Folder {
+    /// A data folder or an archive.
+    Stored {
         history: Arc<dyn History>,
-        _lock: DataFolder,
+        _lock: Option<DataFolder>,
     },
     Api {
         client: Box<Client>,
@@ -33,11 +36,25 @@ enum Kind {
 
 impl Source {
     pub fn open(source: &str, archive: Option<String>, access: &Access) -> Result<Source> {
-        if source.contains("://") {
+        if source.starts_with("s3://") || Path::new(source).join("genesis-outputs").is_dir() {
+            Source::archive(source)
+        } else if source.contains("://") {
             Source::api(access.client(source)?)
         } else {
             Source::folder(source.as_ref(), archive)
         }
+    }
+
+    fn archive(location: &str) -> Result<Source> {
+        let history = Arc::new(ArchivedHistory::open(open_archive(location)?)?);
+        Ok(Source {
+            genesis: history.genesis(),
+            tip: history.tip(),
+            kind: Kind::Stored {
+                history,
+                _lock: None,
+            },
+        })
     }
 
     fn api(client: Client) -> Result<Source> {
@@ -66,29 +83,25 @@ impl Source {
         let genesis = read_genesis(Arc::new(Folder::new(store)?))?.ok_or(OpenError::NoGenesis)?;
         let folder = DataFolder::open(path, genesis.hash())
             .context("a running node is audited through its API")?;
-        let archiving = ArchiveConfig {
-            location,
-            ..ArchiveConfig::default()
-        }
-        .open()?;
+        let archive = location.as_deref().map(open_archive).transpose()?;
         let options = Options {
-            archiving,
+            archive: archive.map(|archive| archive as Arc<dyn Archive>),
             ..Options::new(&SecretKey::from_seed(rand::random()))
         };
         let history = read_history(folder.disk()?, options)?;
         Ok(Source {
             genesis: history.genesis(),
             tip: history.tip(),
-            kind: Kind::Folder {
+            kind: Kind::Stored {
                 history,
-                _lock: folder,
+                _lock: Some(folder),
             },
         })
     }
 
     pub fn chunk(&self, index: u64) -> Result<Option<Vec<u8>>> {
         Ok(match &self.kind {
-            Kind::Folder { history, .. } => history.genesis_chunk(index)?,
+            Kind::Stored { history, .. } => history.genesis_chunk(index)?,
             Kind::Api { client, runtime } => {
                 Some(runtime.block_on(client.genesis_chunk(index))?.into())
             }
@@ -97,7 +110,7 @@ impl Source {
 
     pub fn ledger(&self, sequence: u64) -> Result<Option<(Ledger, Vec<Seal>)>> {
         Ok(match &self.kind {
-            Kind::Folder { history, .. } => history
+            Kind::Stored { history, .. } => history
                 .ledger(sequence)?
                 .zip(Some(history.seals(sequence)?)),
             Kind::Api { client, runtime } => {

@@ -131,6 +131,7 @@ impl Authors<'_> {
             mut store,
             recovered,
             maintenance,
+            ..
         } = Store::open(
             Arc::new(Folder::new(folder)?),
             Options::new(self.validator(0)),

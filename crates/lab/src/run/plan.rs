@@ -55,6 +55,12 @@ pub struct Options {
     /// Keeps clients from saying which payments they have sent before
     #[arg(long)]
     pub unmarked_retries: bool,
+    /// Has all nodes copy their history to this folder, or to s3://bucket/prefix. It must hold no other network's
+    #[arg(long, value_name = "LOCATION")]
+    pub archive: Option<String>,
+    /// What each node's data folder may take
+    #[arg(long, value_name = "MB", requires = "archive")]
+    pub disk_budget_mb: Option<std::num::NonZeroU32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -162,6 +162,8 @@ impl Site {
             config.api.indexes = Some(false);
         }
         config.links.seeds = setting.seeds(node);
+        config.archive.location = setting.plan.options.archive.clone();
+        config.disk.budget_mb = setting.plan.options.disk_budget_mb;
         fs::create_dir(&home)?;
         key_file::write(&home.join(&config.key_file), &test_key(name))?;
         config.save(&self.config(setting, node))?;

@@ -151,12 +151,9 @@ impl RecentConfirmations {
     }
 
     fn is_stale(&self, close_time_ms: u64, charter: &Charter) -> bool {
-        let needed_until_ms = close_time_ms
-            .saturating_add(charter.max_lifetime_ms)
-            .saturating_add(REMEMBERED_MS);
         self.pages
             .get((REMEMBERED_WINDOWS * charter.window()) as usize)
-            .is_some_and(|later| later.close_time_ms > needed_until_ms)
+            .is_some_and(|later| later.close_time_ms > needed_until_ms(close_time_ms, charter))
     }
 
     fn page(&self, header: &Header, confirmations: Vec<Confirmation>) -> Page {
@@ -189,4 +186,22 @@ impl RecentConfirmations {
         let product = u128::from(first_u64(id)) * u128::from(self.salt);
         product as u64 ^ (product >> 64) as u64
     }
+}
+
+/// Whether a node that started now might read this ledger back, to learn which payments were confirmed lately.
+pub fn is_read_at_start(history: &dyn History, sequence: u64) -> Result<bool, StorageError> {
+    let charter = &history.genesis().charter;
+    let later = history
+        .tip()
+        .saturating_sub(REMEMBERED_WINDOWS * charter.window());
+    let headers = history.header(sequence)?.zip(history.header(later)?);
+    Ok(headers.is_none_or(|(header, later)| {
+        later.close_time_ms <= needed_until_ms(header.close_time_ms, charter)
+    }))
+}
+
+fn needed_until_ms(close_time_ms: u64, charter: &Charter) -> u64 {
+    close_time_ms
+        .saturating_add(charter.max_lifetime_ms)
+        .saturating_add(REMEMBERED_MS)
 }

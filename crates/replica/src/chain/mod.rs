@@ -22,6 +22,7 @@ use self::limits::MARGIN_WINDOWS;
 use crate::disk::Disk;
 use crate::{Answer, History, Now, StorageError, TryLater};
 
+pub use confirmations::is_read_at_start;
 pub(crate) use limits::{LAST_WINDOWS, SHORTEST_LEDGER_MS};
 pub(crate) use membership::Membership;
 

@@ -48,6 +48,7 @@ impl World {
             store,
             recovered,
             maintenance,
+            ..
         } = match Store::open(Arc::new(machine.disk.clone()), options) {
             Ok(opened) => opened,
             Err(OpenError::NoGenesis)

@@ -67,22 +67,23 @@ impl Index {
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {
-        // Not under the locks, which the way to "confirmed" needs.
-        let files = [
-            self.ledgers.file.read().clone(),
-            self.seals.file.read().clone(),
-        ];
-        files.iter().try_for_each(Handle::sync)
+        self.ledgers.sync().and_then(|()| self.seals.sync())
     }
 }
 
 impl<T: BorshSerialize + BorshDeserialize> Table<T> {
-    fn new(file: Handle, entry_bytes: usize) -> Table<T> {
+    pub fn new(file: Handle, entry_bytes: usize) -> Table<T> {
         Table {
             file: RwLock::new(file),
             width: entry_bytes + 4,
             entry: PhantomData,
         }
+    }
+
+    pub fn sync(&self) -> Result<(), StorageError> {
+        // Not under the lock, which the way to "confirmed" needs.
+        let file = self.file.read().clone();
+        file.sync()
     }
 
     /// One more than the highest sequence that the file has room for.

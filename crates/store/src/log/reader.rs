@@ -1,55 +1,25 @@
-//! Reading records by their places, from the folder or the archive. `None` always means damage.
+//! Reading records by their places. `None` means that the record is damaged, or that its segment was pruned.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use trellis_ledger::{Batch, Ledger, Seal};
 use trellis_replica::StorageError;
 
 use super::{Kind, LedgerEntry, LedgerRecord, Place, SealsRecord, frame};
-use crate::archive::Archived;
+use crate::Name;
 use crate::disk::{Files, Handle};
-use crate::{Archive, Name};
 
-/// Batches this close together are fetched by one read, which matters most for an archive.
+/// Batches this close together are fetched by one read.
 const BRIDGED_GAP_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Reader {
     pub files: Files,
-    pub archive: Option<Arc<dyn Archive>>,
-}
-
-pub(super) enum Segment {
-    Local(Handle),
-    Archived(Archived),
-}
-
-impl Segment {
-    pub fn size(&self) -> Result<u64, StorageError> {
-        match self {
-            Segment::Local(file) => file.size(),
-            Segment::Archived(object) => Ok(object.size()),
-        }
-    }
-
-    pub fn read(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StorageError> {
-        match self {
-            Segment::Local(file) => file.read_vec(offset, length),
-            Segment::Archived(object) => object.read(offset, length),
-        }
-    }
 }
 
 impl Reader {
-    pub(super) fn segment(&self, number: u32) -> Result<Option<Segment>, StorageError> {
-        match self.files.open(Name::Log(number.into()))? {
-            Some(file) => Ok(Some(Segment::Local(file))),
-            None => Ok(
-                Archived::open(&self.files, self.archive.as_ref(), number.into())?
-                    .map(Segment::Archived),
-            ),
-        }
+    pub fn segment(&self, number: u32) -> Result<Option<Handle>, StorageError> {
+        self.files.open(Name::Log(number.into()))
     }
 
     /// The ledger, if all of it is what the entry's header commits to.
@@ -69,17 +39,10 @@ impl Reader {
         Ok((ledger.header == entry.header && ledger.check_body().is_ok()).then_some(ledger))
     }
 
-    /// Each signer's last seal, as far back as the chain can be read from segments that it `may_read`.
-    pub fn seals(
-        &self,
-        sequence: u64,
-        mut next: Option<Place>,
-        may_read: impl Fn(u32) -> Result<bool, StorageError>,
-    ) -> Result<Vec<Seal>, StorageError> {
+    /// Each signer's last seal, as far back as the chain can be read.
+    pub fn seals(&self, sequence: u64, mut next: Option<Place>) -> Result<Vec<Seal>, StorageError> {
         let mut seals = BTreeMap::new();
-        while let Some(place) = next
-            && may_read(place.start.segment)?
-        {
+        while let Some(place) = next {
             let record = self.record::<SealsRecord>(Kind::Seals, place)?;
             let Some(record) = record.filter(|record| record.sequence == sequence) else {
                 break;
@@ -149,7 +112,7 @@ impl Reader {
         let Some(segment) = self.segment(place.start.segment)? else {
             return Ok(None);
         };
-        segment.read(place.start.offset.into(), place.length as usize)
+        segment.read_vec(place.start.offset.into(), place.length as usize)
     }
 }
 

@@ -4,8 +4,8 @@ use trellis_ledger::{Hash, Proposal};
 use trellis_replica::StorageError;
 
 use super::frame::{FRAME_BYTES, Frame};
-use super::reader::Segment;
 use super::{Kind, LedgerRecord, Place, Position, Reader, SealsRecord};
+use crate::disk::Handle;
 use crate::{FORMAT_VERSION, Name};
 
 /// How much of a segment is read at a time.
@@ -25,9 +25,9 @@ pub(crate) fn scan(
     from: Position,
     mut visit: impl FnMut(Place, Found) -> Result<(), StorageError>,
 ) -> Result<(), StorageError> {
-    let mut numbers: Vec<u32> = (reader.files.list()?.into_iter())
+    let numbers: Vec<u32> = (reader.files.list()?.into_iter())
         .filter_map(|name| {
-            if let Name::Log(number) | Name::Archived(number) = name {
+            if let Name::Log(number) = name {
                 Some(number)
             } else {
                 None
@@ -36,8 +36,6 @@ pub(crate) fn scan(
         .filter_map(|number| number.try_into().ok())
         .filter(|number| *number >= from.segment)
         .collect();
-    numbers.sort_unstable();
-    numbers.dedup();
     for number in numbers {
         let Some(segment) = reader.segment(number)? else {
             continue;
@@ -129,7 +127,7 @@ impl Found {
 }
 
 struct Window {
-    segment: Segment,
+    segment: Handle,
     size: u64,
     offset: u64,
     bytes: Vec<u8>,
@@ -143,7 +141,7 @@ impl Window {
         }
         if offset + length > self.offset + self.bytes.len() as u64 {
             let wanted = length.max(WINDOW_BYTES).min(self.size - offset);
-            let Some(bytes) = self.segment.read(offset, wanted as usize)? else {
+            let Some(bytes) = self.segment.read_vec(offset, wanted as usize)? else {
                 return Ok(None);
             };
             (self.offset, self.bytes) = (offset, bytes);

@@ -28,6 +28,7 @@ pub struct Chain {
     pub outputs: Vec<Output>,
     /// Ledger `n` is at `n - 1`.
     pub steps: Vec<Step>,
+    ledger_ms: u64,
 }
 
 pub struct Step {
@@ -45,6 +46,10 @@ impl Chain {
     }
 
     pub fn with_first_outputs(count: u64, ledgers: u64) -> Chain {
+        Chain::with_pace(count, ledgers, 1)
+    }
+
+    pub fn with_pace(count: u64, ledgers: u64, ledger_ms: u64) -> Chain {
         let owner = key().public();
         let named = |name: &str| {
             if name == "alone-1" {
@@ -81,6 +86,7 @@ impl Chain {
             first_outputs,
             outputs,
             steps: Vec::new(),
+            ledger_ms,
         };
         (0..ledgers).for_each(|_| chain.extend());
         chain
@@ -123,7 +129,7 @@ impl Chain {
                 .map(|amount| Output { amount, ..input })
                 .collect();
             let payment = PaymentBuilder {
-                expiry_ms: sequence + 9,
+                expiry_ms: sequence * self.ledger_ms + 9,
                 inputs: vec![number],
                 outputs,
                 ..PaymentBuilder::default()
@@ -146,7 +152,7 @@ impl Chain {
                 funded: false,
             })
             .collect();
-        let proposal = state.propose(&key(), sequence, &batches);
+        let proposal = state.propose(&key(), sequence * self.ledger_ms, &batches);
         let read = |number: u64| Ok::<_, Infallible>(self.outputs[number as usize]);
         let Ok((ledger, applied)) = state.close(proposal, batches, &checked, read);
         assert_eq!(applied.confirmations.len(), 6);

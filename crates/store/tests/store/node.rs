@@ -1,7 +1,7 @@
 //! A store, used the way that a replica uses it.
 
 use trellis_replica::{Missing, Recovered, Storage, StorageError};
-use trellis_store::{Maintenance, Opened, Options, Store, write_genesis};
+use trellis_store::{Archiver, Maintenance, Opened, Options, Store, write_genesis};
 
 use crate::chain::{Chain, key};
 use crate::tape::Tape;
@@ -24,6 +24,7 @@ pub struct Node<'a> {
     chain: &'a Chain,
     pub store: Store,
     pub maintenance: Maintenance,
+    pub archiver: Option<Archiver>,
     pub recovered: Recovered,
 }
 
@@ -37,11 +38,13 @@ impl<'a> Node<'a> {
             store,
             recovered,
             maintenance,
+            archiver,
         } = Store::open(tape.disk(), options).unwrap();
         Node {
             chain,
             store,
             maintenance,
+            archiver,
             recovered,
         }
     }

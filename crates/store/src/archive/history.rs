@@ -1,0 +1,120 @@
+//! Reading an archive with no node's folder beside it. Nothing here is proved: seals must do that.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
+use trellis_ledger::{Genesis, Header, Ledger, Output, Seal, State};
+use trellis_replica::{History, KnownChanges, StorageError};
+
+use super::{
+    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, genesis_chunk_name, get,
+    unreachable,
+};
+
+/// The archive as it was when this was opened.
+pub struct ArchivedHistory {
+    archive: Arc<dyn Archive>,
+    genesis: Arc<Genesis>,
+    /// In order.
+    bundles: Vec<BundleId>,
+    cache: BundleCache,
+}
+
+impl ArchivedHistory {
+    pub fn open(archive: Arc<dyn Archive>) -> Result<ArchivedHistory, StorageError> {
+        let genesis = get(&*archive, GENESIS)?
+            .and_then(|bytes| borsh::from_slice::<Genesis>(&bytes).ok())
+            .filter(|genesis| genesis.check().is_ok());
+        Ok(ArchivedHistory {
+            genesis: Arc::new(
+                genesis.ok_or_else(|| unreachable(GENESIS, "it is missing or damaged"))?,
+            ),
+            bundles: BundleId::list_all(&*archive)?,
+            cache: BundleCache::default(),
+            archive,
+        })
+    }
+
+    /// From the sound bundle that begins nearest before it.
+    fn read<T>(
+        &self,
+        sequence: u64,
+        look: impl Fn(&Entry) -> T,
+    ) -> Result<Option<T>, StorageError> {
+        let begun = &self.bundles[..self.bundles.partition_point(|id| id.first <= sequence)];
+        let near = (begun.iter().rev())
+            .take_while(|id| id.first / FOLDER_LEDGERS == sequence / FOLDER_LEDGERS);
+        for id in near.filter(|id| id.contains(sequence)) {
+            if let Some(bundle) = self.cache.get(&*self.archive, *id)? {
+                return Ok(bundle.entry(sequence).map(look));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl History for ArchivedHistory {
+    fn genesis(&self) -> Arc<Genesis> {
+        self.genesis.clone()
+    }
+
+    fn genesis_chunk(&self, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        let listed = self.genesis.chunks.get(index as usize);
+        let bytes = get(&*self.archive, &genesis_chunk_name(index))?;
+        Ok(bytes.filter(|bytes| listed == Some(&Genesis::chunk_hash(bytes))))
+    }
+
+    fn tip(&self) -> u64 {
+        self.bundles.iter().map(|id| id.last).max().unwrap_or(0)
+    }
+
+    fn outputs_at_hand(&self, numbers: &[u64]) -> Result<Vec<Option<Output>>, StorageError> {
+        Ok(vec![None; numbers.len()])
+    }
+
+    fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
+        match sequence {
+            0 => Ok(Some(State::at_genesis(&self.genesis).tip().clone())),
+            _ => self.read(sequence, |entry| entry.ledger.header.clone()),
+        }
+    }
+
+    fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
+        self.read(sequence, |entry| entry.ledger.clone())
+    }
+
+    fn stranded_ledger(&self, _: u64) -> Result<Option<Ledger>, StorageError> {
+        Ok(None)
+    }
+
+    fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
+        Ok(self
+            .read(sequence, |entry| entry.seals.clone())?
+            .unwrap_or_default())
+    }
+
+    fn seals_at_hand(&self, _: u64) -> Result<Vec<Seal>, StorageError> {
+        Ok(Vec::new())
+    }
+
+    fn gaps(&self) -> Vec<RangeInclusive<u64>> {
+        Vec::new()
+    }
+
+    fn snapshot_schedule(&self) -> Option<Schedule> {
+        None
+    }
+
+    fn snapshots(&self) -> Vec<Snapshot> {
+        Vec::new()
+    }
+
+    fn snapshot_part(&self, _: u64, _: Part) -> Result<Option<Vec<u8>>, StorageError> {
+        Ok(None)
+    }
+
+    fn known_map_changes(&self) -> KnownChanges {
+        KnownChanges::default()
+    }
+}

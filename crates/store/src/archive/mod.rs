@@ -1,0 +1,69 @@
+//! An archive: a network's history as objects that need nothing else to be read and checked.
+//!
+//! `README.txt`, which every archive gets a copy of, describes them. Objects never change and are named for their
+//! content, so a firm's nodes may share one location.
+
+mod bundle;
+mod history;
+
+use std::io;
+
+use trellis_replica::StorageError;
+
+pub use bundle::Unfinished;
+pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS};
+pub use history::ArchivedHistory;
+
+pub(crate) const README: &str = "README.txt";
+pub(crate) const README_TEXT: &str = include_str!("README.txt");
+pub(crate) const GENESIS: &str = "genesis";
+
+/// A place for objects. Calls may block for long.
+pub trait Archive: Send + Sync {
+    /// Returns once the object is durable.
+    fn put(&self, object: &str, bytes: Vec<u8>) -> io::Result<()>;
+
+    /// `None` if there is no such object.
+    fn get(&self, object: &str) -> io::Result<Option<Vec<u8>>>;
+
+    /// The full names of all objects under a folder, however deep, in any order.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+}
+
+pub(crate) fn genesis_chunk_name(index: u64) -> String {
+    format!("genesis-outputs/{index:08}")
+}
+
+pub(crate) fn unreachable(object: &str, why: impl std::fmt::Display) -> StorageError {
+    StorageError::Unreachable(format!("{object}: {why}"))
+}
+
+pub(crate) fn get(archive: &dyn Archive, object: &str) -> Result<Option<Vec<u8>>, StorageError> {
+    archive
+        .get(object)
+        .map_err(|error| unreachable(object, error))
+}
+
+pub(crate) fn list(archive: &dyn Archive, folder: &str) -> Result<Vec<String>, StorageError> {
+    archive
+        .list(folder)
+        .map_err(|error| unreachable(folder, error))
+}
+
+/// Succeeds only once the archive has given the same bytes back.
+pub(crate) fn put_and_verify(
+    archive: &dyn Archive,
+    object: &str,
+    bytes: &[u8],
+) -> Result<(), StorageError> {
+    archive
+        .put(object, bytes.to_vec())
+        .map_err(|error| unreachable(object, error))?;
+    if get(archive, object)?.as_deref() != Some(bytes) {
+        return Err(unreachable(
+            object,
+            "it gave back other bytes than it was given",
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,181 @@
+//! Rebuilding a store from an archive, trusting nothing but the network's hash and the node's own vote journal.
+//!
+//! The archive is read twice. The first pass only finds how far its ledgers are proved, so that no ledger which is not
+//! ever reaches the log, even if the restore is interrupted. One that is interrupted goes on where it was.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use trellis_ledger::trust::Roster;
+use trellis_ledger::{Hash, Header, Seal, State};
+use trellis_replica::{History, Journal, Missing, Storage, StorageError};
+
+use crate::archive::{Archive, ArchivedHistory, Unfinished, genesis_chunk_name, unreachable};
+use crate::{Disk, OpenError, Opened, Options, Store, read_genesis, write_genesis};
+
+/// Seals are checked only on changes of the map, and on this many of the last ledgers that have any.
+const SEALED_CANDIDATES: usize = 1_024;
+/// The log is synced, and maintenance is run, after this many ledgers.
+const SYNC_LEDGERS: u64 = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error(
+        "the archive or the data folder is of the network {0}, not of the one in the configuration"
+    )]
+    OtherNetwork(Hash),
+    #[error("ledger {0} in the archive does not follow from the one before it; audit the archive")]
+    Broken(u64),
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Restored {
+    /// The store's last ledger now.
+    pub tip: u64,
+    /// The archive's. Those in between are missing, damaged, or lack a quorum's seals.
+    pub archived: u64,
+}
+
+/// `after_sync` is called now and then with the store, so that the caller can show progress and keep to a disk budget.
+pub fn restore(
+    archive: Arc<dyn Archive>,
+    network: Hash,
+    disk: Arc<dyn Disk>,
+    options: Options,
+    mut after_sync: impl FnMut(&mut Opened) -> Result<(), StorageError>,
+) -> Result<Restored, RestoreError> {
+    let history = ArchivedHistory::open(archive.clone())?;
+    let own_genesis = read_genesis(disk.clone())?;
+    let mut found = own_genesis
+        .iter()
+        .map(|it| it.hash())
+        .chain([history.genesis().hash()]);
+    if let Some(other) = found.find(|hash| *hash != network) {
+        return Err(RestoreError::OtherNetwork(other));
+    }
+    if own_genesis.is_none() {
+        write_genesis(disk.clone(), &history.genesis(), &[])?;
+    }
+    let mut opened = Store::open(disk, options)?;
+    restore_first_outputs(&history, &mut opened.store)?;
+    let recovered = &opened.recovered;
+    let proved = last_proved(
+        &history,
+        recovered.state.clone(),
+        recovered.journal.as_ref(),
+    )?;
+    for sequence in opened.recovered.state.tip().sequence + 1..=proved {
+        let (store, state) = (&mut opened.store, &mut opened.recovered.state);
+        let ledger = history
+            .ledger(sequence)?
+            .ok_or(RestoreError::Broken(sequence))?;
+        let applied = state
+            .replay(&ledger)
+            .map_err(|_| RestoreError::Broken(sequence))?;
+        store.append_ledger(&ledger, &applied, state)?;
+        store.append_seals(sequence, &history.seals(sequence)?)?;
+        if sequence.is_multiple_of(SYNC_LEDGERS) || sequence == proved {
+            store.sync_log()?;
+            while opened.maintenance.run_one() {}
+            after_sync(&mut opened)?;
+        }
+    }
+    keep_open_slots(&*archive, &history, &mut opened)?;
+    Ok(Restored {
+        tip: proved,
+        archived: history.tip(),
+    })
+}
+
+fn restore_first_outputs(history: &dyn History, store: &mut Store) -> Result<(), StorageError> {
+    for piece in store.missing(usize::MAX)? {
+        if let Missing::Chunk(index) = piece {
+            let lost = || unreachable(&genesis_chunk_name(index), "it is missing or damaged");
+            store.mend_chunk(index, &history.genesis_chunk(index)?.ok_or_else(lost)?)?;
+        }
+    }
+    Ok(())
+}
+
+struct Candidate {
+    header: Header,
+    seals: Vec<Seal>,
+    /// The map that the ledger was agreed under.
+    roster: Arc<Roster>,
+}
+
+impl Candidate {
+    fn is_sealed(&self, network: &Hash) -> bool {
+        let sealers = self.roster.sealers(network, &self.header, &self.seals);
+        self.roster.holds_a_quorum(&sealers)
+    }
+}
+
+/// The last ledger after `state` that a quorum has sealed, or that our journal says we closed.
+fn last_proved(
+    history: &dyn History,
+    mut state: State,
+    journal: Option<&Journal>,
+) -> Result<u64, RestoreError> {
+    let (network, mut proved) = (state.network(), state.tip().sequence);
+    let mut candidates = VecDeque::new();
+    while let Some(ledger) = history.ledger(state.tip().sequence + 1)? {
+        let (roster, sequence) = (state.roster().clone(), ledger.header.sequence);
+        state
+            .replay(&ledger)
+            .map_err(|_| RestoreError::Broken(sequence))?;
+        let candidate = Candidate {
+            seals: history.seals(sequence)?,
+            header: ledger.header,
+            roster,
+        };
+        let changes_map = candidate.header.trust_map != candidate.roster.hash();
+        let is_ours = journal.is_some_and(|it| it.closed.get(&sequence) == Some(&candidate.header));
+        if is_ours || changes_map && candidate.is_sealed(&network) {
+            proved = sequence;
+            candidates.clear();
+        } else if changes_map {
+            // Seals under a map that is not proved would prove nothing.
+            break;
+        } else if !candidate.seals.is_empty() {
+            candidates.push_front(candidate);
+            candidates.truncate(SEALED_CANDIDATES);
+        }
+    }
+    let sealed = candidates.iter().find(|it| it.is_sealed(&network));
+    Ok(sealed.map_or(proved, |it| it.header.sequence))
+}
+
+/// Gives the store the proposals and batches of the slots after its tip, so that the network can agree on those again.
+fn keep_open_slots(
+    archive: &dyn Archive,
+    history: &dyn History,
+    opened: &mut Opened,
+) -> Result<(), StorageError> {
+    let (store, state) = (&mut opened.store, &opened.recovered.state);
+    let tip = state.tip().sequence;
+    let mut open = Unfinished::get_since(archive, tip.saturating_sub(state.window()))?;
+    for sequence in tip + 1..=tip + 2 * state.window() {
+        if let Some(ledger) = history.ledger(sequence)? {
+            open.proposals.push(ledger.proposal);
+            open.batches.extend(ledger.batches);
+        }
+    }
+    for batch in open
+        .batches
+        .iter()
+        .filter(|it| it.is_signed_by_its_author(&state.network()))
+    {
+        store.keep_batch(batch)?;
+    }
+    for proposal in &open.proposals {
+        if proposal.value.sequence > tip && proposal.is_whole() && proposal.value.is_signed() {
+            store.keep_proposal(proposal)?;
+        }
+    }
+    store.sync_log()
+}
