@@ -45,6 +45,7 @@ confirmed nothing while others are locked. Now that leader's round must decide, 
 | --- | --- | --- | --- | --- | --- | --- |
 | Three of four | 1 | 2 | no | 86,478 | all | yes |
 | | 1 | 1 | yes | 24,432 | all | yes |
+| | 2 | 1 | no | 118,572 | 1 to 4 | |
 | Lopsided pair | 2 | 1 | no | 4,574 | all | yes |
 | Befouled pair | 1 | 2 | no | 37,107 | 1 and 4 | yes |
 
@@ -68,4 +69,4 @@ The adversary has a new move, *strand*, in three attacks of ten. In 3,000 drawn 
 Two seeds failed, against one without this change: in both versions, two overridden nodes that forgot a ballot on which a third was locked; and here an old
 disk that reused a statement's serial. On a later commit one of 3,000 failed, a node that could not get past an old trust map. We saw no early vote at work in any of them.
 
-On `meridian.toml` with four top firms lying, the slowest slot was 6,656 ms, in only 14 seeds. [It was 6,653](leader-rotation.md) in 24 before.
+On `meridian.toml` with four top firms lying, the slowest slot was 6,656 ms, in 21 seeds. [It was 6,653](leader-rotation.md) in 24 before.
