@@ -14,7 +14,7 @@
 //! | Component | Owns |
 //! | --- | --- |
 //! | `chain` | the ledger state, the membership, the last few ledgers, recent confirmations, ledger time |
-//! | `consensus` | the open slot, its leaders, the vote journal |
+//! | `consensus` | the open slots, their leaders and pace, the vote journal |
 //! | `seals` | validators' signatures on ledger headers |
 //! | `mempool` | the pool of batches, our own lane, the payments that we have taken on |
 //! | `admission` | admission control: whether to take a payment on |
@@ -69,6 +69,9 @@ mod funding;
 mod history;
 mod joining;
 mod map_history;
+
+#[cfg(test)]
+mod test_node;
 
 pub use admission::Try;
 pub use answer::{Answer, TryLater};

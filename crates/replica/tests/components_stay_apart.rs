@@ -4,8 +4,9 @@ use std::fs;
 use std::path::Path;
 
 /// Each is a folder of `src`, with the struct that holds its state. The chain is apart, since all may read it.
-const COMPONENTS: [(&str, &str); 7] = [
+const COMPONENTS: [(&str, &str); 8] = [
     ("admission", "Admission"),
+    ("clock_monitor", "ClockMonitor"),
     ("consensus", "Consensus"),
     ("governance", "Governance"),
     ("liveness", "Liveness"),
@@ -39,6 +40,10 @@ fn sources() -> Vec<Source> {
     while let Some(folder) = folders.pop() {
         for entry in fs::read_dir(folder).unwrap() {
             let path = entry.unwrap().path();
+            // It stands in for the router in components' tests, and is compiled for nothing else.
+            if path.ends_with("test_node") {
+                continue;
+            }
             if path.is_dir() {
                 folders.push(path);
                 continue;

@@ -6,6 +6,8 @@ mod clock;
 mod confirmations;
 mod limits;
 mod membership;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,6 +1,8 @@
 //! Compares the nodes' wall clocks, so that an operator can be told which are wrong. No decision depends on it.
 
 mod limits;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

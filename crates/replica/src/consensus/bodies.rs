@@ -1,7 +1,7 @@
 //! The bodies behind the hashes that SCP votes on. A body is a proposal and the batches that it lists.
 //!
-//! We vote for a value only when its whole body is in our log, and synced. So whatever a quorum votes for, some honest
-//! node can still supply after any power cut.
+//! We nominate a value, or vote to commit it, only when its whole body is in our log, and synced. So whatever a quorum
+//! decides, some honest node can still supply after any power cut.
 
 use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
 

@@ -22,6 +22,8 @@ mod proposing;
 mod reminders;
 mod reputation;
 mod statements;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -4,6 +4,8 @@ mod edit_queue;
 mod endorser;
 mod limits;
 mod safety_check;
+#[cfg(test)]
+mod tests;
 
 use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Verdict};
 use trellis_ledger::{Amendment, Hash};

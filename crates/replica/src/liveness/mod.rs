@@ -6,6 +6,8 @@
 //! is partitioned. A ping goes both ways, so this also finds a node that hears but is not heard.
 
 mod limits;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

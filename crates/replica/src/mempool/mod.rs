@@ -11,6 +11,8 @@ mod pending;
 mod receiving;
 mod settling;
 mod spreading;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

@@ -6,6 +6,8 @@
 mod limits;
 mod map_changes;
 mod serving;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,0 +1,181 @@
+//! A store in memory that holds outputs and seals. The components that are tested on it need no more.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
+
+use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
+use trellis_ledger::{Applied, Batch, Genesis, Header, Ledger, Output, Proposal, Seal, State};
+
+use crate::{History, JournalEntry, KnownChanges, Missing, Storage, StorageError};
+
+type Stored<T> = Result<T, StorageError>;
+
+#[derive(Clone)]
+pub(super) struct MemoryStore {
+    genesis: Arc<Genesis>,
+    contents: Arc<Mutex<Contents>>,
+}
+
+#[derive(Default)]
+struct Contents {
+    outputs: Vec<Output>,
+    ledgers: BTreeMap<u64, Ledger>,
+    seals: BTreeMap<u64, Vec<Seal>>,
+}
+
+impl MemoryStore {
+    pub fn new(genesis: Genesis, outputs: Vec<Output>) -> MemoryStore {
+        let contents = Contents {
+            outputs,
+            ..Contents::default()
+        };
+        MemoryStore {
+            genesis: Arc::new(genesis),
+            contents: Arc::new(Mutex::new(contents)),
+        }
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&mut Contents) -> T) -> Stored<T> {
+        Ok(work(&mut self.contents.lock().unwrap()))
+    }
+}
+
+fn unsupported<T>() -> Stored<T> {
+    Err(StorageError::Failed(
+        "the store for tests cannot be repaired or replaced".into(),
+    ))
+}
+
+impl Storage for MemoryStore {
+    fn output(&mut self, number: u64) -> Stored<Output> {
+        self.with(|it| it.outputs[number as usize])
+    }
+
+    fn keep_batch(&mut self, _: &Batch) -> Stored<()> {
+        Ok(())
+    }
+
+    fn keep_proposal(&mut self, _: &Proposal) -> Stored<()> {
+        Ok(())
+    }
+
+    fn append_ledger(&mut self, ledger: &Ledger, applied: &Applied, _: &State) -> Stored<()> {
+        self.with(|it| {
+            it.outputs
+                .extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
+            it.ledgers.insert(ledger.header.sequence, ledger.clone());
+        })
+    }
+
+    fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Stored<()> {
+        self.with(|it| it.seals.entry(sequence).or_default().extend(seals))
+    }
+
+    fn sync_log(&mut self) -> Stored<()> {
+        Ok(())
+    }
+
+    fn write_journal(&mut self, _: &[JournalEntry]) -> Stored<()> {
+        Ok(())
+    }
+
+    fn history(&self) -> Arc<dyn History> {
+        Arc::new(self.clone())
+    }
+
+    fn missing(&mut self, _: usize) -> Stored<Vec<Missing>> {
+        Ok(Vec::new())
+    }
+
+    fn has_all_outputs(&self) -> bool {
+        true
+    }
+
+    fn mend_chunk(&mut self, _: u64, _: &[u8]) -> Stored<()> {
+        unsupported()
+    }
+
+    fn mend_ledger(&mut self, _: &Ledger) -> Stored<()> {
+        unsupported()
+    }
+
+    fn fill_gap(&mut self, _: &[Ledger]) -> Stored<()> {
+        unsupported()
+    }
+
+    fn begin_snapshot(&mut self, _: &State, _: &Manifest) -> Stored<Vec<u32>> {
+        unsupported()
+    }
+
+    fn keep_snapshot_chunk(&mut self, _: u32, _: &[u8]) -> Stored<()> {
+        unsupported()
+    }
+
+    fn finish_snapshot(&mut self, _: Vec<u8>, _: Manifest) -> Stored<()> {
+        unsupported()
+    }
+}
+
+impl History for MemoryStore {
+    fn genesis(&self) -> Arc<Genesis> {
+        self.genesis.clone()
+    }
+
+    fn genesis_chunk(&self, _: u64) -> Stored<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    fn tip(&self) -> u64 {
+        self.contents.lock().unwrap().ledgers.len() as u64
+    }
+
+    fn outputs_at_hand(&self, numbers: &[u64]) -> Stored<Vec<Option<Output>>> {
+        self.with(|it| {
+            numbers
+                .iter()
+                .map(|number| it.outputs.get(*number as usize).copied())
+                .collect()
+        })
+    }
+
+    fn header(&self, sequence: u64) -> Stored<Option<Header>> {
+        Ok(self.ledger(sequence)?.map(|ledger| ledger.header))
+    }
+
+    fn ledger(&self, sequence: u64) -> Stored<Option<Ledger>> {
+        self.with(|it| it.ledgers.get(&sequence).cloned())
+    }
+
+    fn stranded_ledger(&self, _: u64) -> Stored<Option<Ledger>> {
+        Ok(None)
+    }
+
+    fn seals(&self, sequence: u64) -> Stored<Vec<Seal>> {
+        self.with(|it| it.seals.get(&sequence).cloned().unwrap_or_default())
+    }
+
+    fn seals_at_hand(&self, sequence: u64) -> Stored<Vec<Seal>> {
+        self.seals(sequence)
+    }
+
+    fn gaps(&self) -> Vec<RangeInclusive<u64>> {
+        Vec::new()
+    }
+
+    fn snapshot_schedule(&self) -> Option<Schedule> {
+        None
+    }
+
+    fn snapshots(&self) -> Vec<Snapshot> {
+        Vec::new()
+    }
+
+    fn snapshot_part(&self, _: u64, _: Part) -> Stored<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    fn known_map_changes(&self) -> KnownChanges {
+        KnownChanges::default()
+    }
+}
