@@ -22,12 +22,12 @@ def make_network(validators):
     regions = list(dict.fromkeys(firm["region"] for firm in models))
     sizes = [min(FIRM_VALIDATORS, left) for left in range(validators, 0, -FIRM_VALIDATORS)]
     names = [f"m{number + 1:02}" for number in range(len(sizes))]
-    top, outer, dice = names[:TOP_FIRMS], names[TOP_FIRMS:], random.Random(validators)
+    top, outer, rng = names[:TOP_FIRMS], names[TOP_FIRMS:], random.Random(validators)
     lines = [meridian[meridian.index("[charter]"):meridian.index("[[firm]]")].strip()]
     for number, (name, size) in enumerate(zip(names, sizes)):
         # Meridian's top tier has its partners among the first seven outer firms, which trust only that tier.
         candidates, most = (outer[:7], 3) if name in top else (outer, 0 if name in outer[:7] else 6)
-        partners = dice.sample(candidates, min(dice.randint(0, most), len(candidates)))
+        partners = rng.sample(candidates, min(rng.randint(0, most), len(candidates)))
         trusts = sorted({*top, name, *partners})
         firm = {
             "name": name,

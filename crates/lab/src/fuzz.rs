@@ -1,4 +1,4 @@
-//! Every decoder that a peer, a client or a disk feeds, behind one door for fuzzers.
+//! Every decoder that a peer, a client or a disk feeds, behind one entry point for fuzzers.
 //!
 //! Whatever decodes must encode to the same bytes, so that nothing has two hashes, and is then put through the checks
 //! that a node would run on it before trusting it. None of that may panic.

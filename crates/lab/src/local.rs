@@ -14,7 +14,8 @@ use crate::clock::{Clock, unix_ms};
 use crate::measure::signature_floor_us;
 use crate::report::BadInput;
 use crate::run::{
-    Host, Options, Plan, Ports, Setting, Site, Summary, Ward, interruptible, play, remove_folder,
+    Host, Options, Plan, Ports, Setting, Site, Summary, Supervisor, interruptible, play,
+    remove_folder,
 };
 use crate::verdict;
 
@@ -80,8 +81,11 @@ pub fn run(
     let site = Site::prepare(&setting, 0, &out)?;
     let record = interruptible(async {
         eprintln!("starting {nodes} nodes");
-        let ward = Ward::open(&setting, 0, &site, &logs)?;
-        if let Err(error) = ward.warm_up(&setting, Instant::now() + START_WITHIN).await {
+        let supervisor = Supervisor::open(&setting, 0, &site, &logs)?;
+        if let Err(error) = supervisor
+            .warm_up(&setting, Instant::now() + START_WITHIN)
+            .await
+        {
             summary.misses.push(format!("{error:#}"));
             return Ok(None);
         }
@@ -89,12 +93,12 @@ pub fn run(
         let record = play(
             &setting,
             &site,
-            &ward,
+            &supervisor,
             Clock::starting_at(unix_ms() + LEAD_MS),
             &mut summary,
         )
         .await?;
-        summary.troubles.extend(ward.close().await);
+        summary.troubles.extend(supervisor.close().await);
         Ok(record)
     })?;
 

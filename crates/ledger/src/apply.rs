@@ -123,6 +123,7 @@ impl State {
         Some(())
     }
 
+    /// Once the money has moved: records the batches and their notices, and makes the new header the tip.
     pub(crate) fn advance(
         &mut self,
         proposal: &Proposal,

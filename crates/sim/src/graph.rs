@@ -253,7 +253,7 @@ fn firm_and(firm: usize, group: NamedQuorumSet) -> NamedQuorumSet {
     }
 }
 
-/// Everybody needs `f0`, which is content with one other firm. The gate finds that safe against a liar, even that firm.
+/// Everybody needs `f0`, which is content with one other firm. The safety check finds that safe against a liar, even that firm.
 fn hub(rng: &mut SeededRng) -> Graph {
     let count = rng.count(5..=6);
     let mut firms = vec![(1, firm_and(0, of_firms(count - 2, 1..count))); count];

@@ -43,7 +43,7 @@ pub struct Process {
     pub maintenance: Maintenance,
     pub inbox: Vec<Arrival>,
     pub unchecked: Vec<Batch>,
-    /// Payments that it answered with "pending", and owes a last word on.
+    /// Payments that it answered with "pending", and has yet to give its last answer to.
     pub owed: BTreeSet<Hash>,
     /// A steady clock starts anywhere.
     pub steady_offset_ms: u64,

@@ -22,8 +22,8 @@ const MIN_POOL: usize = 8;
 /// How many spent numbers it remembers, to know a node's stale listing when it sees one.
 const MAX_REMEMBERED: usize = 65_536;
 const MAX_SWEPT: usize = 64;
-/// How long after a rush the outputs made for it are kept.
-const RUSH_MEMORY: Duration = Duration::from_secs(60);
+/// How long after a peak in demand the outputs made for it are kept.
+const PEAK_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Coin {
@@ -77,10 +77,22 @@ pub(super) struct Purse {
     taken: HashSet<u64>,
     spent: VecDeque<u64>,
     in_flight: usize,
-    /// What the payments in flight pay back to the wallet: how many outputs, and their total.
-    returning: (usize, u128),
-    /// The highest recent demand, and when it was.
-    rush: Option<(usize, Instant)>,
+    returning: Returning,
+    peak: Option<Peak>,
+}
+
+/// The outputs that the payments in flight pay back to the wallet.
+#[derive(Default)]
+struct Returning {
+    count: usize,
+    total: u128,
+}
+
+/// The highest recent demand.
+#[derive(Clone, Copy)]
+struct Peak {
+    demand: usize,
+    at: Instant,
 }
 
 impl Purse {
@@ -120,7 +132,7 @@ impl Purse {
         if sum < needed {
             return self.make_up(needed, coins);
         }
-        let pool_after = self.free.len() - coins.len() + self.returning.0 + 1;
+        let pool_after = self.free.len() - coins.len() + self.returning.count + 1;
         let surplus = pool_after.saturating_sub(MIN_POOL.max(4 * self.note_demand(demand, now)));
         let swept = surplus
             .min(MAX_SWEPT)
@@ -134,12 +146,12 @@ impl Purse {
     /// What to do when the largest free outputs, as many as one payment can spend, come to less than `needed`.
     fn make_up(&self, needed: u128, largest: Vec<Coin>) -> Choice {
         let free: u128 = self.free.iter().map(|coin| u128::from(coin.amount)).sum();
-        let available = free + self.returning.1 + u128::from(self.unlisted.total);
+        let available = free + self.returning.total + u128::from(self.unlisted.total);
         if available < needed {
             Choice::Short {
                 available: clamp(available),
             }
-        } else if u128::from(total(&largest)) + self.returning.1 >= needed {
+        } else if u128::from(total(&largest)) + self.returning.total >= needed {
             Choice::Wait
         } else if largest.len() == MAX_PARTS {
             Choice::Merge {
@@ -153,9 +165,11 @@ impl Purse {
 
     fn note_demand(&mut self, demand: usize, now: Instant) -> usize {
         let higher = self
-            .rush
-            .filter(|(highest, at)| *highest > demand && now < *at + RUSH_MEMORY);
-        self.rush.insert(higher.unwrap_or((demand, now))).0
+            .peak
+            .filter(|peak| peak.demand > demand && now < peak.at + PEAK_MEMORY);
+        self.peak
+            .insert(higher.unwrap_or(Peak { demand, at: now }))
+            .demand
     }
 
     /// Shares the lack of outputs among those that are free, and makes no piece too small for a payment like this one.
@@ -174,7 +188,7 @@ impl Purse {
             .saturating_sub(spending);
         let lack = MAX_POOL
             .min(2 * demand - 1)
-            .saturating_sub(free + self.returning.0 + 1);
+            .saturating_sub(free + self.returning.count + 1);
         let wanted = need.room.min(1 + lack.div_ceil(free + 1)) as u64;
         let pieces = wanted.min(change / useful).max(change.min(1));
         (0..pieces)
@@ -189,20 +203,16 @@ impl Purse {
             self.taken.insert(coin.number);
         }
         self.in_flight += 1;
-        self.returning = (
-            self.returning.0 + returning.len(),
-            self.returning.1 + u128::from(total(returning)),
-        );
+        self.returning.count += returning.len();
+        self.returning.total += u128::from(total(returning));
     }
 
     /// Ends a reservation: with the number of the payment's first output if it was confirmed. `returning` is as it
     /// was reserved, each numbered by its place among the payment's outputs.
     pub fn settle(&mut self, coins: &[Coin], returning: &[Coin], first_output: Option<u64>) {
         self.in_flight -= 1;
-        self.returning = (
-            self.returning.0 - returning.len(),
-            self.returning.1 - u128::from(total(returning)),
-        );
+        self.returning.count -= returning.len();
+        self.returning.total -= u128::from(total(returning));
         let Some(first_output) = first_output else {
             for coin in coins {
                 self.taken.remove(&coin.number);

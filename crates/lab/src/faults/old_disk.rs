@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 const TIME_GRAIN: Duration = Duration::from_secs(1);
 
 /// Copies the bulk of `from` while its node runs, and the files that changed meanwhile with the node frozen.
-pub(super) fn photograph(
+pub(super) fn copy_at_one_instant(
     from: &Path,
     to: &Path,
     mut freeze: impl FnMut(bool) -> io::Result<()>,

@@ -10,7 +10,7 @@ use super::{host_called, read_plan};
 use crate::clock::{Clock, micros, seconds};
 use crate::measure::signature_floor_us;
 use crate::report::BadInput;
-use crate::run::{Setting, Site, Summary, Ward, interruptible, play};
+use crate::run::{Setting, Site, Summary, Supervisor, interruptible, play};
 
 /// The ends of a host's logs go back with its summary, this much of them in all.
 const LOG_BYTES: usize = 96 << 10;
@@ -116,17 +116,18 @@ pub fn run(
     }
 
     let outcome = interruptible(async {
-        let ward = Ward::open(&setting, host, &site, &logs)?;
+        let supervisor = Supervisor::open(&setting, host, &site, &logs)?;
         if !done {
             if summary.resumed_s.is_empty() {
                 summary.misses.extend(
-                    ward.warm_up(&setting, clock.instant(0))
+                    supervisor
+                        .warm_up(&setting, clock.instant(0))
                         .await
                         .err()
                         .map(|error| error.to_string()),
                 );
             }
-            play(&setting, &site, &ward, clock, &mut summary).await?;
+            play(&setting, &site, &supervisor, clock, &mut summary).await?;
             copy_log_tails(&logs, out)?;
             summary.write(out)?;
             done = true;

@@ -1,6 +1,6 @@
 //! One host's part of a run of real processes, whether the run has one host or many.
 //!
-//! A host prepares its [`Site`], keeps its nodes in a [`Ward`], may [`carry`] a share of the load, and hands back a
+//! A host prepares its [`Site`], keeps its nodes in a [`Supervisor`], may [`carry`] a share of the load, and hands back a
 //! [`Summary`], from which the verdict is drawn.
 
 mod clients;
@@ -9,7 +9,7 @@ mod plan;
 mod ports;
 mod site;
 mod summary;
-mod ward;
+mod supervisor;
 mod watch;
 
 use anyhow::bail;
@@ -22,7 +22,7 @@ pub use plan::{Host, Options, Plan, Setting};
 pub use ports::Ports;
 pub use site::{Site, remove_folder};
 pub use summary::{ClientSummary, LedgerDigest, Summary};
-pub use ward::Ward;
+pub use supervisor::Supervisor;
 
 use crate::catch_up::await_arrival;
 use crate::clock::Clock;
@@ -32,7 +32,7 @@ use crate::record::Record;
 pub async fn play(
     setting: &Setting,
     site: &Site,
-    ward: &Ward,
+    supervisor: &Supervisor,
     clock: Clock,
     summary: &mut Summary,
 ) -> anyhow::Result<Option<Record>> {
@@ -61,11 +61,11 @@ pub async fn play(
     };
     let arrival = async {
         let latecomer = setting.schedule.latecomer?;
-        Some(await_arrival(ward.client(latecomer.node)?, latecomer, clock).await)
+        Some(await_arrival(supervisor.client(latecomer.node)?, latecomer, clock).await)
     };
     let (troubles, usage, clients, arrival, edits) = tokio::join!(
-        ward.treat(clock, from_s.unwrap_or(0.0)),
-        ward.measure(clock, setting.measured_s()),
+        supervisor.inject_faults(clock, from_s.unwrap_or(0.0)),
+        supervisor.measure(clock, setting.measured_s()),
         clients,
         arrival,
         edits
@@ -78,7 +78,7 @@ pub async fn play(
     (summary.clients, record) = clients?.unzip();
     (summary.start_unix_ms, summary.troubles, summary.usage) =
         (clock.start_unix_ms, troubles, usage);
-    summary.troubles.extend(ward.ended());
+    summary.troubles.extend(supervisor.ended());
     Ok(record)
 }
 

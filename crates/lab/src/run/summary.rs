@@ -14,7 +14,7 @@ use trellis_ledger::Hash;
 use trellis_ledger::trust::{NamedQuorumSet, Roster};
 
 use super::EditOutcome;
-use super::ward::Troubles;
+use super::supervisor::Troubles;
 use crate::catch_up::Arrival;
 use crate::check::{Closed, Findings, Sighting};
 use crate::columns::{self, Row};

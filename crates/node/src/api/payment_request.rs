@@ -22,12 +22,14 @@ use crate::handle::View;
 /// Under overload, a client that has waited for one ledger and this much more is told "try later", though its payment
 /// stays pending. Otherwise it would time out, take this node for dead, and stop sending payments here, so that this
 /// node's share of the next ledgers would go unused.
-const OVERDUE: Duration = Duration::from_millis(1_400);
-const USUAL_LEDGER_MS: u64 = 3_000;
+const OVERLOAD_GRACE: Duration = Duration::from_millis(1_400);
+/// The wait for one ledger counts as at least this long, however close together ledgers are.
+const MIN_LEDGER_WAIT_MS: u64 = 3_000;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Progress {
     #[default]
+    /// The replica has said nothing of it yet.
     NoStatus,
     Pending,
     Replied,
@@ -48,8 +50,8 @@ pub(crate) struct PaymentRequest {
     updates: mpsc::UnboundedReceiver<IndexedUpdate>,
     /// `None` once the wait is over.
     deadline: Option<Instant>,
-    /// When the payments will be [`OVERDUE`]. `None` once that has passed.
-    overdue: Option<Instant>,
+    /// When an overloaded node stops waiting; see [`OVERLOAD_GRACE`]. `None` once that has passed.
+    cutoff: Option<Instant>,
     /// A ledger that every update reflects: the tip when it began, or 0 if some payment was refused without the replica.
     known_at: u64,
 }
@@ -77,8 +79,9 @@ impl PaymentRequest {
         let mut classify = retry_classifier.classify(now.steady_ms, retried, is_overloaded);
         let (mut request, subscriber) = PaymentRequest::new(api, payments.len(), wait);
         let charter = api.handle.view().borrow().rulebook.charter.clone();
-        let overdue = Duration::from_millis(charter.ledger_ms.max(USUAL_LEDGER_MS)) + OVERDUE;
-        request.overdue = (overdue < wait).then(|| Instant::now() + overdue);
+        let cutoff =
+            Duration::from_millis(charter.ledger_ms.max(MIN_LEDGER_WAIT_MS)) + OVERLOAD_GRACE;
+        request.cutoff = (cutoff < wait).then(|| Instant::now() + cutoff);
         let mut queued = Vec::with_capacity(payments.len());
         for (index, payment) in (0..).zip(payments) {
             let payment = match payment {
@@ -126,7 +129,7 @@ impl PaymentRequest {
             ready: Vec::new(),
             updates,
             deadline,
-            overdue: None,
+            cutoff: None,
             known_at: api.handle.view().borrow().tip.sequence,
         };
         let subscriber = Subscriber {
@@ -162,13 +165,13 @@ impl PaymentRequest {
     async fn receive(&mut self) -> Vec<IndexedUpdate> {
         let mut updates = Vec::new();
         let receiving = self.updates.recv_many(&mut updates, usize::MAX);
-        let received = match self.overdue.or(self.deadline) {
+        let received = match self.cutoff.or(self.deadline) {
             Some(deadline) => timeout_at(deadline, receiving).await,
             None => Ok(receiving.await),
         };
         let is_unreplied = |progress| progress != Progress::Replied;
         match received {
-            Err(_) if self.overdue.take().is_some() => {
+            Err(_) if self.cutoff.take().is_some() => {
                 let is_overloaded = self.api.handle.view().borrow().overloaded;
                 let update = StatusUpdate::try_later(TryLater::Overloaded);
                 self.for_each_payment(|progress| is_overloaded && is_unreplied(progress), update)

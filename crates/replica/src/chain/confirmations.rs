@@ -12,6 +12,7 @@ use super::limits::{REMEMBERED_MS, REMEMBERED_WINDOWS};
 use crate::rng::first_u64;
 use crate::{Answer, History, StorageError, TryLater};
 
+/// The payments that one ledger confirmed.
 struct Page {
     sequence: u64,
     /// An upper bound, if the ledger's header is damaged too.
@@ -158,9 +159,9 @@ impl RecentConfirmations {
 
     fn page(&self, header: &Header, confirmations: Vec<Confirmation>) -> Page {
         let mut positions = HashTable::with_capacity(confirmations.len());
-        let slot_of = |position: &u32| self.slot(&confirmations[*position as usize].id);
+        let hash_at = |position: &u32| self.table_hash(&confirmations[*position as usize].id);
         for position in 0..confirmations.len() as u32 {
-            positions.insert_unique(slot_of(&position), position, slot_of);
+            positions.insert_unique(hash_at(&position), position, hash_at);
         }
         Page {
             sequence: header.sequence,
@@ -175,14 +176,14 @@ impl RecentConfirmations {
         let at = |position: &u32| page.confirmations[*position as usize];
         let found = page
             .positions
-            .find(self.slot(id), |position| at(position).id == *id)?;
+            .find(self.table_hash(id), |position| at(position).id == *id)?;
         Some(Answer::Confirmed {
             ledger: page.sequence,
             first_output: at(found).first_output,
         })
     }
 
-    fn slot(&self, id: &Hash) -> u64 {
+    fn table_hash(&self, id: &Hash) -> u64 {
         let product = u128::from(first_u64(id)) * u128::from(self.salt);
         product as u64 ^ (product >> 64) as u64
     }

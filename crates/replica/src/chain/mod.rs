@@ -42,7 +42,7 @@ pub(crate) struct Chain {
     network: Hash,
     history: Arc<dyn History>,
     state: State,
-    /// Under the map that the open slot runs under.
+    /// Under the map that the open slots run under.
     membership: Membership,
     /// The map under which the tip was agreed. After a start it is the current one.
     tip_roster: Arc<Roster>,

@@ -64,7 +64,7 @@ impl OpenSlot {
 }
 
 impl Consensus {
-    /// Draws the lessons of the first open slot. Its `ledger` has been applied, but the membership and the pool are
+    /// Updates counters and leaders' reputations from the first open slot. Its `ledger` has been applied, but the membership and the pool are
     /// still those of the slot.
     pub fn review_slot(&mut self, cx: &mut Context, pool: &Pool, ledger: &Ledger, arrived_ms: u64) {
         cx.counters.first_ballot_ledgers += u64::from(self.first().scp.decided_on_first_ballot());

@@ -67,7 +67,7 @@ pub(super) const BLAMELESS_AFTER_MS: u64 = 2 * OVERDUE_MS;
 
 // Overdue slots.
 
-/// Peers that are this many windows ahead no longer have the open slot's ledger in memory.
+/// Peers that are this many windows ahead no longer have our next ledger in memory.
 pub(super) const LEFT_BEHIND_WINDOWS: u64 = LAST_WINDOWS + 1;
 /// How long a missed slot gets to finish in lockstep before we send a reminder. More often would exceed rate limits.
 pub(super) const LOCKSTEP_REMINDER_MS: u64 = 25;

@@ -123,7 +123,7 @@ impl Endorser {
     }
 
     /// The endorsements that the ledger should have from `validator`, and that are not on their way. They come at most
-    /// once a ledger, since a batch from everyone to everyone is dear, and only one edit can take effect anyway.
+    /// once a ledger, since a batch from everyone to everyone is costly, and only one edit can take effect anyway.
     pub fn endorse(&mut self, state: &State, validator: &PublicKey) -> Vec<Notice> {
         let (roster, sequence) = (state.roster(), state.tip().sequence);
         let Some(validator) = roster

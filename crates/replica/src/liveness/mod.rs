@@ -112,7 +112,7 @@ impl Liveness {
     }
 
     /// Concludes the poll if its time is up. `resumed_ms` is when the process last ran again after a pause.
-    pub fn judge(
+    pub fn conclude_poll(
         &mut self,
         cx: &mut Context,
         is_overloaded: bool,

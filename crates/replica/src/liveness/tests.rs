@@ -25,7 +25,7 @@ impl Detector {
         let mut events = Vec::new();
         for _ in 0..ms / TURN_MS {
             let cx = &mut self.node.cx();
-            events.extend(self.liveness.judge(cx, self.is_overloaded, None));
+            events.extend(self.liveness.conclude_poll(cx, self.is_overloaded, None));
             self.liveness.probe(cx, true);
             self.node.wait(TURN_MS);
             for ping in self.node.sent() {

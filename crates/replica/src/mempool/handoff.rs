@@ -7,7 +7,7 @@ use trellis_quorum::NodeSet;
 
 use super::Mempool;
 use super::limits::{BYTES_PER_PACKER, PACKER_BACKOFF_WINDOWS, PACKER_LAG_MS};
-use super::pending::Place;
+use super::pending::Location;
 use crate::context::{Context, View};
 use crate::{Answer, Message, TryLater};
 
@@ -43,10 +43,10 @@ impl Mempool {
             .filter_map(|key| roster.id(key));
         let mut packers = view.present() & colleagues;
         if packers.is_empty() {
-            // A validator's news of its tip is a ledger older, at times, than it is behind.
+            // What we last heard of a validator's tip may be a ledger old, so it gets one ledger's time more.
             let lag_ms = PACKER_LAG_MS + view.charter().ledger_ms;
             let since_ms = view.state.tip().close_time_ms.saturating_sub(lag_ms);
-            // The ledger after a slow slot follows at once, so then that news is two ledgers old, and seconds.
+            // After a slow slot, close times jump by seconds. So one that is near by sequence will do as well.
             let near = view
                 .peers
                 .at_least(view.tip().saturating_sub(view.windows(2)))
@@ -56,11 +56,11 @@ impl Mempool {
         packers - unfit.collect()
     }
 
-    /// The one that they go to for now.
+    /// The validator that gets our next handoff.
     pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
         let fit = self.fit_packers(view);
-        let in_step = fit & view.peers.willing_to_lead(u64::MAX);
-        let able = if in_step.is_empty() { fit } else { in_step };
+        let voting = fit & view.peers.willing_to_lead(u64::MAX);
+        let able = if voting.is_empty() { fit } else { voting };
         let turn = (self.packers.handed_bytes / BYTES_PER_PACKER).checked_rem(able.len())?;
         able.iter()
             .nth(turn)
@@ -92,15 +92,15 @@ impl Mempool {
         let Some(packer) = self.packer(cx).filter(|_| !is_partitioned) else {
             return self.do_without_packer(cx);
         };
-        for run in self.take_runs() {
-            for (id, payment) in &run {
+        for group in self.take_queued() {
+            for (id, payment) in &group {
                 self.packers.handed_bytes = self
                     .packers
                     .handed_bytes
                     .wrapping_add(payment.bytes().len());
-                self.pending.place(cx, id, Place::HandedTo(packer));
+                self.pending.move_to(cx, id, Location::HandedTo(packer));
             }
-            let payments = run.into_iter().map(|(_, payment)| payment).collect();
+            let payments = group.into_iter().map(|(_, payment)| payment).collect();
             cx.send(packer, Message::Handoff(payments));
         }
     }
@@ -108,9 +108,9 @@ impl Mempool {
     /// Sets aside the queued payments that we promised to keep, and turns the rest away.
     fn do_without_packer(&mut self, cx: &mut Context) {
         let mut given_up = Vec::new();
-        for (id, _) in self.take_runs().into_iter().flatten() {
+        for (id, _) in self.take_queued().into_iter().flatten() {
             if self.pending.is_kept(&id) {
-                self.pending.place(cx, &id, Place::Aside);
+                self.pending.move_to(cx, &id, Location::Aside);
             } else {
                 given_up.push((id, Answer::TryLater(TryLater::NoValidator)));
             }

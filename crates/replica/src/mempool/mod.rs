@@ -22,7 +22,7 @@ use self::exclusion::Exclusion;
 use self::handoff::Packers;
 use self::limits::LOST_MS;
 use self::own_lane::Lane;
-use self::pending::{Pending, Place};
+use self::pending::{Location, Pending};
 use self::spreading::Spreading;
 use crate::context::{Context, View};
 use crate::pool::{Held, Pool};
@@ -200,7 +200,7 @@ impl Mempool {
     }
 
     fn queue_again(&mut self, view: &View, id: Hash, payment: &Payment) {
-        self.pending.place(view, &id, Place::Queue);
+        self.pending.move_to(view, &id, Location::Queue);
         self.lane.push(view.now, id, payment);
     }
 }

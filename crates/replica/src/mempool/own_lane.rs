@@ -1,7 +1,7 @@
 //! Our own lane: when to cut a batch.
 //!
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
-//! proposal waits a whole ledger. So a lane cuts just in time to reach each leader.
+//! proposal waits for the next. So a lane cuts just in time to reach each leader.
 
 use trellis_ledger::trust::{Notice, SignedEdit};
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
@@ -9,7 +9,7 @@ use trellis_quorum::NodeSet;
 
 use super::Mempool;
 use super::limits::{EARLY_CUT_MS, GATHER_MS, LONG_LEDGER_MS, SHORT_LEDGER_CUT_MS};
-use super::pending::Place;
+use super::pending::Location;
 use crate::context::{Context, View};
 use crate::pool::Held;
 use crate::progress::Forecast;
@@ -42,16 +42,16 @@ impl Lane {
     /// once the oldest has waited long enough.
     fn cut_ms(&self, view: &View, forecast: &Forecast) -> u64 {
         let tuning = view.config.tuning;
-        let is_leisurely = view.charter().ledger_ms >= LONG_LEDGER_MS;
+        let has_slow_ledgers = view.charter().ledger_ms >= LONG_LEDGER_MS;
         let deadlines = forecast.proposals.iter().flat_map(|coming| {
             let lead_ms = view.peers.one_way_ms(&view.key_of(coming.leader)) + tuning.cut_margin_ms;
             // If the last cut is held up and misses, only what came after the early one waits for another ledger.
-            [0, if is_leisurely { EARLY_CUT_MS } else { 0 }]
+            [0, if has_slow_ledgers { EARLY_CUT_MS } else { 0 }]
                 .map(|early_ms| coming.due_ms.saturating_sub(lead_ms + early_ms))
         });
         let next_ms = deadlines.filter(|at_ms| *at_ms >= self.oldest_ms).min();
         let longest_ms = match next_ms {
-            _ if is_leisurely => tuning.cut_age_ms,
+            _ if has_slow_ledgers => tuning.cut_age_ms,
             _ if forecast.is_resting => GATHER_MS,
             Some(_) if view.window() > 1 => tuning.cut_age_ms,
             _ => forecast
@@ -79,9 +79,9 @@ impl Mempool {
         lane.bytes >= cx.config.tuning.cut_bytes || cx.is_due(at_ms)
     }
 
-    /// Empties the queue into runs of payments that each fit a batch, leaving out any that were answered meanwhile.
-    pub(super) fn take_runs(&mut self) -> Vec<Vec<(Hash, Payment)>> {
-        let (mut runs, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
+    /// Empties the queue into groups that each fit a batch, leaving out any that were answered meanwhile.
+    pub(super) fn take_queued(&mut self) -> Vec<Vec<(Hash, Payment)>> {
+        let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
         self.lane.bytes = 0;
         for id in std::mem::take(&mut self.lane.queue) {
             let Some(payment) = self.pending.queued(&id) else {
@@ -89,20 +89,21 @@ impl Mempool {
             };
             bytes = bytes.saturating_add(payment.bytes().len());
             if bytes > MAX_BATCH_BYTES {
-                runs.push(Vec::new());
+                groups.push(Vec::new());
                 bytes = payment.bytes().len();
             }
-            runs.last_mut()
-                .expect("the first payment began a run")
+            groups
+                .last_mut()
+                .expect("the first payment began a group")
                 .push((id, payment.clone()));
         }
-        runs
+        groups
     }
 
     /// Packs all queued payments into batches and sends them out, directly to the firms of the coming `leaders`.
     pub fn cut(&mut self, cx: &mut Context, leaders: NodeSet) -> Result<(), Halt> {
-        for run in self.take_runs() {
-            self.cut_batch(cx, Vec::new(), &run, leaders)?;
+        for group in self.take_queued() {
+            self.cut_batch(cx, Vec::new(), &group, leaders)?;
         }
         Ok(())
     }
@@ -136,14 +137,14 @@ impl Mempool {
         &mut self,
         cx: &mut Context,
         notices: Vec<Notice>,
-        run: &[(Hash, Payment)],
+        group: &[(Hash, Payment)],
         leaders: NodeSet,
     ) -> Result<(), Halt> {
         // Numbers come from the clock, so they rise across a restart or a lost disk without a sync for each batch.
         let last = self.lane.last_number.max(cx.state.lane_tip(&cx.key));
         let number = cx.now.wall_ms.max(last.saturating_add(1));
         self.lane.last_number = number;
-        let payments: Vec<&[u8]> = run
+        let payments: Vec<&[u8]> = group
             .iter()
             .map(|(_, payment)| &payment.bytes()[..])
             .collect();
@@ -154,14 +155,14 @@ impl Mempool {
             notices,
             payments.concat(),
         )
-        .expect("a run of whole payments, an edit, or a list of endorsements fits a batch");
-        for (id, _) in run {
-            self.pending.place(cx, id, Place::Batch(number));
+        .expect("a group of whole payments, an edit, or a list of endorsements fits a batch");
+        for (id, _) in group {
+            self.pending.move_to(cx, id, Location::Batch(number));
         }
         cx.disk.keep_batch(&batch)?;
         self.spreading.publish(cx, &batch, leaders);
         // Each payment's signatures and inputs were checked at admission.
-        let checked = run.iter().map(|(id, _)| Checked {
+        let checked = group.iter().map(|(id, _)| Checked {
             id: *id,
             signed: true,
             funded: true,

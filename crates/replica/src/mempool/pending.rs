@@ -9,7 +9,7 @@ use crate::context::View;
 use crate::{Answer, TryLater};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Place {
+pub(super) enum Location {
     /// Waiting for our next batch or handoff.
     Queue,
     /// In our batch of this number.
@@ -21,12 +21,12 @@ pub(super) enum Place {
 
 pub(super) struct Entry {
     pub payment: Payment,
-    pub place: Place,
-    /// The tip and the time when it got there.
-    pub placed_at: u64,
-    pub placed_ms: u64,
+    pub location: Location,
+    /// The tip and the time when it came to this location.
+    pub moved_at: u64,
+    pub moved_ms: u64,
     lost_handoffs: u8,
-    /// Its clients were sent elsewhere, and told that we keep it.
+    /// We were cut off and sent its clients elsewhere, but told them that it is still pending here.
     is_kept: bool,
 }
 
@@ -78,9 +78,9 @@ impl Pending {
         self.bytes += payment.bytes().len() as u64;
         let entry = Entry {
             payment,
-            place: Place::Queue,
-            placed_at: 0,
-            placed_ms: 0,
+            location: Location::Queue,
+            moved_at: 0,
+            moved_ms: 0,
             lost_handoffs: 0,
             is_kept: false,
         };
@@ -90,14 +90,14 @@ impl Pending {
     pub fn queued(&self, id: &Hash) -> Option<&Payment> {
         self.entries
             .get(id)
-            .filter(|entry| entry.place == Place::Queue)
+            .filter(|entry| entry.location == Location::Queue)
             .map(|entry| &entry.payment)
     }
 
     pub fn handed_to(&self, packer: &PublicKey) -> Vec<(Hash, Payment)> {
         let handed = self
             .iter()
-            .filter(|(_, entry)| entry.place == Place::HandedTo(*packer));
+            .filter(|(_, entry)| entry.location == Location::HandedTo(*packer));
         handed
             .map(|(id, entry)| (*id, entry.payment.clone()))
             .collect()
@@ -112,8 +112,8 @@ impl Pending {
         for entry in self.entries.values_mut() {
             entry.is_kept = true;
             // Its packer is not to blame for losing it.
-            if let Place::HandedTo(_) = entry.place {
-                entry.place = Place::Aside;
+            if let Location::HandedTo(_) = entry.location {
+                entry.location = Location::Aside;
             }
         }
     }
@@ -126,11 +126,11 @@ impl Pending {
             .collect()
     }
 
-    pub fn place(&mut self, view: &View, id: &Hash, place: Place) {
+    pub fn move_to(&mut self, view: &View, id: &Hash, location: Location) {
         if let Some(entry) = self.entries.get_mut(id) {
-            entry.place = place;
-            entry.placed_at = view.tip();
-            entry.placed_ms = view.now.steady_ms;
+            entry.location = location;
+            entry.moved_at = view.tip();
+            entry.moved_ms = view.now.steady_ms;
         }
     }
 

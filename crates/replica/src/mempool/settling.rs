@@ -6,7 +6,7 @@ use trellis_ledger::{Batch, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{LAST_PACKER_TRIES, LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
-use super::pending::Place;
+use super::pending::Location;
 use crate::context::{Context, View};
 use crate::{Answer, Effect, Halt, TryLater};
 
@@ -23,7 +23,7 @@ pub(crate) struct Settlement {
 struct Doubtful {
     id: Hash,
     payment: Payment,
-    place: Place,
+    location: Location,
 }
 
 impl Mempool {
@@ -36,12 +36,17 @@ impl Mempool {
         let on_last_packer = !cx.membership.is_validator() && self.fit_packers(cx).len() == 1;
         let (mut settlement, doubtful) = self.review_pending(cx, is_crowded);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
-        for Doubtful { id, payment, place } in doubtful {
+        for Doubtful {
+            id,
+            payment,
+            location,
+        } in doubtful
+        {
             if let Some(answer) = chain.judge(&mut cx.disk, now, &payment, &id)? {
                 settlement.answers.push((id, answer));
                 continue;
             }
-            if let Place::HandedTo(packer) = place
+            if let Location::HandedTo(packer) = location
                 && (self.pending.count_lost_handoff(&id) >= LAST_PACKER_TRIES || !on_last_packer)
             {
                 failed_packers.insert(packer);
@@ -64,16 +69,16 @@ impl Mempool {
         };
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         for (id, entry) in self.pending.iter() {
-            let waited = view.tip().saturating_sub(entry.placed_at);
+            let waited = view.tip().saturating_sub(entry.moved_at);
             let is_lost =
-                waited >= view.windows(patience) && view.now.steady_ms >= entry.placed_ms + LOST_MS;
-            let needs_packing = match entry.place {
-                Place::Queue => false,
-                Place::Batch(number) => is_stale(number) || is_lost,
-                Place::HandedTo(_) | Place::Aside => is_lost,
+                waited >= view.windows(patience) && view.now.steady_ms >= entry.moved_ms + LOST_MS;
+            let needs_packing = match entry.location {
+                Location::Queue => false,
+                Location::Batch(number) => is_stale(number) || is_lost,
+                Location::HandedTo(_) | Location::Aside => is_lost,
             };
             batch_lost |=
-                is_lost && matches!(entry.place, Place::Batch(number) if !is_stale(number));
+                is_lost && matches!(entry.location, Location::Batch(number) if !is_stale(number));
             match view.chain.confirmed_by_tip(id) {
                 Some(confirmed) => answers.push((*id, confirmed)),
                 // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
@@ -81,7 +86,7 @@ impl Mempool {
                     doubtful.push(Doubtful {
                         id: *id,
                         payment: entry.payment.clone(),
-                        place: entry.place,
+                        location: entry.location,
                     })
                 }
                 None => {}

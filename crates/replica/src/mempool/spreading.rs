@@ -43,8 +43,8 @@ struct Routes {
 }
 
 impl Spreading {
-    /// Sends out a batch of our own lane. A leader that lacks one batch and lists the next passes the first by for
-    /// good, so the firms of the coming `leaders` get it directly.
+    /// Sends out a batch of our own lane. One that a leader lacks goes stale once ledgers have taken a
+    /// window of later ones, so the firms of the coming `leaders` get it directly.
     pub fn publish(&mut self, cx: &mut Context, batch: &Batch, leaders: NodeSet) {
         let is_busy =
             self.count_cut(cx.now, batch.size()) >= cx.config.tuning.spread_from_bytes_per_s;

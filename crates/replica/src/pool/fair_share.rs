@@ -38,7 +38,7 @@ impl Pool {
                 continue;
             };
             let (size, served) = (batch.size() as u64, served + weight(batch));
-            // A firm whose next batch does not fit is done: taking a later one would pass that one by for good.
+            // A firm whose next batch does not fit is done: taking later ones could make that one stale.
             if size <= room
                 && served <= charter.max_firm_bytes
                 && manifest.len() < MAX_MANIFEST_BATCHES

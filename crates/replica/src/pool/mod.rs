@@ -28,11 +28,12 @@ fn fresh<'a>(state: &State, manifest: &'a [BatchRef]) -> impl Iterator<Item = &'
         .map(|entry| &entry.hash)
 }
 
+/// A batch in the pool, and what we know about it.
 pub(crate) struct Held {
     pub batch: Batch,
     /// The checks of its payments, once they are done.
     pub checked: Option<Vec<Checked>>,
-    /// Its lane is passed over, so its payments are not checked unless a valid proposal lists it.
+    /// We leave its lane out of our proposals, so its payments are not checked unless a valid proposal lists it.
     pub check_deferred: bool,
     /// Whether its author's signature is good. `None` while only its author's link vouches for it.
     pub authentic: Option<bool>,
@@ -267,7 +268,7 @@ impl Pool {
         std::mem::take(&mut self.arrivals)
     }
 
-    /// Drops what the tip's ledger took or passed by, and what has waited longer than the log would remember it.
+    /// Drops the batches that the tip's ledger has made stale, and what has waited longer than the log would remember it.
     pub fn sweep(&mut self, state: &State) {
         for (_, gone) in self.held.extract_if(.., |_, held| !held.is_current(state)) {
             let (lane, size) = (gone.batch.lane(), weight(&gone.batch));

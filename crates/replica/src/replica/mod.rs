@@ -80,10 +80,10 @@ impl Replica {
         now: Now,
         payment: Payment,
         id: Hash,
-        which: Try,
+        attempt: Try,
     ) -> Result<Answer, Halt> {
         self.shared.set_time(now);
-        self.admit(payment, id, Submitter::Client(which))
+        self.admit(payment, id, Submitter::Client(attempt))
     }
 
     fn admit(&mut self, payment: Payment, id: Hash, submitter: Submitter) -> Result<Answer, Halt> {
@@ -115,7 +115,7 @@ impl Replica {
         }
     }
 
-    /// The value that the open slot may be closed on. A validator that does not vote in the slot needs seals for it too.
+    /// The value that the slot after the tip may be closed on. A validator that does not vote in the slot needs seals for it too.
     fn decided_value(&self) -> Option<Hash> {
         let (value, view) = (self.consensus.externalized()?, &self.shared.view());
         let needs_proof = view.membership.is_validator()
@@ -148,17 +148,17 @@ impl Replica {
             .refusal(view, &self.health(view), Submitter::Client(Try::First))
     }
 
-    /// For payments whose signatures have not been checked, one after another: why each is refused, unless it may be
-    /// worth the check and [`Replica::submit`].
+    /// A filter for payments whose signatures have not been checked, so that an overloaded node need not check them all.
+    /// It gives the reason to refuse each, or `None` if that one should be checked and go to [`Replica::submit`].
     pub fn screen(&mut self, now: Now) -> impl FnMut(PaymentView, &Hash, Try) -> Option<TryLater> {
         let view = self.shared.view_at(now);
         let health = self.health(&view);
         let (mut screen, mempool) = (self.admission.screen(view, health), &self.mempool);
-        move |payment, id, which| {
+        move |payment, id, attempt| {
             if mempool.may_have_answer(&view, payment, id) {
                 None
             } else {
-                screen(which, payment.bytes().len() as u64)
+                screen(attempt, payment.bytes().len() as u64)
             }
         }
     }

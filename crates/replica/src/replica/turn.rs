@@ -378,7 +378,7 @@ impl Replica {
         let cx = &mut self.shared.context();
         for event in self
             .liveness
-            .judge(cx, self.admission.is_overloaded(), resumed_ms)
+            .conclude_poll(cx, self.admission.is_overloaded(), resumed_ms)
         {
             match event {
                 Partition::Found => self.mempool.release_clients(cx, TryLater::Stalled),

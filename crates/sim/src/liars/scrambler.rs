@@ -12,7 +12,7 @@ const TRIES: usize = 3;
 #[derive(Default)]
 pub(super) struct Scrambler {
     /// Mutants draw answers, and those would draw mutants. So each ledger of its own allows it only so many.
-    allowance: u32,
+    quota: u32,
     closed: u64,
 }
 
@@ -60,12 +60,12 @@ impl Liar for Scrambler {
         if let Message::Closed { header, .. } = &message
             && header.sequence >= self.closed
         {
-            (self.closed, self.allowance) = (header.sequence + 1, 100);
+            (self.closed, self.quota) = (header.sequence + 1, 100);
         }
-        for _ in 0..TRIES.min(self.allowance as usize) {
+        for _ in 0..TRIES.min(self.quota as usize) {
             let mut bytes = message.encode();
             mutate(&mut voice.rng, &mut bytes);
-            self.allowance -= 1;
+            self.quota -= 1;
             if let Some(mutant) = Message::decode(&bytes)
                 .ok()
                 .and_then(|mutant| signed_anew(voice, mutant))

@@ -208,19 +208,19 @@ impl World {
     }
 
     /// Now and then a check runs out of time.
-    pub(super) fn inquire(&mut self, incarnation: Incarnation, inquiry: &SafetyCheck) {
-        let in_time = !self.plan.hard_edits.contains(&inquiry.edit().firm)
-            && (inquiry.tier == CheckTier::Thorough || !self.rng.percent(10));
+    pub(super) fn run_safety_check(&mut self, incarnation: Incarnation, check: &SafetyCheck) {
+        let in_time = !self.plan.hard_edits.contains(&check.edit().firm)
+            && (check.tier == CheckTier::Thorough || !self.rng.percent(10));
         let takes_ms = if in_time {
             self.rng.within(0..=self.plan.work_ms)
         } else {
-            inquiry.time_limit_ms
+            check.time_limit_ms
         };
         self.events.add(
             self.now_ms + takes_ms,
             Event::Found(
                 incarnation,
-                Box::new(Input::SafetyChecked(inquiry.run(&|| in_time))),
+                Box::new(Input::SafetyChecked(check.run(&|| in_time))),
             ),
         );
     }

@@ -216,7 +216,7 @@ impl World {
             Effect::Answers(answers) => answers
                 .iter()
                 .for_each(|(id, _)| _ = self.running(at).owed.remove(id)),
-            Effect::CheckSafety(inquiry) => self.inquire(incarnation, &inquiry),
+            Effect::CheckSafety(check) => self.run_safety_check(incarnation, &check),
             Effect::Closed(_) | Effect::Roster(_) => {}
         }
     }

@@ -36,5 +36,5 @@ mod snapshots_skip_only_time;
 mod speed_returns;
 mod spent_credit_hides_no_old_disk;
 mod stage;
-mod what_the_gate_accepts_survives;
+mod what_the_safety_check_accepts_survives;
 mod wrong_clocks_only_cost_time;

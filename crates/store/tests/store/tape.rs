@@ -131,7 +131,7 @@ impl Tape {
     pub fn crashed(&self, moment: usize, crash: Crash) -> Tape {
         let events = self.0.lock().events[..moment].to_vec();
         let mut folder = Folder::default();
-        let mut dice = ChaCha8Rng::seed_from_u64(if let Crash::Torn(seed) = crash {
+        let mut rng = ChaCha8Rng::seed_from_u64(if let Crash::Torn(seed) = crash {
             seed
         } else {
             0
@@ -153,11 +153,11 @@ impl Tape {
                         bytes,
                     },
                 ) => {
-                    let size = [64, 512, 4096][dice.random_range(0..3)];
+                    let size = [64, 512, 4096][rng.random_range(0..3)];
                     for (index, piece) in bytes
                         .chunks(size)
                         .enumerate()
-                        .filter(|_| dice.random_bool(0.8))
+                        .filter(|_| rng.random_bool(0.8))
                     {
                         folder.play(&Event::Write {
                             file: *file,
@@ -166,7 +166,7 @@ impl Tape {
                         });
                     }
                 }
-                (Crash::Torn(_), _) if dice.random_bool(0.5) => folder.play(event),
+                (Crash::Torn(_), _) if rng.random_bool(0.5) => folder.play(event),
                 _ => {}
             }
         }

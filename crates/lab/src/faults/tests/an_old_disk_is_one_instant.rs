@@ -1,6 +1,6 @@
 use std::fs;
 
-use crate::faults::old_disk::photograph;
+use crate::faults::old_disk::copy_at_one_instant;
 
 #[test]
 fn the_copy_is_the_folder_as_it_was_when_the_node_froze() {
@@ -18,7 +18,7 @@ fn the_copy_is_the_folder_as_it_was_when_the_node_froze() {
         }
         fs::write(store.join("log"), if frozen { "frozen" } else { "later" })
     };
-    photograph(&data, &copy, node).unwrap();
+    copy_at_one_instant(&data, &copy, node).unwrap();
 
     let copied = ["log", "new", "gone", "still"]
         .map(|name| fs::read_to_string(copy.join("store").join(name)).ok());

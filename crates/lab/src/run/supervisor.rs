@@ -16,7 +16,7 @@ use trellis_client::api::NodeStatus;
 use super::watch::impatient_client;
 use super::{Setting, Site};
 use crate::clock::{Clock, SECOND, micros, seconds};
-use crate::faults::Patient;
+use crate::faults::FaultedNode;
 use crate::measure::{Meter, Usage, disk_mb};
 
 const READ_EVERY: u64 = 2 * SECOND;
@@ -26,41 +26,46 @@ const WARM_LEDGERS: u64 = 2;
 const LINKS_WITHIN: Duration = Duration::from_secs(10);
 
 /// Dropping it kills the nodes.
-pub struct Ward {
-    beds: Vec<Bed>,
+pub struct Supervisor {
+    nodes: Vec<Supervised>,
 }
 
-struct Bed {
+struct Supervised {
     node: usize,
     folder: PathBuf,
     client: Client,
-    patient: Arc<Mutex<Patient>>,
+    faulted: Arc<Mutex<FaultedNode>>,
 }
 
 /// By node: the first thing that went wrong with it.
 pub type Troubles = BTreeMap<usize, String>;
 
-impl Ward {
-    pub fn open(setting: &Setting, host: usize, site: &Site, logs: &Path) -> anyhow::Result<Ward> {
+impl Supervisor {
+    pub fn open(
+        setting: &Setting,
+        host: usize,
+        site: &Site,
+        logs: &Path,
+    ) -> anyhow::Result<Supervisor> {
         std::fs::create_dir_all(logs)?;
-        let bed = |&node: &usize| {
-            let patient = Patient::admit(
+        let supervised = |&node: &usize| {
+            let faulted = FaultedNode::new(
                 setting.schedule.clone(),
                 node,
                 site.launch(setting, node, logs)?,
             )?;
-            Ok(Bed {
+            Ok(Supervised {
                 node,
                 folder: site.folder.join(setting.network.name(node)),
                 client: impatient_client(&setting.url(node))?,
-                patient: Arc::new(Mutex::new(patient)),
+                faulted: Arc::new(Mutex::new(faulted)),
             })
         };
-        Ok(Ward {
-            beds: setting.plan.hosts[host]
+        Ok(Supervisor {
+            nodes: setting.plan.hosts[host]
                 .nodes
                 .iter()
-                .map(bed)
+                .map(supervised)
                 .collect::<anyhow::Result<_>>()?,
         })
     }
@@ -73,14 +78,14 @@ impl Ward {
                 .behind
                 .as_ref()
                 .map_or(0, |behind| behind.ledgers);
-        for bed in self
-            .beds
+        for supervised in self
+            .nodes
             .iter()
-            .filter(|bed| !setting.schedule.is_latecomer(bed.node))
+            .filter(|supervised| !setting.schedule.is_latecomer(supervised.node))
         {
-            let name = setting.network.name(bed.node);
+            let name = setting.network.name(supervised.node);
             loop {
-                let latest = bed.client.latest_ledger().await;
+                let latest = supervised.client.latest_ledger().await;
                 if latest
                     .as_ref()
                     .is_ok_and(|latest| latest.header.sequence >= warm)
@@ -106,9 +111,14 @@ impl Ward {
     async fn await_links(&self, setting: &Setting, deadline: Instant) {
         let is_present = |node: &usize| !setting.schedule.is_latecomer(*node);
         let peers = (0..setting.network.nodes.len()).filter(is_present).count() - 1;
-        for bed in self.beds.iter().filter(|bed| is_present(&bed.node)) {
+        for supervised in self
+            .nodes
+            .iter()
+            .filter(|supervised| is_present(&supervised.node))
+        {
             let is_linked = |status: NodeStatus| status.linked.len() >= peers;
-            while Instant::now() < deadline && !bed.client.node_status().await.is_ok_and(is_linked)
+            while Instant::now() < deadline
+                && !supervised.client.node_status().await.is_ok_and(is_linked)
             {
                 sleep(Duration::from_millis(100)).await;
             }
@@ -116,46 +126,55 @@ impl Ward {
     }
 
     pub fn client(&self, node: usize) -> Option<&Client> {
-        self.beds
+        self.nodes
             .iter()
-            .find(|bed| bed.node == node)
-            .map(|bed| &bed.client)
+            .find(|supervised| supervised.node == node)
+            .map(|supervised| &supervised.client)
     }
 
     /// Carries out the faults from `from_s` on. Returns when the last has ended.
-    pub async fn treat(&self, clock: Clock, from_s: f64) -> Troubles {
-        let outcomes = join_all(self.beds.iter().map(|bed| bed.treat(clock, from_s))).await;
+    pub async fn inject_faults(&self, clock: Clock, from_s: f64) -> Troubles {
+        let outcomes = join_all(
+            self.nodes
+                .iter()
+                .map(|supervised| supervised.inject_faults(clock, from_s)),
+        )
+        .await;
         self.troubles(outcomes)
     }
 
     /// Reads each node's meter from the start of the run until `until_s`.
     pub async fn measure(&self, clock: Clock, until_s: f64) -> BTreeMap<usize, Usage> {
         let usages = join_all(
-            self.beds
+            self.nodes
                 .iter()
-                .map(|bed| bed.measure(clock, micros(until_s))),
+                .map(|supervised| supervised.measure(clock, micros(until_s))),
         )
         .await;
-        self.beds.iter().map(|bed| bed.node).zip(usages).collect()
+        self.nodes
+            .iter()
+            .map(|supervised| supervised.node)
+            .zip(usages)
+            .collect()
     }
 
     /// The nodes that have ended by themselves.
     pub fn ended(&self) -> Troubles {
         self.troubles(
-            self.beds
+            self.nodes
                 .iter()
-                .map(|bed| bed.patient.lock().check_alive())
+                .map(|supervised| supervised.faulted.lock().check_alive())
                 .collect(),
         )
     }
 
     pub async fn close(self) -> Troubles {
-        let stop = |Bed { node, patient, .. }| async move {
-            let patient = Arc::into_inner(patient)?.into_inner();
-            let trouble = spawn_blocking(|| patient.discharge()).await.ok()?.err()?;
+        let stop = |Supervised { node, faulted, .. }| async move {
+            let faulted = Arc::into_inner(faulted)?.into_inner();
+            let trouble = spawn_blocking(|| faulted.stop()).await.ok()?.err()?;
             Some((node, format!("{trouble:#}")))
         };
-        join_all(self.beds.into_iter().map(stop))
+        join_all(self.nodes.into_iter().map(stop))
             .await
             .into_iter()
             .flatten()
@@ -163,16 +182,20 @@ impl Ward {
     }
 
     fn troubles(&self, outcomes: Vec<anyhow::Result<()>>) -> Troubles {
-        let of_bed = |(bed, outcome): (&Bed, anyhow::Result<()>)| {
-            Some((bed.node, format!("{:#}", outcome.err()?)))
+        let of_node = |(supervised, outcome): (&Supervised, anyhow::Result<()>)| {
+            Some((supervised.node, format!("{:#}", outcome.err()?)))
         };
-        self.beds.iter().zip(outcomes).filter_map(of_bed).collect()
+        self.nodes
+            .iter()
+            .zip(outcomes)
+            .filter_map(of_node)
+            .collect()
     }
 }
 
-impl Bed {
-    async fn treat(&self, clock: Clock, from_s: f64) -> anyhow::Result<()> {
-        let mut moments = self.patient.lock().moments();
+impl Supervised {
+    async fn inject_faults(&self, clock: Clock, from_s: f64) -> anyhow::Result<()> {
+        let mut moments = self.faulted.lock().moments();
         if from_s > 0.0 {
             // A host that resumes puts its nodes under the faults that are going on, and repeats no kill.
             moments.retain(|moment| *moment > from_s);
@@ -180,8 +203,8 @@ impl Bed {
         }
         for moment in moments {
             clock.until(micros(moment)).await;
-            let patient = self.patient.clone();
-            spawn_blocking(move || patient.lock().treat(moment)).await??;
+            let faulted = self.faulted.clone();
+            spawn_blocking(move || faulted.lock().inject_faults(moment)).await??;
         }
         Ok(())
     }
@@ -201,9 +224,9 @@ impl Bed {
             clock.until(at).await;
             let (now, pid) = (
                 clock.now(),
-                self.patient
+                self.faulted
                     .try_lock()
-                    .and_then(|patient| patient.process_id()),
+                    .and_then(|faulted| faulted.process_id()),
             );
             if let Some(pid) = pid {
                 meter.read(pid, &self.client, seconds(now)).await;

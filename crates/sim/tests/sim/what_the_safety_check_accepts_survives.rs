@@ -1,4 +1,4 @@
-//! Maps at the edge of what the gate accepts, with faults that their margins allow.
+//! Maps at the edge of what the safety check accepts, with faults that their margins allow.
 
 use trellis_ledger::trust::{Member, NamedQuorumSet, Roster};
 use trellis_replica::{Envelope, Message};
@@ -29,7 +29,7 @@ fn within_the_margins_of_any_drawn_charter_the_simulator_demands_every_promise_o
     }
 }
 
-/// The gate gives two of three a liveness margin of 1. Node 1 alone does not block node 0, so it has to lead it.
+/// The safety check gives two of three a liveness margin of 1. Node 1 alone does not block node 0, so it has to lead it.
 #[test]
 fn two_of_three_go_on_when_the_third_dies_having_closed_a_ledger_with_only_one_of_them() {
     for seed in 0..6 {

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use trellis_node::NodeConfig;
 
-use super::old_disk::{photograph, unless_gone};
+use super::old_disk::{copy_at_one_instant, unless_gone};
 use super::{Episode, Schedule};
 use crate::node::{Conditions, Launch, NodeProcess};
 use crate::workload::{Action, DiskFate};
 
-/// Owns a node's process from the first start to the last stop. Call [`Patient::treat`] at each of its moments.
-pub struct Patient {
+/// Owns a node's process from the first start to the last stop. Call [`FaultedNode::inject_faults`] at each of its moments.
+pub struct FaultedNode {
     schedule: Arc<Schedule>,
     node: usize,
     launch: Launch,
@@ -24,11 +24,15 @@ pub struct Patient {
     conditions: Conditions,
 }
 
-impl Patient {
+impl FaultedNode {
     /// Starts the node, healthy, unless it is a latecomer.
-    pub fn admit(schedule: Arc<Schedule>, node: usize, launch: Launch) -> anyhow::Result<Patient> {
+    pub fn new(
+        schedule: Arc<Schedule>,
+        node: usize,
+        launch: Launch,
+    ) -> anyhow::Result<FaultedNode> {
         let data = NodeConfig::load(&launch.config)?.data;
-        let mut patient = Patient {
+        let mut faulted = FaultedNode {
             schedule,
             node,
             launch,
@@ -37,10 +41,10 @@ impl Patient {
             paused: false,
             conditions: Conditions::default(),
         };
-        if !patient.schedule.is_latecomer(node) {
-            patient.start(f64::NEG_INFINITY)?;
+        if !faulted.schedule.is_latecomer(node) {
+            faulted.start(f64::NEG_INFINITY)?;
         }
-        Ok(patient)
+        Ok(faulted)
     }
 
     /// The times at which something is done to it, in seconds from the start of the run, in order.
@@ -62,7 +66,7 @@ impl Patient {
     }
 
     /// Does what is due at `at_s`, which is one of its moments. It blocks while folders are copied or removed.
-    pub fn treat(&mut self, at_s: f64) -> anyhow::Result<()> {
+    pub fn inject_faults(&mut self, at_s: f64) -> anyhow::Result<()> {
         self.check_alive()?;
         let schedule = self.schedule.clone();
         for (number, episode) in episodes_of(&schedule, self.node) {
@@ -74,7 +78,8 @@ impl Patient {
                         .as_mut()
                         .map_or(Ok(()), |process| process.set_paused(frozen))
                 };
-                photograph(&self.data, &copy, freeze).context("cannot copy its data folder")?;
+                copy_at_one_instant(&self.data, &copy, freeze)
+                    .context("cannot copy its data folder")?;
             }
             if let (Action::Kill(fate), true) = (&episode.action, episode.from_s == at_s) {
                 self.kill(*fate, copy)
@@ -127,7 +132,7 @@ impl Patient {
     }
 
     /// Stops the node as an operator would, and fails unless that goes cleanly.
-    pub fn discharge(mut self) -> anyhow::Result<()> {
+    pub fn stop(mut self) -> anyhow::Result<()> {
         self.check_alive()?;
         let Some(mut process) = self.process.take() else {
             return Ok(());
