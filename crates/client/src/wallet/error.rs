@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use trellis_ledger::{AssetId, Hash};
 
-use super::MAX_KEY_BYTES;
 use crate::ClientError;
+
+/// The longest idempotency key.
+pub const MAX_KEY_BYTES: usize = 200;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WalletError {

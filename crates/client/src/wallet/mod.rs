@@ -34,10 +34,10 @@ mod purse;
 mod tests;
 
 pub use amount::{AmountError, format_amount, parse_amount};
-pub use error::WalletError;
+pub use error::{MAX_KEY_BYTES, WalletError};
 pub use incoming::Incoming;
 pub use nodes::Nodes;
 pub use order::{Order, Outcome, Paid, Source};
-pub use paying::{MAX_KEY_BYTES, Wallet};
+pub use paying::Wallet;
 pub use proof::MapFile;
 pub use trellis_ledger::{Proof, ProofError, Verifier};

@@ -14,10 +14,8 @@ use super::clock::read_network;
 use super::journal::{Journal, Record};
 use super::order::MAX_PARTS;
 use super::purse::{Choice, Coin};
-use super::{Nodes, Order, Paid, WalletError};
+use super::{MAX_KEY_BYTES, Nodes, Order, Paid, WalletError};
 use crate::api::{Address, Keys, Network};
-
-pub const MAX_KEY_BYTES: usize = 200;
 
 /// Share it by reference or in an `Arc`: the more payments are asked for at once, the more go in each ledger.
 /// Dropping it stops all sending, which the next [`Wallet::open`] takes up again.
