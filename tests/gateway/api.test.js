@@ -166,6 +166,14 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       assert.deepEqual((await north.call("GET", "/v1/customers/lou/balances")).balances, [{ asset: "USD", amount: "100000.00", held: "0.00" }]);
     });
 
+    test("a customer without the money ties up none of the desk's, so each such request is refused at once", async () => {
+      await north.addCustomer("pat", { name: "Pat" });
+      await east.addCustomer("quin");
+      // The desk has the shillings for only one of these at a time.
+      const send = (_, number) => north.send("POST", "/v1/remittances", toKes("pat", "quin", "5000"), { key: `poor-${number}` });
+      await Promise.all(Array.from({ length: 5 }, send).map((sent) => refuses(sent, 422, "insufficient_funds")));
+    });
+
     test("a gateway that the trust map does not vouch for is believed neither as a sender nor as a payee's firm", async () => {
       await west.addCustomer("oli");
       for (const [firm, other] of [[north, "west"], [west, "north"]]) {

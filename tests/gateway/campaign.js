@@ -84,7 +84,8 @@ function remit(firms, remittance) {
   const { key, request, copies, gateway, heard } = remittance;
   const firm = firms.find(({ name }) => name === remittance.sender);
   const copy = (_, place) => firm.settle("/v1/remittances", request, { key, gateway: gateway + place, heard: (body) => heard.push(body) });
-  return Promise.all(Array.from({ length: copies }, copy));
+  // One that never gets a final answer is for the check to report.
+  return Promise.allSettled(Array.from({ length: copies }, copy));
 }
 
 /** Each kind of fault comes once in a round, in a random order, at a random victim that is not down already. */

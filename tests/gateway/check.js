@@ -171,7 +171,7 @@ export function summarize({ remittances, faults, seconds }) {
   const [outcomes, retries] = [new Map(), new Map()];
   for (const { heard } of remittances) {
     const answer = heard.find(isFinal);
-    add(outcomes, answer.status ?? answer.code, 1);
+    add(outcomes, answer?.status ?? answer?.code ?? "none", 1);
     for (const body of heard.filter((body) => !isFinal(body))) add(retries, body.status ?? body.code, 1);
   }
   return { remittances: remittances.length, seconds, faults, outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };

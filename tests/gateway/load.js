@@ -149,20 +149,26 @@ async function measure(site, options) {
   direct.outputs = await fund(Array(30 * DIRECT_PER_SECOND).fill(payer.owner));
 
   const [gateway] = firm.gateways;
+  const transactions = async () => {
+    const text = await firm.call("GET", "/metrics");
+    const read = (name) => Number(text.match(new RegExp(`^trellis_gateway_${name} (.*)`, "m"))[1]);
+    return ["order_batch", "posting"].map((name) => ({ seconds: read(`${name}_seconds_sum`), count: read(`${name}_seconds_count`) }));
+  };
   for (const rate of options.rates.split(",").map(Number)) {
     const [pace, threads] = [{ startMs: Date.now() + 2_000, seconds }, Math.ceil(rate / RATE_OF_A_THREAD)];
-    const before = [gateway, database.server].map(cpuSeconds);
+    const [before, earlier] = [[gateway, database.server].map(cpuSeconds), await transactions()];
     const load = () => onThread("throughGateway", { ...pace, rate: rate / threads, url: gateway.url, token: firm.token, customers });
     const [probes, ...waits] = await Promise.all([onThread("direct", { ...pace, ...direct, rate: DIRECT_PER_SECOND }), ...Array.from({ length: threads }, load)]);
     direct.outputs = probes.outputs;
     const cores = [gateway, database.server].map((program, place) => +((cpuSeconds(program) - before[place]) / (WARM_UP_SECONDS + seconds)).toFixed(2));
     const [through, straight] = [percentiles(waits.flat()), percentiles(probes.waits)];
     const { pending_webhooks } = await firm.call("GET", "/v1/status");
+    const mean = ({ seconds, count }, place) => Math.round((1_000 * (seconds - earlier[place].seconds)) / (count - earlier[place].count));
+    const [mean_signing_ms, mean_posting_ms] = (await transactions()).map(mean);
     const result = { rate, gateway_ms: through, direct_ms: straight, added_p99_ms: through.p99 - straight.p99, pending_webhooks };
-    console.log(JSON.stringify({ ...result, gateway_cores: cores[0], database_cores: cores[1], machine_load: loadavg()[0] }));
+    console.log(JSON.stringify({ ...result, mean_signing_ms, mean_posting_ms, gateway_cores: cores[0], database_cores: cores[1], machine_load: loadavg()[0] }));
     await eventually("the gateway has caught up", async () => (await sleep(500), isCaughtUp()), 600_000);
   }
-  console.log((await firm.call("GET", "/metrics")).split("\n").filter((line) => /_(sum|count|total)\b/.test(line)).join("\n"));
   if (options.reconcile) await timed("reconciling", async () => console.log(JSON.stringify(await firm.reconcile())));
 }
 

@@ -87,6 +87,13 @@ impl ErrorCode {
     }
 }
 
+impl ApiError {
+    pub(crate) fn not_in_sync() -> ApiError {
+        ErrorCode::TryLater
+            .because("the gateway has seen no sealed ledger lately; send the same request again")
+    }
+}
+
 impl From<DatabaseError> for ApiError {
     fn from(error: DatabaseError) -> ApiError {
         tracing::warn!(%error, "a request failed in the database");

@@ -218,6 +218,14 @@ impl Payments {
         let sender = sender.ok_or_else(|| {
             ErrorCode::UnknownCustomer.because(format!("there is no customer {}", request.from))
         })?;
+        // Before any partner hears of it: a customer with no money must not be able to tie up a desk's outputs.
+        if let Some(lack) = self
+            .books
+            .lack_of_funds(&sender.id, remittance.price, now_ms())
+            .await?
+        {
+            return Err(lack);
+        }
         let quote = self.price(&remittance).await?;
         let received = quote
             .as_ref()

@@ -8,7 +8,7 @@ use super::extract::{Caller, InPath};
 use super::state::{Api, Reply, Shared};
 use crate::clock::now_ms;
 use crate::config::Scope;
-use crate::error::{ApiError, ErrorCode};
+use crate::error::ApiError;
 use crate::http::InBody;
 use crate::model::{Rate, RateRequest, Rates, Status};
 
@@ -80,7 +80,7 @@ pub async fn get_ready(api: Shared) -> Result<&'static str, ApiError> {
     if api.books.is_in_sync(&api.books.progress().await?, now_ms()) {
         return Ok("ready\n");
     }
-    Err(ErrorCode::TryLater.because("the gateway has seen no sealed ledger lately"))
+    Err(ApiError::not_in_sync())
 }
 
 /// Metrics for Prometheus

@@ -7,7 +7,8 @@ use trellis_ledger::{AssetId, Output, PublicKey};
 
 use super::rows::{FOR_EVER, OutputRow};
 use crate::database::{Result, Session};
-use crate::money::Money;
+use crate::error::{ApiError, ErrorCode};
+use crate::money::{Assets, Money};
 
 /// Half of what a payment can have, so that a sender's and a desk's inputs fit in one.
 pub const MAX_INPUTS: usize = 127;
@@ -27,6 +28,27 @@ pub enum Shortage {
     Held,
     Insufficient,
     Fragmented,
+}
+
+impl Shortage {
+    /// `None` if waiting may help.
+    pub fn refusal(&self, assets: &Assets, customer: &str, price: Money) -> Option<ApiError> {
+        let money = format!(
+            "{} {}",
+            assets.format(price.asset, price.units),
+            assets.code(price.asset)
+        );
+        match self {
+            Shortage::Held => None,
+            Shortage::Insufficient => Some(
+                ErrorCode::InsufficientFunds.because(format!("{customer} has less than {money}")),
+            ),
+            Shortage::Fragmented => Some(ErrorCode::TooFragmented.because(format!(
+                "{customer}'s {MAX_INPUTS} largest outputs come to less than {money}; \
+                 merge them with smaller payments from {customer} to {customer}"
+            ))),
+        }
+    }
 }
 
 pub struct Selection {

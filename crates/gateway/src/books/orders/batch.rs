@@ -10,7 +10,7 @@ use super::order::{
     Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Precedent, Recipient,
 };
 use crate::books::Books;
-use crate::books::coins::{Account, Coins, MAX_INPUTS, Selection, Shortage};
+use crate::books::coins::{Account, Coins, Selection};
 use crate::books::rows::*;
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -313,25 +313,9 @@ impl<'a> Batch<'a> {
     }
 
     fn select(&mut self, customer: &str, price: Money) -> Result<Selection, Stop> {
-        let assets = &self.books.assets;
         self.coins.select(customer, price).map_err(|shortage| {
-            let money = format!(
-                "{} {}",
-                assets.format(price.asset, price.units),
-                assets.code(price.asset)
-            );
-            match shortage {
-                Shortage::Held => Stop::Blocked,
-                Shortage::Insufficient => ErrorCode::InsufficientFunds
-                    .because(format!("{customer} has less than {money}"))
-                    .into(),
-                Shortage::Fragmented => ErrorCode::TooFragmented
-                    .because(format!(
-                        "{customer}'s {MAX_INPUTS} largest outputs come to less than {money}; \
-                         merge them with smaller payments from {customer} to {customer}"
-                    ))
-                    .into(),
-            }
+            let refusal = shortage.refusal(&self.books.assets, customer, price);
+            refusal.map_or(Stop::Blocked, Stop::Refused)
         })
     }
 
@@ -339,8 +323,7 @@ impl<'a> Batch<'a> {
         if self.books.is_in_sync(&self.progress, self.now_ms) {
             return Ok(());
         }
-        Err(ErrorCode::TryLater
-            .because("the gateway has seen no sealed ledger lately; send the same request again"))
+        Err(ApiError::not_in_sync())
     }
 
     /// A signature lets a payment spend any of the signer's outputs that it lists. So each input that a partner chose

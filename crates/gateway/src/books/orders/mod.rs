@@ -10,9 +10,12 @@ mod order;
 use self::batch::Batch;
 pub use self::order::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient};
 use self::order::{Decided, Precedent};
+use super::coins::{Account, Coins};
 use super::rows::{PAYMENT_ID, REFUSAL_ID};
 use super::{Books, lock_for_signing};
 use crate::database::Result;
+use crate::error::ApiError;
+use crate::money::Money;
 
 impl Books {
     /// Each order comes with whether it has been blocked before. After an error, the decisions may or may not have been
@@ -29,6 +32,35 @@ impl Books {
         let signed = batch.write(&mut session).await?;
         session.commit().await?;
         Ok(Decided { decisions, signed })
+    }
+
+    /// Why the customer could not pay `price` now, unless it could or waiting may help. It takes no lock, and holds nothing.
+    pub async fn lack_of_funds(
+        &self,
+        customer: &str,
+        price: Money,
+        now_ms: u64,
+    ) -> Result<Option<ApiError>> {
+        let mut session = self.database.read().await?;
+        // Books that are far behind may lack a deposit.
+        let progress = session.one("SELECT * FROM progress", vec![]).await?;
+        if !self.is_in_sync(&progress, now_ms) {
+            return Ok(Some(ApiError::not_in_sync()));
+        }
+        let account = Account {
+            customer: customer.into(),
+            asset: price.asset,
+        };
+        let mut coins = Coins::load(
+            &mut session,
+            &[(account, price.units.into())].into(),
+            now_ms,
+        )
+        .await?;
+        Ok(coins
+            .select(customer, price)
+            .err()
+            .and_then(|shortage| shortage.refusal(&self.assets, customer, price)))
     }
 
     /// What has been decided under the key, if anything. It takes no lock, so `None` is only a hint.
