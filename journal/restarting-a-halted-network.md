@@ -19,4 +19,4 @@ nodes would be false. The price is that every firm and wallet must be handed one
 ballot under it can wedge: one survivor may have accepted a commit with the help of firms now gone, and it takes five firms to block the others. For
 voting the survivors replace the old slices, so that any one of them blocks. The cost is that one lying survivor can stall the restart.
 
-**Not done.** The simulator's campaigns draw no restarts; the scenarios vary the moment and the liar by seed.
+**Not done.** `trellis-lab sim` draws no restarts. A test of their own draws them, on graphs with one flat core and with at most one liar.

@@ -80,16 +80,20 @@ impl Maps {
             "ledger {sequence} changes the map by {} edits",
             edits.len()
         );
-        let (edit, old) = (edits[0].edit.clone(), Sets::of(before.map()));
+        let edit = edits[0].edit.clone();
         if edit.restart().is_some() {
             ensure!(
                 self.installed.contains(&edit.id()),
                 Trust,
                 "no operator installed {edit:?}, which took effect"
             );
-            self.check_safety(&edit, &Sets::of(self.state.roster().map()))?;
+            let roster = self.state.roster();
+            if roster.fbas().nodes().len() <= MOST_EDITED_NODES {
+                self.check_safety(&edit, &Sets::of(roster.map()))?;
+            }
             return Ok(Some(edit));
         }
+        let old = Sets::of(before.map());
         ensure!(
             self.signed.contains(&edit.id()),
             Trust,

@@ -1,16 +1,21 @@
-//! Restarts among ten firms that each need seven, with a safety margin of one. When four are lost the rest have no
+//! Restarts, mostly among ten firms that each need seven, with a safety margin of one. When four are lost the rest have no
 //! quorum, and are just enough for a proof. Machine `n` is the validator of firm `fn`.
 //!
 //! The oracles hold the lost firms to the promises too, so a restart that dropped a ledger of theirs would fail here.
 
 use std::ops::Range;
 
-use trellis_ledger::trust::{Doubt, Notice, Restart, RestartVerdict, Roster, SignedEdit};
+use trellis_ledger::snapshot::Schedule;
+use trellis_ledger::trust::{
+    Doubt, NamedQuorumSet, Notice, Restart, RestartVerdict, Roster, SignedEdit,
+};
 use trellis_ledger::{Batch, Charter, Proposal};
 use trellis_replica::{Message, Stage};
 use trellis_sim::liars::Lie;
-use trellis_sim::network::test_key;
-use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Promise, Topic, World};
+use trellis_sim::network::{Network, test_key};
+use trellis_sim::{
+    Aftermath, Broken, Conduct, Fault, FaultKind, Graph, Plan, Promise, SeededRng, Topic, World,
+};
 
 use crate::stage::{Scene, crash, play, with_liars};
 
@@ -322,4 +327,123 @@ fn two_halves_that_both_restart_fork() {
         world.run_for(30_000).unwrap_err().promise,
         Promise::Agreement
     );
+}
+
+fn machines_of(roster: &Roster, firms: &[usize]) -> Vec<usize> {
+    let nodes = firms.iter().flat_map(|firm| roster.nodes_of(*firm).iter());
+    nodes.map(|node| node.index()).collect()
+}
+
+/// Leaves out the `lost` firms, on the word of the other core firms.
+fn sign_proved(world: &World, halted: &Roster, margin: u32, lost: &[usize]) -> SignedEdit {
+    let name = |firm: &usize| halted.map().firms[*firm].name.clone();
+    let (gone, mut survivors) = (Vec::from_iter(lost.iter().map(name)), halted.core_firms());
+    survivors.retain(|firm| !gone.contains(firm));
+    let restart = Restart::propose(halted, margin, survivors, gone, &|| true);
+    assert_eq!(restart.judge(halted, &|| true), Ok(RestartVerdict::Proved));
+    world.sign_restart(restart)
+}
+
+/// Requires that the machines cross the restart, and that payments are then confirmed.
+fn all_go_on(world: &mut World, halted: &Roster, machines: &[usize]) -> Result<(), Broken> {
+    let has_crossed = |world: &World, at: &usize| {
+        let map = world.replica(*at).map(|it| it.state().roster().hash());
+        map.is_some_and(|map| map != halted.hash())
+    };
+    world.wait_for("the restart", |world| {
+        machines.iter().all(|at| has_crossed(world, at))
+    })?;
+    see_it_through(world, 0..0)
+}
+
+#[test]
+fn meridian_goes_on_without_five_of_its_top_firms_which_then_return() {
+    let network = Network::parse(include_str!("../../../../networks/meridian.toml")).unwrap();
+    let mut plan = Plan::calm(0, Graph::of_network(&network).unwrap());
+    (plan.charter.safety_margin, plan.charter.max_open_slots) = (2, 5);
+    play(plan, |world| {
+        let (halted, lost) = (Roster::new(world.map().clone()), [1, 4, 6, 9, 12]);
+        let away = machines_of(&halted, &lost);
+        let cut = world.begin(Fault::partition(&away, world.machine_count(), true));
+        world.run_for(2_000)?;
+        let signed = sign_proved(world, &halted, 2, &lost);
+        let staying = Vec::from_iter((0..world.machine_count()).filter(|at| !away.contains(at)));
+        for at in &staying {
+            world.install_restart(*at, &signed);
+        }
+        all_go_on(world, &halted, &staying)?;
+        world.end(cut);
+        world.close_ledgers(3)
+    });
+}
+
+/// The seed draws the firms, the pace, a liar, who is lost and how, and faults while the operators install the restart.
+fn drawn_restart(seed: u64) {
+    use FaultKind::*;
+    let rng = &mut SeededRng::new(seed);
+    let (core, need) = rng.one_of([(8, 6), (9, 7), (10, 7)]);
+    let trusts = NamedQuorumSet::of_firms(need as u32, names(0..core));
+    let firms = (0..core + rng.count(0..=2)).map(|_| (rng.one_of([1, 1, 3]), trusts.clone()));
+    let graph = Graph::new("a core and others", Vec::from_iter(firms));
+    let mut plan = plan(seed, rng.one_of([1, 2, 5, 12]), &[]);
+    plan.graph = graph.with_watcher(rng.count(0..=core - 1));
+    plan.charter.ledger_ms = rng.one_of([0, 300]);
+    plan.payment_gap_ms = Some(100);
+    plan.snapshots = rng.percent(50).then_some(Schedule {
+        ledgers: 12,
+        outputs: u64::MAX,
+        chunk_outputs: 50,
+    });
+    let halted = Roster::new(plan.graph.map.clone());
+    let lost = rng.some_of(0..core, core - need + 1);
+    let away = machines_of(&halted, &lost);
+    let validators = Vec::from_iter(halted.validators().iter());
+    let liar = rng.pick(&validators).copied().filter(|_| rng.percent(50));
+    plan.liars = Vec::from_iter(liar.map(|node| (node, Conduct::Lies(rng.one_of(Lie::ALL)))));
+
+    play(plan, |world| {
+        let count = world.machine_count();
+        world.run_for(rng.within(0..=1_500))?;
+        let loss = world.begin(match rng.percent(50) {
+            true => crash(away.clone(), Aftermath::Torn),
+            false => Fault::partition(&away, count, rng.percent(50)),
+        });
+        world.run_for(rng.within(0..=4_000))?;
+        let signed = sign_proved(world, &halted, 1, &lost);
+        let staying = (0..count).filter(|at| !away.contains(at));
+        let mut staying = rng.some_of(staying, count - away.len());
+        let mut faults = Vec::from_iter(rng.percent(50).then_some(loss));
+        for at in &staying {
+            world.install_restart(*at, &signed);
+            if rng.percent(25) {
+                let kinds = [Kill, CrashInWrite, PowerCut, Pause, Partition, Lag, Deaf];
+                faults.push(world.begin(rng.one_of(kinds).draw(rng, count)));
+            }
+            if !faults.is_empty() && rng.percent(25) {
+                world.end(faults.swap_remove(rng.count(0..=faults.len() - 1)));
+            }
+            world.run_for(rng.within(0..=400))?;
+        }
+        world.run_for(rng.within(0..=2_000))?;
+        faults.into_iter().for_each(|fault| world.end(fault));
+        // A survivor's liar can hold the restart up, but nothing worse.
+        let is_needed = |at: &usize| machines_of(&halted, &Vec::from_iter(0..core)).contains(at);
+        let liar = liar.map(|node| node.index());
+        if liar.is_some_and(|at| staying.contains(&at) && is_needed(&at)) {
+            return world.run_for(8_000);
+        }
+        staying.retain(|at| Some(*at) != liar);
+        all_go_on(world, &halted, &staying)
+    });
+}
+
+/// `RESTART_SEEDS=100..2000` tries others.
+#[test]
+fn drawn_restarts_keep_every_promise() {
+    let seeds = std::env::var("RESTART_SEEDS").unwrap_or("0..40".into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        println!("seed {seed}");
+        drawn_restart(seed);
+    }
 }
