@@ -18,8 +18,12 @@ impl Balloting {
         for ballot in self.tally.ballots(|ballot| self.would_report(*ballot)) {
             let votes = |said: &BallotStatement| said.votes_prepare(ballot);
             let is_early_vote = self.tally.has_early_vote(ballot);
+            // All that counts toward confirming counts here too. Otherwise a quorum that does not block us could make us
+            // confirm a ballot that we have not accepted, while we still hold a lock that it aborts.
             let implies_vote = |said: &BallotStatement| {
-                votes(said) || is_early_vote && said.abandons_first_counter()
+                votes(said)
+                    || said.implies_prepared(ballot)
+                    || is_early_vote && said.abandons_first_counter()
             };
             let Some(grounds) = self
                 .tally
@@ -33,7 +37,7 @@ impl Balloting {
                 .grounds(trust, votes, |s| s.accepts_prepare(ballot))
                 .is_some();
             if is_stated || validated.contains(&ballot.value) {
-                if !is_stated && grounds == Grounds::Quorum {
+                if !is_stated && is_early_vote && grounds == Grounds::Quorum {
                     self.paths.insert(Path::EarlyVotePrepared);
                 }
                 return Some((ballot, grounds));

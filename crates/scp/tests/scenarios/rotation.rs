@@ -1,8 +1,8 @@
 //! Rounds take 600, 800, 1,000 ms and so on without a ballot, and 1,000, 1,500, 2,000 ms from a vote.
 
-use trellis_scp::Path;
+use trellis_scp::{Config, Path};
 
-use crate::node::{Node, led};
+use crate::node::{Node, led, network, trusts};
 
 fn follower(said: &str) -> Node {
     Node::new(led(4)).having_said(said).led_by(&[4, 1, 2, 3, 0])
@@ -117,6 +117,7 @@ fn no_leaders_body_is_fetched_once_we_have_accepted_commit() {
 
 #[test]
 fn a_lost_ballot_is_given_up_at_once() {
+    assert!(Node::new(led(4)).slot.needs_a_leader());
     let mut node = follower("PREPARE 1x");
     assert!(!node.hears(&[2], "PREPARE 1y").slot.needs_a_leader());
     node.hears(&[3], "PREPARE 1y")
@@ -179,6 +180,30 @@ fn a_blocking_set_is_followed_whoever_leads_it() {
     follower_in(2, "PREPARE 1x")
         .hears(&[3, 4], "PREPARE 2y")
         .says("PREPARE 2y + ROUND 2");
+    follower_in(2, "PREPARE 1x")
+        .hears(&[3, 4], "PREPARE 2m")
+        .is_quiet()
+        .wants("m")
+        .gets_body('m')
+        .says("PREPARE 2m + ROUND 2");
+}
+
+#[test]
+fn blockers_that_disagree_leave_the_choice_to_the_leader() {
+    follower_in(3, "PREPARE 1x")
+        .hears(&[3], "PREPARE 3x")
+        .hears(&[4], "PREPARE 3z")
+        .is_quiet()
+        .hears(&[2], "PREPARE 3y")
+        // With two nodes on other values, that ballot is lost from the start.
+        .says("PREPARE 3y + ROUND 4");
+}
+
+#[test]
+fn a_leader_that_has_named_its_ballot_wants_no_other_value() {
+    let mut node = leader_of(2, "NOMINATE x + PREPARE 2x + ROUND 2");
+    node.hears_at_once(&[1, 2, 3], "ROUND 2").is_quiet();
+    assert!(!node.slot.wants_proposal());
 }
 
 #[test]
@@ -327,4 +352,23 @@ fn a_value_that_nobody_holds_is_never_accepted_by_implication() {
         .hears(&[2], "PREPARE 1m p=1m")
         .is_quiet();
     node.gets_body('m').says("PREPARE 5y p=1m + ROUND 9");
+}
+
+/// We need node 1 or node 2. So nodes 1 and 3 are a quorum of ours, but do not block us. Between them they have
+/// accepted that our lock is aborted, though only node 1 names the ballot that aborts it.
+#[test]
+fn a_lock_is_released_and_never_carried_over_to_a_value_confirmed_by_implication() {
+    let core = trusts(2, &[1, 3]);
+    let config = Config {
+        timing: led(4).timing,
+        ..network(vec![trusts(1, &[1, 2]), core.clone(), core.clone(), core])
+    };
+    for lock in ["c=1", "c=1 h=1"] {
+        let mut node = Node::new(config.clone())
+            .having_said(&format!("PREPARE 1x p=3x {lock} + ROUND 9"))
+            .led_by(&[2]);
+        node.hears_at_once(&[1], "PREPARE 3x p=2y p'=2m")
+            .hears_at_once(&[3], "PREPARE 3x p=3x p'=2z")
+            .says("PREPARE 2y p=3x p'=2y h=2 + ROUND 9");
+    }
 }
