@@ -29,6 +29,26 @@ enum Cheat {
     NoMoreSeals,
     /// No cheat: where slots overlap, that many ledgers can close before any of their seals arrives.
     SealsTrail,
+    /// One ledger more than that.
+    SealsTrailTooFar,
+}
+
+impl Cheat {
+    fn stops_seals(self) -> bool {
+        matches!(
+            self,
+            Cheat::NoMoreSeals | Cheat::SealsTrail | Cheat::SealsTrailTooFar
+        )
+    }
+
+    /// Four windows of two ledgers may lack their seals.
+    fn last_ledger(self) -> u64 {
+        match self {
+            Cheat::SealsTrail => CHEAT_AT + 7,
+            Cheat::SealsTrailTooFar => CHEAT_AT + 8,
+            _ => LEDGERS,
+        }
+    }
 }
 
 fn key(name: &str) -> SecretKey {
@@ -51,7 +71,9 @@ fn genesis(cheat: Cheat) -> (Genesis, Vec<u8>, Output) {
         output_count: 0,
         chunks: Vec::new(),
     };
-    genesis.charter.max_open_slots = if cheat == Cheat::SealsTrail { 2 } else { 1 };
+    if cheat.stops_seals() {
+        genesis.charter.max_open_slots = if cheat == Cheat::NoMoreSeals { 1 } else { 2 };
+    }
     let coin = Output {
         owner,
         asset: 0,
@@ -77,7 +99,7 @@ fn write_history(cheat: Cheat) -> TempDir {
         ..
     } = Store::open(disk, Options::new(&validator)).unwrap();
     let mut state = recovered.state;
-    for sequence in 1..=LEDGERS {
+    for sequence in 1..=cheat.last_ledger() {
         let now = |this: Cheat| cheat == this && sequence == CHEAT_AT;
         let signed_for = |forged: Cheat| {
             if now(forged) {
@@ -125,7 +147,7 @@ fn write_history(cheat: Cheat) -> TempDir {
         let Ok((mut ledger, applied)) = state.close(proposal, batches, &checked, read);
         ledger.header.confirmed_count += u32::from(now(Cheat::Header));
         store.append_ledger(&ledger, &applied, &state).unwrap();
-        if !matches!(cheat, Cheat::NoMoreSeals | Cheat::SealsTrail) || sequence < CHEAT_AT {
+        if !cheat.stops_seals() || sequence < CHEAT_AT {
             store
                 .append_seals(
                     sequence,
@@ -209,6 +231,7 @@ fn each_cheat_is_named_with_its_ledger() {
         ),
         (Cheat::Header, ["ledger 3", "its header is not"]),
         (Cheat::NoMoreSeals, ["ledger 3", "no quorum's seals"]),
+        (Cheat::SealsTrailTooFar, ["ledger 3", "no quorum's seals"]),
     ] {
         assert_flaw(audit(&write_history(cheat), &[]), &words);
     }

@@ -23,6 +23,12 @@ impl World {
         &self.chain.headers[sequence as usize]
     }
 
+    /// Of a ledger in the machine's own log, whether or not the machine is held to the promises.
+    pub fn header_at(&self, machine: usize, sequence: u64) -> Option<Header> {
+        let history = &self.machines[machine].process.as_ref()?.history;
+        Some(history.ledger(sequence).ok()??.header.clone())
+    }
+
     /// What a proposal must name to follow `parent`.
     pub fn slot_after(&self, parent: &Header) -> SlotId {
         SlotId::after(self.chain.network, parent)

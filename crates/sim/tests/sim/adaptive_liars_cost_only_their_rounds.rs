@@ -33,7 +33,7 @@ fn slowest_slot_ms(plan: Plan) -> u64 {
 #[test]
 fn as_many_as_the_network_can_bear_keep_no_slot_open_for_ten_seconds() {
     for (need, firms) in [(3, 4), (5, 7), (9, 13)] {
-        for seed in 0..16 {
+        for seed in 0..24 {
             let mut plan = plan(seed, need, firms);
             if seed % 2 == 1 {
                 plan.charter.max_open_slots = Charter::default().max_open_slots;

@@ -167,6 +167,7 @@ fn following_the_advice_never_replaces_a_confirmed_ledger() {
             [seals, behind, outage]
                 .into_iter()
                 .for_each(|fault| world.end(fault));
+            let confirmed = world.header(world.height()).clone();
             world.waive_promises();
             for _ in 0..2 {
                 world.run_for(20_000)?;
@@ -184,6 +185,10 @@ fn following_the_advice_never_replaces_a_confirmed_ledger() {
                 "{}seed {seed}: a node has met another chain",
                 world.account()
             );
+            for header in (0..5).filter_map(|machine| world.header_at(machine, confirmed.sequence))
+            {
+                assert_eq!(header, confirmed, "seed {seed}");
+            }
             Ok(())
         });
     }

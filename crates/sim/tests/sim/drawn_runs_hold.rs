@@ -12,7 +12,7 @@ fn starts_with_a_quorum_intact(plan: &Plan) -> bool {
 /// A run can lose its intact quorum on the way only to a trust edit, or to a node's loss of memory. Rates are held only
 /// to floors far from them: any change to the protocol changes every later draw.
 fn assert_progress_is_demanded(plans: &[Plan], campaign: &Campaign) {
-    use FaultKind::{EmptyDisk, FlippedBit, OldDisk, Rot};
+    use FaultKind::{Disaster, EmptyDisk, FlippedBit, OldDisk, Rot};
     let owed: Vec<&Plan> = plans
         .iter()
         .filter(|plan| starts_with_a_quorum_intact(plan) && plan.edit_gap_ms.is_none())
@@ -25,7 +25,7 @@ fn assert_progress_is_demanded(plans: &[Plan], campaign: &Campaign) {
         let may_forget = plan
             .faults
             .iter()
-            .any(|kind| matches!(kind, EmptyDisk | OldDisk | FlippedBit | Rot));
+            .any(|kind| matches!(kind, Disaster | EmptyDisk | OldDisk | FlippedBit | Rot));
         assert!(
             may_forget,
             "nothing excuses seed {} from showing progress",

@@ -1,5 +1,7 @@
 //! Crashes, lost disks and changes of the map, at each place in a window of open slots.
 
+use std::collections::BTreeMap;
+
 use trellis_replica::Stage;
 use trellis_scp::Value;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
@@ -207,18 +209,32 @@ fn stall_before_change(world: &mut World, offset: u64) -> Result<(u64, FaultId),
         let mut replicas = (0..world.machine_count()).filter_map(|machine| world.replica(machine));
         replicas.find_map(|replica| replica.state().governance().changes_at())
     };
-    world.wait_for("the endorsements", |world| changes_at(world).is_some())?;
-    let (change, everyone) = (changes_at(world).unwrap(), 0..world.machine_count());
-    let stall = deafen(world, everyone.clone(), Topic::Decision(change - offset));
-    world.run_for(4_000)?;
-    if world.height() < change {
-        assert!(has_voted(world, 0, change));
-        assert!(
-            !everyone
-                .into_iter()
-                .any(|machine| has_voted(world, machine, change + 1))
-        );
+    // Ledgers close in bursts, so the slots are let through one by one until the change is known.
+    let everyone = 0..world.machine_count();
+    let hold =
+        |world: &mut World, slot| (slot, deafen(world, everyone.clone(), Topic::Decision(slot)));
+    let first = world.height() + 1;
+    let mut held: BTreeMap<_, _> = (first..first + 2 * WINDOW)
+        .map(|slot| hold(world, slot))
+        .collect();
+    while changes_at(world).is_none() {
+        let (slot, fault) = held.pop_first().unwrap();
+        assert!(slot < first + 20 * WINDOW, "the edit is never endorsed");
+        world.end(fault);
+        held.extend([hold(world, slot + 2 * WINDOW)]);
+        world.wait_for("the next ledger", |world| world.height() >= slot)?;
     }
+    let change = changes_at(world).unwrap();
+    let stall = held.remove(&(change - offset)).unwrap();
+    held.into_values().for_each(|fault| world.end(fault));
+    world.run_for(4_000)?;
+    assert_eq!(world.height(), change - offset - 1);
+    assert!(has_voted(world, 0, change));
+    assert!(
+        !everyone
+            .into_iter()
+            .any(|machine| has_voted(world, machine, change + 1))
+    );
     Ok((change, stall))
 }
 
@@ -236,7 +252,6 @@ fn the_map_changes_whatever_befalls_each_slot_of_the_window_before() {
                 Edit::Expel(5)
             });
             let (change, stall) = stall_before_change(it.world, offset)?;
-            assert!(offset > 3 || it.world.height() < change);
             let outage = it.world.begin(blow);
             it.world.end(stall);
             it.world.end(outage);
