@@ -30,3 +30,17 @@ gone the slot could stay open for good. So a node that is stopped archives its o
 
 A restore replays from the genesis. The archive holds no snapshot, since a snapshot is proved by live peers' signatures and those are not kept. That is
 the next step if a rebuild of an old network must be quick.
+
+## Measured
+
+`quick.toml` with `peak.toml` for 420 s: 2.5 million payments at 6,000 a second, 1.5 million wallets, a budget of 500 MB, and one folder as the archive of all five nodes.
+One run, on eight cores of a busy machine. It passed the checker, which read the pruned ledgers through the nodes.
+
+| | |
+| --- | --- |
+| A validator's folder | 146 MB after 15 s, and between 377 and 571 MB from the first pruning, at about 200 s, on. So small a budget is overrun, since the last 170 s cannot go |
+| The watcher's, with indexes | 1.4 to 1.6 GB at the end, and growing |
+| The archive | 670 MB, the genesis included: the five nodes stored about one copy |
+| Archiving's processor time | 0.4 µs a payment, of 43 |
+| Restoring one validator | 12 s, into a folder of 517 MB |
+| Auditing the archive | 30 s on eight cores |

@@ -37,6 +37,26 @@ Backward from the snapshot, each checked by its child's `parent`, one request at
 first, so final answers return within seconds. A damaged output can be made again. The indexes go on. And a network whose nodes have each
 skipped something at some time still holds all its history.
 
+## Measured
+
+`trellis-lab catch-up` on `small.toml`, with 3 million wallets. All 15 nodes and the load shared eight cores of a **busy** machine (load 35 to 100), so the
+latecomer's two cores were not its alone. One run a row; each passed the checker. Nothing was measured at full size, or on separate machines.
+
+| behind | traffic | disk | snapshot fetched in | votes after | has all history after | others' p99 before / meanwhile |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 million payments | 300 a second | empty | 1.7 s | 8.0 s | 51 s | 1.17 / 1.21 s |
+| 10 million | 600 a second | empty | 7.4 s | 15.6 s | 92 s | 0.78 / 0.84 s |
+| 10 million | 600 a second | kept | 4.5 s | 9.2 s | 70 s | 0.91 / 0.77 s |
+
+About half of the wait is the replay from the snapshot to the tip. The skipped ledgers come at 25 to 30 MB a second, since one request is out at a time. Raising a
+reply from 2 MB to 6 MB between the first row and the others hardly changed that. So all history takes longer than a plain replay did, and at 20 million payments
+it will be near the lab's bound of 180 s.
+
+## Left
+
+The spent bits still grow with every output ever created, in memory, in checkpoints and in snapshots, unless a whole run of 131,072 is spent. After a year with unspent
+outputs scattered among 100 billion numbers they would be 12 GB. That needs a sparse form, and another commitment to it in the header.
+
 ## Wrong guesses
 
 - We first answered `unknown` for a spent input while the recent ledgers were missing. That is not final, but the simulator's oracle rightly failed it: a
