@@ -53,6 +53,8 @@ impl Turns {
 
             let checks_due = self.checker.deadline();
             let deadline = self.clock.instant(self.replica.deadline());
+            let next_tick = deadline.min(began + self.replica.tick());
+            std::thread::sleep(next_tick.saturating_duration_since(Instant::now()));
             if !self.inbox.take(
                 checks_due.map_or(deadline, |due| due.min(deadline)),
                 &mut entries,

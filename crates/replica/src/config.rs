@@ -34,6 +34,9 @@ pub struct Tuning {
     pub slot_interval_percent: u64,
     /// With `ledger_ms` 0 and nothing to do, the network closes a ledger this often. That keeps close times and presence roughly current.
     pub rest_ms: u64,
+    /// The driver begins at most this many turns from one overlapping slot to the next, so that votes which arrive close
+    /// together share a sync and a packet. With 0 it takes a turn for each.
+    pub ticks_per_slot: u64,
 }
 
 impl Default for Tuning {
@@ -53,6 +56,7 @@ impl Default for Tuning {
             spread_from_bytes_per_s: 16_000,
             slot_interval_percent: 22,
             rest_ms: 8_000,
+            ticks_per_slot: 32,
         }
     }
 }

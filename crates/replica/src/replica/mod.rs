@@ -7,6 +7,7 @@ mod dispatch;
 mod turn;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use trellis_ledger::trust::{Motion, Restarts, Roster, SignedEdit, Verdict};
 use trellis_ledger::{Genesis, Hash, Payment, PaymentView, Seal, State};
@@ -239,9 +240,17 @@ impl Replica {
         self.recovery.has_heard_quorum() && self.consensus.may_vote(&self.shared.view(), slot)
     }
 
-    /// The time from one slot to the next while the network is busy.
-    pub fn slot_interval_ms(&self) -> u64 {
-        self.consensus.interval_ms(&self.shared.view())
+    /// How long after the beginning of a turn the driver should let inputs gather. It follows the pace of slots, so the
+    /// delay is always a small share of a slot's time, and machines that fall behind take fewer and larger turns.
+    pub fn tick(&self) -> Duration {
+        let view = &self.shared.view();
+        let interval = Duration::from_millis(self.consensus.interval_ms(view));
+        let ticks = if view.window() > 1 {
+            view.config.tuning.ticks_per_slot
+        } else {
+            0
+        };
+        interval.checked_div(ticks as u32).unwrap_or_default()
     }
 
     /// How long ago the next ledger was due to be proposed. It is 0 while the network rests.
