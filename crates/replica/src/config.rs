@@ -52,9 +52,9 @@ impl Default for Tuning {
             },
             cut_bytes: 64 << 10,
             cut_age_ms: 1_000,
-            cut_margin_ms: 30,
+            cut_margin_ms: 20,
             spread_from_bytes_per_s: 16_000,
-            slot_interval_percent: 22,
+            slot_interval_percent: 30,
             rest_ms: 8_000,
             ticks_per_slot: 32,
         }

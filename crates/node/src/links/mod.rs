@@ -4,6 +4,7 @@
 //! thread of its own, so a vote waits neither for a batch's bytes nor for their encryption, and history is decoded
 //! at a low priority. A fourth thread dials, accepts and runs handshakes.
 
+mod compression;
 mod handshake;
 mod listener;
 mod manager;

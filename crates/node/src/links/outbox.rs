@@ -11,13 +11,15 @@ use tokio::time::Instant;
 use trellis_ledger::PublicKey;
 use trellis_replica::{Channel, Message, Position};
 
+use super::compression::{COMPRESSED, compress};
+
 /// An outbox that holds this much takes no more. A broadcast's bytes are shared by all the outboxes that hold it.
 const FULL_BYTES: [usize; 3] = [1 << 20, 16 << 20, 8 << 20];
 /// Frames that are ready together go out in one write, up to about this length.
 const WRITE_BYTES: usize = 32 << 10;
 pub(super) const LENGTH_BYTES: usize = 4;
 
-/// A message as it travels: its length in four bytes, then its encoding. Cheap to clone.
+/// A message as it travels: its length in four bytes, then its encoding, which may be compressed. Cheap to clone.
 #[derive(Clone)]
 pub(super) struct Frame {
     bytes: Bytes,
@@ -32,6 +34,15 @@ impl Frame {
         (length as u32, message)
             .serialize(&mut bytes)
             .expect("writing to memory cannot fail");
+        if message.channel() == Channel::Votes
+            && let Some(compressed) = compress(&bytes[LENGTH_BYTES..], sender)
+        {
+            bytes = [
+                &(compressed.len() as u32 | COMPRESSED).to_le_bytes()[..],
+                &compressed,
+            ]
+            .concat();
+        }
         let position = match message {
             Message::Statement(envelope) if envelope.node == *sender => {
                 Some((envelope.slot, envelope.position()))

@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Semaphore;
 use trellis_replica::{Channel, Message};
 
+use super::compression::{COMPRESSED, decompress};
 use super::handshake::{Connection, LinkError, Stream};
 use super::outbox::LENGTH_BYTES;
 use super::table::{Link, LinkTable};
@@ -77,7 +78,8 @@ async fn read(
     let share = Arc::new(Semaphore::new(channel.max_message_bytes()));
     let rate = TokenBucket::new(MAX_MESSAGES_PER_S, BURST);
     loop {
-        let length = reader.read_u32_le().await? as usize;
+        let prefix = reader.read_u32_le().await?;
+        let length = (prefix & !COMPRESSED) as usize;
         if length > channel.max_message_bytes() {
             return Err(LinkError::Protocol(
                 "a message longer than its channel allows",
@@ -106,8 +108,12 @@ async fn read(
                 return Err(LinkError::Io(std::io::ErrorKind::UnexpectedEof.into()));
             }
         }
-        let message = Message::decode(&bytes)
-            .ok()
+        let bytes = match prefix & COMPRESSED {
+            0 => Some(bytes),
+            _ => decompress(&bytes, &link.peer),
+        };
+        let message = bytes
+            .and_then(|bytes| Message::decode(&bytes).ok())
             .filter(|message| message.channel() == channel);
         let message = message.ok_or(LinkError::Protocol(
             "a message that is undecodable, or on the wrong channel",

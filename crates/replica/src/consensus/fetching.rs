@@ -1,9 +1,15 @@
 //! Asking peers for the proposals and batches that open slots lack.
 
+use std::collections::BTreeSet;
+
 use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
+use trellis_quorum::NodeId;
 
 use super::Consensus;
-use super::limits::{FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS, MAX_HEDGED_BATCHES};
+use super::limits::{
+    FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS, MAX_HEDGED_BATCHES, MAX_NEARBY_BATCHES,
+    NEARBY_FETCH_DELAY_MS, NEARBY_FIRMS_ASKED,
+};
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Context, View};
 use crate::message::MAX_WANTED_BATCHES;
@@ -11,6 +17,8 @@ use crate::{HistoryRequest, Message, Now};
 
 /// Our requests for what one value lacks.
 pub(super) struct Fetch {
+    /// When to ask our nearest peers, if we have yet to.
+    nearby_ms: Option<u64>,
     next_ms: u64,
     attempts: u64,
     /// How many batches were missing when we last looked.
@@ -32,6 +40,25 @@ impl Fetch {
         }
         is_due
     }
+}
+
+/// Proposals and batches are sent to everyone. So one that was lost on its way to us is most likely held next door,
+/// a few milliseconds away, long before any vote says who has it. Colleagues may have lost it with us, through the
+/// firm's forwarder, so this asks the nearest validators of other firms.
+fn ask_nearby(cx: &mut Context, value: Hash, missing: &[Hash]) {
+    let others = (cx.present() & cx.recently_heard()) - cx.membership.colleagues;
+    let mut nearest: Vec<NodeId> = others.iter().collect();
+    nearest.sort_by_cached_key(|node| cx.peers.one_way_ms(&cx.key_of(*node)));
+    let mut firms = BTreeSet::new();
+    nearest.retain(|node| firms.insert(cx.roster().firm_index(*node)));
+    let request = match missing {
+        [] => Message::WantProposal(value),
+        _ => Message::WantBatches(missing.to_vec()),
+    };
+    cx.send_to(
+        nearest.into_iter().take(NEARBY_FIRMS_ASKED).collect(),
+        request,
+    );
 }
 
 impl Consensus {
@@ -74,6 +101,7 @@ impl Consensus {
             FETCH_DELAY_MS
         };
         let first = Fetch {
+            nearby_ms: (!is_past).then_some(cx.now.steady_ms + NEARBY_FETCH_DELAY_MS),
             next_ms: cx.now.steady_ms + delay_ms,
             attempts: 0,
             lacking: missing.len(),
@@ -82,6 +110,11 @@ impl Consensus {
         let fetch = open.fetches.entry(value).or_insert(first);
         let (is_due, attempt) = (fetch.take_attempt(cx.now, missing.len()), fetch.attempts);
         cx.wake_at(fetch.next_ms);
+        if missing.len() <= MAX_NEARBY_BATCHES
+            && fetch.nearby_ms.take_if(|at_ms| cx.is_due(*at_ms)).is_some()
+        {
+            ask_nearby(cx, value, &missing);
+        }
         open.missing.extend(&missing);
         if is_due {
             self.ask_history(cx, slot, attempt);

@@ -9,7 +9,14 @@ use crate::context::OVERDUE_MS;
 
 /// How many proposals of one proposer we keep in a slot. A second is enough to show that it equivocates.
 pub(super) const MAX_PROPOSALS_PER_PROPOSER: usize = 2;
-/// What a body lacks is usually on its way already, so the first request for it waits this long.
+/// A batch that goes by way of a forwarder arrives up to this long after a proposal that lists it. Then neighbours are
+/// asked for it...
+pub(super) const NEARBY_FETCH_DELAY_MS: u64 = 40;
+/// ...one of each of this many firms...
+pub(super) const NEARBY_FIRMS_ASKED: usize = 2;
+/// ...unless more than this many are missing, which is congestion rather than loss.
+pub(super) const MAX_NEARBY_BATCHES: usize = 12;
+/// What a body lacks is usually on its way already, so the first request to its voters waits this long.
 pub(super) const FETCH_DELAY_MS: u64 = 120;
 /// The backoff between further requests grows by this much each time...
 pub(super) const FETCH_BACKOFF_MS: u64 = 400;
