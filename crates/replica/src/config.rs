@@ -37,6 +37,8 @@ pub struct Tuning {
     /// The driver begins at most this many turns from one overlapping slot to the next, so that votes which arrive close
     /// together share a sync and a packet. With 0 it takes a turn for each.
     pub ticks_per_slot: u64,
+    /// About this share of the firms, those nearest to all others, lead the first rounds of overlapping slots. With 0 all do.
+    pub central_firms_percent: u64,
 }
 
 impl Default for Tuning {
@@ -54,9 +56,10 @@ impl Default for Tuning {
             cut_age_ms: 1_000,
             cut_margin_ms: 20,
             spread_from_bytes_per_s: 16_000,
-            slot_interval_percent: 30,
+            slot_interval_percent: 27,
             rest_ms: 8_000,
             ticks_per_slot: 32,
+            central_firms_percent: 20,
         }
     }
 }

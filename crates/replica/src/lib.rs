@@ -86,7 +86,9 @@ pub use io::{Effect, Halt, Input, Now};
 pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Vote};
 pub use map_history::MapHistory;
-pub use message::{Channel, Message, OverloadReport, SnapshotOffer, Undecodable, WIRE_VERSION};
+pub use message::{
+    Channel, Message, OverloadReport, Place, SnapshotOffer, Undecodable, WIRE_VERSION,
+};
 pub use recovery::Fetched;
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;

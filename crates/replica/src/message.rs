@@ -113,8 +113,7 @@ pub enum Message {
     Overload(OverloadReport),
     /// For a node that asks for headers: the edit by which its own firm has since chosen another quorum set.
     NewerSet(Box<SignedEdit>),
-    /// The sender's wall clock, every few seconds, so that a wrong one can be named.
-    Clock(u64),
+    Place(Place),
     /// The sender is far behind, at ledger `tip`.
     WantSnapshots {
         tip: u64,
@@ -130,6 +129,16 @@ pub struct SnapshotOffer {
     /// The sender's own header there, if it holds that.
     pub at_your_tip: Option<Header>,
     pub snapshots: Vec<SealedSnapshot>,
+}
+
+/// Where a validator lies in the network, by its own measure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    /// The mean time that a message takes between it and another validator.
+    pub distance_ms: u32,
+    /// Whether it offers to lead first rounds from `from_slot` on. Before that slot the opposite holds.
+    pub is_central: bool,
+    pub from_slot: u64,
 }
 
 /// The sender has just detected an overload, or is refusing more than it takes on.

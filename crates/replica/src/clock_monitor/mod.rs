@@ -20,14 +20,17 @@ pub(crate) struct ClockMonitor {
 }
 
 impl ClockMonitor {
-    /// It sets no timer, as turns come often enough.
-    pub fn step(&mut self, cx: &mut Context) {
+    /// Pings every peer now and then, which tells it our time and measures the way to it. Returns whether it did. It sets
+    /// no timer, as turns come often enough.
+    pub fn step(&mut self, cx: &mut Context) -> bool {
         let now = cx.now;
-        if now.steady_ms >= self.next_report_ms {
+        let is_due = now.steady_ms >= self.next_report_ms;
+        if is_due {
             self.next_report_ms = now.steady_ms + REPORT_INTERVAL_MS;
             self.reports.retain(|_, report| is_fresh(report, now));
-            cx.broadcast(Message::Clock(now.wall_ms));
+            cx.broadcast(Message::Ping(now.wall_ms));
         }
+        is_due
     }
 
     pub fn on_report(&mut self, view: &View, from: PublicKey, wall_ms: u64) {

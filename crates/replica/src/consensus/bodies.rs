@@ -135,12 +135,10 @@ impl Consensus {
             .collect()
     }
 
-    /// The batches of every proposal in the first open slot, whether it won or not.
-    pub fn listed_batches(&self) -> impl Iterator<Item = &Hash> {
-        self.first()
-            .proposals()
-            .flat_map(|proposal| &proposal.manifest)
-            .map(|entry| &entry.hash)
+    /// The batches that held us up in the first open slot, whether their proposal won or not. Only those count against a
+    /// lane: one that is merely lossy costs a moment, while leaving it out would cost its clients seconds.
+    pub fn hard_to_get_batches(&self) -> impl Iterator<Item = &Hash> {
+        self.first().hard_to_get.iter()
     }
 
     /// Asks for whatever the body of `value` lacks. Returns whether it is time to validate it.

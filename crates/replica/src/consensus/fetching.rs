@@ -101,7 +101,8 @@ impl Consensus {
             FETCH_DELAY_MS
         };
         let first = Fetch {
-            nearby_ms: (!is_past).then_some(cx.now.steady_ms + NEARBY_FETCH_DELAY_MS),
+            nearby_ms: (!is_past && cx.window() > 1)
+                .then_some(cx.now.steady_ms + NEARBY_FETCH_DELAY_MS),
             next_ms: cx.now.steady_ms + delay_ms,
             attempts: 0,
             lacking: missing.len(),
@@ -117,6 +118,7 @@ impl Consensus {
         }
         open.missing.extend(&missing);
         if is_due {
+            open.hard_to_get.extend(&missing);
             self.ask_history(cx, slot, attempt);
             self.ask_holders(cx, slot, value, &missing, attempt);
         }

@@ -3,13 +3,14 @@
 //! Every node draws the same schedule from the trust map, and then passes over those who would waste a round.
 //! It judges that from what it sees for itself, so no leader can mark another as absent.
 
-use trellis_ledger::Domain;
+use trellis_ledger::{Domain, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Consensus;
 use super::limits::COMING_LEADERS;
 use super::pacing::Timing;
-use crate::context::View;
+use crate::Place;
+use crate::context::{Context, View};
 use crate::rng::first_u64;
 
 const SCHEDULE: Domain = Domain::new("trellis/leaders");
@@ -47,10 +48,37 @@ pub(super) fn schedule(view: &View, sequence: u64) -> Vec<NodeId> {
     turns.into_iter().map(|(_, _, node)| node).collect()
 }
 
+/// What a slot's order of leaders is worked out from, besides its schedule.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Candidates {
+    pub fit: NodeSet,
+    central: NodeSet,
+}
+
 impl Consensus {
     /// Call it when a peer's presence or its willingness to lead may have changed.
     pub fn reconsider_leaders(&mut self) {
         self.are_leaders_stale = true;
+    }
+
+    pub fn on_place(&mut self, view: &View, from: PublicKey, place: Place) {
+        self.placement.on_report(view, from, place);
+        self.reconsider_leaders();
+    }
+
+    pub fn report_place(&mut self, cx: &mut Context) {
+        self.placement.report(cx);
+    }
+
+    pub fn tell_place(&self, cx: &mut Context, peer: PublicKey) {
+        self.placement.tell(cx, peer);
+    }
+
+    fn candidates(&self, view: &View, slot: u64) -> Candidates {
+        Candidates {
+            fit: self.fit_leaders(view, slot),
+            central: self.placement.central(view, slot),
+        }
     }
 
     /// The validators that are present, are willing to lead, and have no penalty.
@@ -70,7 +98,11 @@ impl Consensus {
     /// one from the schedule's end. If the unfit simply dropped out of one line, nodes that differ about a single
     /// validator would differ about every round after it. Then comes the schedule itself, which is the same at every
     /// node whatever liars do.
-    fn order_of(view: &View, schedule: &[NodeId], fit: NodeSet) -> impl Iterator<Item = NodeId> {
+    fn order_of(
+        view: &View,
+        schedule: &[NodeId],
+        Candidates { fit, central }: Candidates,
+    ) -> impl Iterator<Item = NodeId> {
         // In a small network there are fewer shares, so that each has two validators to choose from.
         let rounds = (view.config.tuning.timing.led_rounds as usize)
             .min(schedule.len() / 2)
@@ -78,7 +110,10 @@ impl Consensus {
         let first_fit = move |round| {
             let share = schedule.iter().skip(round).step_by(rounds);
             let stand_ins = schedule.iter().rev().cycle().skip(round);
-            let mut choices = share.chain(stand_ins.take(schedule.len()));
+            let preferred = share
+                .clone()
+                .filter(move |node| round == 0 && central.contains(**node));
+            let mut choices = preferred.chain(share).chain(stand_ins.take(schedule.len()));
             let leader = choices.find(|node| fit.contains(**node));
             leader.or(schedule.iter().cycle().nth(round))
         };
@@ -93,10 +128,11 @@ impl Consensus {
             if !(is_stale && open.scp.counter() == 0 || open.is_troubled()) {
                 continue;
             }
-            let fit = self.fit_leaders(view, slot);
+            let candidates = self.candidates(view, slot);
             let open = self.slot_mut(slot);
-            if open.fit.replace(fit) != Some(fit) {
-                let leaders: Vec<NodeId> = Self::order_of(view, &open.schedule, fit).collect();
+            if open.candidates.replace(candidates) != Some(candidates) {
+                let leaders: Vec<NodeId> =
+                    Self::order_of(view, &open.schedule, candidates).collect();
                 open.leaders_untold |= leaders != open.leaders;
                 open.leaders = leaders;
             }
@@ -130,7 +166,7 @@ impl Consensus {
             .first()
             .next_schedule
             .get_or_init(|| schedule(view, next));
-        let of_next_slot = Self::order_of(view, schedule, self.fit_leaders(view, next - 1)).take(2);
+        let of_next_slot = Self::order_of(view, schedule, self.candidates(view, next - 1)).take(2);
         awaited
             .flat_map(|open| open.leaders.iter().copied().take(2))
             .chain(of_next_slot)

@@ -32,6 +32,11 @@ pub(super) const LEADERS_TOLD: usize = 2;
 /// How many coming leaders get a batch straight from its author.
 pub(super) const COMING_LEADERS: usize = 3;
 
+/// A validator becomes central if its distance is within this percentage of that of the nearest firms...
+pub(super) const CENTRAL_WITHIN_PERCENT: u64 = 103;
+/// ...and stays so up to this.
+pub(super) const REMOTE_FROM_PERCENT: u64 = 115;
+
 // When each slot is due.
 
 /// A proposal that reached us is taken to have been made no longer ago than this, whatever its close time says.
@@ -42,10 +47,6 @@ pub(super) const MIN_INTERVAL_MS: u64 = 30;
 pub(super) const MAX_INTERVAL_MS: u64 = 1_000;
 /// A proposal that is this much later than its distance explains is asked for.
 pub(super) const LATE_PROPOSAL_MS: u64 = 40;
-/// How long before a proposal is due we measure the way to its leader...
-pub(super) const PING_AHEAD_MS: u64 = 1_000;
-/// ...unless we have done so within this time.
-pub(super) const PING_GAP_MS: u64 = 5_000;
 /// A node that lags by this many windows no longer holds the seals that it was sent.
 pub(super) const LAGGARD_WINDOWS: u64 = 4;
 /// A laggard that has closed nothing for this long is stuck, and slower ledgers would not help it. Finding a relay

@@ -18,6 +18,7 @@ mod leaders;
 mod limits;
 mod open_slot;
 mod pacing;
+mod placement;
 mod proposing;
 mod reminders;
 mod reputation;
@@ -34,6 +35,7 @@ use trellis_scp::Paths;
 use self::heard::Heard;
 use self::open_slot::OpenSlot;
 use self::pacing::{Pacer, Timing};
+use self::placement::Placement;
 use self::reminders::Reminders;
 use self::reputation::LeaderReputation;
 use crate::context::{Context, View};
@@ -51,6 +53,7 @@ pub(crate) struct Consensus {
     journal: VoteJournal,
     heard: Heard,
     pacer: Pacer,
+    placement: Placement,
     reminders: Reminders,
     reputation: LeaderReputation,
     /// Whether something has happened that may change the order of leaders.
@@ -73,6 +76,7 @@ impl Consensus {
             journal,
             heard,
             pacer: Pacer::new(view),
+            placement: Placement::default(),
             reminders: Reminders::default(),
             reputation: LeaderReputation::new(view.window()),
             are_leaders_stale: true,

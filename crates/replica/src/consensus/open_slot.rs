@@ -12,6 +12,7 @@ use super::bodies::Body;
 use super::fetching::Fetch;
 use super::holdings::Holdings;
 
+use super::leaders::Candidates;
 use super::pacing::Timing;
 use crate::context::View;
 use crate::seal_book::SealBook;
@@ -36,7 +37,7 @@ pub(super) struct OpenSlot {
     /// This slot's order, with those who seem unable to lead moved to the back.
     pub leaders: Vec<NodeId>,
     /// What `leaders` was worked out from.
-    pub fit: Option<NodeSet>,
+    pub candidates: Option<Candidates>,
     /// Whether SCP has yet to hear of `leaders`.
     pub leaders_untold: bool,
 
@@ -46,6 +47,8 @@ pub(super) struct OpenSlot {
     pub fetches: BTreeMap<Hash, Fetch>,
     /// Batches that some wanted proposal names and that we lack.
     pub missing: BTreeSet<Hash>,
+    /// Batches that our neighbours could not supply in time, so that they held up our vote.
+    pub hard_to_get: BTreeSet<Hash>,
     pub holdings: Holdings,
 
     /// The value of our own proposal.
@@ -77,11 +80,12 @@ impl OpenSlot {
             leaders: schedule.clone(),
             schedule,
             next_schedule: OnceCell::new(),
-            fit: None,
+            candidates: None,
             leaders_untold: true,
             bodies: BTreeMap::new(),
             fetches: BTreeMap::new(),
             missing: BTreeSet::new(),
+            hard_to_get: BTreeSet::new(),
             holdings: Holdings::default(),
             proposed: None,
             announced: false,

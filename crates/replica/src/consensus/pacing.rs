@@ -7,14 +7,14 @@
 //! it a little toward a fixed share of that time, and passes it on in its proposal. So about the same number of slots
 //! is in flight on any links, and when machines fall behind, slots become fewer and larger.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
-use trellis_ledger::{PublicKey, Value};
+use trellis_ledger::Value;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
     LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS,
-    MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS, PING_AHEAD_MS, PING_GAP_MS, SLOWED_LEDGER_MS,
+    MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS, SLOWED_LEDGER_MS,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -78,8 +78,6 @@ pub(super) struct Pacer {
     latencies_ms: VecDeque<u64>,
     /// Some node has shown that it wants the slots up to this one.
     wanted_up_to: u64,
-    /// When we last measured the way to each leader.
-    pinged_ms: BTreeMap<PublicKey, u64>,
 }
 
 impl Pacer {
@@ -89,15 +87,12 @@ impl Pacer {
             least_ms: least_interval_ms(view),
             latencies_ms: VecDeque::new(),
             wanted_up_to: 0,
-            pinged_ms: BTreeMap::new(),
         }
     }
 
     pub fn on_ledger(&mut self, view: &View, agreed: Option<Start>) {
         self.tip = Some(agreed.unwrap_or_else(|| Start::of_fetched(view)));
         self.least_ms = least_interval_ms(view);
-        self.pinged_ms
-            .retain(|_, at_ms| view.now.steady_ms < *at_ms + PING_GAP_MS);
         if let Some(start) = agreed {
             self.latencies_ms
                 .push_front(view.now.steady_ms - start.at_ms);
@@ -175,8 +170,8 @@ impl Pacer {
                 };
             }
             let proposed = slot.first_leaders_start(cx);
-            if proposed.is_none() {
-                self.contact_leader(cx, slot, may_rest);
+            if proposed.is_none() && may_rest {
+                Self::wake_leader(cx, slot);
             }
             // No slot begins before the one before it, or a liar could start the next leader's time without telling it.
             let proposed = proposed.map(|start| Start {
@@ -190,20 +185,13 @@ impl Pacer {
         }
     }
 
-    /// Measures the way to a leader shortly before it proposes, and wakes it if it seems not to know that its slot is due.
-    fn contact_leader(&mut self, cx: &mut Context, slot: &mut OpenSlot, may_rest: bool) {
+    /// Wakes a leader that seems not to know that its slot is due.
+    fn wake_leader(cx: &mut Context, slot: &mut OpenSlot) {
         let (leader, key) = (
             NodeSet::EMPTY.with(slot.leaders[0]),
             cx.key_of(slot.leaders[0]),
         );
-        if !self.pinged_ms.contains_key(&key)
-            && cx.is_due(slot.due_ms.saturating_sub(PING_AHEAD_MS))
-        {
-            self.pinged_ms.insert(key, cx.now.steady_ms);
-            cx.send_to(leader, Message::Ping(cx.now.wall_ms));
-        }
-        if may_rest
-            && slot.timing == Timing::Begun
+        if slot.timing == Timing::Begun
             && !slot.has_woken_leader
             && cx.is_due(slot.due_ms + cx.peers.one_way_ms(&key) + LATE_PROPOSAL_MS)
         {

@@ -195,7 +195,8 @@ impl Consensus {
             return Vec::new();
         }
         // One that was in the order only for want of a fit one never claimed that it would lead.
-        let fit = self.fit_leaders(view, open.sequence) & open.fit.unwrap_or_default();
+        let fit = self.fit_leaders(view, open.sequence)
+            & open.candidates.map(|then| then.fit).unwrap_or_default();
         let place = open
             .leaders
             .iter()

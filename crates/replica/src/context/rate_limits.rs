@@ -38,7 +38,7 @@ impl Cost {
             Message::Batch(_)
             | Message::Handoff(_)
             | Message::Ping(_)
-            | Message::Clock(_)
+            | Message::Place(_)
             | Message::HistoryRequest(_)
             | Message::Spread(_)
             | Message::WantDirect { .. }

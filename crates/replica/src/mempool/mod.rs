@@ -164,8 +164,8 @@ impl Mempool {
         self.pool.take_arrivals()
     }
 
-    /// Updates the lanes' reputations after a ledger that we saw agreed. `listed` are the batches of all its slot's
-    /// proposals.
+    /// Updates the lanes' reputations after a ledger that we saw agreed. `listed` are the batches that held up its
+    /// slot.
     pub fn judge_lanes<'a>(&mut self, cx: &mut Context, listed: impl Iterator<Item = &'a Hash>) {
         let withholders = self
             .spreading

@@ -38,6 +38,7 @@ impl Replica {
         self.recovery.on_link_up(cx, self.consensus.journal(), peer);
         self.consensus
             .repeat_to(cx, peer, self.consensus.open_slots());
+        self.consensus.tell_place(cx, peer);
         self.mempool.on_link_up(cx, peer);
     }
 
@@ -116,15 +117,18 @@ impl Replica {
                 }
             }
 
-            Message::Clock(wall_ms) => self.clock_monitor.on_report(cx, from, wall_ms),
             Message::CanRun(protocol) => self.shared.peers_mut().can_run(&from, protocol),
-            Message::Ping(sent_ms) => cx.send(
-                from,
-                Message::Pong {
-                    sent_ms,
-                    answered_ms: cx.now.wall_ms,
-                },
-            ),
+            Message::Place(place) => consensus.on_place(cx, from, place),
+            Message::Ping(sent_ms) => {
+                self.clock_monitor.on_report(cx, from, sent_ms);
+                cx.send(
+                    from,
+                    Message::Pong {
+                        sent_ms,
+                        answered_ms: cx.now.wall_ms,
+                    },
+                );
+            }
             Message::Pong {
                 sent_ms,
                 answered_ms,

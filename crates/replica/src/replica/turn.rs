@@ -31,7 +31,9 @@ impl Replica {
         self.seals
             .gather_on_map_changes(&mut self.shared.context())?;
         self.step_reminders();
-        self.clock_monitor.step(&mut self.shared.context());
+        if self.clock_monitor.step(&mut self.shared.context()) {
+            self.consensus.report_place(&mut self.shared.context());
+        }
         self.seals.save(&mut self.shared.context())?;
         self.sync()?;
         Ok(self.shared.take_effects())
@@ -280,7 +282,7 @@ impl Replica {
         self.consensus
             .review_slot(cx, self.mempool.pool(), &ledger, arrived_ms);
         self.mempool
-            .judge_lanes(cx, self.consensus.listed_batches());
+            .judge_lanes(cx, self.consensus.hard_to_get_batches());
         self.append(ledger, applied, Some(arrived_ms))?;
         self.announce_tip(Seals::announce_agreed)?;
         // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
