@@ -50,6 +50,7 @@ impl Turns {
             let closed = self.carry_out(effects, now);
             reporter.report(&self.replica, now, closed.as_deref());
             self.note_length(began.elapsed());
+            self.replica.note_turn(began.elapsed());
 
             let checks_due = self.checker.deadline();
             let deadline = self.clock.instant(self.replica.deadline());

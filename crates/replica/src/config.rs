@@ -32,6 +32,8 @@ pub struct Tuning {
     pub spread_from_bytes_per_s: u64,
     /// The time between overlapping slots, as a percentage of the time that one takes.
     pub slot_interval_percent: u64,
+    /// That time is also no less than this many of our turns take.
+    pub turns_per_slot: u64,
     /// With `ledger_ms` 0 and nothing to do, the network closes a ledger this often. That keeps close times and presence roughly current.
     pub rest_ms: u64,
     /// The driver begins at most this many turns from one overlapping slot to the next, so that votes which arrive close
@@ -57,6 +59,7 @@ impl Default for Tuning {
             cut_margin_ms: 20,
             spread_from_bytes_per_s: 16_000,
             slot_interval_percent: 27,
+            turns_per_slot: 80,
             rest_ms: 8_000,
             ticks_per_slot: 32,
             central_firms_percent: 20,

@@ -45,6 +45,10 @@ pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 pub(super) const MIN_INTERVAL_MS: u64 = 30;
 /// Nor further apart, however slow. The window holds back a network that is slower still.
 pub(super) const MAX_INTERVAL_MS: u64 = 1_000;
+/// The time that a turn takes is averaged over about this many...
+pub(super) const AVERAGED_TURNS: u64 = 64;
+/// ...each counting as no longer than this.
+pub(super) const LONGEST_COUNTED_TURN_US: u64 = 30_000;
 /// A proposal that is this much later than its distance explains is asked for.
 pub(super) const LATE_PROPOSAL_MS: u64 = 40;
 /// A node that lags by this many windows no longer holds the seals that it was sent.

@@ -28,6 +28,7 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use trellis_ledger::{Hash, Proposal, PublicKey};
 use trellis_scp::Paths;
@@ -158,6 +159,10 @@ impl Consensus {
     /// A peer has shown that it is in `slot`, or past it.
     pub fn on_activity(&mut self, view: &View, slot: u64) {
         self.pacer.want(view, slot);
+    }
+
+    pub fn on_turn(&mut self, took: Duration) {
+        self.pacer.on_turn(took);
     }
 
     /// Whether the next slot to begin waits for something to do.

@@ -9,12 +9,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use std::time::Duration;
+
 use trellis_ledger::Value;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
-    LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS,
-    MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS, SLOWED_LEDGER_MS,
+    AVERAGED_TURNS, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS,
+    LONGEST_COUNTED_TURN_US, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS,
+    SLOWED_LEDGER_MS,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -76,6 +79,8 @@ pub(super) struct Pacer {
     least_ms: u64,
     /// How long the last window's slots took, from their start until we applied them.
     latencies_ms: VecDeque<u64>,
+    /// A running mean of how long a turn takes here, waits for the disk and for a processor included.
+    turn_us: u64,
     /// Some node has shown that it wants the slots up to this one.
     wanted_up_to: u64,
 }
@@ -86,6 +91,7 @@ impl Pacer {
             tip: None,
             least_ms: least_interval_ms(view),
             latencies_ms: VecDeque::new(),
+            turn_us: 0,
             wanted_up_to: 0,
         }
     }
@@ -100,6 +106,12 @@ impl Pacer {
         }
     }
 
+    pub fn on_turn(&mut self, took: Duration) {
+        // One stall says little about the next turn.
+        let took_us = took.as_micros().min(u128::from(LONGEST_COUNTED_TURN_US)) as u64;
+        self.turn_us = (self.turn_us * (AVERAGED_TURNS - 1) + took_us) / AVERAGED_TURNS;
+    }
+
     /// A peer is at work in `slot`, or waits for it. A slot far ahead counts for one window only, so that no single
     /// message keeps the network awake for long.
     pub fn want(&mut self, view: &View, slot: u64) {
@@ -112,9 +124,13 @@ impl Pacer {
         let latency_ms = *self.latencies_ms.iter().min()?;
         let share_ms = latency_ms * view.config.tuning.slot_interval_percent / 100;
         // Slots that a narrow window cannot hold would only bunch up behind it.
+        let least_ms = latency_ms / view.window();
+        // Full processors slow each turn many times over before they add much to a slot among distant firms.
+        let work_ms = self.turn_us * view.config.tuning.turns_per_slot / 1_000;
         Some(
             share_ms
-                .max(latency_ms / view.window())
+                .max(least_ms)
+                .max(work_ms.min(latency_ms))
                 .clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS),
         )
     }

@@ -253,6 +253,11 @@ impl Replica {
         interval.checked_div(ticks as u32).unwrap_or_default()
     }
 
+    /// Tells how long the driver's last turn took, so that slots become fewer when the machine is busy.
+    pub fn note_turn(&mut self, took: Duration) {
+        self.consensus.on_turn(took);
+    }
+
     /// How long ago the next ledger was due to be proposed. It is 0 while the network rests.
     pub fn overdue_ms(&self, now: Now) -> u64 {
         now.steady_ms.saturating_sub(self.slot_progress().due_ms)
