@@ -126,6 +126,12 @@ impl Seals {
         {
             self.book.want(theirs.sequence);
             cx.send(from, request);
+            // If its chain has stopped, the seals on the last window may never be complete.
+            let earlier = theirs.sequence.min(cx.tip()).saturating_sub(cx.window());
+            if cx.window() > 1 && earlier > 0 {
+                self.book.want(earlier);
+                cx.send(from, Message::WantSeals(earlier));
+            }
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use trellis_replica::{Channel, Envelope, HistoryReply, HistoryRequest, Message};
 use trellis_scp::{Statement, Value};
 
 use super::peer::{NETWORK, key, linked_pair};
+use crate::links::compression::{COMPRESSED, decompress};
 use crate::links::outbox::{Frame, LENGTH_BYTES, Outbox};
 
 fn statement(author: u8, slot: u64, serial: u32) -> Message {
@@ -35,8 +36,11 @@ async fn written(messages: &[Message], delay: Duration) -> Vec<Message> {
         let mut rest = &outbox.next().await.0[..];
         while let Some((length, after)) = rest.split_first_chunk::<LENGTH_BYTES>() {
             let body;
-            (body, rest) = after.split_at(u32::from_le_bytes(*length) as usize);
-            written.push(Message::decode(body).unwrap());
+            let prefix = u32::from_le_bytes(*length);
+            (body, rest) = after.split_at((prefix & !COMPRESSED) as usize);
+            let expanded =
+                (prefix & COMPRESSED != 0).then(|| decompress(body, &key(1).public()).unwrap());
+            written.push(Message::decode(expanded.as_deref().unwrap_or(body)).unwrap());
         }
     }
     written
