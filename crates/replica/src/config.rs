@@ -59,7 +59,7 @@ impl Default for Tuning {
             cut_margin_ms: 20,
             spread_from_bytes_per_s: 16_000,
             slot_interval_percent: 27,
-            turns_per_slot: 80,
+            turns_per_slot: 120,
             rest_ms: 8_000,
             ticks_per_slot: 32,
             central_firms_percent: 20,

@@ -67,6 +67,10 @@ impl Pacemaker {
         self.requested
     }
 
+    pub fn set_timeouts(&mut self, timing: Timing) {
+        self.timing = timing;
+    }
+
     pub fn time_first_round_from(&mut self, start_ms: u64) {
         if self.round == 1 {
             self.entered_ms = Some(start_ms);

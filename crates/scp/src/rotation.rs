@@ -62,6 +62,10 @@ impl Rotation {
         self.pacemaker.time_first_round_from(start_ms);
     }
 
+    pub fn set_timeouts(&mut self, timing: Timing) {
+        self.pacemaker.set_timeouts(timing);
+    }
+
     pub fn set_proposal(&mut self, value: Option<Value>) {
         self.proposal = value;
     }

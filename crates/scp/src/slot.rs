@@ -91,6 +91,13 @@ impl Slot {
         self.nominating.set_leaders(leaders, start_ms);
     }
 
+    /// Replaces the timeouts of led rounds, those that are running included.
+    pub fn set_timeouts(&mut self, timing: crate::Timing) {
+        if let Some(rotation) = &mut self.rotation {
+            rotation.set_timeouts(timing);
+        }
+    }
+
     /// Records each stream of `statement` that is newer than what we hold from that node.
     pub fn receive(&mut self, from: NodeId, statement: &Statement) -> Result<(), Insane> {
         if !self.trust.knows(from) {

@@ -263,7 +263,10 @@ impl Consensus {
     }
 
     pub fn advance_scp(&mut self, view: &View, slot: u64) {
-        self.slot_mut(slot).scp.advance(view.now.steady_ms);
+        let timeouts = self.pacer.timeouts(view);
+        let scp = &mut self.slot_mut(slot).scp;
+        scp.set_timeouts(timeouts);
+        scp.advance(view.now.steady_ms);
     }
 
     /// Says what we have to say once `slot` can go no further, and returns the body of the `decided` value if

@@ -17,7 +17,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::limits::{
     AVERAGED_TURNS, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS,
     LONGEST_COUNTED_TURN_US, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS,
-    SLOWED_LEDGER_MS,
+    SLOWED_LEDGER_MS, WORK_WITHIN_TIMEOUTS_MS,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -126,13 +126,30 @@ impl Pacer {
         // Slots that a narrow window cannot hold would only bunch up behind it.
         let least_ms = latency_ms / view.window();
         // Full processors slow each turn many times over before they add much to a slot among distant firms.
-        let work_ms = self.turn_us * view.config.tuning.turns_per_slot / 1_000;
+        let work_ms = self.work_ms(view);
         Some(
             share_ms
                 .max(least_ms)
                 .max(work_ms.min(latency_ms))
                 .clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS),
         )
+    }
+
+    /// About how long this machine needs for all the turns of one slot.
+    fn work_ms(&self, view: &View) -> u64 {
+        self.turn_us * view.config.tuning.turns_per_slot / 1_000
+    }
+
+    /// SCP's timeouts, made longer while this machine is slow. A timeout that is due to load only adds to the load.
+    /// Nothing that a peer says goes into this.
+    pub fn timeouts(&self, view: &View) -> trellis_scp::Timing {
+        let (timing, work_ms) = (view.config.tuning.timing, self.work_ms(view));
+        let stretched = |ms: u64| ms.max(ms * work_ms / WORK_WITHIN_TIMEOUTS_MS);
+        trellis_scp::Timing {
+            first_round_ms: stretched(timing.first_round_ms),
+            first_ballot_ms: stretched(timing.first_ballot_ms),
+            ..timing
+        }
     }
 
     /// `advice_ms`, as far as it is believable.
@@ -146,7 +163,10 @@ impl Pacer {
     /// What we advise in a proposal, after the leader before us advised `advice_ms`.
     pub fn next_advice_ms(&self, view: &View, advice_ms: u64) -> u64 {
         let trusted_ms = self.trusted_ms(view, advice_ms);
-        (3 * trusted_ms + self.own_interval_ms(view).unwrap_or(trusted_ms)).div_ceil(4)
+        let smoothed_ms =
+            (3 * trusted_ms + self.own_interval_ms(view).unwrap_or(trusted_ms)).div_ceil(4);
+        // A busy machine backs off at once, but may be the only one.
+        smoothed_ms.max(self.work_ms(view).min(trusted_ms * 3 / 2))
     }
 
     pub fn interval_ms(&self, view: &View, advice_ms: u64) -> u64 {
