@@ -12,12 +12,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Hash, Header};
+use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
 use super::Recovery;
 use crate::chain::Membership;
-use crate::context::View;
+use crate::context::{Cause, Context, Cost, View};
 use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
 use crate::{Fork, Halt};
@@ -122,6 +122,33 @@ impl Recovery {
         } else {
             include_an_honest_node(view, view.roster(), &sealers)
         }
+    }
+
+    /// Whether `seals`, which are unchecked, prove that `theirs` is of another chain. The seal book cannot tell if their
+    /// signers sealed our ledger too, since it keeps one seal of each.
+    pub fn fork_proved_by(
+        &self,
+        cx: &mut Context,
+        journal: &VoteJournal,
+        from: &PublicKey,
+        theirs: &Header,
+        seals: &[Seal],
+    ) -> Result<Option<Fork>, Halt> {
+        let Some(ours) = cx.chain.rival_of(theirs)? else {
+            return Ok(None);
+        };
+        let mut is_affordable = || cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty);
+        let seals: Vec<Seal> = seals
+            .iter()
+            .take_while(|_| is_affordable())
+            .copied()
+            .collect();
+        let sealers = cx.roster().sealers(cx.network, theirs, &seals);
+        Ok(self.is_convinced_by(cx, journal, &sealers).then(|| Fork {
+            ours,
+            theirs: theirs.clone(),
+            seals,
+        }))
     }
 
     /// Whether the seals that we hold at `sequence` prove a ledger of another chain. That takes more faults than the margin

@@ -217,15 +217,23 @@ impl Replica {
         if !self.seals.accepts(cx, header.sequence) {
             return Ok(());
         }
-        let hash = header.hash();
+        let (hash, mut is_contradicted) = (header.hash(), false);
         for seal in seals.iter().take(MAX_NODES) {
             match self.seals.receive(cx, from, header, hash, seal) {
                 Received::New => self.consensus.on_seal(cx, header, seal),
                 Received::Contradiction(evidence) => {
+                    is_contradicted = true;
                     self.consensus.weigh_evidence(cx, from, evidence)
                 }
                 Received::Ignored => {}
             }
+        }
+        if is_contradicted
+            && let Some(fork) =
+                self.recovery
+                    .fork_proved_by(cx, self.consensus.journal(), from, header, seals)?
+        {
+            return self.halt_on(fork);
         }
         self.halt_if_forked(header.sequence)
     }
@@ -238,6 +246,10 @@ impl Replica {
         else {
             return Ok(());
         };
+        self.halt_on(fork)
+    }
+
+    fn halt_on(&mut self, fork: crate::Fork) -> Result<(), Halt> {
         let halt = fork.halt();
         self.consensus
             .record(Some(JournalEntry::Fork(Box::new(fork))));
