@@ -59,9 +59,9 @@ impl Default for Tuning {
             cut_margin_ms: 20,
             spread_from_bytes_per_s: 16_000,
             slot_interval_percent: 27,
-            turns_per_slot: 120,
+            turns_per_slot: 140,
             rest_ms: 8_000,
-            ticks_per_slot: 32,
+            ticks_per_slot: 24,
             central_firms_percent: 20,
         }
     }

@@ -116,6 +116,9 @@ impl Chain {
             applied.confirmations,
             &self.state.rulebook().charter,
         );
+        // A close time that was raised past its parent's was not yet the time when the proposal came.
+        let proposed_ms = proposed_ms
+            .filter(|_| ledger.header.close_time_ms == ledger.proposal.value.close_time_ms);
         self.clock
             .on_ledger(ledger.header.close_time_ms, proposed_ms, now);
         let ledger = Arc::new(ledger);

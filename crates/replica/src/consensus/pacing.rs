@@ -152,11 +152,17 @@ impl Pacer {
         }
     }
 
-    /// `advice_ms`, as far as it is believable.
+    /// `advice_ms`, as far as it is believable. The bounds go by the time of slots, on which nodes roughly agree, and not
+    /// by our own load. Nodes that believed different intervals would propose out of order.
     fn trusted_ms(&self, view: &View, advice_ms: u64) -> u64 {
         let believed_ms = self
-            .own_interval_ms(view)
-            .map_or(advice_ms, |own_ms| advice_ms.clamp(own_ms / 2, own_ms * 2));
+            .latencies_ms
+            .iter()
+            .min()
+            .map_or(advice_ms, |latency_ms| {
+                let share_ms = latency_ms * view.config.tuning.slot_interval_percent / 100;
+                advice_ms.min(*latency_ms).max(share_ms / 2)
+            });
         believed_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
     }
 
