@@ -81,6 +81,7 @@ impl Plan {
             },
             tuning: Tuning {
                 rest_ms: 0,
+                central_firms_percent: 0,
                 ..Tuning::default()
             },
             snapshots: None,
@@ -278,6 +279,7 @@ fn draw_tuning(rng: &mut SeededRng) -> Tuning {
     let mut tuning = Tuning {
         cut_bytes: rng.one_of([1, 600, 64 << 10]),
         rest_ms: rng.one_of([0, 1_000, Tuning::default().rest_ms]),
+
         cut_age_ms: rng.one_of([20, 250, 1_000]),
         cut_margin_ms: rng.one_of([0, 30, 30, 300]),
         spread_from_bytes_per_s: rng.one_of([u64::MAX, 0, 0, 100]),

@@ -67,6 +67,11 @@ fn see_it_through(world: &mut World, machines: Range<usize>) -> Result<(), Broke
         machines.clone().all(|at| has_restarted(world, at))
     })?;
     let confirmed = world.tally().payments_confirmed;
+    // The drawn clients back off during a halt, for longer than a hundred ledgers take.
+    let payment = world.sound_payment();
+    if let Some(machine) = machines.last() {
+        world.submit(machine, payment);
+    }
     for _ in 0..100 {
         if world.tally().payments_confirmed > confirmed {
             return Ok(());

@@ -35,6 +35,8 @@ fn an_equivocating_leader_is_outlived_and_caught() {
                 });
                 world.run_for(30_000)?;
                 world.heal()?;
+                // Node 1 now hears the liar both directly and through its relay. The liar has yet to lead.
+                world.close_ledgers(20)?;
                 assert!(world.tally().has_reached(RarePath::EvidenceKept));
                 Ok(())
             },

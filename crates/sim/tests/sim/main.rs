@@ -4,6 +4,7 @@ mod a_slice_alone_proves_nothing;
 mod adaptive_liars_cost_only_their_rounds;
 mod answers_stay_true;
 mod blackouts_end;
+mod central_validators_lead;
 mod consortium;
 mod controls_must_fork;
 mod crashes_lose_nothing;
