@@ -119,6 +119,15 @@ impl Slot {
         Ok(())
     }
 
+    /// For a node that follows the slot without voting: counts a commit that it accepted earlier, in `signed`. Peers may
+    /// have closed the slot on that word, and too few of them may be left to make a quorum without it.
+    pub fn recall_accepted_commit(&mut self, signed: &Statement) {
+        let accepted = signed.ballot.filter(|it| it.accepted_commit().is_some());
+        if let Some(accepted) = accepted.filter(|_| !self.trust.voting) {
+            self.balloting.recall(&self.trust, accepted);
+        }
+    }
+
     /// The value's body is valid and on disk. Until then we neither nominate it nor vote to commit it.
     pub fn validated(&mut self, value: Value) {
         if self.validated.insert(value) {

@@ -99,7 +99,7 @@ impl Consensus {
     pub(super) fn fill_window(&mut self, view: &View) -> Range<u64> {
         let opened = view.tip() + 1 + self.slots.len() as u64..view.state.last_open_slot() + 1;
         for sequence in opened.clone() {
-            let mut open = OpenSlot::new(view, sequence);
+            let mut open = OpenSlot::new(view, sequence, self.journal.vote_in(sequence));
             for proposal in self.heard.take_proposals(sequence) {
                 open.admit_proposal(view, proposal);
             }

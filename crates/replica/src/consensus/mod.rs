@@ -249,13 +249,10 @@ impl Consensus {
         if voting && cx.overridden_slots().contains(&slot) {
             self.journal.resume_forgotten(slot);
         }
-        let (index, vote) = (
-            self.index(slot),
-            self.journal.vote_in(slot).filter(|_| voting),
-        );
+        let (index, vote) = (self.index(slot), self.journal.vote_in(slot));
         let heard = self.heard.statements(slot);
         self.slots[index].restart_scp(cx, voting, vote, heard, seals);
-        if let Some(vote) = vote {
+        if let Some(vote) = vote.filter(|_| voting) {
             // We may have stopped between syncing this and sending it.
             cx.broadcast(Message::Statement(vote.envelope.clone()));
             self.pacer.want(cx, slot);

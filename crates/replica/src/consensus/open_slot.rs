@@ -66,11 +66,11 @@ pub(super) struct OpenSlot {
 
 impl OpenSlot {
     /// It begins as a silent follower, and with no due time.
-    pub fn new(view: &View, sequence: u64) -> OpenSlot {
+    pub fn new(view: &View, sequence: u64, vote: Option<&Vote>) -> OpenSlot {
         let schedule = super::leaders::schedule(view, sequence);
         OpenSlot {
             sequence,
-            scp: Slot::new(scp_config(view, false), view.now.steady_ms),
+            scp: begin_scp(view, false, vote),
             voting: false,
             opened_ms: view.now.steady_ms,
             due_ms: view.now.steady_ms,
@@ -104,11 +104,7 @@ impl OpenSlot {
         heard: impl Iterator<Item = &'a Envelope>,
         seals: &SealBook,
     ) {
-        let (config, now_ms) = (scp_config(view, voting), view.now.steady_ms);
-        self.scp = match vote {
-            Some(vote) => Slot::restore(config, vote.saved.clone(), now_ms),
-            None => Slot::new(config, now_ms),
-        };
+        self.scp = begin_scp(view, voting, vote);
         self.voting = voting;
         self.leaders_untold = true;
         for envelope in heard {
@@ -151,6 +147,20 @@ impl OpenSlot {
             .take(rounds.end as usize)
             .skip(rounds.start as usize);
         leaders.any(|leader| Some(*leader) == view.membership.me)
+    }
+}
+
+/// `vote` is the last that our journal has for the slot. A follower keeps of it only a commit that it accepted.
+fn begin_scp(view: &View, voting: bool, vote: Option<&Vote>) -> Slot {
+    let (config, now_ms) = (scp_config(view, voting), view.now.steady_ms);
+    match vote {
+        Some(vote) if voting => Slot::restore(config, vote.saved.clone(), now_ms),
+        Some(vote) => {
+            let mut follower = Slot::new(config, now_ms);
+            follower.recall_accepted_commit(&vote.envelope.statement);
+            follower
+        }
+        None => Slot::new(config, now_ms),
     }
 }
 

@@ -157,6 +157,11 @@ impl Balloting {
         }
     }
 
+    /// Counts a statement that we made while we still voted.
+    pub fn recall(&mut self, trust: &Trust, statement: BallotStatement) {
+        self.stale |= self.tally.record(trust.node, statement);
+    }
+
     pub fn touch(&mut self) {
         self.stale = true;
     }

@@ -1,7 +1,7 @@
 use trellis_scp::Config;
 
 use crate::node::{Node, early, network, plain, trusts};
-use crate::notation::value;
+use crate::notation::{statement, value};
 
 #[test]
 fn a_restart_after_any_statement_carries_on_from_it() {
@@ -109,4 +109,22 @@ fn a_leader_that_we_do_not_trust_is_echoed_but_not_counted() {
     let mut node = Node::new(network(vec![trusts(2, &[0, 1]); 3])).led_by(&[2]);
     node.hears(&[2], "NOMINATE x/x + EXTERNALIZE 1x h=1")
         .says("NOMINATE x");
+}
+
+/// After a restart, a node may not vote until a quorum has answered it. The rest of that quorum may be gone for good.
+#[test]
+fn a_node_that_may_not_vote_counts_the_commit_that_it_signed_but_none_that_it_accepts_since() {
+    for (signed, decided) in [
+        ("CONFIRM 1x p=1 c=1 h=1", Some(value('x'))),
+        ("CONFIRM 1y p=1 c=1 h=1", None),
+        ("PREPARE 1x p=1x c=1 h=1", None),
+    ] {
+        let mut node = Node::new(Config {
+            voting: false,
+            ..plain()
+        });
+        node.slot.recall_accepted_commit(&statement(signed));
+        node.hears(&[1, 2, 3], "EXTERNALIZE 1x h=1").is_quiet();
+        assert_eq!(node.slot.externalized(), decided);
+    }
 }

@@ -212,3 +212,25 @@ fn all_serve_beyond(world: &mut World, sequence: u64) -> Result<(), Broken> {
         })
     })
 }
+
+/// Nodes 0 and 1 closed a ledger with node 2, and node 1 is gone. No quorum answers node 2 after its restart, so it may
+/// not vote. Their seals and the commit in its own journal still make the quorum that it would have seen.
+#[test]
+fn a_restarted_node_closes_a_ledger_on_its_peers_seals_and_its_own_journal() {
+    play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+        world.begin(crash([3], Aftermath::Synced));
+        world.close_ledgers(2)?;
+        let slot = world.height() + 2;
+        let deaf = world.begin(Fault::Deaf {
+            machines: vec![2],
+            to: Topic::Decision(slot),
+        });
+        world.wait_for("the ledger", |world| world.height() >= slot)?;
+        world.run_for(500)?;
+        assert_eq!(world.tip_of(2), Some(slot - 1));
+        world.begin(crash([1], Aftermath::Synced));
+        world.restart([2], Aftermath::Synced);
+        world.end(deaf);
+        world.wait_for("its ledger", |world| world.tip_of(2) == Some(slot))
+    });
+}
