@@ -58,6 +58,8 @@ From seeds 300000..306000 just before `8ef7da0`.
 
 ## Alarms that were the simulator's own fault
 
+- It looked in a journal for a vote that was 35 slots old. The node was its own quorum and had no links, so the simulator had seen none of its later
+  votes (seed 1009886, a `Durability` alarm). Only slots that are `MAX_WINDOW` behind the journal's newest are now let go.
 - Its fresh payments lived for half the charter's lifetime, 2.5 s at the least, and were resent at the moment at which the last
   one expired. With 3-second slots every try missed (seed 273). They now get the whole lifetime, and a drawn pause.
 - It demanded that every intact validator show the stage `voting`. One that nobody needs, and that is many ledgers of distance

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use trellis_ledger::MAX_WINDOW;
 use trellis_replica::{Envelope, Journal, Position};
 use trellis_scp::Value;
 
@@ -142,9 +143,10 @@ impl Votes {
         let Some((journal, newest)) = journal.zip(sent).filter(|_| !damaged) else {
             return Ok(());
         };
-        let open = self
-            .said
-            .range(newest.frontier.saturating_sub(window) + 1..);
+        // A node that is its own quorum and has no links goes on voting unheard, and its journal then lets old slots go.
+        let outrun = kept.map_or(0, |kept| kept.frontier.saturating_sub(MAX_WINDOW));
+        let closed = newest.frontier.saturating_sub(window).max(outrun);
+        let open = self.said.range(closed + 1..);
         for Said { envelope, .. } in open
             .flat_map(|(_, said)| said)
             .filter(|said| said.memory == Memory::Held)
