@@ -70,3 +70,14 @@ Two seeds failed, against one without this change: in both versions, two overrid
 disk that reused a statement's serial. On a later commit one of 3,000 failed, a node that could not get past an old trust map. We saw no early vote at work in any of them.
 
 On `meridian.toml` with four top firms lying, the slowest slot was 6,656 ms, in 21 seeds. [It was 6,653](leader-rotation.md) in 24 before.
+
+## A second reading
+
+Someone who had not written the rule looked for a fork, and found none. That reading, and the runs after it, found two stalls.
+
+- **A lock moved to another value.** A quorum that does not block a node can show by implication alone that a ballot is prepared. The node confirmed that
+  ballot without having accepted it, and so kept its commit vote while its ballot changed value. This is older than the early vote. It takes three values,
+  and the model check has two. Implication now counts toward accepting wherever it counts toward confirming.
+- **An early vote under wrong clocks** (seed 1003762, one run in 18,000). The others had restarted with right clocks, and would not help to prepare a value whose
+  close time was 51 minutes off. Waiving the clock for every claimed vote would let one liar move ledger time. So it is waived only after six rounds, and only
+  if a blocking set nominated the value.

@@ -97,6 +97,10 @@ impl Nominating {
         }
     }
 
+    pub fn voters_for(&self, value: Value) -> NodeSet {
+        self.support_for(value).voted
+    }
+
     pub fn set_leaders(&mut self, schedule: Vec<NodeId>, start_ms: u64) {
         self.rounds.set_schedule(schedule, start_ms);
         self.stale = true;

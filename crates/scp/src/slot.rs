@@ -307,6 +307,16 @@ impl Slot {
         self.externalized().or(prepared) == Some(value)
     }
 
+    /// Whether the slot seems stuck on a lock on `value`, which we could help to prepare if we found the value valid.
+    ///
+    /// A liar can claim any lock. So a blocking set must have nominated the value, which shows that some honest node
+    /// found it valid, and the first leaders must all have failed to decide the slot without it.
+    pub fn is_stuck_on(&self, value: Value) -> bool {
+        self.round() > self.balloting.led_rounds()
+            && self.balloting.awaited().any(|awaited| awaited == value)
+            && self.trust.is_blocking(&self.nominating.voters_for(value))
+    }
+
     pub fn accepted_commit(&self) -> Option<Value> {
         self.balloting.own()?.accepted_commit()
     }

@@ -176,7 +176,9 @@ impl Consensus {
             .close_time_ms
             .saturating_sub(cx.chain.clock().latest_acceptable_ms(cx.now));
         // If a quorum's clocks have passed it, it may be the only value that the slot can still decide.
-        open.scp.is_backed_by_quorum(trellis_scp::Value(value.0))
+        let value = trellis_scp::Value(value.0);
+        open.scp.is_backed_by_quorum(value)
+            || open.scp.is_stuck_on(value)
             || cx.is_due(cx.now.steady_ms.saturating_add(too_early_ms))
     }
 

@@ -109,6 +109,10 @@ impl Balloting {
         self.awaited.iter().copied()
     }
 
+    pub fn led_rounds(&self) -> u32 {
+        self.timing.led_rounds
+    }
+
     pub fn passed_first_ballot(&self) -> bool {
         self.passed_first_ballot
     }

@@ -2,7 +2,8 @@
 
 use trellis_scp::Path;
 
-use crate::node::{Node, early};
+use crate::node::{Node, early, led};
+use crate::notation::value;
 
 fn at(text: &str) -> Node {
     Node::new(early()).having_said(text)
@@ -104,4 +105,16 @@ fn a_claim_for_a_value_that_nobody_can_supply_prepares_nothing() {
         .hears(&[2, 3], "PREPARE 2z")
         .is_quiet()
         .wants("m");
+}
+
+#[test]
+fn a_claim_is_taken_for_the_cause_of_a_stall_only_late_and_if_a_blocking_set_nominated_its_value() {
+    for (round, second_nominee, is_stuck) in [(5, 'm', true), (4, 'm', false), (5, 'z', false)] {
+        let mut node = Node::new(led(4)).having_said(&format!("PREPARE 2y + ROUND {round}"));
+        node.hears(&[1], "NOMINATE m + PREPARE 1m p=1m c=1")
+            .hears(&[2], &format!("NOMINATE {second_nominee} + PREPARE 2z"))
+            .hears(&[3], "PREPARE 2z")
+            .is_quiet();
+        assert_eq!(node.slot.is_stuck_on(value('m')), is_stuck);
+    }
 }

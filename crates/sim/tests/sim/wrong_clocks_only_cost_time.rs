@@ -1,9 +1,10 @@
 //! Four firms that each need three, of which some take their time from one bad source.
 
 use trellis_replica::{Answer, WrongClock};
+use trellis_scp::BallotStatement;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, play};
+use crate::stage::{Scene, crash, play, schedule};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -75,6 +76,60 @@ fn a_ballot_that_wrong_clocks_left_half_done_is_finished_after_they_are_mended()
             every_node_confirms_a_payment_within_30_s(world)
         });
     }
+}
+
+fn has_early_vote(world: &World, machine: usize, slot: u64) -> bool {
+    let vote = world.replica(machine).and_then(|it| it.vote_in(slot));
+    matches!(
+        vote.and_then(|vote| vote.statement.ballot),
+        Some(BallotStatement::Prepare {
+            commit_counter: 1,
+            high_counter: 0,
+            ..
+        })
+    )
+}
+
+/// Node 0 alone sees a quorum stand on the first ballot, and nobody hears it. Later every quorum needs it.
+#[test]
+fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
+    play(plan(0), |world| {
+        let network = world.replica(0).unwrap().state().network();
+        let slot = (world.height() + 3..)
+            .find(|slot| schedule(&network, *slot, 4)[..2] == [3, 1])
+            .unwrap();
+        world.wait_for("the slot", |world| {
+            (0..4).all(|machine| world.tip_of(machine) == Some(slot - 1))
+        })?;
+        let faults = [
+            world.begin(crash([2], Aftermath::Synced)),
+            set_clocks(world, &[0, 1, 3], DAY_MS),
+            world.begin(Fault::Cut {
+                pairs: vec![(0, 1), (0, 3)],
+                noticed: false,
+            }),
+        ];
+        world.wait_for("the early vote", |world| has_early_vote(world, 0, slot))?;
+
+        // With right clocks, node 3 helps the others into a later round. It gets no value to vote for there.
+        let outage = world.begin(crash([0], Aftermath::Synced));
+        world.restart([1, 3], Aftermath::Synced);
+        world.begin(Fault::Deaf {
+            machines: vec![3],
+            to: Topic::Proposals,
+        });
+        faults.into_iter().for_each(|fault| world.end(fault));
+        world.wait_for("their later ballots", |world| {
+            (1..3).all(|machine| {
+                world
+                    .status(machine)
+                    .is_some_and(|it| it.slot.ballot_counter > 1)
+            })
+        })?;
+        world.begin(crash([3], Aftermath::Synced));
+        world.end(outage);
+        world.close_ledgers(3)
+    });
 }
 
 #[test]
