@@ -56,7 +56,12 @@ impl Votes {
     /// exposed, or by its operator's override.
     pub fn record(&mut self, envelope: &Envelope) -> Result<bool, super::Broken> {
         let earlier = self.said.entry(envelope.slot).or_default();
-        if earlier.iter().any(|said| said.envelope == *envelope) {
+        if let Some(same) = earlier.iter_mut().find(|said| said.envelope == *envelope) {
+            // An old disk can lead its node to sign the very same statement again. Its journal then holds that one.
+            if same.memory == Memory::RolledBack {
+                (same.memory, same.number) = (Memory::Held, self.count);
+                self.count += 1;
+            }
             return Ok(false);
         }
         ensure!(
