@@ -49,6 +49,8 @@ pub(super) const MAX_INTERVAL_MS: u64 = 1_000;
 pub(super) const AVERAGED_TURNS: u64 = 64;
 /// ...each counting as no longer than this.
 pub(super) const LONGEST_COUNTED_TURN_US: u64 = 30_000;
+/// A machine whose turns take no longer than this on average is not short of processors.
+pub(super) const HEALTHY_TURN_US: u64 = 1_500;
 /// The configured timeouts allow for this much work in a slot, and grow in proportion to any more.
 pub(super) const WORK_WITHIN_TIMEOUTS_MS: u64 = 160;
 /// A proposal that is this much later than its distance explains is asked for.

@@ -15,9 +15,9 @@ use trellis_ledger::Value;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
-    AVERAGED_TURNS, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS,
-    LONGEST_COUNTED_TURN_US, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS,
-    SLOWED_LEDGER_MS, WORK_WITHIN_TIMEOUTS_MS,
+    AVERAGED_TURNS, HEALTHY_TURN_US, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS,
+    LATE_PROPOSAL_MS, LONGEST_COUNTED_TURN_US, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS,
+    MIN_INTERVAL_MS, SLOWED_LEDGER_MS, WORK_WITHIN_TIMEOUTS_MS,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -135,9 +135,9 @@ impl Pacer {
         )
     }
 
-    /// About how long this machine needs for all the turns of one slot.
+    /// About how much longer than a healthy machine this one needs for all the turns of one slot.
     fn work_ms(&self, view: &View) -> u64 {
-        self.turn_us * view.config.tuning.turns_per_slot / 1_000
+        self.turn_us.saturating_sub(HEALTHY_TURN_US) * view.config.tuning.turns_per_slot / 1_000
     }
 
     /// SCP's timeouts, made longer while this machine is slow. A timeout that is due to load only adds to the load.
@@ -172,7 +172,7 @@ impl Pacer {
         let smoothed_ms =
             (3 * trusted_ms + self.own_interval_ms(view).unwrap_or(trusted_ms)).div_ceil(4);
         // A busy machine backs off at once, but may be the only one.
-        smoothed_ms.max(self.work_ms(view).min(trusted_ms * 3 / 2))
+        smoothed_ms.max(self.work_ms(view).min(trusted_ms * 5 / 4))
     }
 
     pub fn interval_ms(&self, view: &View, advice_ms: u64) -> u64 {
