@@ -56,11 +56,10 @@ From seeds 300000..306000 just before `8ef7da0`.
 | 305107 | A ring of seven that each need two of three, with one firm gone and two nodes with amnesia. Three nodes have confirmed a value as prepared, and the fourth, which they do not block, never follows them. The cause is not known. |
 | 304671 | Ledger time was far ahead of the clocks. The simulator's fresh payment expires a whole lifetime after the newest ledger, so a watcher that is one ledger behind always finds it too early. Probably the simulator's own fault. |
 
-Two more, from later runs:
+One more, from later runs:
 
 | Seed | What is known |
 | --- | --- |
-| 2041, while the early vote was being built | Four of five, with one firm gone. One node is locked on a ballot that two others helped to prepare. Both lost their disks and were overridden, and no peer still held those votes. The locked node blocks nobody, so nobody learns of its lock. An override counts as a liar, and two liars can stall this map. |
 | 1000362 at `bb80099` | A long run with a window of 12 and two flooders passes the limit on messages, which does not grow with a run's length. The flooders send more than half of them, and ledgers keep closing. |
 
 ## Alarms that were the simulator's own fault

@@ -47,3 +47,11 @@ the nodes that remember the value can block any other.
 - With a whole quorum's disks lost, a newest ledger that lacks seals cannot be proved, and there is no safe override.
 - A firm that rotates its admin key while stranded, before it edits its set, signs that edit with a key that its nodes do not know yet.
 - Two *firms* that need each other, of which one loses its disk, need an override, although the rest of the network goes on.
+
+**Two later stalls**, each about one drawn run in 10,000:
+
+- *A restarted node did not count its own acceptance* (seed 2480). Its peers had closed a change of the map on that word, and one then left for good, so no quorum could answer
+  its handshake. Our first thought was to let seals and that acceptance prove the header. But a replay takes a header's results on trust, which the node's own vote says nothing about.
+  So the acceptance counts in the slot, and the node applies the value itself.
+- *A lock rested on votes that overridden nodes had forgotten* (seed 2012923). The locked node blocked nobody, so nobody learned of its lock. An overridden node that has no lock
+  now takes one peer's word for such a ballot. It counts as a liar in those slots already.

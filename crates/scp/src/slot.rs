@@ -128,6 +128,12 @@ impl Slot {
         }
     }
 
+    /// For a node that votes although it may have forgotten statements in this slot. It takes a single peer's word that a
+    /// ballot was prepared, which is one more reason to count it among the liars.
+    pub fn allow_for_forgotten_votes(&mut self) {
+        self.balloting.allow_for_forgotten_votes();
+    }
+
     /// The value's body is valid and on disk. Until then we neither nominate it nor vote to commit it.
     pub fn validated(&mut self, value: Value) {
         if self.validated.insert(value) {

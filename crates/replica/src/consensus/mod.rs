@@ -246,12 +246,16 @@ impl Consensus {
 
     /// Begins SCP anew for `slot`, from our journal if we vote, and tells it all that we have heard.
     pub fn restart_scp(&mut self, cx: &mut Context, slot: u64, voting: bool, seals: &SealBook) {
-        if voting && cx.overridden_slots().contains(&slot) {
+        let is_overridden = voting && cx.overridden_slots().contains(&slot);
+        if is_overridden {
             self.journal.resume_forgotten(slot);
         }
         let (index, vote) = (self.index(slot), self.journal.vote_in(slot));
         let heard = self.heard.statements(slot);
         self.slots[index].restart_scp(cx, voting, vote, heard, seals);
+        if is_overridden {
+            self.slots[index].scp.allow_for_forgotten_votes();
+        }
         if let Some(vote) = vote.filter(|_| voting) {
             // We may have stopped between syncing this and sending it.
             cx.broadcast(Message::Statement(vote.envelope.clone()));

@@ -57,6 +57,8 @@ pub(crate) struct Balloting {
     deadline: Option<u64>,
     ceiling: Ceiling,
     passed_first_ballot: bool,
+    /// We vote although we may have forgotten earlier statements in this slot.
+    may_have_forgotten: bool,
     /// Whether the rules have anything new to look at.
     stale: bool,
     pub paths: Paths,
@@ -80,6 +82,7 @@ impl Balloting {
             deadline: None,
             ceiling: Ceiling::new(counter, now_ms),
             passed_first_ballot: saved.passed_first_ballot,
+            may_have_forgotten: false,
             stale: false,
             paths: Paths::default(),
         };
@@ -164,6 +167,11 @@ impl Balloting {
     /// Counts a statement that we made while we still voted.
     pub fn recall(&mut self, trust: &Trust, statement: BallotStatement) {
         self.stale |= self.tally.record(trust.node, statement);
+    }
+
+    pub fn allow_for_forgotten_votes(&mut self) {
+        self.may_have_forgotten = true;
+        self.stale = true;
     }
 
     pub fn touch(&mut self) {

@@ -28,6 +28,9 @@ impl Balloting {
             let Some(grounds) = self
                 .tally
                 .grounds(trust, implies_vote, |s| s.implies_prepared(ballot))
+                .or(self
+                    .may_have_prepared(ballot)
+                    .then_some(Grounds::BlockingSet))
             else {
                 continue;
             };
@@ -45,6 +48,17 @@ impl Balloting {
             self.awaited.push(ballot.value);
         }
         None
+    }
+
+    /// Whether a peer's commit vote for `ballot` may rest on a statement that we have forgotten. Without that statement the
+    /// others might never learn of the lock, so the peer's word then does for a blocking set's.
+    fn may_have_prepared(&self, ballot: Ballot) -> bool {
+        let counters = ballot.counter..=ballot.counter;
+        let is_locked = |said: &BallotStatement| said.votes_commit(ballot.value, &counters);
+        self.may_have_forgotten
+            && self.lock().is_none()
+            && ballot.counter < self.counter()
+            && !self.tally.who(is_locked).is_empty()
     }
 
     pub(super) fn accept_prepared(

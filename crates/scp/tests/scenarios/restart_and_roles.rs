@@ -128,3 +128,24 @@ fn a_node_that_may_not_vote_counts_the_commit_that_it_signed_but_none_that_it_ac
         assert_eq!(node.slot.externalized(), decided);
     }
 }
+
+#[test]
+fn only_a_node_that_may_have_forgotten_votes_takes_one_peers_word_for_a_lock() {
+    let lock = "PREPARE 5x p=3x c=3 h=3";
+    let forgetful = |said| {
+        let mut node = Node::at(said);
+        node.slot.allow_for_forgotten_votes();
+        node
+    };
+    Node::at("PREPARE 5y").hears(&[1], lock).is_quiet();
+    forgetful("PREPARE 5y")
+        .hears(&[1], lock)
+        .says("PREPARE 5y p=3x");
+    for said in ["PREPARE 2y", "PREPARE 5y p=2y c=2 h=2"] {
+        forgetful(said).hears(&[1], lock).is_quiet();
+    }
+    forgetful("PREPARE 5y")
+        .hears(&[1], "PREPARE 5m p=3m c=3 h=3")
+        .is_quiet()
+        .wants("m");
+}
