@@ -54,7 +54,6 @@ From seeds 300000..306000 just before `8ef7da0`.
 | --- | --- |
 | 304950 | Two of three, with the third gone. One survivor is locked on a value, and the other never follows it, although it leads in turn. Clocks had been ahead together, so the value's close time is the likely reason: one node does not block the other, so nothing shows that a quorum backed it. |
 | 305107 | A ring of seven that each need two of three, with one firm gone and two nodes with amnesia. Three nodes have confirmed a value as prepared, and the fourth, which they do not block, never follows them. The cause is not known. |
-| 304671 | Ledger time was far ahead of the clocks. The simulator's fresh payment expires a whole lifetime after the newest ledger, so a watcher that is one ledger behind always finds it too early. Probably the simulator's own fault. |
 
 One more, from later runs:
 
@@ -64,6 +63,8 @@ One more, from later runs:
 
 ## Alarms that were the simulator's own fault
 
+- With ledger time far ahead of the clocks, its fresh payment expired a whole lifetime after the newest ledger. A watcher that was always one ledger behind
+  found it too early (seeds 304671 and 4003104). The expiry is now reckoned from the asked node's own last ledger.
 - It took an old disk for exposed when a peer showed a forgotten statement that the node had since signed again, bit for bit (a `Consistency` alarm).
   The node's journal held that statement, so it was no news to it.
 - It looked in a journal for a vote that was 35 slots old. The node was its own quorum and had no links, so the simulator had seen none of its later

@@ -48,10 +48,21 @@ impl World {
             .last_answer(machine, payment.view().id(&self.chain.network))
     }
 
+    /// Its expiry is reckoned from the machine's own last ledger, as a wallet's would be. A node that is one ledger behind
+    /// rightly finds it too early for a payment that lives as long as a later ledger allows.
+    fn probe_for(&mut self, machine: usize) -> Payment {
+        let seen_ms = self
+            .replica(machine)
+            .map_or(0, |it| it.state().tip().close_time_ms);
+        let expiry_ms = seen_ms.max(EPOCH_MS + self.now_ms) + self.plan.charter.max_lifetime_ms;
+        self.clients
+            .sound_payment(&mut self.rng, &self.chain, expiry_ms)
+    }
+
     /// Each probe is sent again and again, and replaced once its node has said anything but "pending".
     pub(super) fn send_probes(&mut self) {
         for (machine, pending) in self.clients.due_probes(self.now_ms) {
-            let payment = pending.unwrap_or_else(|| self.sound_payment());
+            let payment = pending.unwrap_or_else(|| self.probe_for(machine));
             let id = payment.view().id(&self.chain.network);
             self.clients
                 .probe_sent(&mut self.rng, self.now_ms, machine, id, payment.clone());
