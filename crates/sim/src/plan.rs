@@ -81,7 +81,6 @@ impl Plan {
             },
             tuning: Tuning {
                 rest_ms: 0,
-                central_firms_percent: 0,
                 ..Tuning::default()
             },
             snapshots: None,

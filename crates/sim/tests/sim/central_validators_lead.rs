@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use trellis_ledger::PublicKey;
-use trellis_replica::{Message, Tuning};
+use trellis_replica::Message;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
@@ -13,7 +13,6 @@ fn in_a_row() -> Plan {
     let mut plan = overlapping(Plan::calm(0, Graph::flat(6, 10)));
     let from = |a: u64| (0..10).map(|b: u64| 5 + 15 * a.abs_diff(b)).collect();
     plan.graph.one_way_ms = (0..10).map(from).collect();
-    plan.tuning.central_firms_percent = Tuning::default().central_firms_percent;
     // The first round then chooses among all ten, as in a large network it chooses among dozens.
     plan.tuning.timing.led_rounds = 1;
     plan

@@ -16,7 +16,9 @@ const LIAR: usize = 3;
 const HONEST: [usize; 3] = [0, 1, 2];
 
 pub fn with_a_liar(seed: u64) -> Plan {
-    let plan = with_liars(seed, Graph::flat(3, 4), &[(LIAR as u16, Lie::BadHistory)]);
+    let mut plan = with_liars(seed, Graph::flat(3, 4), &[(LIAR as u16, Lie::BadHistory)]);
+    // `liars_slot` reads the leader off the schedule, so place must give nobody else the first round.
+    plan.tuning.central_firms_percent = 0;
     overlapping(Plan {
         payment_gap_ms: None,
         ..plan
