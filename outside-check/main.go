@@ -22,6 +22,7 @@ import (
 type options struct {
 	networkFile, bin, out                          string
 	rate, reads, outputs, atOnce, ledgerMs, repeat int
+	snapshotEvery                                  int
 	hold, cutOffWithin                             time.Duration
 	seed                                           uint64
 }
@@ -37,13 +38,14 @@ func main() {
 	flag.IntVar(&o.atOnce, "at-once", 2, "firms under a fault together; fewer than can split or halt the network")
 	flag.IntVar(&o.ledgerMs, "ledger-ms", 0, "the charter's least time between ledgers, whatever the network's file says")
 	flag.IntVar(&o.repeat, "repeat", 1, "how often to go through the rounds of faults and the losses of power")
+	flag.IntVar(&o.snapshotEvery, "snapshot-every", 0, "ledgers between snapshots; 0 leaves the default, which few runs reach")
 	flag.DurationVar(&o.hold, "hold", 7*time.Second, "how long a fault lasts")
 	flag.DurationVar(&o.cutOffWithin, "cut-off-within", 4*time.Second,
 		"how long a request may wait at a node that is cut off: the two seconds of docs/api.md, and two for a busy machine")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1<<32), "draws the firms that faults strike")
 	path := flag.String("record", "", "judge this record, and run nothing")
 	flag.Parse()
-	if flag.NArg() > 0 || min(o.rate, o.reads, o.outputs, o.atOnce, o.repeat) < 1 || o.ledgerMs < 0 {
+	if flag.NArg() > 0 || min(o.rate, o.reads, o.outputs, o.atOnce, o.repeat) < 1 || min(o.ledgerMs, o.snapshotEvery) < 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -104,6 +106,7 @@ func run(o options, dir string, writer *record.Writer) (err error) {
 	// The least allowed, so that a rush which one machine can make overloads a firm.
 	file.Charter["max_firm_bytes"] = 1 << 20
 	file.Charter["ledger_ms"] = o.ledgerMs
+	file.SnapshotEvery = o.snapshotEvery
 	wallets := clients.NewWallets(max(o.outputs/10, 10))
 	network, err := testnet.Found(file, o.bin, dir, wallets.Terms(o.outputs))
 	if err != nil {

@@ -100,6 +100,9 @@ func (j *judge) listen() {
 		var err error
 		h.reply, err = h.Reply()
 		j.Counts["exchanges"]++
+		if len(h.reply.Lacks) > 0 {
+			j.Counts["statuses of nodes that lack ledgers after a snapshot"]++
+		}
 		// A stream's lines begin long before they end, and only their end says when the node spoke.
 		if h.Status != 0 && !j.lied(h.Node, h.Ended, h.Ended) && j.require(Replies, err == nil, "%v: %v", h, err) {
 			j.heard = append(j.heard, h)

@@ -22,6 +22,8 @@ type Reply struct {
 
 	Header, Tip *protocol.Header
 	Stage       string
+	// The ranges of ledgers that a snapshot let the node skip, and that it has yet to fetch.
+	Lacks []json.RawMessage
 
 	// In a line from /v1/submissions.
 	Answer, Error *Reply

@@ -13,6 +13,8 @@ type File struct {
 	Path    string
 	Charter map[string]int
 	Firms   []*Firm
+	// SnapshotEvery is the number of ledgers between snapshots, or 0 for the nodes' default. The caller sets it.
+	SnapshotEvery int
 }
 
 type Firm struct {

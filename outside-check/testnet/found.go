@@ -124,7 +124,16 @@ func (n *Network) initNodes() error {
 		if node.Indexed {
 			arguments = append(arguments, "--indexes")
 		}
-		_, err := n.Run("trellis", arguments...)
-		return err
+		if _, err := n.Run("trellis", arguments...); err != nil {
+			return err
+		}
+		return node.scheduleSnapshots()
 	})
+}
+
+func (n *Node) scheduleSnapshots() error {
+	if n.network.SnapshotEvery == 0 {
+		return nil
+	}
+	return n.reconfigure("\nevery_ledgers = 8192", fmt.Sprint("\nevery_ledgers = ", n.network.SnapshotEvery))
 }

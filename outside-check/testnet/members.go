@@ -44,7 +44,7 @@ func (n *Node) Successor(seed *Node) (*Node, error) {
 	if _, err := n.network.Run("trellis", arguments...); err != nil {
 		return nil, err
 	}
-	return next, next.reconfigure(seed.address, seed.address+`", "`+n.address)
+	return next, errors.Join(next.scheduleSnapshots(), next.reconfigure(seed.address, seed.address+`", "`+n.address))
 }
 
 func (n *Node) reconfigure(old, new string) error {
