@@ -45,6 +45,8 @@ pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 pub(super) const MIN_INTERVAL_MS: u64 = 30;
 /// Nor further apart, however slow. The window holds back a network that is slower still.
 pub(super) const MAX_INTERVAL_MS: u64 = 1_000;
+/// From one slot to the next, the interval shrinks by at most one part in this many.
+pub(super) const QUICKENING_DIVISOR: u64 = 40;
 /// The time that a turn takes is averaged over about this many...
 pub(super) const AVERAGED_TURNS: u64 = 64;
 /// ...each counting as no longer than this.

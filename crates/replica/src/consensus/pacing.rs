@@ -17,7 +17,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::limits::{
     AVERAGED_TURNS, HEALTHY_TURN_US, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS,
     LATE_PROPOSAL_MS, LONGEST_COUNTED_TURN_US, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS,
-    MIN_INTERVAL_MS, SLOWED_LEDGER_MS, WORK_WITHIN_TIMEOUTS_MS,
+    MIN_INTERVAL_MS, QUICKENING_DIVISOR, SLOWED_LEDGER_MS, WORK_WITHIN_TIMEOUTS_MS,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -171,6 +171,8 @@ impl Pacer {
         let trusted_ms = self.trusted_ms(view, advice_ms);
         let smoothed_ms =
             (3 * trusted_ms + self.own_interval_ms(view).unwrap_or(trusted_ms)).div_ceil(4);
+        // Load shows only a second or two later, so the pace quickens slowly, or it would swing.
+        let smoothed_ms = smoothed_ms.max(trusted_ms - trusted_ms.div_ceil(QUICKENING_DIVISOR));
         // A busy machine backs off at once, but may be the only one.
         smoothed_ms.max(self.work_ms(view).min(trusted_ms * 5 / 4))
     }
