@@ -58,7 +58,7 @@ impl Default for Tuning {
             cut_age_ms: 1_000,
             cut_margin_ms: 20,
             spread_from_bytes_per_s: 16_000,
-            slot_interval_percent: 29,
+            slot_interval_percent: 34,
             turns_per_slot: 260,
             rest_ms: 8_000,
             ticks_per_slot: 24,
