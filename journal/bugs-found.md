@@ -89,3 +89,8 @@ One more, from later runs:
   oracles judged it under the old map. They now read such a ledger from its log first. Two runs, both with more liars than the margin.
 - Its first model of recovery let a node count itself beside any sealers, and protected one that needs only its own firm besides a whole quorum
   of liars. `docs/safety.md` promises neither.
+
+## Open
+
+Of 49,980 fresh seeds at `9ba9e5d`, six failed. None forked, lost data or gave a wrong answer. Seeds 1109197, 1109333, 1109770 and 1120537 did not
+close ledgers after the healing, 1177755 did not confirm a payment, and 1000362 passed the limit on messages. Only the last has been looked into.

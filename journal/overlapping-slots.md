@@ -43,12 +43,27 @@ seven regions, with five delays, for 16 to 24 s each:
 | 22% | 4.5 | central | 0.83 | 1.06 | 54.4 | 1.89 |
 
 With 45 validators sharing eight cores, more slots were *slower*: p99 was 1.10 s at 30%, 1.25 at 22%, 1.67 at 15% and 2.15 at 11%. Every
-slot costs every node about 760 messages, however few payments it holds. We chose 27%.
+slot costs every node about 760 messages, however few payments it holds. With four delays and 30 million wallets, on the same 42
+machines:
+
+| share | leaders | p50 s | p99 s | first ballots | |
+| --- | --- | --- | --- | --- | --- |
+| 27%, but held back to about 40% by the brake below | central | 0.75 | 1.11 | 99.9% | |
+| 29% | central | 0.73, 0.83 | 1.26, 3.10 | 97.7%, 70% | and 2.50 s on the mesh |
+| 34% | by trust | 0.73 | 1.01 | 100% | |
+| **34%** | **central** | 0.71 | **0.97** | 100% | chosen |
+
+**Why 29% is unsteady is not known.** The tunnel that carried each machine's traffic used three quarters of a core at five slots a second, so seven
+may fill it. But the logs of one bad stretch show something else too: second leaders proposed 1.2 s before their slots were due, and a quorum followed.
+So a good part of the nodes had begun slots as soon as they opened. Whatever shifts their schedule is still there, and 34% may only make it rare.
 
 **A wrong guess.** We expected a share of the slot's time to be enough of a brake, since full processors lengthen slots. It is far too weak:
 distance is most of a slot, so the machine is saturated long before the pace has halved. With 137 nodes on 32 cores, p99 was 5.5 s, and half
 of the slots needed a second ballot, which added more load. What does rise at once is the time of one turn, from 0.8 ms to 4 and more. So the
-pace is also no quicker than 140 turns take, and timeouts stretch with that figure. A liar has no say in it.
+interval is also at least 260 times what a turn takes beyond a healthy 1.5 ms, and timeouts stretch with that figure. A liar has no say in it.
+**This is not good enough.** Timed turn about against `74037a5` at a share of 29%, p99 was 5.12, 4.13 and 4.97 s against 3.73, 2.48 and 2.55: on a full machine, overlap
+is *worse* than one slot at a time. A harder brake gave 2.3 s once, but cost healthy machines 0.2 s. We think that the pace swings, so it now quickens slowly. Our
+one try at measuring that was spoiled by a starved host: 4.9 s, and two runs that did not finish.
 
 That exposed two more faults. Each node bounded the leaders' advice by its *own* load, so nodes believed different intervals and proposed out
 of order. And a close time that had been raised past its parent's was taken for the time at which its proposal came, which ratcheted ledger
@@ -62,16 +77,16 @@ tick costs half its length at each of four steps, about 10 ms in all. We kept 24
 
 ## Leaders by trust, or by place
 
-Both are in the code, as `central_firms_percent`. The floor says that central leaders save 40 ms at p99. The two runs in the table above differ by
-70 ms, of which the floor puts 45 down to the pace, so the measured gain is about 25 ms and within the noise. We kept it for a second reason: a
-firm whose links turn slow sees its own distance grow, and gives up its first rounds within seconds. Only first rounds go by place, or the loss
+Both are in the code, as `central_firms_percent`. The floor says that central leaders save 40 ms at p99. One run of each gave 0.97 s against 1.01. Also, a
+firm whose links turn slow sees its own distance grow, and gives up its first rounds within seconds. The price shows when the central region is cut off: that phase's
+p99 was 2.37 s in an early run with leaders by trust, and 5.05 s at a share of 29% with central ones. Only first rounds go by place, or the loss
 of one region would waste every round of every open slot.
 
 ## Lost batches
 
 With four top firms losing a fifth of their messages, their lanes were soon left out for withholding, and stayed out for ten seconds after. In the next
-phase, with the same firms only late, their clients' p99 was 5 s. Two changes mended that. A missing batch is first asked of the two nearest firms,
-after 40 ms. And a lane is blamed only if that did not bring it.
+phase, with the same firms only late, their clients' p99 was 5 s. A missing batch is first asked of the two nearest firms, after 40 ms, and a lane is now blamed only if that did not bring it.
+The two phases went from 1.90 and 4.58 s to 1.44 and 2.35, along with the other changes of that time.
 
 ## Bytes
 
