@@ -78,8 +78,9 @@ tick costs half its length at each of four steps, about 10 ms in all. We kept 24
 ## Leaders by trust, or by place
 
 Both are in the code, as `central_firms_percent`. The floor says that central leaders save 40 ms at p99. One run of each gave 0.97 s against 1.01. Also, a
-firm whose links turn slow sees its own distance grow, and gives up its first rounds within seconds. The price shows when the central region is cut off: that phase's
-p99 was 2.37 s in an early run with leaders by trust, and 5.05 s at a share of 29% with central ones. Only first rounds go by place, or the loss
+firm whose links turn slow sees its own distance grow, and gives up its first rounds within seconds. With the central region cut off, the
+other firms' p99 was 1.4 to 1.9 s, against about 1.5 with leaders by trust. The cut-off firms' own clients waited 7 to 11 s, against under 4 s in that
+earlier run. Much else changed in between, and the cause is not known. Only first rounds go by place, or the loss
 of one region would waste every round of every open slot.
 
 ## Lost batches
