@@ -61,6 +61,16 @@ One more, from later runs:
 | --- | --- |
 | 1000362 at `bb80099` | A long run with a window of 12 and two flooders passes the limit on messages, which does not grow with a run's length. The flooders send more than half of them, and ledgers keep closing. |
 
+## A second reading, by someone who wrote none of it
+
+It covered overlapping slots, the early vote, the fence, snapshots, motions and restarts. It found no fork, lost payment or wrong final answer.
+
+| What it was | Test |
+| --- | --- |
+| During a restart any one survivor blocks the rest. One that lied could bind them to a value with no body, have one confirmed as prepared, or bind each half to a different value. The votes were in their journals, so no second plan could end the halt. It could also put the close time a year ahead. Nodes now doubt blocking sets until the restart is in force. | `a_second_plan_gets_past_whatever_a_lying_survivor_said_under_the_first` |
+| A second plan got the serial of the first, and operators were told to delete the first. A slot that was locked on a batch which carried it could then never close. A second plan now outranks the first, which stays installed. | The same test, and `drawn_restarts_with_a_survivor_to_spare_get_past_a_liar`, keep both plans; the deletion itself has none |
+| A node judged whether an installed restart counts by the margin at its start. One that replayed from before the margin was lowered stopped short of the restart, until its process was started again. | `an_empty_disk_crosses_a_restart_that_followed_a_lowering_of_the_margin` |
+
 ## Alarms that were the simulator's own fault
 
 - With ledger time far ahead of the clocks, its fresh payment expired a whole lifetime after the newest ledger. A watcher that was always one ledger behind

@@ -19,4 +19,9 @@ nodes would be false. The price is that every firm and wallet must be handed one
 ballot under it can wedge: one survivor may have accepted a commit with the help of firms now gone, and it takes five firms to block the others. For
 voting the survivors replace the old slices, so that any one of them blocks. The cost is that one lying survivor can stall the restart.
 
+**A second wrong guess** was that the others could then plan again. A blocking liar can do more than stall: it bound the survivors to a value with no body, or to two
+values, and those votes outlive any plan. It could also have them close a ledger a year ahead. Requiring the body is not enough, since two valid values still split
+them, and a claim to have prepared at the highest counter aborts the one value that a survivor may be bound to. So nodes now
+[doubt blocking sets](../docs/safety.md#restarting-a-halted-network) while a restart is under way. The model check does not cover that mode. No fork can come of it, since it only withholds acceptances.
+
 **Not done.** `trellis-lab sim` draws no restarts. A test of their own draws them, on graphs with one flat core and with at most one liar.

@@ -134,6 +134,16 @@ impl Slot {
         self.balloting.allow_for_forgotten_votes();
     }
 
+    /// For quorum sets under which a liar alone can block us. Published SCP would let it bind us for good to a value that
+    /// has no body, or different nodes to different values. So we accept a commit only on a quorum's votes, and take a
+    /// blocking set's word that a ballot is prepared only for a validated value, at a counter that the rounds have
+    /// reached. Such a liar can still stall the slot, but only until the quorum sets leave it out.
+    ///
+    /// Call it before the first [`advance`](Slot::advance).
+    pub fn doubt_blocking_sets(&mut self) {
+        self.balloting.doubt_blocking_sets();
+    }
+
     /// The value's body is valid and on disk. Until then we neither nominate it nor vote to commit it.
     pub fn validated(&mut self, value: Value) {
         if self.validated.insert(value) {
@@ -282,7 +292,7 @@ impl Slot {
         let awaited = self
             .balloting
             .awaited()
-            .filter(|_| self.phase() == Phase::Prepare);
+            .filter(|_| self.phase() <= Phase::Prepare);
         let offered = self
             .rotation
             .iter()
@@ -319,6 +329,7 @@ impl Slot {
     /// found it valid, and the first leaders must all have failed to decide the slot without it.
     pub fn is_stuck_on(&self, value: Value) -> bool {
         self.round() > self.balloting.led_rounds()
+            && !self.balloting.doubts_blocking_sets()
             && self.balloting.awaited().any(|awaited| awaited == value)
             && self.trust.is_blocking(&self.nominating.voters_for(value))
     }

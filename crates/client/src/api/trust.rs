@@ -19,7 +19,7 @@ pub struct RecoveryInfo {
     pub applied: u64,
     pub map: TrustMap,
     pub safety_margin: u32,
-    /// The serial of the last restart that a ledger has taken, or 0.
+    /// The serial of the last restart that a ledger has taken or the node has installed, or 0.
     pub last_restart: u64,
 }
 

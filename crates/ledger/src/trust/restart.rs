@@ -264,6 +264,11 @@ impl Restarts {
         all.filter(move |(_, restart)| restart.map == map)
     }
 
+    /// The serial of the newest, or 0.
+    pub fn last_serial(&self) -> u64 {
+        self.0.last().map_or(0, |signed| signed.edit.serial)
+    }
+
     /// `roster`, with the survivors of each restart of its map as one more quorum.
     pub fn widen(&self, roster: &Arc<Roster>) -> Arc<Roster> {
         let sets: Vec<QuorumSet> = self

@@ -43,7 +43,7 @@ impl Membership {
             return Membership::new(roster.clone(), key);
         };
         // If the old sets could satisfy us too, one survivor's word would not block us. It must: that one may be the only
-        // survivor to have accepted a commit, with the help of firms that are now gone.
+        // survivor to know that our lock was released, with the help of firms that are now gone.
         let survivors = vec![restart.quorum_set(roster); roster.node_count()];
         Membership {
             voting_sets: Arc::new(Fbas::new(survivors)),

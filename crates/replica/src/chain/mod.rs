@@ -46,6 +46,8 @@ pub(crate) struct Chain {
     membership: Membership,
     /// The map under which the tip was agreed. After a start it is the current one.
     tip_roster: Arc<Roster>,
+    /// The hash of the rulebook that `membership` was worked out under.
+    rulebook: Hash,
     /// Newest first.
     last_ledgers: VecDeque<Arc<Ledger>>,
     confirmations: RecentConfirmations,
@@ -69,6 +71,7 @@ impl Chain {
             membership: Membership::of(&state, &restarts, &key),
             restarts,
             tip_roster: state.roster().clone(),
+            rulebook: state.tip().rulebook,
             last_ledgers: VecDeque::new(),
             confirmations: RecentConfirmations::load(&*history, &state, salt)?,
             clock: LedgerClock::new(state.tip().close_time_ms, now),
@@ -108,7 +111,10 @@ impl Chain {
     ) -> Result<Arc<Ledger>, StorageError> {
         disk.append_ledger(&ledger, &applied, &self.state)?;
         self.tip_roster = self.membership.roster.clone();
-        if self.state.roster().hash() != self.tip_roster.hash() {
+        // The charter's margin decides whether an installed restart counts.
+        let is_amended = self.rulebook != ledger.header.rulebook;
+        self.rulebook = ledger.header.rulebook;
+        if is_amended || self.state.roster().hash() != self.tip_roster.hash() {
             self.membership = Membership::of(&self.state, &self.restarts, &self.key);
         }
         self.confirmations.push(

@@ -153,7 +153,7 @@ impl OpenSlot {
 /// `vote` is the last that our journal has for the slot. A follower keeps of it only a commit that it accepted.
 fn begin_scp(view: &View, voting: bool, vote: Option<&Vote>) -> Slot {
     let (config, now_ms) = (scp_config(view, voting), view.now.steady_ms);
-    match vote {
+    let mut scp = match vote {
         Some(vote) if voting => Slot::restore(config, vote.saved.clone(), now_ms),
         Some(vote) => {
             let mut follower = Slot::new(config, now_ms);
@@ -161,7 +161,12 @@ fn begin_scp(view: &View, voting: bool, vote: Option<&Vote>) -> Slot {
             follower
         }
         None => Slot::new(config, now_ms),
+    };
+    // While a restart is under way, any one survivor blocks us.
+    if view.membership.restart.is_some() {
+        scp.doubt_blocking_sets();
     }
+    scp
 }
 
 fn scp_config(view: &View, voting: bool) -> trellis_scp::Config {

@@ -83,10 +83,11 @@ impl Balloting {
         value: Value,
         counters: &RangeInclusive<u32>,
     ) -> Option<Grounds> {
-        self.tally.grounds(
+        let grounds = self.tally.grounds(
             trust,
             |s| s.votes_commit(value, counters),
             |s| s.accepts_commit(value, counters),
-        )
+        );
+        grounds.filter(|grounds| *grounds == Grounds::Quorum || !self.doubts_blocking_sets)
     }
 }

@@ -15,6 +15,7 @@ use crate::{Ballot, BallotStatement, Path, Value};
 impl Balloting {
     /// From now on we cast no new commit vote below `counter`, so the locks that its leader must respect stop changing.
     pub fn close_counters_below(&mut self, counter: u32) {
+        self.stale |= self.doubts_blocking_sets && counter > self.lowest_open_counter;
         self.lowest_open_counter = counter.max(self.lowest_open_counter);
     }
 

@@ -59,6 +59,8 @@ pub(crate) struct Balloting {
     passed_first_ballot: bool,
     /// We vote although we may have forgotten earlier statements in this slot.
     may_have_forgotten: bool,
+    /// A blocking set may hold no honest node. See [`Slot::doubt_blocking_sets`](crate::Slot::doubt_blocking_sets).
+    doubts_blocking_sets: bool,
     /// Whether the rules have anything new to look at.
     stale: bool,
     pub paths: Paths,
@@ -83,6 +85,7 @@ impl Balloting {
             ceiling: Ceiling::new(counter, now_ms),
             passed_first_ballot: saved.passed_first_ballot,
             may_have_forgotten: false,
+            doubts_blocking_sets: false,
             stale: false,
             paths: Paths::default(),
         };
@@ -172,6 +175,14 @@ impl Balloting {
     pub fn allow_for_forgotten_votes(&mut self) {
         self.may_have_forgotten = true;
         self.stale = true;
+    }
+
+    pub fn doubt_blocking_sets(&mut self) {
+        self.doubts_blocking_sets = true;
+    }
+
+    pub fn doubts_blocking_sets(&self) -> bool {
+        self.doubts_blocking_sets
     }
 
     pub fn touch(&mut self) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{Balloting, opening};
 use crate::BallotStatement::{Confirm, Externalize, Prepare};
 use crate::trust::{Grounds, Trust};
-use crate::{Ballot, BallotStatement, Path, Value};
+use crate::{Ballot, BallotStatement, INFINITY, Path, Value};
 
 impl Balloting {
     /// The highest ballot that we can newly accept as prepared, and why.
@@ -15,7 +15,10 @@ impl Balloting {
         validated: &BTreeSet<Value>,
     ) -> Option<(Ballot, Grounds)> {
         self.awaited.clear();
-        for ballot in self.tally.ballots(|ballot| self.would_report(*ballot)) {
+        let (cap, is_new) = (self.counter_cap(), |ballot: &Ballot| {
+            self.would_report(*ballot)
+        });
+        for ballot in self.tally.ballots_up_to(cap, is_new) {
             let votes = |said: &BallotStatement| said.votes_prepare(ballot);
             let is_early_vote = self.tally.has_early_vote(ballot);
             // All that counts toward confirming counts here too. Otherwise a quorum that does not block us could make us
@@ -38,7 +41,7 @@ impl Balloting {
             let is_stated = self
                 .tally
                 .grounds(trust, votes, |s| s.accepts_prepare(ballot))
-                .is_some();
+                .is_some_and(|stated| stated == Grounds::Quorum || !self.doubts_blocking_sets);
             if is_stated || validated.contains(&ballot.value) {
                 if !is_stated && is_early_vote && grounds == Grounds::Quorum {
                     self.paths.insert(Path::EarlyVotePrepared);
@@ -48,6 +51,16 @@ impl Balloting {
             self.awaited.push(ballot.value);
         }
         None
+    }
+
+    /// The highest counter at which we accept a ballot as prepared. That aborts all other values below it, so a
+    /// doubtful word is taken only as far as the round that we are in, and a later round can always get past it.
+    fn counter_cap(&self) -> u32 {
+        if self.doubts_blocking_sets {
+            self.counter().max(self.lowest_open_counter).max(1)
+        } else {
+            INFINITY
+        }
     }
 
     /// Whether a peer's commit vote for `ballot` may rest on a statement that we have forgotten. Without that statement the

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use trellis_quorum::{NodeId, NodeSet};
 
 use crate::trust::{Grounds, Trust};
-use crate::{Ballot, BallotStatement, Value};
+use crate::{Ballot, BallotStatement, INFINITY, Value};
 
 /// Nodes are grouped by what they say. They mostly say the same few things, so a question about all of them costs a
 /// few set unions.
@@ -63,6 +63,11 @@ impl Tally {
 
     /// The ballots that someone is preparing or has prepared (K) and that are of `interest`, highest first.
     pub fn ballots(&self, interest: impl Fn(&Ballot) -> bool) -> Vec<Ballot> {
+        self.ballots_up_to(INFINITY, interest)
+    }
+
+    /// The same, with each counter lowered to `cap`. To prepare a ballot is to prepare its value at all lower counters.
+    pub fn ballots_up_to(&self, cap: u32, interest: impl Fn(&Ballot) -> bool) -> Vec<Ballot> {
         let named = self.senders.keys().flat_map(|statement| {
             statement
                 .prepared()
@@ -70,7 +75,11 @@ impl Tally {
                 .chain(statement.confirmed_prepared())
                 .chain(statement.early_vote())
         });
-        descending(named.filter(interest))
+        let lowered = |ballot: Ballot| Ballot {
+            counter: ballot.counter.min(cap),
+            ..ballot
+        };
+        descending(named.map(lowered).filter(interest))
     }
 
     pub fn has_early_vote(&self, ballot: Ballot) -> bool {

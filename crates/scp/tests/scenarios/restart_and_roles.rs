@@ -1,6 +1,6 @@
 use trellis_scp::Config;
 
-use crate::node::{Node, early, network, plain, trusts};
+use crate::node::{Node, early, led, mesh, network, plain, trusts};
 use crate::notation::{statement, value};
 
 #[test]
@@ -148,4 +148,34 @@ fn only_a_node_that_may_have_forgotten_votes_takes_one_peers_word_for_a_lock() {
         .hears(&[1], "PREPARE 5m p=3m c=3 h=3")
         .is_quiet()
         .wants("m");
+}
+
+/// Node 0 of three that all need each other, as the survivors of a halted network do.
+fn survivor(said: &str) -> Node {
+    let config = Config {
+        timing: led(1).timing,
+        ..mesh(3, 3)
+    };
+    let mut node = Node::new(config).having_said(said).led_by(&[1, 2]);
+    node.slot.doubt_blocking_sets();
+    node
+}
+
+#[test]
+fn a_doubted_word_counts_for_nothing_without_the_body() {
+    for claim in ["EXTERNALIZE 1m h=1", "PREPARE 1m p=1m"] {
+        survivor("PREPARE 1x")
+            .hears(&[2], claim)
+            .says("PREPARE 1x + ROUND 2")
+            .wants("m");
+    }
+}
+
+#[test]
+fn a_doubted_word_releases_a_lock_but_binds_nobody_and_aborts_no_later_round() {
+    let mut node = survivor("PREPARE 1x p=1x c=1");
+    node.hears(&[2], "EXTERNALIZE 7y h=7")
+        .says("PREPARE 1x p=1y p'=1x + ROUND 2");
+    node.hears(&[1], "ROUND 2")
+        .says("PREPARE 2y p=2y p'=1x + ROUND 2");
 }

@@ -7,10 +7,12 @@ use std::ops::Range;
 
 use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::trust::{
-    Doubt, NamedQuorumSet, Notice, Restart, RestartVerdict, Roster, SignedEdit,
+    Change, Doubt, NamedQuorumSet, Notice, Restart, RestartVerdict, Roster, SignedEdit,
 };
-use trellis_ledger::{Batch, Charter, Proposal};
-use trellis_replica::{Message, Stage};
+use trellis_ledger::{Amendment, Batch, Charter, Hash, Proposal};
+use trellis_quorum::NodeId;
+use trellis_replica::{Envelope, Message, Stage};
+use trellis_scp::{Ballot, BallotStatement, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::{Network, test_key};
 use trellis_sim::{
@@ -22,6 +24,7 @@ use crate::stage::{Scene, crash, play, with_liars};
 const SURVIVORS: Range<usize> = 0..6;
 const LOST: Range<usize> = 6..10;
 const WINDOWS: [u32; 2] = [1, 5];
+const YEAR_MS: u64 = 365 * 86_400_000;
 
 fn plan(seed: u64, window: u32, liars: &[(u16, Lie)]) -> Plan {
     let mut plan = with_liars(seed, Graph::flat(7, 10), liars);
@@ -195,6 +198,128 @@ fn a_survivor_that_lies_about_what_it_accepted_can_stall_a_restart_but_not_fork_
             },
         );
     }
+}
+
+/// What a survivor tells the others about each open slot.
+#[derive(Clone, Copy, Debug)]
+enum Claim {
+    DecidedWithNoBody,
+    PreparedWithNoBody,
+    DecidedOneValueForEachHalf,
+    DecidedForNextYear,
+}
+
+/// Machine 0 makes `claim` about `slot`, to the six other survivors.
+fn make_claim(world: &mut World, claim: Claim, slot: u64) {
+    let (key, state) = (test_key("f0-1"), world.replica(1).unwrap().state().clone());
+    for (half, to) in [[1, 2, 3], [4, 5, 6]].iter().enumerate() {
+        let ahead_ms = match claim {
+            Claim::DecidedOneValueForEachHalf => half as u64,
+            Claim::DecidedForNextYear => YEAR_MS,
+            _ => 0,
+        };
+        let close_time_ms = state.tip().close_time_ms + ahead_ms;
+        let proposal = Proposal::sign(&key, state.slot(slot), close_time_ms, Vec::new());
+        let Hash(value) = proposal.value.hash();
+        let mut statement = Statement::externalized(Value(value));
+        match claim {
+            Claim::DecidedWithNoBody => {}
+            Claim::PreparedWithNoBody => {
+                let ballot = Ballot {
+                    counter: 9,
+                    value: Value(value),
+                };
+                statement.ballot = Some(BallotStatement::Prepare {
+                    ballot,
+                    prepared: Some(ballot),
+                    prepared_prime: None,
+                    commit_counter: 0,
+                    high_counter: 0,
+                });
+            }
+            _ => world.forge(0, to, Message::Proposal(proposal)),
+        }
+        let envelope = Envelope::sign(&state.network(), &key, slot, u32::MAX, statement);
+        world.forge(0, to, Message::Statement(envelope));
+    }
+}
+
+/// Here each firm needs eight, so three are lost, and the seven survivors are one more than a proof needs.
+#[test]
+fn a_second_plan_gets_past_whatever_a_lying_survivor_said_under_the_first() {
+    use Claim::*;
+    let claims = [
+        DecidedWithNoBody,
+        PreparedWithNoBody,
+        DecidedOneValueForEachHalf,
+        DecidedForNextYear,
+    ];
+    for (seed, claim) in (0..8).zip(claims.into_iter().cycle()) {
+        println!("seed {seed}: {claim:?}");
+        let mut plan = plan(seed, WINDOWS[seed as usize / 4], &[(0, Lie::BadHistory)]);
+        plan.graph = Graph::flat(8, 10);
+        play(plan, |world| {
+            world.begin(crash(7..10, Aftermath::Synced));
+            world.run_for(3_000)?;
+            // The liar's own replica answers the handshake, and takes no step in any slot.
+            let first_open = world.height() + 1;
+            for slot in first_open..first_open + 20 {
+                world.begin(Fault::Deaf {
+                    machines: vec![0],
+                    to: Topic::Slot(slot),
+                });
+            }
+            let (first, _) = propose(world, 0..7);
+            (1..7).for_each(|at| world.install_restart(at, &first));
+            world.wait_for("their votes", |world| {
+                (1..7).all(|at| world.is_at(at, Stage::Voting))
+            })?;
+            let state = world.replica(1).unwrap().state().clone();
+            for slot in state.tip().sequence + 1..=state.last_open_slot() {
+                make_claim(world, claim, slot);
+            }
+            world.run_for(10_000)?;
+
+            world.begin(crash([0], Aftermath::Synced));
+            install_proved(world, 1..7);
+            see_it_through(world, 1..7)?;
+            let close_time_ms = world.header(world.height()).close_time_ms;
+            assert!(close_time_ms < state.tip().close_time_ms + YEAR_MS);
+            Ok(())
+        });
+    }
+}
+
+/// A node that replays from before the amendment finds the restart planned for too low a margin, but only until then.
+#[test]
+fn an_empty_disk_crosses_a_restart_that_followed_a_lowering_of_the_margin() {
+    let mut plan = plan(0, 5, &[]);
+    plan.graph = plan.graph.with_watcher(5);
+    plan.charter.safety_margin = 2;
+    let (watcher, lower) = (SURVIVORS.end, plan.charter.clone());
+    play(plan, |world| {
+        let lower = Amendment::SetCharter(Charter {
+            safety_margin: 1,
+            ..lower
+        });
+        let amendment = world.sign_edit(0, Change::Amend(lower), 60_000);
+        assert!(world.submit_edit(0, amendment));
+        world.wait_for("the amendment", |world| {
+            let rulebook = world.replica(0).unwrap().state().rulebook();
+            rulebook.charter.safety_margin == 1
+        })?;
+        world.close_ledgers(10)?;
+        world.begin(crash(watcher + 1..=LOST.end, Aftermath::Synced));
+        let away = world.begin(crash([watcher], Aftermath::Empty));
+        world.run_for(3_000)?;
+        let halted = Roster::new(world.map().clone());
+        let signed = sign_proved(world, &halted, 1, &Vec::from_iter(LOST));
+        SURVIVORS.for_each(|at| world.install_restart(at, &signed));
+        all_go_on(world, &halted, &Vec::from_iter(SURVIVORS))?;
+        world.install_restart(watcher, &signed);
+        world.end(away);
+        all_go_on(world, &halted, &[watcher])
+    });
 }
 
 #[test]
@@ -383,10 +508,11 @@ fn meridian_goes_on_without_five_of_its_top_firms_which_then_return() {
 }
 
 /// The seed draws the firms, the pace, a liar, who is lost and how, and faults while the operators install the restart.
-fn drawn_restart(seed: u64) {
+/// It takes one of `cores`, each a number of firms and how many of them every firm needs.
+fn drawn_restart(seed: u64, cores: [(usize, usize); 3]) {
     use FaultKind::*;
     let rng = &mut SeededRng::new(seed);
-    let (core, need) = rng.one_of([(8, 6), (9, 7), (10, 7)]);
+    let (core, need) = rng.one_of(cores);
     let trusts = NamedQuorumSet::of_firms(need as u32, names(0..core));
     let firms = (0..core + rng.count(0..=2)).map(|_| (rng.one_of([1, 1, 3]), trusts.clone()));
     let graph = Graph::new("a core and others", Vec::from_iter(firms));
@@ -435,20 +561,49 @@ fn drawn_restart(seed: u64) {
         let is_needed = |at: &usize| machines_of(&halted, &Vec::from_iter(0..core)).contains(at);
         let liar = liar.map(|node| node.index());
         if liar.is_some_and(|at| staying.contains(&at) && is_needed(&at)) {
-            return world.run_for(8_000);
+            world.run_for(8_000)?;
+            let liar = halted.firm_index(NodeId(liar.unwrap() as u16));
+            return plan_again_without(world, &halted, &lost, liar);
         }
         staying.retain(|at| Some(*at) != liar);
         all_go_on(world, &halted, &staying)
     });
 }
 
-/// `RESTART_SEEDS=100..2000` tries others.
+/// If the network is still halted, and enough survivors are left for a proof, they must get past what the liar did.
+fn plan_again_without(
+    world: &mut World,
+    halted: &Roster,
+    lost: &[usize],
+    liar: usize,
+) -> Result<(), Broken> {
+    let (core, lost) = (halted.core_firms().len(), [lost, &[liar]].concat());
+    if world.map() != halted.map() || core - lost.len() <= core.div_ceil(2) {
+        return Ok(());
+    }
+    let away = machines_of(halted, &lost);
+    world.begin(crash(machines_of(halted, &[liar]), Aftermath::Synced));
+    let signed = sign_proved(world, halted, 1, &lost);
+    for at in (0..world.machine_count()).filter(|at| !away.contains(at)) {
+        world.install_restart(at, &signed);
+    }
+    // The first plan may have been in a ledger already, and then comes into force after all.
+    world.wait_for("either restart", |world| world.map() != halted.map())
+}
+
+/// `RESTART_SEEDS=100..2000` tries others than `default`.
+fn restart_seeds(default: &str) -> impl Iterator<Item = u64> {
+    let seeds = std::env::var("RESTART_SEEDS").unwrap_or(default.into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    (from.parse().unwrap()..to.parse().unwrap()).inspect(|seed| println!("seed {seed}"))
+}
+
 #[test]
 fn drawn_restarts_keep_every_promise() {
-    let seeds = std::env::var("RESTART_SEEDS").unwrap_or("0..40".into());
-    let (from, to) = seeds.split_once("..").unwrap();
-    for seed in from.parse().unwrap()..to.parse().unwrap() {
-        println!("seed {seed}");
-        drawn_restart(seed);
-    }
+    restart_seeds("0..40").for_each(|seed| drawn_restart(seed, [(8, 6), (9, 7), (10, 7)]));
+}
+
+#[test]
+fn drawn_restarts_with_a_survivor_to_spare_get_past_a_liar() {
+    restart_seeds("0..12").for_each(|seed| drawn_restart(seed, [(8, 7), (9, 8), (10, 8)]));
 }

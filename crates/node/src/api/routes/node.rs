@@ -63,13 +63,15 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
     responses((status = 200, description = "The trust map on its disk", body = RecoveryInfo)))]
 pub(super) async fn recovery_info(api: Context) -> Result<Response, Failure> {
     let (applied, governance) = api.handle.governance().await?;
-    let last_restart = governance.motions().get(RESTART_SPONSOR);
+    let taken = governance.motions().get(RESTART_SPONSOR);
+    // A second plan must outrank the first, which stays installed.
+    let installed = api.handle.view().borrow().restarts.last_serial();
     let info = RecoveryInfo {
         network: api.network,
         applied,
         map: governance.roster().map().clone(),
         safety_margin: governance.rulebook().charter.safety_margin,
-        last_restart: last_restart.map_or(0, |motion| motion.edit.serial),
+        last_restart: taken.map_or(0, |motion| motion.edit.serial).max(installed),
     };
     api.download_json(0, &info)
 }
