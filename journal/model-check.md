@@ -20,7 +20,7 @@ Checked in every state:
 1. No two nodes externalize different values.
 2. Intact nodes never accept commit for different values.
 3. Intact nodes can finish: with the liar silent and nomination agreed on either value, exchanging statements and letting
-   timers fire makes all of them externalize.
+   timers fire makes all of them externalize. That is tried without rounds, and in rounds whose leaders say nothing.
 4. Every statement is sane, sorts after its sender's last, and does not contradict it.
 5. A round with an honest leader decides. All enter the next round or the one after, each in turn leads it with either value, and
    the liar completes any one ballot for any one node at any of the round's first five message delays. A leader that has confirmed nothing

@@ -4,7 +4,7 @@ use trellis_scp::{Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath};
 
-use crate::stage::{Scene, TWO_SEEDS, crash, play, with_liars};
+use crate::stage::{Scene, crash, play, with_liars};
 
 #[test]
 fn no_kind_of_liar_stops_ledgers_or_misleads_a_node_that_catches_up() {
@@ -23,7 +23,7 @@ fn no_kind_of_liar_stops_ledgers_or_misleads_a_node_that_catches_up() {
 
 #[test]
 fn an_equivocating_leader_is_outlived_and_caught() {
-    for seed in TWO_SEEDS {
+    for seed in 0..12 {
         play(
             with_liars(seed, Graph::flat(3, 4), &[(0, Lie::Equivocate)]),
             |world| {

@@ -8,7 +8,7 @@ use trellis_quorum::{Fbas, NodeId};
 use super::lies::{VALUES, pairs};
 use crate::balloting::Balloting;
 use crate::trust::Trust;
-use crate::{Ballot, BallotStatement, Config, Path, Saved, Statement, Timing, Value};
+use crate::{Ballot, BallotStatement, Config, INFINITY, Path, Saved, Statement, Timing, Value};
 
 /// SCP as published.
 const TIMING: Timing = Timing {
@@ -134,11 +134,40 @@ impl Position {
 }
 
 /// Whether all externalize once the liar is silent, nomination agrees on `composite`, and messages outrun timers.
+/// That must hold without rounds, and in rounds whose leaders say nothing.
 pub fn recover(trusts: &[Trust], positions: &[Position], composite: Value) -> bool {
+    let finite = |at: &Position| Some(at.said?.ballot().counter).filter(|it| *it < INFINITY);
+    let next_round = positions.iter().filter_map(finite).max().unwrap_or(0) + 1;
+    let mut rounds = next_round..;
+    let enter_next_round = |nodes: &mut [Balloting], _| {
+        let counter = rounds.next().expect("rounds do not run out");
+        for (node, trust) in nodes.iter_mut().zip(trusts) {
+            node.close_counters_below(counter);
+            let value = node.inherited_value().unwrap_or(composite);
+            node.vote(trust, Ballot { counter, value });
+        }
+    };
+    let fire_timers = |nodes: &mut [Balloting], now_ms| {
+        for (node, trust) in nodes.iter_mut().zip(trusts) {
+            node.expire(trust, now_ms);
+        }
+    };
+    recover_with(TIMING, trusts, positions, composite, fire_timers)
+        && recover_with(LED, trusts, positions, composite, enter_next_round)
+}
+
+/// `time_out` is called whenever an exchange changes nothing.
+fn recover_with(
+    timing: Timing,
+    trusts: &[Trust],
+    positions: &[Position],
+    composite: Value,
+    mut time_out: impl FnMut(&mut [Balloting], u64),
+) -> bool {
     let mut nodes: Vec<Balloting> = positions
         .iter()
         .zip(trusts)
-        .map(|(at, trust)| at.restore(trust, TIMING))
+        .map(|(at, trust)| at.restore(trust, timing))
         .collect();
     let statements = |nodes: &[Balloting]| nodes.iter().map(Balloting::own).collect::<Vec<_>>();
     // Exchanges are a second apart, so that the ceiling on counters rises.
@@ -154,10 +183,7 @@ pub fn recover(trusts: &[Trust], positions: &[Position], composite: Value) -> bo
             node.run(trust, &BTreeSet::from(VALUES), now_ms);
         }
         if statements(&nodes) == said {
-            nodes
-                .iter_mut()
-                .zip(trusts)
-                .for_each(|(node, trust)| node.expire(trust, now_ms));
+            time_out(&mut nodes, now_ms);
         }
         said.iter()
             .all(|statement| matches!(statement, Some(BallotStatement::Externalize { .. })))
