@@ -2,16 +2,36 @@
 //!
 //! Every signature in Trellis is over a 32-byte [`Hash`] whose domain says what is being signed.
 
+use std::cmp::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ed25519::Claim;
 
 use crate::Hash;
 use crate::hex_text::hex_text;
 
-#[derive(
-    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PublicKey(pub [u8; 32]);
+
+/// The order of the bytes. Every message has its sender looked up in several sorted maps, and comparing two numbers is
+/// much quicker than the call of `memcmp` that a derived order makes.
+impl Ord for PublicKey {
+    #[inline]
+    fn cmp(&self, other: &PublicKey) -> Ordering {
+        let halves = |key: &PublicKey| {
+            let (halves, _) = key.0.as_chunks();
+            (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+        };
+        halves(self).cmp(&halves(other))
+    }
+}
+
+impl PartialOrd for PublicKey {
+    #[inline]
+    fn partial_cmp(&self, other: &PublicKey) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 hex_text!(PublicKey, 32, "public key");
 

@@ -58,7 +58,7 @@ impl NodeSet {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        *self == NodeSet::EMPTY
+        self.0.iter().fold(0, |any, word| any | word) == 0
     }
 
     #[inline]
@@ -129,7 +129,10 @@ impl Sub for NodeSet {
 
 impl FromIterator<NodeId> for NodeSet {
     fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> NodeSet {
-        nodes.into_iter().fold(NodeSet::EMPTY, NodeSet::with)
+        // A fold would copy the whole set for each member.
+        let mut set = NodeSet::EMPTY;
+        nodes.into_iter().for_each(|node| set.insert(node));
+        set
     }
 }
 
