@@ -35,6 +35,8 @@ pub(crate) struct Recovery {
     snapshot: SnapshotSync,
     repair: Repair,
     sources: Sources,
+    /// Passes over those whose headers went unproved. That may be no fault of theirs, so they are still asked for all else.
+    header_sources: Sources,
     /// What [`Recovery::slot_to_override`] gave when the operator was last told.
     advice_logged: Option<Option<u64>>,
 }
@@ -47,6 +49,7 @@ impl Recovery {
             snapshot: SnapshotSync::new(cx),
             repair: Repair::default(),
             sources: Sources::default(),
+            header_sources: Sources::default(),
             advice_logged: None,
         }
     }
@@ -74,6 +77,7 @@ impl Recovery {
 
     /// The peers that we do not ask for history for now, and why.
     pub fn passed_over(&self, now: Now) -> impl Iterator<Item = (&PublicKey, &'static str)> {
-        self.sources.passed_over(now)
+        let for_headers = self.header_sources.passed_over(now);
+        self.sources.passed_over(now).chain(for_headers)
     }
 }

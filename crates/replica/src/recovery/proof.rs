@@ -98,12 +98,9 @@ impl Recovery {
             return view.membership.is_quorum(&sealers);
         }
         // An operator who overrides amnesia from a slot has seen the network come that far. The nodes that would complete
-        // our slice may have lost their disks too.
-        let is_vouched_for = journal.has_amnesia()
-            && view
-                .config
-                .override_amnesia_from
-                .is_some_and(|slot| last.sequence < slot);
+        // our slice may have lost their disks too. This holds even if an override from an earlier slot has ended our amnesia.
+        let overridden = view.config.override_amnesia_from;
+        let is_vouched_for = overridden.is_some_and(|slot| last.sequence < slot);
         self.is_convinced_by(view, journal, &sealers)
             || is_vouched_for && include_an_honest_node(view, view.roster(), &sealers)
     }

@@ -234,3 +234,57 @@ fn a_restarted_node_closes_a_ledger_on_its_peers_seals_and_its_own_journal() {
         world.wait_for("its ledger", |world| world.tip_of(2) == Some(slot))
     });
 }
+
+/// Node 0 never got node 2's seals, so nothing proves its headers to node 2. It is still the only peer that answers.
+#[test]
+fn a_peer_whose_headers_cannot_be_proved_is_still_asked_for_the_genesis() {
+    for seed in SEEDS {
+        play(
+            Plan::calm(seed, Graph::flat(2, 2).with_watcher(0).with_watcher(1)),
+            |world| {
+                world.begin(Fault::Deaf {
+                    machines: vec![0],
+                    to: Topic::Seals,
+                });
+                world.close_ledgers(5)?;
+                let (watchers, wiped) = ([1, 3], 2);
+                for watcher in watchers {
+                    world.begin(Fault::Cut {
+                        pairs: vec![(watcher, wiped)],
+                        noticed: false,
+                    });
+                }
+                world.restart([wiped], Aftermath::Empty);
+                world.wait_for("the advice", |world| advice(world, wiped).is_some())
+            },
+        );
+    }
+}
+
+/// Its first override ends its amnesia, but no quorum answers it, so it still cannot vote its way to the newest ledger.
+#[test]
+fn a_later_slot_can_be_given_to_a_node_whose_first_override_was_too_early() {
+    play(five_firms(0, [1; 5]), |world| {
+        world.begin(Fault::Deaf {
+            machines: (0..5).collect(),
+            to: Topic::Seals,
+        });
+        world.close_ledgers(5)?;
+        world.begin(crash([2, 3], Aftermath::Synced));
+        let outage = world.begin(crash([0, 1, 4], Aftermath::Synced));
+        world.restart([4], Aftermath::Empty);
+        world.end(outage);
+        world.run_for(30_000)?;
+        let (stuck, kept) = (
+            world.tip_of(4).unwrap(),
+            world.tip_of(0).min(world.tip_of(1)).unwrap(),
+        );
+        assert!(stuck < kept);
+        for slot in [stuck + 1, kept + 1] {
+            world.override_amnesia(4, slot);
+            world.restart([4], Aftermath::Kept);
+            world.run_for(5_000)?;
+        }
+        world.wait_for("the ledgers", |world| world.tip_of(4) >= Some(kept))
+    });
+}

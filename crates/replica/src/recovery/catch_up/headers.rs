@@ -47,11 +47,14 @@ impl Recovery {
                 return Some(wanted);
             }
             (Some(_), _) => self.sources.rest(cx.now, run.peer),
-            (None, _) => self.sources.pass_over(
+            (None, Some(_)) => self.header_sources.pass_over(
                 cx.now,
                 run.peer,
                 "it sent no headers that seals would prove",
             ),
+            (None, None) => self
+                .sources
+                .pass_over(cx.now, run.peer, "it sent no headers"),
         }
         self.catch_up.step_back = (2 * self.catch_up.step_back).clamp(1, MAX_HEADERS);
         None
@@ -79,6 +82,7 @@ impl Recovery {
     fn ask_for_headers(&mut self, cx: &mut Context) {
         let from = cx.tip() + 1;
         let candidates = self.sources.candidates(cx.now, cx.peers, from);
+        let candidates = self.header_sources.usable(cx.now, candidates.into_iter());
         if let Some(peer) = cx.rng.pick(&candidates) {
             let until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
             self.catch_up.newer_set = None;
