@@ -20,7 +20,10 @@ impl Ord for PublicKey {
     fn cmp(&self, other: &PublicKey) -> Ordering {
         let halves = |key: &PublicKey| {
             let (halves, _) = key.0.as_chunks();
-            (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+            (
+                u128::from_be_bytes(halves[0]),
+                u128::from_be_bytes(halves[1]),
+            )
         };
         halves(self).cmp(&halves(other))
     }

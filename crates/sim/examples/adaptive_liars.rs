@@ -74,7 +74,7 @@ fn run(args: &Args, graph: &Graph, seed: u64) -> Result<Vec<u64>> {
     let roster = Roster::new(graph.map.clone());
     let mut plan = Plan::calm(seed, graph.clone());
     (plan.charter.ledger_ms, plan.first_attacked_slot) = (0, FIRST_ATTACKED_SLOT);
-    plan.charter.max_open_slots = args.max_open_slots;
+    (plan.charter.max_open_slots, plan.ticks) = (args.max_open_slots, true);
     // The schedule of leaders is drawn from the genesis.
     plan.charter.max_lifetime_ms += seed;
     let mut candidates = SeededRng::new(seed).some_of(0..args.among, args.among);

@@ -49,6 +49,8 @@ pub struct Process {
     pub steady_offset_ms: u64,
     pub next_turn_ms: Option<u64>,
     pub busy_until_ms: u64,
+    /// What arrives before then waits, unless a timer begins a turn sooner.
+    pub next_tick_ms: u64,
     pub maintenance_scheduled: bool,
     /// How many turns in a row it has asked for at once, with nothing to take in.
     pub idle_turns: u32,

@@ -64,6 +64,8 @@ pub struct Plan {
     pub hard_edits: Vec<String>,
     /// The most that one sync, one check of signatures or one maintenance task takes.
     pub work_ms: u64,
+    /// Whether inputs gather until the replica's next tick, as in a real node. Otherwise each begins a turn at once.
+    pub ticks: bool,
     /// The faults end at this height, or when it is long overdue.
     pub ledgers: u64,
 }
@@ -96,6 +98,7 @@ impl Plan {
             outdated: NodeSet::EMPTY,
             hard_edits: Vec::new(),
             work_ms: 2,
+            ticks: false,
             ledgers: 10,
         }
     }
@@ -174,6 +177,8 @@ impl Plan {
             outputs: rng.one_of([40, u64::MAX]),
             chunk_outputs: rng.one_of([3, 50]),
         });
+        // A turn for each message tries more orders of events, but is too dear in a large network.
+        plan.ticks = graph.is_some() || rng.percent(75);
         plan
     }
 

@@ -102,6 +102,7 @@ impl World {
             steady_offset_ms,
             next_turn_ms: None,
             busy_until_ms: 0,
+            next_tick_ms: 0,
             maintenance_scheduled: false,
             idle_turns: 0,
         });

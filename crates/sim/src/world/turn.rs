@@ -36,7 +36,8 @@ impl World {
     fn arrive(&mut self, incarnation: Incarnation, arrival: Arrival) {
         if let Some(process) = self.process(incarnation) {
             process.inbox.push(arrival);
-            self.wake(incarnation, self.now_ms);
+            let at_ms = process.next_tick_ms;
+            self.wake(incarnation, at_ms.max(self.now_ms));
         }
     }
 
@@ -137,7 +138,11 @@ impl World {
         if syncs > 0 {
             self.maintenance_soon(incarnation);
         }
+        let ticks = self.plan.ticks;
         let process = self.running(at);
+        if ticks {
+            process.next_tick_ms = now_ms + process.replica.tick().as_millis() as u64;
+        }
         let deadline_ms = process.replica.deadline().saturating_sub(offset_ms);
         process.idle_turns = if idle && deadline_ms <= now_ms {
             process.idle_turns + 1
@@ -267,6 +272,7 @@ impl World {
             .flatten()
         {
             self.tally.messages += 1;
+            self.messages_of_liars += u64::from(self.machines[from.machine].lying.is_some());
             let delays = self.links.delays(
                 &mut self.rng,
                 self.faults.values(),
