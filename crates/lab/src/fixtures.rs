@@ -23,6 +23,7 @@ pub fn setting(workload: &str) -> Setting {
         upload: Vec::new(),
         cores: None,
         unmarked_retries: false,
+        avoid_stalled: false,
         archive: None,
         disk_budget_mb: None,
     };

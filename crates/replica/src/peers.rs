@@ -131,7 +131,7 @@ impl Peers {
             && let Some(round_trip_ms) = now.wall_ms.checked_sub(sent_ms)
         {
             let sample = Sample {
-                one_way_ms: (round_trip_ms / 2).min(MAX_DELAY_MS),
+                one_way_ms: round_trip_ms / 2,
                 clock_offset_ms: answered_ms.wrapping_sub(sent_ms.midpoint(now.wall_ms)) as i64,
             };
             peer.samples = [Some(sample), peer.samples[0]];
@@ -220,6 +220,12 @@ impl Peers {
     pub fn one_way_ms(&self, key: &PublicKey) -> u64 {
         self.best_sample(key)
             .map_or(UNMEASURED_DELAY_MS, |sample| sample.one_way_ms)
+            .min(MAX_DELAY_MS)
+    }
+
+    /// As measured, however long.
+    pub fn round_trip_ms(&self, key: &PublicKey) -> Option<u64> {
+        self.best_sample(key).map(|sample| 2 * sample.one_way_ms)
     }
 
     fn copy_standing(&mut self, key: &PublicKey) {

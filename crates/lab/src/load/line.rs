@@ -6,10 +6,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
-use trellis_client::api::{Answer, MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
+use trellis_client::api::{Answer, Delay, MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::MAX_PAYMENT_BYTES;
 
+use super::Habits;
 use super::entry::Entrances;
 use super::order::Signed;
 use crate::clock::Clock;
@@ -36,7 +37,7 @@ struct End {
     clock: Clock,
     entrances: Arc<Entrances>,
     log: Arc<Log>,
-    marks_retries: bool,
+    habits: Habits,
 }
 
 #[derive(Default)]
@@ -80,7 +81,7 @@ impl Line {
         clock: Clock,
         entrances: Arc<Entrances>,
         log: Arc<Log>,
-        marks_retries: bool,
+        habits: Habits,
     ) -> Line {
         let end = Arc::new(End {
             node,
@@ -88,7 +89,7 @@ impl Line {
             clock,
             entrances,
             log,
-            marks_retries,
+            habits,
         });
         let (queue, questions) = mpsc::unbounded_channel();
         tokio::spawn(gather(end.clone(), questions));
@@ -151,7 +152,7 @@ struct Request {
 
 impl Request {
     fn new(end: &Arc<End>, mut questions: Vec<Question>) -> Request {
-        if end.marks_retries {
+        if end.habits.marks_retries {
             // The API takes retries at the front.
             questions.sort_by_key(|question| question.ask != Ask::Retry);
         }
@@ -187,7 +188,8 @@ impl Request {
             .flatten()
             .map(|asked| &asked.signed.bytes[..])
             .collect();
-        let is_marked = |asked: &&Question| self.end.marks_retries && asked.ask == Ask::Retry;
+        let is_marked =
+            |asked: &&Question| self.end.habits.marks_retries && asked.ask == Ask::Retry;
         let retried = self
             .questions
             .iter()
@@ -213,7 +215,11 @@ impl Request {
         };
         let as_of = answer.as_ref().ok().and_then(|answer| answer.as_of);
         let word = word(&question.signed, answer);
-        if word == Word::Broken {
+        let is_stalled = matches!(
+            word,
+            Word::TryLater(Some(Delay::Stalled | Delay::NotInSync))
+        );
+        if word == Word::Broken || is_stalled && self.end.habits.avoids_stalled {
             self.end.entrances.avoid(self.end.node);
         }
         self.record(question, as_of, word);

@@ -60,7 +60,15 @@ pub struct Load {
     pub spender: Spender,
     pub mint: Mint,
     pub seed: u64,
+    pub habits: Habits,
+}
+
+/// What clients do beyond the retry rules of `workloads/README.md`.
+#[derive(Clone, Copy)]
+pub struct Habits {
     pub marks_retries: bool,
+    /// By the rules alone they avoid every node that was slow once, and so turn to those that refuse at once.
+    pub avoids_stalled: bool,
 }
 
 impl Load {
@@ -158,7 +166,7 @@ impl Load {
                 clock,
                 entrances.clone(),
                 logs[node].clone(),
-                self.marks_retries,
+                self.habits,
             ))
         };
         let lines = self

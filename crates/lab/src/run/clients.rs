@@ -11,7 +11,7 @@ use super::watch::{Watch, impatient_client};
 use super::{Setting, Site};
 use crate::check::{self, Evidence, Findings};
 use crate::clock::{Clock, micros, seconds};
-use crate::load::{Load, Mint, Spender};
+use crate::load::{Habits, Load, Mint, Spender};
 use crate::measure::{Tally, cpu_s};
 use crate::record::Record;
 
@@ -38,7 +38,10 @@ pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
         spender,
         mint: Mint::new(setting.wallets.clone(), &site.genesis),
         seed: seed(1),
-        marks_retries: !setting.plan.options.unmarked_retries,
+        habits: Habits {
+            marks_retries: !setting.plan.options.unmarked_retries,
+            avoids_stalled: setting.plan.options.avoid_stalled,
+        },
     }
 }
 

@@ -1,7 +1,5 @@
 //! The limits and timers of admission control. A `*_DIVISOR` of n stands for the fraction 1/n.
 
-use crate::context::OVERDUE_MS;
-
 // Whether this node should take payments at all.
 
 /// With a blocking set this many windows ahead...
@@ -9,10 +7,6 @@ pub(super) const TOO_FAR_BEHIND_WINDOWS: u64 = 3;
 /// ...and a tip this old, a client is better off with another node. The count alone would not do: where ledgers come
 /// faster than a round trip, a distant node is always a few behind.
 pub(super) const TOO_OLD_MS: u64 = 3_000;
-/// With a slot this late, a client is better off with another node.
-pub(super) const STALLED_MS: u64 = 3 * OVERDUE_MS;
-/// A node that was itself paused needs this long to learn whether its peers have been silent.
-pub(super) const LISTENING_MS: u64 = 1_000;
 
 // Dividing capacity.
 

@@ -17,15 +17,13 @@ mod shares;
 #[cfg(test)]
 mod tests;
 
-use trellis_quorum::NodeSet;
-
 use self::detector::OverloadDetector;
-use self::limits::{LISTENING_MS, STALLED_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
+use self::limits::{TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::overload::{Finishing, Overload};
 use self::reports::Reports;
 use self::shares::period_ms;
 use crate::TryLater;
-use crate::context::{OVERDUE_MS, View};
+use crate::context::View;
 use crate::progress::SlotProgress;
 
 /// What a client says of a payment that it sends. It matters only in an overload.
@@ -49,15 +47,12 @@ pub(crate) enum Submitter {
 pub(crate) struct Health {
     pub is_serving: bool,
     pub slot: SlotProgress,
-    pub is_partitioned: bool,
-    pub heard_through_relays: NodeSet,
+    pub is_stalled: bool,
     /// Leaders leave our lane out of their proposals.
     pub is_left_out: bool,
     /// We are a watcher with no validator to hand payments to.
     pub lacks_packer: bool,
     pub pending_bytes: u64,
-    /// When the process last ran again after a pause.
-    pub resumed_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -110,7 +105,7 @@ impl Admission {
                 .saturating_sub(health.pending_bytes),
         };
         health
-            .unfitness(view, submitter, self.closed_ms)
+            .unfitness(view, submitter)
             .or_else(|| (room() == 0).then_some(TryLater::Overloaded))
     }
 
@@ -137,7 +132,7 @@ impl Admission {
         view: View,
         health: Health,
     ) -> impl FnMut(Try, u64) -> Option<TryLater> {
-        let unfit = health.unfitness(&view, Submitter::Client(Try::First), self.closed_ms);
+        let unfit = health.unfitness(&view, Submitter::Client(Try::First));
         let [first, again] =
             [Try::First, Try::Again].map(|which| self.room_for(&view, &health, which));
         let mut let_through = 0;
@@ -182,18 +177,13 @@ impl Admission {
 }
 
 impl Health {
-    /// Why no payment would get from here into a ledger soon. The last ledger closed here at `closed_ms`.
-    fn unfitness(&self, view: &View, submitter: Submitter, closed_ms: u64) -> Option<TryLater> {
-        // Among overlapping slots, the oldest may be long past its due time although ledgers keep closing.
-        let awaited_ms = self.slot.due_ms.max(closed_ms);
+    /// Why no payment would get from here into a ledger soon.
+    fn unfitness(&self, view: &View, submitter: Submitter) -> Option<TryLater> {
         let ledger_time_ms = view.chain.clock().now_ms(view.now);
         let tip_is_old = ledger_time_ms.saturating_sub(view.state.tip().close_time_ms) > TOO_OLD_MS;
         if !self.is_serving || tip_is_old && view.is_behind_by(TOO_FAR_BEHIND_WINDOWS) {
             Some(TryLater::NotInSync)
-        } else if view.now.steady_ms >= awaited_ms + STALLED_MS
-            || self.is_partitioned
-            || self.misses_its_quorum(view, awaited_ms)
-        {
+        } else if self.is_stalled {
             Some(TryLater::Stalled)
         } else if submitter != Submitter::Watcher && self.is_left_out {
             Some(TryLater::LeftOut)
@@ -202,24 +192,5 @@ impl Health {
         } else {
             None
         }
-    }
-
-    /// Whether the open slot is overdue, and no slice of ours has said anything since it was due. A node that is cut off
-    /// finds out this way well before the slot counts as stalled, and every payment that it takes meanwhile costs its
-    /// client a timeout.
-    fn misses_its_quorum(&self, view: &View, due_ms: u64) -> bool {
-        let now_ms = view.now.steady_ms;
-        let has_listened = self
-            .resumed_ms
-            .is_none_or(|at_ms| now_ms >= at_ms + LISTENING_MS);
-        let hears_a_slice = |me| {
-            view.roster().fbas().satisfies(
-                me,
-                &(view.peers.heard_since(due_ms).with(me) | self.heard_through_relays),
-            )
-        };
-        now_ms >= due_ms + OVERDUE_MS
-            && has_listened
-            && !view.membership.me.is_some_and(hears_a_slice)
     }
 }

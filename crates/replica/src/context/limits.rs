@@ -2,8 +2,6 @@
 
 /// The longest that a replica with nothing to wait for sleeps.
 pub(super) const IDLE_MS: u64 = 1_000;
-/// A turn that comes this long after it was due shows that the process was paused, or starved of processor time.
-pub(super) const PAUSED_MS: u64 = 300;
 
 /// A slot is overdue this long after its proposal was due. Reminders to peers then go out as far apart.
 pub(crate) const OVERDUE_MS: u64 = 2_000;

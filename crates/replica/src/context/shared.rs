@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State, Summary};
 
-use super::limits::{IDLE_MS, PAUSED_MS};
+use super::limits::IDLE_MS;
 use super::rate_limits::RateLimits;
 use super::subscriptions::RelaySubscriptions;
 use super::view::View;
@@ -27,8 +27,6 @@ pub(crate) struct Shared {
     outbox: Outbox,
     rng: SeededRng,
     counters: Counters,
-    /// When a turn last came long after it was due.
-    resumed_ms: Option<u64>,
 }
 
 impl Shared {
@@ -57,7 +55,6 @@ impl Shared {
                 subscriptions: RelaySubscriptions::default(),
             },
             counters: Counters::default(),
-            resumed_ms: None,
             now,
             config,
             key,
@@ -179,17 +176,7 @@ impl Shared {
     /// Forgets all timers, since each component asks for its own again in every turn.
     pub fn begin_turn(&mut self, now: Now) {
         self.now = now;
-        self.resumed_ms = self.resumed_ms(now);
         self.outbox.wake_ms = now.steady_ms + IDLE_MS;
-    }
-
-    /// When the process last ran again after a pause. Its peers' silence before then says nothing about them.
-    pub fn resumed_ms(&self, now: Now) -> Option<u64> {
-        if now.steady_ms > self.outbox.wake_ms.saturating_add(PAUSED_MS) {
-            Some(now.steady_ms)
-        } else {
-            self.resumed_ms
-        }
     }
 
     pub fn deadline(&self) -> u64 {

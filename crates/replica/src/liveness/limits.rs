@@ -1,16 +1,18 @@
-//! The partition detector's timers.
+//! The failure detector's timers.
 
-/// How often one trusted peer is pinged while clients wait for answers.
-pub(super) const PROBE_INTERVAL_MS: u64 = 250;
+use crate::context::OVERDUE_MS;
+
+/// How often one trusted peer is pinged while clients wait, and how often a poll asks the silent again.
+pub(super) const PING_INTERVAL_MS: u64 = 250;
 /// A peer that owes an answer is not probed for this long, or one silent region would keep everyone polling.
 pub(super) const PROBE_BACKOFF_MS: u64 = 10_000;
-/// For this long after a turn of our own that came late, silence is more likely slowness that we share.
-pub(super) const SUSPENDED_AFTER_PAUSE_MS: u64 = 1_000;
+/// No gap between two turns counts for more than this. In a longer one we were not listening.
+pub(super) const MAX_GAP_MS: u64 = 400;
 /// The round trip until one has been measured.
 pub(super) const INITIAL_ROUND_TRIP_MS: u64 = 400;
-/// The mean round trip counts up to this, so that however slow answers have been, a partition is found in three seconds.
+/// The mean round trip counts up to this, so that however slow answers have been, a cut is found in three seconds.
 pub(super) const MAX_MEAN_ROUND_TRIP_MS: u64 = 600;
-/// A later answer was held up by a partition, and says nothing of the usual round trip.
+/// A later answer was held up by a cut, and says nothing of the usual round trip.
 pub(super) const MAX_ROUND_TRIP_MS: u64 = 3_000;
 /// A probe gets this long, and one and a half round trips.
 pub(super) const PROBE_TIMEOUT_MS: u64 = 150;
@@ -18,12 +20,15 @@ pub(super) const PROBE_TIMEOUT_MS: u64 = 150;
 pub(super) const POLL_TIMEOUT_MS: u64 = 300;
 /// What we sent before we were cut off is in a ledger this soon, if ever.
 pub(super) const IN_FLIGHT_WINDOWS: u64 = 2;
+/// Peers that answer but leave a slot open for this long are of no use to a client either.
+pub(super) const STALLED_MS: u64 = 3 * OVERDUE_MS;
 
+// A node that is not held up loses none of its time.
+const _: () = assert!(PING_INTERVAL_MS < MAX_GAP_MS);
 const _: () = assert!(INITIAL_ROUND_TRIP_MS <= MAX_MEAN_ROUND_TRIP_MS);
 // A false alarm makes clients send everything twice, so a poll gets more time than a probe.
 const _: () = assert!(PROBE_TIMEOUT_MS < POLL_TIMEOUT_MS);
 // The three seconds: a wait for the next probe, its timeout, and the poll's.
 const _: () = assert!(
-    PROBE_INTERVAL_MS + PROBE_TIMEOUT_MS + POLL_TIMEOUT_MS + MAX_MEAN_ROUND_TRIP_MS * 7 / 2
-        <= 3_000
+    PING_INTERVAL_MS + PROBE_TIMEOUT_MS + POLL_TIMEOUT_MS + MAX_MEAN_ROUND_TRIP_MS * 7 / 2 <= 3_000
 );

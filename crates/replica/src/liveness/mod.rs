@@ -1,10 +1,13 @@
-//! The partition detector: finding out within about a second that we are cut off, so that waiting clients can still make
-//! the next ledger elsewhere.
+//! The failure detector: finding out within about a second that no payment gets from here into a ledger, so that waiting
+//! clients can go elsewhere.
 //!
-//! When a route fails nobody is told, and between two slots silence is usual. So a node that owes answers *probes* one
-//! trusted peer after another with a ping. When a probe stays unanswered it *polls* them all, and if most are silent it
-//! is partitioned. A ping goes both ways, so this also finds a node that hears but is not heard.
+//! It is Raft's *check quorum*. A *poll* pings every peer that we trust, and fails unless a slice answers. Only a failed
+//! poll makes this node *stalled*. A ping goes both ways, so this also finds a node that hears but is not heard.
+//!
+//! Polling all the time would cost too many messages. So, as in SWIM, a node that owes answers *probes* one peer after
+//! another, and polls when one is silent. It also polls while a slot is overdue, and until a slice answers directly again.
 
+mod clock;
 mod limits;
 #[cfg(test)]
 mod tests;
@@ -14,69 +17,82 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Ledger, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
+use self::clock::ListeningClock;
 use self::limits::{
     IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_MEAN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS,
-    POLL_TIMEOUT_MS, PROBE_BACKOFF_MS, PROBE_INTERVAL_MS, PROBE_TIMEOUT_MS,
-    SUSPENDED_AFTER_PAUSE_MS,
+    PING_INTERVAL_MS, POLL_TIMEOUT_MS, PROBE_BACKOFF_MS, PROBE_TIMEOUT_MS, STALLED_MS,
 };
-use crate::context::{Context, View};
+use crate::context::{Context, OVERDUE_MS, View};
 use crate::{Message, Now};
 
-/// What the rest of the replica should do about a partition.
+/// What the other components know that bears on a poll.
+#[derive(Clone, Copy)]
+pub(crate) struct Signs {
+    pub has_clients: bool,
+    /// When the proposal of the slot after the tip was due.
+    pub due_ms: u64,
+    pub heard_through_relays: NodeSet,
+}
+
+/// What the rest of the replica should do about a failed poll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Partition {
-    /// We have just found that we are cut off, so waiting clients should go elsewhere.
+pub(crate) enum Stall {
+    /// We have just found that we are stalled, so waiting clients should go elsewhere.
     Found,
     /// Ask peers to relay, and send an empty batch. With no payments to carry, only that can show a way around.
     SeekWayAround,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Connectivity {
+enum Reach {
     #[default]
-    Connected,
-    /// Since this tip.
-    Partitioned(u64),
-    /// We were, from this tip on, but have been too slow ourselves to tell whether we still are.
-    Unsure(u64),
-    /// Polls go unanswered, but ledgers take our batches. Were we to refuse, so might every node of a sparse network.
+    Direct,
+    /// No slice answers, but our payments get through. Were we to refuse, so might every node of a sparse network.
     Relayed,
+    /// Stalled, as no slice answers.
+    CutOff { since_tip: u64 },
+    /// Stalled until the next ledger, although a slice answers.
+    Stuck,
 }
 
-#[derive(Clone, Copy)]
 struct Poll {
     began_ms: u64,
-    asked: NodeSet,
+    answered: Vec<PublicKey>,
 }
 
+/// Its times are by the listening clock, but for `closed_ms`.
 #[derive(Default)]
 pub(crate) struct Liveness {
-    connectivity: Connectivity,
-    /// We are too slow ourselves for silence to mean anything.
-    is_suspended: bool,
+    reach: Reach,
+    clock: ListeningClock,
     /// When each peer was sent the first ping that it has yet to answer.
     unanswered: BTreeMap<PublicKey, u64>,
     /// A running mean, so that timeouts follow the network.
     round_trip_ms: Option<u64>,
-    probed_ms: u64,
+    pinged_ms: u64,
     poll: Option<Poll>,
-    /// When a poll was last answered. Pings from before then are no reason for another.
-    cleared_ms: u64,
+    /// When a poll last ended. Pings from before then are no reason for another.
+    polled_ms: u64,
+    /// When the last ledger closed here.
+    closed_ms: u64,
     /// The slot in which we last sought a way around.
     sought_in_slot: u64,
 }
 
 impl Liveness {
-    pub fn is_partitioned(&self) -> bool {
-        matches!(self.connectivity, Connectivity::Partitioned(_))
+    pub fn is_stalled(&self) -> bool {
+        matches!(self.reach, Reach::CutOff { .. } | Reach::Stuck)
     }
 
     pub fn on_pong(&mut self, now: Now, peer: &PublicKey) {
         let Some(sent_ms) = self.unanswered.remove(peer) else {
             return;
         };
-        let (took_ms, mut mean_ms) = (now.steady_ms.saturating_sub(sent_ms), self.round_trip_ms());
-        // A short partition looks like a slow network. One quick answer shows that the network is not slow.
+        if let Some(poll) = &mut self.poll {
+            poll.answered.push(*peer);
+        }
+        let (took_ms, mut mean_ms) = (self.clock.read(now) - sent_ms, self.round_trip_ms());
+        // A short cut looks like a slow network. One quick answer shows that the network is not slow.
         if took_ms <= INITIAL_ROUND_TRIP_MS {
             mean_ms = mean_ms.min(INITIAL_ROUND_TRIP_MS);
         }
@@ -91,137 +107,123 @@ impl Liveness {
 
     /// A ledger with a batch that we sent after we were cut off shows that relays carry us.
     pub fn on_ledger(&mut self, view: &View, ledger: &Ledger) {
-        let (Connectivity::Partitioned(since) | Connectivity::Unsure(since)) = self.connectivity
-        else {
+        self.closed_ms = view.now.steady_ms;
+        if self.reach == Reach::Stuck {
+            self.reach = Reach::Direct;
+        }
+        let Reach::CutOff { since_tip } = self.reach else {
             return;
         };
         let our_lanes = if view.membership.is_validator() {
             view.membership.only_me()
         } else {
-            packers(view) - self.silent(view)
+            packers(view) - ids(view, self.unanswered.keys())
         };
         let mut lanes = ledger
             .batches
             .iter()
             .filter_map(|batch| view.roster().id(&batch.lane()));
-        if ledger.header.sequence > since + view.windows(IN_FLIGHT_WINDOWS)
+        if ledger.header.sequence > since_tip + view.windows(IN_FLIGHT_WINDOWS)
             && lanes.any(|lane| our_lanes.contains(lane))
         {
-            self.connectivity = Connectivity::Relayed;
+            self.reach = Reach::Relayed;
         }
     }
 
-    /// Concludes the poll if its time is up. `resumed_ms` is when the process last ran again after a pause.
-    pub fn conclude_poll(
-        &mut self,
-        cx: &mut Context,
-        is_overloaded: bool,
-        resumed_ms: Option<u64>,
-    ) -> Vec<Partition> {
-        // In an overload every node is slow, and copies of payments are the last thing that it needs.
-        self.is_suspended = is_overloaded
-            || resumed_ms.is_some_and(|at_ms| cx.now.steady_ms < at_ms + SUSPENDED_AFTER_PAUSE_MS);
-        if self.is_suspended {
-            // Peers that owe an answer are not probed, so after a poll nobody would be.
-            self.unanswered.clear();
-            self.poll = None;
-            if let Connectivity::Partitioned(since) = self.connectivity {
-                self.connectivity = Connectivity::Unsure(since);
-            }
+    pub fn step(&mut self, cx: &mut Context, signs: Signs) -> Vec<Stall> {
+        let now_ms = self.clock.read(cx.now);
+        // Among overlapping slots, the oldest may be long past its due time although ledgers keep closing.
+        let awaited_ms = signs.due_ms.max(self.closed_ms);
+        let overdue_ms = cx.now.steady_ms.saturating_sub(awaited_ms);
+        let events = self.conclude_poll(cx, now_ms, overdue_ms, signs.heard_through_relays);
+        let is_suspicious = self.reach != Reach::Direct
+            || cx.is_due(awaited_ms + OVERDUE_MS)
+            || self
+                .probe_deadline_ms()
+                .is_some_and(|at_ms| is_due(cx, now_ms, at_ms));
+        let begins_poll = is_suspicious && self.poll.is_none();
+        if begins_poll {
+            self.poll = Some(Poll {
+                began_ms: now_ms,
+                answered: Vec::new(),
+            });
         }
-        let Some(Poll { began_ms, asked }) = self.poll else {
-            return Vec::new();
-        };
-        let has_failed = self.has_failed(cx, asked);
-        // The answers that end a partition are seconds late, and lengthen our timeouts. Clients need not wait those out.
-        let has_healed = self.is_partitioned() && !has_failed;
-        if !has_healed && !cx.is_due(began_ms + self.poll_timeout_ms()) {
-            return Vec::new();
-        }
-        self.poll = None;
-        if has_failed {
-            return self.on_failed_poll(cx, asked);
-        }
-        self.connectivity = Connectivity::Connected;
-        self.cleared_ms = cx.now.steady_ms;
-        Vec::new()
-    }
-
-    /// It takes a blocking set, so liars alone cannot make us turn clients away. And it takes most of those asked:
-    /// where fewer block us, they probably block everyone, and a client gains nothing by going elsewhere.
-    fn has_failed(&self, view: &View, asked: NodeSet) -> bool {
-        let silent = asked & self.silent(view);
-        3 * silent.len() > 2 * asked.len() && view.membership.is_blocking(&silent)
-    }
-
-    fn on_failed_poll(&mut self, view: &View, asked: NodeSet) -> Vec<Partition> {
-        let mut events = Vec::new();
-        let since = match self.connectivity {
-            Connectivity::Connected => Some(view.tip()),
-            Connectivity::Unsure(since) => Some(since),
-            Connectivity::Partitioned(_) | Connectivity::Relayed => None,
-        };
-        if let Some(since) = since {
-            tracing::warn!(
-                asked = asked.len(),
-                "our peers do not answer, so clients are sent to other nodes"
-            );
-            self.connectivity = Connectivity::Partitioned(since);
-            events.push(Partition::Found);
-        }
-        if self.is_partitioned()
-            && view.membership.is_validator()
-            && self.sought_in_slot <= view.tip()
-        {
-            self.sought_in_slot = view.tip() + 1;
-            events.push(Partition::SeekWayAround);
+        let has_reason = signs.has_clients || self.poll.is_some();
+        if begins_poll || has_reason && is_due(cx, now_ms, self.pinged_ms + PING_INTERVAL_MS) {
+            self.ping(cx, now_ms);
         }
         events
     }
 
-    /// Begins a poll if there is reason to, and otherwise probes the next peer while clients wait.
-    pub fn probe(&mut self, cx: &mut Context, has_clients: bool) {
-        if self.is_suspended || self.poll.is_some() {
-            return;
+    fn conclude_poll(
+        &mut self,
+        cx: &mut Context,
+        now_ms: u64,
+        overdue_ms: u64,
+        heard_through_relays: NodeSet,
+    ) -> Vec<Stall> {
+        let Some(poll) = &self.poll else {
+            return Vec::new();
+        };
+        let silent = others(cx) - ids(cx, &poll.answered);
+        // It takes a blocking set, so liars alone cannot make us turn clients away.
+        let blocks = |nodes: NodeSet| !nodes.is_empty() && cx.membership.is_blocking(&nodes);
+        let is_cut_off = blocks(silent);
+        let is_relayed = !blocks(silent - heard_through_relays)
+            || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS;
+        let reach = match self.reach {
+            Reach::CutOff { .. } if is_cut_off && !is_relayed => self.reach,
+            _ if is_cut_off && !is_relayed => Reach::CutOff {
+                since_tip: cx.tip(),
+            },
+            _ if overdue_ms >= STALLED_MS => Reach::Stuck,
+            _ if is_cut_off => Reach::Relayed,
+            _ => Reach::Direct,
+        };
+        // Clients need not wait for the end of a poll that has shown a cut to be over.
+        let has_healed = matches!(self.reach, Reach::CutOff { .. }) && reach != self.reach;
+        if !has_healed && !is_due(cx, now_ms, poll.began_ms + self.poll_timeout_ms(cx, silent)) {
+            return Vec::new();
         }
-        let now_ms = cx.now.steady_ms;
-        let is_suspicious = self
-            .probe_deadline_ms()
-            .is_some_and(|at_ms| cx.is_due(at_ms));
-        if is_suspicious || self.connectivity != Connectivity::Connected {
-            let asked = targets(cx);
-            self.ping(cx, asked | packers(cx));
-            self.poll = Some(Poll {
-                began_ms: now_ms,
-                asked,
-            });
-            cx.wake_at(now_ms + self.poll_timeout_ms());
-        } else if has_clients && cx.is_due(self.probed_ms + PROBE_INTERVAL_MS) {
-            self.unanswered
-                .retain(|_, sent_ms| now_ms < *sent_ms + PROBE_BACKOFF_MS);
-            let free: Vec<NodeId> = (targets(cx) - self.silent(cx)).iter().collect();
-            let probed = cx.rng.pick(&free).into_iter().collect();
-            self.ping(cx, probed);
-            self.probed_ms = now_ms;
-            cx.wake_at(now_ms + PROBE_INTERVAL_MS);
+        let was_stalled = self.is_stalled();
+        (self.reach, self.poll, self.polled_ms) = (reach, None, now_ms);
+        let mut events = Vec::new();
+        if !self.is_stalled() {
+            return events;
         }
+        if !was_stalled {
+            tracing::warn!(
+                silent = silent.len(),
+                overdue_ms,
+                "our peers do not answer or close no ledger, so clients are sent to other nodes"
+            );
+            events.push(Stall::Found);
+        }
+        if is_cut_off && cx.membership.is_validator() && self.sought_in_slot <= cx.tip() {
+            self.sought_in_slot = cx.tip() + 1;
+            events.push(Stall::SeekWayAround);
+        }
+        events
     }
 
-    fn ping(&mut self, cx: &mut Context, nodes: NodeSet) {
+    /// In a poll, pings all who have yet to answer it. Otherwise probes one peer.
+    fn ping(&mut self, cx: &mut Context, now_ms: u64) {
+        let nodes = match &self.poll {
+            Some(poll) => (others(cx) | packers(cx)) - ids(cx, &poll.answered),
+            None => {
+                self.unanswered
+                    .retain(|_, sent_ms| now_ms < *sent_ms + PROBE_BACKOFF_MS);
+                let free = (strangers(cx) & cx.peers.linked()) - ids(cx, self.unanswered.keys());
+                let free: Vec<NodeId> = free.iter().collect();
+                cx.rng.pick(&free).into_iter().collect()
+            }
+        } & cx.peers.linked();
         for node in nodes.iter() {
-            self.unanswered
-                .entry(cx.key_of(node))
-                .or_insert(cx.now.steady_ms);
+            self.unanswered.entry(cx.key_of(node)).or_insert(now_ms);
         }
         cx.send_to(nodes, Message::Ping(cx.now.wall_ms));
-    }
-
-    /// Those who owe an answer.
-    fn silent(&self, view: &View) -> NodeSet {
-        self.unanswered
-            .keys()
-            .filter_map(|key| view.roster().id(key))
-            .collect()
+        self.pinged_ms = now_ms;
+        cx.wake_at(cx.now.steady_ms + PING_INTERVAL_MS);
     }
 
     fn round_trip_ms(&self) -> u64 {
@@ -233,19 +235,46 @@ impl Liveness {
         let sent_ms = self
             .unanswered
             .values()
-            .filter(|sent_ms| **sent_ms >= self.cleared_ms)
+            .filter(|sent_ms| **sent_ms >= self.polled_ms)
             .min()?;
         Some(sent_ms + PROBE_TIMEOUT_MS + self.round_trip_ms() * 3 / 2)
     }
 
-    fn poll_timeout_ms(&self) -> u64 {
-        POLL_TIMEOUT_MS + 2 * self.round_trip_ms()
+    /// Where most are silent, the fault is probably ours, and another node can help. Where fewer block us, they probably
+    /// block everyone, or are only slow. Then they get twice the time.
+    fn poll_timeout_ms(&self, view: &View, silent: NodeSet) -> u64 {
+        let strangers = strangers(view);
+        let most_are_silent = 3 * (silent & strangers).len() > 2 * strangers.len();
+        // On the slowest links, not even the nearest of them could answer in the usual time.
+        let nearest_ms = silent
+            .iter()
+            .filter_map(|node| view.peers.round_trip_ms(&view.key_of(node)))
+            .min()
+            .map_or(0, |ms| ms.min(MAX_ROUND_TRIP_MS));
+        let timeout_ms = POLL_TIMEOUT_MS + nearest_ms.max(2 * self.round_trip_ms());
+        timeout_ms * if most_are_silent { 1 } else { 2 }
     }
 }
 
-/// The peers whom we trust, but for our own firm's, which are likely to be cut off with us.
-fn targets(view: &View) -> NodeSet {
-    (view.membership.trusted() & view.peers.linked()) - view.membership.colleagues
+/// [`Context::is_due`] by the listening clock.
+fn is_due(cx: &mut Context, now_ms: u64, at_ms: u64) -> bool {
+    cx.is_due(cx.now.steady_ms + at_ms.saturating_sub(now_ms))
+}
+
+fn ids<'a>(view: &View, keys: impl IntoIterator<Item = &'a PublicKey>) -> NodeSet {
+    keys.into_iter()
+        .filter_map(|key| view.roster().id(key))
+        .collect()
+}
+
+/// The peers whom we trust.
+fn others(view: &View) -> NodeSet {
+    view.membership.trusted() - view.membership.only_me()
+}
+
+/// The same but for our own firm's, which are likely to be cut off with us.
+fn strangers(view: &View) -> NodeSet {
+    view.membership.trusted() - view.membership.colleagues
 }
 
 /// If we are a watcher, the linked validators of our firm, through which our payments get into ledgers.

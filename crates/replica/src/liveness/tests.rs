@@ -1,14 +1,16 @@
-use super::{Liveness, Partition};
+use trellis_quorum::NodeSet;
+
+use super::{Liveness, Signs, Stall};
 use crate::Message;
 use crate::test_node::{PEERS, TestNode, key};
-
-const TURN_MS: u64 = 10;
 
 /// A node whose clients are waiting.
 struct Detector {
     node: TestNode,
     liveness: Liveness,
-    is_overloaded: bool,
+    turn_ms: u64,
+    /// When the open slot was due. With `None`, none is ever late.
+    due_ms: Option<u64>,
 }
 
 impl Detector {
@@ -16,18 +18,22 @@ impl Detector {
         Detector {
             node: TestNode::new(),
             liveness: Liveness::default(),
-            is_overloaded: false,
+            turn_ms: 10,
+            due_ms: None,
         }
     }
 
-    /// Runs for `ms`, with only `answering` peers answering pings. Returns how often it found a partition.
+    /// Runs for `ms`, with only `answering` peers answering pings. Returns how often it found a stall.
     fn run(&mut self, ms: u64, answering: &[&str]) -> usize {
         let mut events = Vec::new();
-        for _ in 0..ms / TURN_MS {
-            let cx = &mut self.node.cx();
-            events.extend(self.liveness.conclude_poll(cx, self.is_overloaded, None));
-            self.liveness.probe(cx, true);
-            self.node.wait(TURN_MS);
+        for _ in 0..ms / self.turn_ms {
+            let signs = Signs {
+                has_clients: true,
+                due_ms: self.due_ms.unwrap_or(self.node.view().now.steady_ms),
+                heard_through_relays: NodeSet::EMPTY,
+            };
+            events.extend(self.liveness.step(&mut self.node.cx(), signs));
+            self.node.wait(self.turn_ms);
             for ping in self.node.sent() {
                 assert!(matches!(ping.message, Message::Ping(_)));
                 for peer in answering.iter().filter(|it| ping.to.contains(&key(it))) {
@@ -35,7 +41,7 @@ impl Detector {
                 }
             }
         }
-        events.iter().filter(|it| **it == Partition::Found).count()
+        events.iter().filter(|it| **it == Stall::Found).count()
     }
 }
 
@@ -44,20 +50,51 @@ fn a_partition_is_found_within_three_seconds_and_ends_when_peers_answer() {
     let mut detector = Detector::new();
     assert_eq!(detector.run(5_000, &PEERS), 0);
     assert_eq!(detector.run(3_000, &[]), 1);
-    assert!(detector.liveness.is_partitioned());
+    assert!(detector.liveness.is_stalled());
     detector.run(3_000, &PEERS);
-    assert!(!detector.liveness.is_partitioned());
-}
-
-/// These two block us, but they block every other node too, so a client would gain nothing by leaving.
-#[test]
-fn clients_are_not_sent_away_while_half_of_our_peers_answer() {
-    assert_eq!(Detector::new().run(20_000, &PEERS[..2]), 0);
+    assert!(!detector.liveness.is_stalled());
 }
 
 #[test]
-fn silence_in_an_overload_is_no_partition() {
+fn an_even_split_is_found_within_three_seconds() {
     let mut detector = Detector::new();
-    detector.is_overloaded = true;
-    assert_eq!(detector.run(20_000, &[]), 0);
+    assert_eq!(detector.run(5_000, &PEERS), 0);
+    assert_eq!(detector.run(3_000, &PEERS[..2]), 1);
+}
+
+#[test]
+fn clients_are_not_sent_away_while_a_slice_answers() {
+    assert_eq!(Detector::new().run(20_000, &PEERS[..3]), 0);
+}
+
+#[test]
+fn a_node_whose_every_turn_is_late_finds_a_cut_and_nothing_else() {
+    let mut detector = Detector::new();
+    detector.turn_ms = 600;
+    assert_eq!(detector.run(20_000, &PEERS), 0);
+    assert_eq!(detector.run(4_800, &[]), 1);
+}
+
+/// The answers are in its sockets, but its first turn comes before they are read.
+#[test]
+fn a_node_that_was_frozen_does_not_blame_its_peers() {
+    for lost_ms in (0..=200).step_by(10) {
+        let mut detector = Detector::new();
+        detector.run(5_000, &PEERS);
+        assert_eq!(detector.run(lost_ms, &[]), 0);
+        detector.node.wait(10_000);
+        assert_eq!(detector.run(20, &[]) + detector.run(5_000, &PEERS), 0);
+    }
+}
+
+#[test]
+fn peers_that_answer_but_close_no_ledger_stall_us_until_one_closes() {
+    let mut detector = Detector::new();
+    detector.due_ms = Some(detector.node.view().now.steady_ms);
+    assert_eq!(detector.run(5_900, &PEERS), 0);
+    assert_eq!(detector.run(1_500, &PEERS), 1);
+    let ledger = detector.node.close(Vec::new());
+    detector.liveness.on_ledger(&detector.node.view(), &ledger);
+    detector.run(30, &PEERS);
+    assert!(!detector.liveness.is_stalled());
 }

@@ -88,8 +88,8 @@ impl Mempool {
     }
 
     /// Sends all queued payments to the packer.
-    pub fn hand_off(&mut self, cx: &mut Context, is_partitioned: bool) {
-        let Some(packer) = self.packer(cx).filter(|_| !is_partitioned) else {
+    pub fn hand_off(&mut self, cx: &mut Context, is_stalled: bool) {
+        let Some(packer) = self.packer(cx).filter(|_| !is_stalled) else {
             return self.do_without_packer(cx);
         };
         for group in self.take_queued() {

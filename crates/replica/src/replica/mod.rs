@@ -133,12 +133,10 @@ impl Replica {
         Health {
             is_serving: self.recovery.is_serving(view),
             slot: self.slot_progress(),
-            is_partitioned: self.liveness.is_partitioned(),
-            heard_through_relays: self.consensus.heard_through_relays(view),
+            is_stalled: self.liveness.is_stalled(),
             is_left_out: self.mempool.is_left_out(view),
             lacks_packer: self.mempool.lacks_packer(view),
             pending_bytes: self.mempool.pending_bytes(),
-            resumed_ms: self.shared.resumed_ms(view.now),
         }
     }
 

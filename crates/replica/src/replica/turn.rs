@@ -5,7 +5,7 @@ use trellis_ledger::{Applied, Hash, Ledger};
 use super::{Replica, check_protocol};
 use crate::consensus::Decided;
 use crate::context::Context;
-use crate::liveness::Partition;
+use crate::liveness::{Signs, Stall};
 use crate::mempool::Settlement;
 use crate::recovery::{LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted};
 use crate::seals::Seals;
@@ -376,22 +376,27 @@ impl Replica {
     }
 
     fn step_liveness(&mut self) -> Result<(), Halt> {
-        let resumed_ms = self.shared.resumed_ms(self.shared.view().now);
+        let view = &self.shared.view();
+        let signs = Signs {
+            has_clients: self.mempool.pending_count() > 0,
+            due_ms: self.slot_progress().due_ms,
+            heard_through_relays: self.consensus.heard_through_relays(view),
+        };
+        // Until we serve, clients are turned away as it is.
+        if !self.recovery.is_serving(view) {
+            return Ok(());
+        }
         let cx = &mut self.shared.context();
-        for event in self
-            .liveness
-            .conclude_poll(cx, self.admission.is_overloaded(), resumed_ms)
-        {
+        for event in self.liveness.step(cx, signs) {
             match event {
-                Partition::Found => self.mempool.release_clients(cx, TryLater::Stalled),
-                Partition::SeekWayAround => {
+                Stall::Found => self.mempool.release_clients(cx, TryLater::Stalled),
+                Stall::SeekWayAround => {
                     self.consensus.ask_for_relays(cx);
                     self.mempool
                         .cut_notices(cx, Vec::new(), self.consensus.coming_leaders(cx))?;
                 }
             }
         }
-        self.liveness.probe(cx, self.mempool.pending_count() > 0);
         Ok(())
     }
 
@@ -406,7 +411,7 @@ impl Replica {
         if cx.membership.is_validator() {
             self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
         } else {
-            self.mempool.hand_off(cx, self.liveness.is_partitioned());
+            self.mempool.hand_off(cx, self.liveness.is_stalled());
         }
         Ok(())
     }

@@ -1,0 +1,23 @@
+//! The time for which this node has been listening.
+//!
+//! Silence says nothing about a peer while our own process is frozen or starved. So, like the ticks of a Raft library,
+//! this clock drops what it misses. A starved node finds a cut later than a healthy one, but it does find it.
+
+use super::limits::MAX_GAP_MS;
+use crate::Now;
+
+#[derive(Default)]
+pub(super) struct ListeningClock {
+    listened_ms: u64,
+    /// By the steady clock.
+    read_at_ms: u64,
+}
+
+impl ListeningClock {
+    pub fn read(&mut self, now: Now) -> u64 {
+        let gap_ms = now.steady_ms.saturating_sub(self.read_at_ms);
+        self.listened_ms += gap_ms.min(MAX_GAP_MS);
+        self.read_at_ms += gap_ms;
+        self.listened_ms
+    }
+}
