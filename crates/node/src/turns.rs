@@ -50,12 +50,15 @@ impl Turns {
             let closed = self.carry_out(effects, now);
             reporter.report(&self.replica, now, closed.as_deref());
             self.note_length(began.elapsed());
-            self.replica.note_turn(began.elapsed());
 
             let checks_due = self.checker.deadline();
             let deadline = self.clock.instant(self.replica.deadline());
-            let next_tick = deadline.min(began + self.replica.tick());
-            std::thread::sleep(next_tick.saturating_duration_since(Instant::now()));
+            let tick = began + self.replica.tick();
+            let next_turn = deadline.min(tick);
+            let (ended, awake) = (Instant::now(), sleep_until(next_turn));
+            // A timer that fell due during the turn says nothing about load.
+            self.replica
+                .note_tick(awake.saturating_duration_since(next_turn.max(ended.min(tick))));
             if !self.inbox.take(
                 checks_due.map_or(deadline, |due| due.min(deadline)),
                 &mut entries,
@@ -110,6 +113,12 @@ impl Turns {
     }
 }
 
+/// Returns when it woke.
+fn sleep_until(at: Instant) -> Instant {
+    std::thread::sleep(at.saturating_duration_since(Instant::now()));
+    Instant::now()
+}
+
 /// Logs new ledgers, each change of stage, and whom a node that makes no progress is waiting for.
 #[derive(Default)]
 struct Reporter {
@@ -124,14 +133,12 @@ impl Reporter {
         let is_behind = self.stage == Some(Stage::CatchingUp);
         let is_overdue = replica.overdue_ms(now) >= PROGRESS_GAP_MS;
         let has_news = closed.is_some() || is_behind || is_overdue;
-        if !has_news
-            || quiet_ms
-                < if closed.is_some() && !is_behind {
-                    CLOSED_GAP_MS
-                } else {
-                    PROGRESS_GAP_MS
-                }
-        {
+        let gap_ms = if closed.is_some() && !is_behind {
+            CLOSED_GAP_MS
+        } else {
+            PROGRESS_GAP_MS
+        };
+        if !has_news || quiet_ms < gap_ms {
             return;
         }
         let status = replica.status(now);

@@ -32,8 +32,8 @@ pub struct Tuning {
     pub spread_from_bytes_per_s: u64,
     /// The time between overlapping slots, as a percentage of the time that one takes.
     pub slot_interval_percent: u64,
-    /// That time is also no less than this many times what our turns take beyond a healthy machine's.
-    pub turns_per_slot: u64,
+    /// That time is also no less than this many times the mean lateness of our ticks.
+    pub lateness_factor: u64,
     /// With `ledger_ms` 0 and nothing to do, the network closes a ledger this often. That keeps close times and presence roughly current.
     pub rest_ms: u64,
     /// The driver begins at most this many turns from one overlapping slot to the next, so that votes which arrive close
@@ -59,7 +59,7 @@ impl Default for Tuning {
             cut_margin_ms: 20,
             spread_from_bytes_per_s: 16_000,
             slot_interval_percent: 34,
-            turns_per_slot: 260,
+            lateness_factor: 200,
             rest_ms: 8_000,
             ticks_per_slot: 24,
             central_firms_percent: 20,

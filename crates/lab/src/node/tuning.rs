@@ -24,7 +24,7 @@ fn set(tuning: &mut Tuning, key: &str, value: &str) -> anyhow::Result<()> {
         "slot_interval_percent" => tuning.slot_interval_percent = value.parse()?,
         "ticks_per_slot" => tuning.ticks_per_slot = value.parse()?,
         "central_firms_percent" => tuning.central_firms_percent = value.parse()?,
-        "turns_per_slot" => tuning.turns_per_slot = value.parse()?,
+        "lateness_factor" => tuning.lateness_factor = value.parse()?,
         "cut_bytes" => tuning.cut_bytes = value.parse()?,
         "cut_age_ms" => tuning.cut_age_ms = value.parse()?,
         "cut_margin_ms" => tuning.cut_margin_ms = value.parse()?,

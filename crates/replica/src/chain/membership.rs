@@ -22,6 +22,9 @@ pub(crate) struct Membership {
     /// Who gets our statements in a slot that goes well: those to whom they can matter, and those whom we trust,
     /// who are the ones that we would ask after losing our disk.
     pub audience: NodeSet,
+    /// Those of the audience who get them at once: whom we trust, who trusts us, and who trusts one of those. The rest
+    /// seldom wait for them.
+    pub near_audience: NodeSet,
     /// For each firm, how many firms trust it.
     pub trusted_by: Vec<u64>,
 }
@@ -59,6 +62,13 @@ impl Membership {
             .collect();
         let (mut colleagues, mut closure, mut audience) =
             (NodeSet::EMPTY, NodeSet::EMPTY, NodeSet::EMPTY);
+        let trusting_any = |trusted: NodeSet| -> NodeSet {
+            let trusts = |node: &NodeId| !(fbas.quorum_set(*node).members() & trusted).is_empty();
+            fbas.nodes().iter().filter(trusts).collect()
+        };
+        let trusting_us = trusting_any(me.into_iter().collect());
+        let trusted = me.map_or(NodeSet::EMPTY, |me| fbas.quorum_set(me).members());
+        let near_audience = trusted | trusting_us | trusting_any(trusting_us);
         let mut trusted_by = vec![0; firms.len()];
         // A firm's nodes share a quorum set, so its first node speaks for them all.
         for (nodes, first) in firms
@@ -84,6 +94,7 @@ impl Membership {
             colleagues,
             closure,
             audience,
+            near_audience,
             trusted_by,
         }
     }

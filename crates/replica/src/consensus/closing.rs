@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use trellis_ledger::{Batch, Checked, Hash, Header, Ledger, Proposal};
+use trellis_ledger::{Batch, Checked, Hash, Ledger, Proposal};
 
 use super::Consensus;
 use super::open_slot::OpenSlot;
@@ -80,16 +80,17 @@ impl Consensus {
     }
 
     /// Moves the window past a new tip. Returns the slots that this opens, for [`Consensus::restart_scp`].
-    pub fn on_ledger(&mut self, view: &View, header: &Header) -> Range<u64> {
+    pub fn on_ledger(&mut self, view: &View, ledger: &Ledger) -> Range<u64> {
         let closed = self
             .slots
             .pop_front()
             .expect("the slot after the tip is always open");
         self.paths = self.paths | closed.scp.paths();
         let agreed = closed
-            .valid_body(&header.value)
+            .valid_body(&ledger.header.value)
             .filter(|_| closed.scp.externalized().is_some());
-        self.pacer.on_ledger(view, agreed.map(|body| body.start));
+        self.pacer
+            .on_ledger(view, &ledger.proposal.value, agreed.map(|body| body.start));
 
         self.are_leaders_stale = true;
         self.slots.iter_mut().for_each(OpenSlot::reconsider_bodies);

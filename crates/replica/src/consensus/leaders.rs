@@ -8,7 +8,7 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::Consensus;
 use super::limits::COMING_LEADERS;
-use super::pacing::Timing;
+use super::pacing::SlotStage;
 use crate::Place;
 use crate::context::{Context, View};
 use crate::rng::first_u64;
@@ -143,10 +143,13 @@ impl Consensus {
     /// must, when all that will be known about who is present is known.
     pub(super) fn tell_scp_of_leaders(&mut self, view: &View) {
         for open in self.slots.iter_mut().filter(|open| open.leaders_untold) {
-            if open.timing == Timing::Begun || open.first_leaders_start(view).is_some() {
+            if open.stage == SlotStage::Begun
+                || open.first_leaders_start(view).is_some()
+                || open.scp.leader_of(1).is_some()
+            {
                 open.scp.set_leaders(open.leaders.clone(), open.due_ms);
                 // Until the slot has begun, its due time may move.
-                open.leaders_untold = open.timing != Timing::Begun;
+                open.leaders_untold = open.stage != SlotStage::Begun;
             }
         }
     }
@@ -155,7 +158,7 @@ impl Consensus {
     pub fn coming_leaders(&self, view: &View) -> NodeSet {
         let awaited = self.slots.iter().filter(|open| !open.has_valid_body());
         if view.window() > 1 {
-            let to_come = awaited.filter(|open| open.timing != Timing::Begun);
+            let to_come = awaited.filter(|open| open.stage != SlotStage::Begun);
             return to_come
                 .map(|open| open.leaders[0])
                 .take(COMING_LEADERS)

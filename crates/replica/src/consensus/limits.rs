@@ -45,16 +45,16 @@ pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 pub(super) const MIN_INTERVAL_MS: u64 = 30;
 /// Nor further apart, however slow. The window holds back a network that is slower still.
 pub(super) const MAX_INTERVAL_MS: u64 = 1_000;
-/// From one slot to the next, the interval shrinks by at most one part in this many.
-pub(super) const QUICKENING_DIVISOR: u64 = 40;
-/// The time that a turn takes is averaged over about this many...
-pub(super) const AVERAGED_TURNS: u64 = 64;
-/// ...each counting as no longer than this.
-pub(super) const LONGEST_COUNTED_TURN_US: u64 = 30_000;
-/// A machine whose turns take no longer than this on average is not short of processors.
-pub(super) const HEALTHY_TURN_US: u64 = 1_500;
-/// The configured timeouts allow for this much work in a slot, and grow in proportion to any more.
-pub(super) const WORK_WITHIN_TIMEOUTS_MS: u64 = 160;
+/// From one slot to the next, the interval grows by at most one part in this many...
+pub(super) const SLOWING_DIVISOR: u64 = 4;
+/// ...and shrinks by one part in this many of the way to its aim. Load shows only a second later, so more would swing.
+pub(super) const QUICKENING_DIVISOR: u64 = 8;
+/// The lateness of ticks is averaged over about this many...
+pub(super) const AVERAGED_TICKS: u64 = 64;
+/// ...each counting as no more than this, since one stall says little about the next turn.
+pub(super) const MOST_COUNTED_LATENESS_US: u64 = 20_000;
+/// The configured timeouts allow for a load that calls for this interval, and grow in proportion to any more.
+pub(super) const INTERVAL_WITHIN_TIMEOUTS_MS: u64 = 200;
 /// A proposal that is this much later than its distance explains is asked for.
 pub(super) const LATE_PROPOSAL_MS: u64 = 40;
 /// A node that lags by this many windows no longer holds the seals that it was sent.

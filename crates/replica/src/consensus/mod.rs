@@ -35,7 +35,7 @@ use trellis_scp::Paths;
 
 use self::heard::Heard;
 use self::open_slot::OpenSlot;
-use self::pacing::{Pacer, Timing};
+use self::pacing::{Pacer, SlotStage};
 use self::placement::Placement;
 use self::reminders::Reminders;
 use self::reputation::LeaderReputation;
@@ -161,16 +161,16 @@ impl Consensus {
         self.pacer.want(view, slot);
     }
 
-    pub fn on_turn(&mut self, took: Duration) {
-        self.pacer.on_turn(took);
+    pub fn on_tick(&mut self, late: Duration) {
+        self.pacer.on_tick(late);
     }
 
     /// Whether the next slot to begin waits for something to do.
     pub fn is_resting(&self) -> bool {
         self.slots
             .iter()
-            .find(|open| open.timing != Timing::Begun)
-            .is_some_and(|open| open.timing == Timing::Resting)
+            .find(|open| open.stage != SlotStage::Begun)
+            .is_some_and(|open| open.stage == SlotStage::Resting)
     }
 
     /// The time from one slot to the next while the network is busy.
@@ -178,11 +178,20 @@ impl Consensus {
         self.pacer.interval_ms(view, self.first().advice_ms)
     }
 
+    /// How long what is not urgent may wait for our next statement. While slots overlap, one comes in every interval.
+    pub fn piggyback_ms(&self, view: &View) -> u64 {
+        if view.window() == 1 || self.is_resting() {
+            0
+        } else {
+            self.interval_ms(view)
+        }
+    }
+
     pub fn forecast(&self, view: &View) -> Forecast {
         let awaited = self
             .slots
             .iter()
-            .filter(|open| open.timing != Timing::Resting && !open.has_valid_body());
+            .filter(|open| open.stage != SlotStage::Resting && !open.has_valid_body());
         let mut proposals: Vec<_> = awaited
             .map(|open| ComingProposal {
                 due_ms: open.due_ms,
@@ -285,12 +294,26 @@ impl Consensus {
         }
         open.tell_holdings(cx, pool);
         let decided = decided.and_then(|value| open.ready_to_apply(cx, pool, &value));
-        // A seal says all that EXTERNALIZE would, so a node that can close at once saves a signature, a sync and a
-        // round of messages. Its journal must already hold its acceptance of the commit.
-        if decided.is_none() || self.journal.accepted_commit(slot).is_none() {
+        // A seal says all that EXTERNALIZE would, so a node that can close soon saves a signature, a sync and a round of
+        // messages. Its journal must already hold its acceptance of the commit.
+        let may_close_soon = decided.is_some() || self.has_just_externalized(cx, slot);
+        if !may_close_soon || self.journal.accepted_commit(slot).is_none() {
             self.send_statement(cx, slot);
         }
         decided
+    }
+
+    fn has_just_externalized(&mut self, cx: &mut Context, slot: u64) -> bool {
+        if self.slot(slot).scp.externalized().is_none() {
+            return false;
+        }
+        let until_ms = cx.now.steady_ms + self.piggyback_ms(cx);
+        !cx.is_due(
+            *self
+                .slot_mut(slot)
+                .externalize_due_ms
+                .get_or_insert(until_ms),
+        )
     }
 
     pub fn paths(&self) -> Paths {

@@ -13,7 +13,7 @@ use super::fetching::Fetch;
 use super::holdings::Holdings;
 
 use super::leaders::Candidates;
-use super::pacing::Timing;
+use super::pacing::SlotStage;
 use crate::context::View;
 use crate::seal_book::SealBook;
 use crate::{Envelope, Vote};
@@ -25,7 +25,7 @@ pub(super) struct OpenSlot {
     pub opened_ms: u64,
     /// When its first leader should propose.
     pub due_ms: u64,
-    pub timing: Timing,
+    pub stage: SlotStage,
     /// The interval that was advised before this slot.
     pub advice_ms: u64,
     pub has_woken_leader: bool,
@@ -57,6 +57,8 @@ pub(super) struct OpenSlot {
     pub announced: bool,
     /// Whether the driver has been told that the decided ledger is waiting for signature checks.
     pub checks_hurried: bool,
+    /// When we must say that we have externalized, if we have yet to seal the ledger by then.
+    pub externalize_due_ms: Option<u64>,
 
     /// How often we have told our peers that we are waiting in it.
     pub reminders: u32,
@@ -74,7 +76,7 @@ impl OpenSlot {
             voting: false,
             opened_ms: view.now.steady_ms,
             due_ms: view.now.steady_ms,
-            timing: Timing::Resting,
+            stage: SlotStage::Resting,
             advice_ms: 0,
             has_woken_leader: false,
             leaders: schedule.clone(),
@@ -90,6 +92,7 @@ impl OpenSlot {
             proposed: None,
             announced: false,
             checks_hurried: false,
+            externalize_due_ms: None,
             reminders: 0,
             spoke: NodeSet::EMPTY,
         }
@@ -130,6 +133,11 @@ impl OpenSlot {
     pub fn count_as_externalized(&mut self, node: NodeId, value: Hash) {
         let statement = Statement::externalized(trellis_scp::Value(value.0));
         self.scp.receive(node, &statement).ok();
+    }
+
+    /// Whether we have neither voted in it nor given up on its first leader.
+    pub fn is_untouched(&self) -> bool {
+        self.scp.round() == 1 && self.scp.counter() == 0
     }
 
     /// Whether the first leader or the first ballot has failed.

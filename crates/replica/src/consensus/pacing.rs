@@ -3,21 +3,20 @@
 //! A slot is due one *interval* after the slot before it began. Every node works that out from the proposals that it
 //! has seen, so leaders keep an even pace without waiting for each other, and lanes know when to cut their batches.
 //!
-//! The interval follows the time that slots take, as a delay-based congestion controller's rate does. Each leader moves
-//! it a little toward a fixed share of that time, and passes it on in its proposal. So about the same number of slots
-//! is in flight on any links, and when machines fall behind, slots become fewer and larger.
+//! Each leader moves the interval toward its own *aim*, and passes it on in its proposal. The aim is a fixed share of the
+//! time that slots take, so that about the same number is in flight on any links. But it is longer on a machine that is
+//! short of processors, which shows in how late its ticks are. Slots then become fewer and larger.
 
 use std::collections::{BTreeSet, VecDeque};
-
 use std::time::Duration;
 
 use trellis_ledger::Value;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
-    AVERAGED_TURNS, HEALTHY_TURN_US, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS,
-    LATE_PROPOSAL_MS, LONGEST_COUNTED_TURN_US, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS,
-    MIN_INTERVAL_MS, QUICKENING_DIVISOR, SLOWED_LEDGER_MS, WORK_WITHIN_TIMEOUTS_MS,
+    AVERAGED_TICKS, INTERVAL_WITHIN_TIMEOUTS_MS, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS,
+    LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS,
+    MOST_COUNTED_LATENESS_US, QUICKENING_DIVISOR, SLOWED_LEDGER_MS, SLOWING_DIVISOR,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -45,30 +44,61 @@ impl Start {
             .min(MAX_PROPOSAL_AGE_MS);
         Start {
             at_ms: view.now.steady_ms.saturating_sub(age_ms),
-            advice_ms: value.interval_ms.into(),
+            advice_ms: advice_of(value),
         }
     }
 
     /// For a ledger that we did not see agreed, which may be of any age.
-    pub fn of_fetched(view: &View) -> Start {
+    fn of_fetched(view: &View, value: &Value) -> Start {
         let age_ms = view
             .now
             .wall_ms
             .saturating_sub(view.state.tip().close_time_ms);
         Start {
             at_ms: view.now.steady_ms.saturating_sub(age_ms),
-            advice_ms: MIN_INTERVAL_MS,
+            advice_ms: advice_of(value),
         }
+    }
+
+    /// As far as it is believable after `before`. No slot begins before the one before it, or a liar could start the next
+    /// leader's time without telling it. And the bounds on advice leave room for two honest steps, since a node may have
+    /// missed one proposal.
+    fn after(self, before: Option<Start>) -> Start {
+        before.map_or(self, |before| {
+            let most_ms = slowed_ms(slowed_ms(before.advice_ms));
+            let least_ms = before.advice_ms - 2 * before.advice_ms / QUICKENING_DIVISOR;
+            Start {
+                at_ms: self.at_ms.max(before.at_ms),
+                advice_ms: self.advice_ms.clamp(least_ms, most_ms),
+            }
+        })
+    }
+}
+
+fn advice_of(value: &Value) -> u64 {
+    u64::from(value.interval_ms).clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
+}
+
+fn slowed_ms(interval_ms: u64) -> u64 {
+    interval_ms + interval_ms / SLOWING_DIVISOR
+}
+
+/// One leader's step from `interval_ms` toward `aim_ms`.
+fn step_ms(interval_ms: u64, aim_ms: u64) -> u64 {
+    match interval_ms.checked_sub(aim_ms) {
+        Some(above_ms) => interval_ms - above_ms.div_ceil(QUICKENING_DIVISOR),
+        None => aim_ms.min(slowed_ms(interval_ms)),
     }
 }
 
 /// Where a slot stands in time.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Timing {
+pub(super) enum SlotStage {
     /// Nobody seems to need it, so it is due only after a long rest.
     Resting,
     /// Its due time may still move, as proposals for earlier slots come in.
     Planned,
+    /// Its due time has come. It can still move on, if earlier slots turn out to have begun later than we thought.
     Begun,
 }
 
@@ -79,8 +109,8 @@ pub(super) struct Pacer {
     least_ms: u64,
     /// How long the last window's slots took, from their start until we applied them.
     latencies_ms: VecDeque<u64>,
-    /// A running mean of how long a turn takes here, waits for the disk and for a processor included.
-    turn_us: u64,
+    /// A running mean of how late our ticks are.
+    lateness_us: u64,
     /// Some node has shown that it wants the slots up to this one.
     wanted_up_to: u64,
 }
@@ -91,13 +121,17 @@ impl Pacer {
             tip: None,
             least_ms: least_interval_ms(view),
             latencies_ms: VecDeque::new(),
-            turn_us: 0,
+            lateness_us: 0,
             wanted_up_to: 0,
         }
     }
 
-    pub fn on_ledger(&mut self, view: &View, agreed: Option<Start>) {
-        self.tip = Some(agreed.unwrap_or_else(|| Start::of_fetched(view)));
+    /// `agreed` is the start of the new tip's slot, if we saw it agreed.
+    pub fn on_ledger(&mut self, view: &View, value: &Value, agreed: Option<Start>) {
+        self.tip = Some(match agreed {
+            Some(start) => start.after(self.tip),
+            None => Start::of_fetched(view, value),
+        });
         self.least_ms = least_interval_ms(view);
         if let Some(start) = agreed {
             self.latencies_ms
@@ -106,10 +140,9 @@ impl Pacer {
         }
     }
 
-    pub fn on_turn(&mut self, took: Duration) {
-        // One stall says little about the next turn.
-        let took_us = took.as_micros().min(u128::from(LONGEST_COUNTED_TURN_US)) as u64;
-        self.turn_us = (self.turn_us * (AVERAGED_TURNS - 1) + took_us) / AVERAGED_TURNS;
+    pub fn on_tick(&mut self, late: Duration) {
+        let late_us = late.as_micros().min(u128::from(MOST_COUNTED_LATENESS_US)) as u64;
+        self.lateness_us = (self.lateness_us * (AVERAGED_TICKS - 1) + late_us) / AVERAGED_TICKS;
     }
 
     /// A peer is at work in `slot`, or waits for it. A slot far ahead counts for one window only, so that no single
@@ -119,32 +152,26 @@ impl Pacer {
     }
 
     /// The interval that we would choose. It goes by the quickest recent slot: a standing queue slows them all, and one
-    /// failed leader only a few.
-    fn own_interval_ms(&self, view: &View) -> Option<u64> {
+    /// failed leader only a few. It is never longer than that, which would leave machines idle between slots.
+    fn aim_ms(&self, view: &View) -> Option<u64> {
         let latency_ms = *self.latencies_ms.iter().min()?;
         let share_ms = latency_ms * view.config.tuning.slot_interval_percent / 100;
         // Slots that a narrow window cannot hold would only bunch up behind it.
-        let least_ms = latency_ms / view.window();
-        // Full processors slow each turn many times over before they add much to a slot among distant firms.
-        let work_ms = self.work_ms(view);
-        Some(
-            share_ms
-                .max(least_ms)
-                .max(work_ms.min(latency_ms))
-                .clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS),
-        )
+        let least_ms = share_ms.max(latency_ms / view.window());
+        let aim_ms = least_ms.max(self.interval_for_load_ms(view).min(latency_ms));
+        Some(aim_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS))
     }
 
-    /// About how much longer than a healthy machine this one needs for all the turns of one slot.
-    fn work_ms(&self, view: &View) -> u64 {
-        self.turn_us.saturating_sub(HEALTHY_TURN_US) * view.config.tuning.turns_per_slot / 1_000
+    /// Full processors delay each tick many times over before they add much to a slot among distant firms.
+    fn interval_for_load_ms(&self, view: &View) -> u64 {
+        self.lateness_us * view.config.tuning.lateness_factor / 1_000
     }
 
     /// SCP's timeouts, made longer while this machine is slow. A timeout that is due to load only adds to the load.
     /// Nothing that a peer says goes into this.
     pub fn timeouts(&self, view: &View) -> trellis_scp::Timing {
-        let (timing, work_ms) = (view.config.tuning.timing, self.work_ms(view));
-        let stretched = |ms: u64| ms.max(ms * work_ms / WORK_WITHIN_TIMEOUTS_MS);
+        let (timing, load_ms) = (view.config.tuning.timing, self.interval_for_load_ms(view));
+        let stretched = |ms: u64| ms.max(ms * load_ms / INTERVAL_WITHIN_TIMEOUTS_MS);
         trellis_scp::Timing {
             first_round_ms: stretched(timing.first_round_ms),
             first_ballot_ms: stretched(timing.first_ballot_ms),
@@ -152,36 +179,17 @@ impl Pacer {
         }
     }
 
-    /// `advice_ms`, as far as it is believable. The bounds go by the time of slots, on which nodes roughly agree, and not
-    /// by our own load. Nodes that believed different intervals would propose out of order.
-    fn trusted_ms(&self, view: &View, advice_ms: u64) -> u64 {
-        let believed_ms = self
-            .latencies_ms
-            .iter()
-            .min()
-            .map_or(advice_ms, |latency_ms| {
-                let share_ms = latency_ms * view.config.tuning.slot_interval_percent / 100;
-                advice_ms.min(*latency_ms).max(share_ms / 2)
-            });
-        believed_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
-    }
-
     /// What we advise in a proposal, after the leader before us advised `advice_ms`.
     pub fn next_advice_ms(&self, view: &View, advice_ms: u64) -> u64 {
-        let trusted_ms = self.trusted_ms(view, advice_ms);
-        let smoothed_ms =
-            (3 * trusted_ms + self.own_interval_ms(view).unwrap_or(trusted_ms)).div_ceil(4);
-        // Load shows only a second or two later, so the pace quickens slowly, or it would swing.
-        let smoothed_ms = smoothed_ms.max(trusted_ms - trusted_ms.div_ceil(QUICKENING_DIVISOR));
-        // A busy machine backs off at once, but may be the only one.
-        smoothed_ms.max(self.work_ms(view).min(trusted_ms * 5 / 4))
+        self.aim_ms(view)
+            .map_or(advice_ms, |aim_ms| step_ms(advice_ms, aim_ms))
     }
 
     pub fn interval_ms(&self, view: &View, advice_ms: u64) -> u64 {
         if view.window() == 1 {
             self.least_ms
         } else {
-            self.trusted_ms(view, advice_ms).max(self.least_ms)
+            advice_ms.max(self.least_ms)
         }
     }
 
@@ -192,36 +200,37 @@ impl Pacer {
         let mut before = self.tip;
         for slot in slots {
             let is_wanted = !may_rest || wants_ledgers || slot.sequence <= self.wanted_up_to;
-            if slot.timing == Timing::Planned && slot.due_ms <= now_ms && is_wanted {
-                slot.timing = Timing::Begun;
+            if slot.stage == SlotStage::Planned && slot.due_ms <= now_ms && is_wanted {
+                slot.stage = SlotStage::Begun;
             }
-            if slot.timing != Timing::Begun {
-                let after = |before: Start| {
-                    before.at_ms
-                        + if is_wanted {
-                            self.interval_ms(cx, before.advice_ms)
-                        } else {
-                            rest_ms.max(self.least_ms)
-                        }
-                };
-                // Never in the past, or a leader who proposed early could use up the next leader's time.
-                slot.due_ms = before.map_or(now_ms, after).max(now_ms);
-                slot.advice_ms = before.map_or(MIN_INTERVAL_MS, |before| before.advice_ms);
-                slot.timing = match cx.is_due(slot.due_ms) {
-                    true => Timing::Begun,
-                    false if is_wanted => Timing::Planned,
-                    false => Timing::Resting,
-                };
-            }
+            let gap_ms = |before: Start| match is_wanted || slot.stage == SlotStage::Begun {
+                true => self.interval_ms(cx, before.advice_ms),
+                false => rest_ms.max(self.least_ms),
+            };
+            let planned_ms = before.map(|before| before.at_ms + gap_ms(before));
             let proposed = slot.first_leaders_start(cx);
+            // Otherwise a node whose schedule has run ahead would give up on leaders whose time has not come.
+            if slot.stage == SlotStage::Begun
+                && proposed.is_none()
+                && slot.is_untouched()
+                && planned_ms.is_some_and(|planned_ms| planned_ms > slot.due_ms.max(now_ms))
+            {
+                (slot.stage, slot.leaders_untold) = (SlotStage::Planned, true);
+            }
+            slot.advice_ms = before.map_or(MIN_INTERVAL_MS, |before| before.advice_ms);
+            if slot.stage != SlotStage::Begun {
+                // Never in the past, or a leader who proposed early could use up the next leader's time.
+                slot.due_ms = planned_ms.unwrap_or(now_ms).max(now_ms);
+                slot.stage = match cx.is_due(slot.due_ms) {
+                    true => SlotStage::Begun,
+                    false if is_wanted => SlotStage::Planned,
+                    false => SlotStage::Resting,
+                };
+            }
             if proposed.is_none() && may_rest {
                 Self::wake_leader(cx, slot);
             }
-            // No slot begins before the one before it, or a liar could start the next leader's time without telling it.
-            let proposed = proposed.map(|start| Start {
-                at_ms: start.at_ms.max(before.map_or(0, |before| before.at_ms)),
-                ..start
-            });
+            let proposed = proposed.map(|start| start.after(before));
             before = Some(proposed.unwrap_or(Start {
                 at_ms: slot.due_ms,
                 advice_ms: slot.advice_ms,
@@ -235,7 +244,7 @@ impl Pacer {
             NodeSet::EMPTY.with(slot.leaders[0]),
             cx.key_of(slot.leaders[0]),
         );
-        if slot.timing == Timing::Begun
+        if slot.stage == SlotStage::Begun
             && !slot.has_woken_leader
             && cx.is_due(slot.due_ms + cx.peers.one_way_ms(&key) + LATE_PROPOSAL_MS)
         {
@@ -288,4 +297,32 @@ fn must_make_way(view: &View) -> bool {
         .iter()
         .any(|node| !roster.fbas().satisfies(*node, &in_sight));
     firms.len() + usize::from(one_more) > view.charter().safety_margin as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start(at_ms: u64, advice_ms: u64) -> Start {
+        Start { at_ms, advice_ms }
+    }
+
+    #[test]
+    fn one_leader_cannot_move_the_pace_far_or_start_its_slot_before_the_last() {
+        let before = Some(start(1_000, 200));
+        assert_eq!(start(1_200, MAX_INTERVAL_MS).after(before).advice_ms, 312);
+        assert_eq!(start(1_200, MIN_INTERVAL_MS).after(before).advice_ms, 150);
+        assert_eq!(start(0, 200).after(before).at_ms, 1_000);
+    }
+
+    #[test]
+    fn a_node_that_missed_one_proposal_still_believes_the_next_honest_one() {
+        for interval_ms in MIN_INTERVAL_MS..=MAX_INTERVAL_MS {
+            for aim_ms in [MIN_INTERVAL_MS, interval_ms, MAX_INTERVAL_MS] {
+                let advice_ms = step_ms(step_ms(interval_ms, aim_ms), aim_ms);
+                let believed = start(0, advice_ms).after(Some(start(0, interval_ms)));
+                assert_eq!(believed.advice_ms, advice_ms);
+            }
+        }
+    }
 }

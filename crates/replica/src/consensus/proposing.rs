@@ -3,7 +3,7 @@
 use trellis_ledger::{Hash, Proposal};
 
 use super::Consensus;
-use super::pacing::Timing;
+use super::pacing::SlotStage;
 use crate::Message;
 use crate::context::{Context, View};
 use crate::pool::Pool;
@@ -23,7 +23,7 @@ impl Consensus {
     pub fn is_time_to_propose(&self, view: &View, slot: u64) -> bool {
         let (open, round) = (self.slot(slot), self.slot(slot).scp.round());
         // SCP would also let us lead if we once took those ahead of us for absent, and they have since turned up.
-        (round != 1 || open.timing == Timing::Begun)
+        (round != 1 || open.stage == SlotStage::Begun)
             && open.proposed.is_none()
             && open.is_leader_in(view, 0..round)
             && open.scp.wants_proposal()

@@ -120,12 +120,15 @@ impl Consensus {
         let is_announcing =
             open.proposed.is_some() && !std::mem::replace(&mut open.announced, true);
         let leads_later_round = open.is_leader_in(cx, 1..open.scp.round());
-        let to = if is_announcing || leads_later_round || open.is_troubled() {
-            cx.peers.linked()
+        let (at_once, later) = if is_announcing || leads_later_round || open.is_troubled() {
+            (cx.peers.linked(), NodeSet::EMPTY)
         } else {
-            cx.membership.audience
+            let near = cx.membership.near_audience;
+            (near, cx.membership.audience - near)
         };
-        cx.send_to(to, Message::Statement(envelope.clone()));
+        let (message, wait_ms) = (Message::Statement(envelope.clone()), self.piggyback_ms(cx));
+        cx.send_to(at_once, message.clone());
+        cx.piggyback_to(later, message, wait_ms);
         self.record_last_headers(cx);
         self.journal
             .record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));

@@ -3,6 +3,7 @@
 //! Nothing that is queued leaves the replica until the router has synced the disk at the end of the turn.
 
 mod limits;
+mod piggyback;
 mod rate_limits;
 mod shared;
 mod subscriptions;
@@ -13,6 +14,7 @@ use std::ops::Deref;
 use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
+use self::piggyback::Piggyback;
 use self::rate_limits::RateLimits;
 use self::subscriptions::RelaySubscriptions;
 use crate::disk::Disk;
@@ -36,6 +38,7 @@ pub(crate) struct Context<'a> {
 /// What is waiting to leave, and the limits on what peers can make us do and send.
 struct Outbox {
     effects: Vec<Effect>,
+    piggyback: Piggyback,
     /// When the next turn must come, if no input comes first.
     wake_ms: u64,
     rate_limits: RateLimits,
@@ -47,6 +50,15 @@ impl<'a> Deref for Context<'a> {
 
     fn deref(&self) -> &View<'a> {
         &self.view
+    }
+}
+
+impl View<'_> {
+    /// The effect that sends `message` to those of `nodes` that we have a link with, if there are any.
+    fn addressed(&self, nodes: NodeSet, message: Message) -> Option<Effect> {
+        let linked = nodes & self.peers.linked();
+        let to: Vec<PublicKey> = linked.iter().map(|node| self.key_of(node)).collect();
+        (!to.is_empty()).then_some(Effect::Send { to, message })
     }
 }
 
@@ -64,12 +76,29 @@ impl Context<'_> {
 
     /// Sends to those of `nodes` that we have a link with.
     pub fn send_to(&mut self, nodes: NodeSet, message: Message) {
-        let to: Vec<PublicKey> = (nodes & self.peers.linked())
-            .iter()
-            .map(|node| self.key_of(node))
-            .collect();
-        if !to.is_empty() {
-            self.emit(Effect::Send { to, message });
+        self.outbox.piggyback.note_sent(nodes, &message);
+        let send = self.addressed(nodes, message);
+        self.outbox.effects.extend(send);
+    }
+
+    /// Like [`Context::send_to`], but the message waits up to `wait_ms` for another to the same peer.
+    pub fn piggyback_to(&mut self, nodes: NodeSet, message: Message, wait_ms: u64) {
+        let until_ms = self.now.steady_ms + wait_ms;
+        match wait_ms {
+            0 => self.send_to(nodes, message),
+            _ => self.outbox.piggyback.hold(nodes, message, until_ms),
+        }
+    }
+
+    /// Queues the piggybacked messages that may leave by `by_ms`, ahead of this turn's, which are newer.
+    fn release_piggybacked(&mut self, by_ms: u64) {
+        let (view, released) = (self.view, self.outbox.piggyback.release(by_ms));
+        let sends = released
+            .into_iter()
+            .filter_map(|(nodes, message)| view.addressed(nodes, message));
+        self.outbox.effects.splice(..0, sends);
+        if let Some(deadline_ms) = self.outbox.piggyback.next_deadline() {
+            self.wake_at(deadline_ms);
         }
     }
 

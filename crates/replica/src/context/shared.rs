@@ -6,6 +6,7 @@ use std::sync::Arc;
 use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State, Summary};
 
 use super::limits::IDLE_MS;
+use super::piggyback::Piggyback;
 use super::rate_limits::RateLimits;
 use super::subscriptions::RelaySubscriptions;
 use super::view::View;
@@ -50,6 +51,7 @@ impl Shared {
             disk_state: DiskState::of(&*storage),
             outbox: Outbox {
                 effects: Vec::new(),
+                piggyback: Piggyback::default(),
                 wake_ms: now.steady_ms,
                 rate_limits: RateLimits::default(),
                 subscriptions: RelaySubscriptions::default(),
@@ -154,6 +156,10 @@ impl Shared {
         applied: Applied,
         proposed_ms: Option<u64>,
     ) -> Result<Arc<Ledger>, StorageError> {
+        if self.chain.state().roster().hash() != self.chain.membership().roster.hash() {
+            // Their recipients are about to be numbered anew.
+            self.context().release_piggybacked(u64::MAX);
+        }
         self.counters.payments_confirmed += applied.confirmations.len() as u64;
         let disk = &mut Disk::new(&mut *self.storage, &mut self.disk_state);
         let ledger = self
@@ -198,6 +204,8 @@ impl Shared {
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
+        let now_ms = self.now.steady_ms;
+        self.context().release_piggybacked(now_ms);
         std::mem::take(&mut self.outbox.effects)
     }
 }

@@ -251,9 +251,12 @@ impl Replica {
         interval.checked_div(ticks as u32).unwrap_or_default()
     }
 
-    /// Tells how long the driver's last turn took, so that slots become fewer when the machine is busy.
-    pub fn note_turn(&mut self, took: Duration) {
-        self.consensus.on_turn(took);
+    /// Tells how long after its tick the driver was ready for the next turn, so that slots become fewer when the machine
+    /// is busy.
+    pub fn note_tick(&mut self, late: Duration) {
+        if !self.tick().is_zero() {
+            self.consensus.on_tick(late);
+        }
     }
 
     /// How long ago the next ledger was due to be proposed. It is 0 while the network rests.

@@ -284,7 +284,10 @@ impl Replica {
         self.mempool
             .judge_lanes(cx, self.consensus.hard_to_get_batches());
         self.append(ledger, applied, Some(arrived_ms))?;
-        self.announce_tip(Seals::announce_agreed)?;
+        let piggyback_ms = self.consensus.piggyback_ms(&self.shared.view());
+        self.announce_tip(|seals, cx, leads_from| {
+            seals.announce_agreed(cx, leads_from, piggyback_ms)
+        })?;
         // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
         self.halt_if_forked(self.state().tip().sequence + 1)?;
         let cx = &mut self.shared.context();
@@ -325,7 +328,7 @@ impl Replica {
             self.consensus.ask_for_relays(cx);
         }
         self.mempool.give_answers(cx, answers);
-        let opened = self.consensus.on_ledger(cx, &ledger.header);
+        let opened = self.consensus.on_ledger(cx, &ledger);
         cx.emit(Effect::Closed(ledger));
         opened.for_each(|slot| self.restart_scp(slot));
         Ok(())
@@ -334,7 +337,7 @@ impl Replica {
     /// Seals the tip, and has `announce` tell peers of it.
     fn announce_tip(
         &mut self,
-        announce: fn(&mut Seals, &mut Context, Option<u64>),
+        announce: impl FnOnce(&mut Seals, &mut Context, Option<u64>),
     ) -> Result<(), Halt> {
         let (key, tip) = (self.shared.key(), self.state().tip().clone());
         let own = self.seals.own_seal(&self.shared.view(), &tip);

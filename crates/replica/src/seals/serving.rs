@@ -23,8 +23,14 @@ impl Seals {
     }
 
     /// Sends our seal on a new tip to those whose slots depend on us. The others need only know that we keep up, and
-    /// hear of that twice in a window, at a ledger that differs from node to node.
-    pub fn announce_agreed(&mut self, cx: &mut Context, leads_from: Option<u64>) {
+    /// hear of that twice in a window, at a ledger that differs from node to node. Peers can close the ledger without
+    /// the seal, so it may wait up to `piggyback_ms` for our next statement.
+    pub fn announce_agreed(
+        &mut self,
+        cx: &mut Context,
+        leads_from: Option<u64>,
+        piggyback_ms: u64,
+    ) {
         let (membership, every) = (cx.membership, cx.window().div_ceil(2));
         let is_our_turn =
             (cx.tip() + membership.me.map_or(0, |me| me.0.into())).is_multiple_of(every);
@@ -33,7 +39,11 @@ impl Seals {
             return self.announce_tip(cx, leads_from);
         }
         let message = self.tip_message(cx, leads_from);
-        cx.send_to(membership.audience | membership.colleagues, message);
+        cx.piggyback_to(
+            membership.audience | membership.colleagues,
+            message,
+            piggyback_ms,
+        );
     }
 
     /// Tells every linked peer, in our map or not.
