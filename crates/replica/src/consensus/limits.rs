@@ -57,6 +57,8 @@ pub(super) const MOST_COUNTED_LATENESS_US: u64 = 20_000;
 pub(super) const INTERVAL_WITHIN_TIMEOUTS_MS: u64 = 200;
 /// A proposal that is this much later than its distance explains is asked for.
 pub(super) const LATE_PROPOSAL_MS: u64 = 40;
+/// An overlapping slot's first leader is given up on if it is silent for this much longer than a round trip.
+pub(super) const SILENT_LEADER_MS: u64 = 120;
 /// A node that lags by this many windows no longer holds the seals that it was sent.
 pub(super) const LAGGARD_WINDOWS: u64 = 4;
 /// A laggard that has closed nothing for this long is stuck, and slower ledgers would not help it. Finding a relay

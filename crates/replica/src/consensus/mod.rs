@@ -273,7 +273,7 @@ impl Consensus {
     }
 
     pub fn advance_scp(&mut self, view: &View, slot: u64) {
-        let timeouts = self.pacer.timeouts(view);
+        let timeouts = self.pacer.timeouts(view, self.slot(slot));
         let scp = &mut self.slot_mut(slot).scp;
         scp.set_timeouts(timeouts);
         scp.advance(view.now.steady_ms);

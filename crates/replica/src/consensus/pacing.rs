@@ -16,7 +16,8 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::limits::{
     AVERAGED_TICKS, INTERVAL_WITHIN_TIMEOUTS_MS, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS,
     LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS,
-    MOST_COUNTED_LATENESS_US, QUICKENING_DIVISOR, SLOWED_LEDGER_MS, SLOWING_DIVISOR,
+    MOST_COUNTED_LATENESS_US, QUICKENING_DIVISOR, SILENT_LEADER_MS, SLOWED_LEDGER_MS,
+    SLOWING_DIVISOR,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -167,13 +168,20 @@ impl Pacer {
         self.lateness_us * view.config.tuning.lateness_factor / 1_000
     }
 
-    /// SCP's timeouts, made longer while this machine is slow. A timeout that is due to load only adds to the load.
-    /// Nothing that a peer says goes into this.
-    pub fn timeouts(&self, view: &View) -> trellis_scp::Timing {
+    /// SCP's timeouts for `slot`, made longer while this machine is slow. A timeout that is due to load only adds to the
+    /// load. Nothing that a peer says makes them longer.
+    pub fn timeouts(&self, view: &View, slot: &OpenSlot) -> trellis_scp::Timing {
         let (timing, load_ms) = (view.config.tuning.timing, self.interval_for_load_ms(view));
         let stretched = |ms: u64| ms.max(ms * load_ms / INTERVAL_WITHIN_TIMEOUTS_MS);
+        let mut round_ms = timing.first_round_ms;
+        // A silent leader holds up every slot behind its own, so it gets only the time that its distance explains. It may
+        // learn of the slot from us, hence the whole round trip.
+        if view.window() > 1 && slot.bodies.is_empty() && slot.is_untouched() {
+            let round_trip_ms = 2 * view.peers.one_way_ms(&view.key_of(slot.leaders[0]));
+            round_ms = round_ms.min(round_trip_ms + SILENT_LEADER_MS);
+        }
         trellis_scp::Timing {
-            first_round_ms: stretched(timing.first_round_ms),
+            first_round_ms: stretched(round_ms),
             first_ballot_ms: stretched(timing.first_ballot_ms),
             ..timing
         }

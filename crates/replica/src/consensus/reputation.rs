@@ -190,7 +190,7 @@ impl Consensus {
         winner: &PublicKey,
         arrived_ms: u64,
     ) -> Vec<PublicKey> {
-        let (open, timing) = (self.first(), self.pacer.timeouts(view));
+        let (open, timing) = (self.first(), self.pacer.timeouts(view, self.first()));
         if view.now.steady_ms >= open.due_ms + BLAMELESS_AFTER_MS {
             return Vec::new();
         }
