@@ -22,7 +22,7 @@ import (
 type options struct {
 	networkFile, bin, out                          string
 	rate, reads, outputs, atOnce, ledgerMs, repeat int
-	snapshotEvery                                  int
+	snapshotEvery, firstPort                       int
 	hold, cutOffWithin                             time.Duration
 	seed                                           uint64
 }
@@ -39,6 +39,7 @@ func main() {
 	flag.IntVar(&o.ledgerMs, "ledger-ms", 0, "the charter's least time between ledgers, whatever the network's file says")
 	flag.IntVar(&o.repeat, "repeat", 1, "how often to go through the rounds of faults and the losses of power")
 	flag.IntVar(&o.snapshotEvery, "snapshot-every", 0, "ledgers between snapshots; 0 leaves the default, which few runs reach")
+	flag.IntVar(&o.firstPort, "first-port", 15000, "each node takes two ports from here on, on a loopback address drawn for the run")
 	flag.DurationVar(&o.hold, "hold", 7*time.Second, "how long a fault lasts")
 	flag.DurationVar(&o.cutOffWithin, "cut-off-within", 4*time.Second,
 		"how long a request may wait at a node that is cut off: the two seconds of docs/api.md, and two for a busy machine")
@@ -108,7 +109,7 @@ func run(o options, dir string, writer *record.Writer) (err error) {
 	file.Charter["ledger_ms"] = o.ledgerMs
 	file.SnapshotEvery = o.snapshotEvery
 	wallets := clients.NewWallets(max(o.outputs/10, 10))
-	network, err := testnet.Found(file, o.bin, dir, wallets.Terms(o.outputs))
+	network, err := testnet.Found(file, o.bin, dir, wallets.Terms(o.outputs), o.firstPort)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ phase = [{ name = "idle", duration_s = 1, rate = 1 }]
 `
 
 // Found makes every node's folder under dir. `money` is the assets and funds of terms.toml. All paths are absolute.
-func Found(file *File, bin, dir, money string) (*Network, error) {
+func Found(file *File, bin, dir, money string, firstPort int) (*Network, error) {
 	n := &Network{File: file, bin: bin, dir: dir}
 	terms := "name = \"outside-check\"\n[charter]\n"
 	for key, value := range file.Charter {
@@ -40,7 +40,7 @@ func Found(file *File, bin, dir, money string) (*Network, error) {
 			return nil, err
 		}
 	}
-	n.placeNodes()
+	n.placeNodes(firstPort)
 	for _, step := range []func() error{n.borrowKeys, n.assemble, n.initNodes} {
 		if err := step(); err != nil {
 			return nil, err
@@ -62,8 +62,7 @@ func (n *Network) Run(program string, arguments ...string) (string, error) {
 }
 
 // placeNodes gives the network a loopback address of its own, so that no other takes a node's port while it is down.
-func (n *Network) placeNodes() {
-	const firstPort = 15000
+func (n *Network) placeNodes(firstPort int) {
 	host := fmt.Sprintf("127.%d.%d.%d:", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	for _, firm := range n.Firms {
 		for i := range firm.validators + firm.watchers {

@@ -322,6 +322,35 @@ fn an_empty_disk_crosses_a_restart_that_followed_a_lowering_of_the_margin() {
     });
 }
 
+/// The slots up to the edit's may be decided already, and then no ledger under the old map can carry the restart.
+#[test]
+fn a_halt_while_an_endorsed_edit_is_on_its_way_costs_one_more_plan_at_most() {
+    let mut replanned = 0;
+    for seed in 0..6 {
+        play(plan(seed, 5, &[]), |world| {
+            let stricter = Change::Trust(NamedQuorumSet::of_firms(8, names(0..10)));
+            let edit = world.sign_edit(0, stricter, 600_000);
+            assert!(world.submit_edit(0, edit));
+            world.wait_for("the endorsements", |world| {
+                let governance = world.replica(0).unwrap().state().governance();
+                governance.changes_at().is_some()
+            })?;
+            world.run_for(seed * 25)?;
+            world.begin(crash(LOST, Aftermath::Synced));
+            world.run_for(5_000)?;
+            let halted = world.map().clone();
+            install_proved(world, SURVIVORS);
+            world.wait_for("a new map", |world| *world.map() != halted)?;
+            if world.map().firms.len() == halted.firms.len() {
+                replanned += 1;
+                install_proved(world, SURVIVORS);
+            }
+            see_it_through(world, SURVIVORS)
+        });
+    }
+    assert!(replanned > 0, "the edit never came first");
+}
+
 #[test]
 fn of_two_rival_restarts_only_one_comes_into_force() {
     for seed in 0..8 {
