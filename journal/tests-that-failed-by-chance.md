@@ -14,4 +14,19 @@ Lowering that last floor to four fifths stopped the flips, but would have let th
 show no progress, 177 draw trust edits or start without an intact quorum, and the other 39 all draw faults that can cost a node its
 memory. So the test now demands progress of *every* run that has none of these excuses, of nine in ten of those with neither of the
 first two (97% show it), and an intact quorum in 19 plans of 20 (97.5% have one). The rarest path shows in 37 runs of 2,000, so 240
-seeds would miss it after one change in ninety. It runs 480.
+seeds would miss it after one change in ninety. It ran 480 until a liar was drawn for that path, and runs 240 again.
+
+## Changes to fault tests, checked by someone who made none of them
+
+| Change | Verdict |
+| --- | --- |
+| `19847d7`: votes that are 32 slots behind a journal's newest are not looked for | Right. That is just what a journal keeps, and no window is longer |
+| `adc62d0`: a statement that an old disk signs again counts as remembered | Right, and stricter: the node is then held to it |
+| `deb2322`: a probe's expiry goes by the asked node's ledger | Right. The same node must confirm within the same time, and no wallet uses a whole lifetime from a ledger that its node lacks |
+| `8082cd3`: clients' expiries go by ledger time where that is ahead | Right. By the true clock, every payment after a leap would expire at once and test nothing |
+| `4ab56d0`: the outside check's list of what it leaves out | No check changed. It narrowed a promise of `docs/api.md` to fit a defect of the partition detector |
+| `efc8eba`: a disaster excuses a run from showing progress | Right. It loses disks, as the other excuses do. The simulator still works out for each run whether progress is due, and the floors are unchanged |
+| `1cc87c3`: liars may block in 8% of draws, not 12% | Kept. Of 4,000 plans, 4.4% now start with no intact quorum, against 2.5% when the floor of 5% was set. At 12% it would be 4.9%, and the floor would fail by chance |
+| `1cc87c3`: liars are stopped 30 s into a run that needs an override | Not a weakening, since such runs were excused before. It does leave a gap, which `docs/safety.md` names: while a liar keeps the network going, those nodes stay silent |
+| `f4a3e83`: the model check no longer recovered slots whose leaders say nothing | **Weakened, and restored.** It holds in every state |
+| `55637be`: an equivocator has 20 more ledgers in which to be caught | Right: without them it is caught in 26 runs of 30, and with them in all. The test now runs 12 seeds, not 2 |
