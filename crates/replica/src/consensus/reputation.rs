@@ -111,13 +111,14 @@ impl LeaderReputation {
     }
 
     /// Lifts the penalties nearest their end. A liar who got every honest leader penalized would lead every slot.
+    /// Liars can make an honest leader miss its turn, but not equivocate, so that offence is the last to be let off.
     fn keep_at_most(&mut self, most: usize, sequence: u64) {
         let mut current: Vec<&mut Penalty> = self
             .penalties
             .values_mut()
             .filter(|it| it.until > sequence)
             .collect();
-        current.sort_by_key(|penalty| penalty.until);
+        current.sort_by_key(|penalty| (penalty.offence == Offence::Equivocated, penalty.until));
         for penalty in current.into_iter().rev().skip(most) {
             penalty.until = sequence;
         }
@@ -274,4 +275,20 @@ fn left_out_too_much(view: &View, pool: &Pool, ledger: &Ledger, arrived_ms: u64)
         .skip(charter.safety_margin.max(1) as usize)
         .sum();
     surely_overlooked > taken && taken < charter.max_firm_bytes / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_equivocator_is_not_let_off_to_make_room_for_leaders_whose_turns_it_spoiled() {
+        let (liar, honest) = (PublicKey([1; 32]), PublicKey([2; 32]));
+        let mut reputation = LeaderReputation::new(1);
+        reputation.penalize(liar, 1, Offence::Equivocated);
+        reputation.penalize(honest, 2, Offence::MissedTurn);
+        reputation.keep_at_most(1, 2);
+        let passed_over: Vec<_> = reputation.penalized(3).map(|(key, _)| *key).collect();
+        assert_eq!(passed_over, [liar]);
+    }
 }
