@@ -1,6 +1,7 @@
 //! Wallets that send real signed payments, along with rivals, copies and bad ones.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use trellis_ledger::{
     Asset, Genesis, Hash, KeySet, Output, Payment, PaymentBuilder, PublicKey, SecretKey,
@@ -62,14 +63,39 @@ pub fn genesis_of(plan: &Plan) -> (Genesis, Vec<Output>, Vec<u8>) {
         output_count: 0,
         chunks: Vec::new(),
     };
-    let output = |at: usize| Output {
-        owner: wallets[at % WALLETS].public(),
-        asset: (at % 3 / 2) as u16,
-        amount: 1 << 40,
-    };
-    let outputs: Vec<Output> = (0..FIRST_OUTPUTS).map(output).collect();
+    let outputs: Vec<Output> = (0..FIRST_OUTPUTS + plan.spare_outputs)
+        .map(|number| first_output(&wallets, number))
+        .collect();
     let bytes = genesis.fund(&outputs).expect("both assets are listed");
     (genesis, outputs, bytes)
+}
+
+fn first_output(wallets: &[SecretKey], number: usize) -> Output {
+    Output {
+        owner: wallets[number % WALLETS].public(),
+        asset: (number % 3 / 2) as u16,
+        amount: 1 << 40,
+    }
+}
+
+/// A payment of the commonest shape, with one input and two outputs. `index` is below the plan's `spare_outputs`.
+pub fn spend_spare_output(network: &Hash, index: usize, expiry_ms: u64) -> Payment {
+    static WALLET_KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(wallets);
+    let number = FIRST_OUTPUTS + index;
+    let input = first_output(&WALLET_KEYS, number);
+    let half = Output {
+        amount: input.amount / 2,
+        ..input
+    };
+    let draft = PaymentBuilder {
+        expiry_ms,
+        inputs: vec![number as u64],
+        outputs: vec![half, half],
+        ..Default::default()
+    };
+    draft
+        .sign(network, &[&WALLET_KEYS[number % WALLETS]])
+        .expect("one input and two outputs fit")
 }
 
 impl Clients {

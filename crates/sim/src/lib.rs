@@ -7,6 +7,7 @@
 //! A scenario builds its own plan, and begins and ends each [`Fault`] by hand.
 
 pub mod liars;
+pub mod meter;
 pub mod network;
 
 mod adversary;
@@ -29,7 +30,7 @@ mod tally;
 mod world;
 
 pub use campaign::{Campaign, Failure};
-pub use clients::genesis_of;
+pub use clients::{genesis_of, spend_spare_output};
 pub use fault::{Aftermath, Damage, Fault, FaultId, FaultKind, Topic};
 pub use graph::Graph;
 pub use guarantees::{intact, intertwined};

@@ -54,6 +54,10 @@ pub struct Plan {
     pub may_stall: bool,
     /// `None` leaves the payments to a scenario.
     pub payment_gap_ms: Option<u64>,
+    /// More outputs in the genesis, for a steady load to spend one by one.
+    pub spare_outputs: usize,
+    /// Whether the store's files are about as large as a real node's. Otherwise a few ledgers fill one.
+    pub large_files: bool,
     /// `None` draws no trust edits.
     pub edit_gap_ms: Option<u64>,
     /// `None` draws no amendments of the rulebook.
@@ -93,6 +97,8 @@ impl Plan {
             fault_gap_ms: 1_000,
             may_stall: false,
             payment_gap_ms: Some(200),
+            spare_outputs: 0,
+            large_files: false,
             edit_gap_ms: None,
             amendment_gap_ms: None,
             outdated: NodeSet::EMPTY,

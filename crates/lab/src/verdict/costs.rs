@@ -20,6 +20,8 @@ pub struct Costs {
     pub node_mean_s: BTreeMap<String, f64>,
     /// The most of any node.
     pub busiest_upload_bytes_per_payment: f64,
+    /// The same, as a multiple of the payments' own bytes.
+    pub busiest_upload_ratio: f64,
     pub first_ballot_share: f64,
     pub mean_payment_bytes: f64,
     pub signature_floor_us: f64,
@@ -86,6 +88,7 @@ impl Costs {
             totals(ledgers),
         );
         let busiest_uploader = ranked(false, &|costs| costs.sent_bytes_per_payment).pop();
+        let most_sent = busiest_uploader.as_ref().map_or(0.0, |(bytes, _)| *bytes);
         let validators = nodes.iter().filter(|(node, _)| network.is_validator(*node));
         Costs {
             cpu_us_per_payment: median(|costs| costs.cpu_us_per_payment),
@@ -95,9 +98,8 @@ impl Costs {
             disk_mb: median(|costs| costs.disk_mb),
             disk_growth_mb: median(|costs| costs.disk_growth_mb),
             node_mean_s: medians(validators.flat_map(|(_, costs)| &costs.node_mean_s)),
-            busiest_upload_bytes_per_payment: busiest_uploader
-                .as_ref()
-                .map_or(0.0, |(bytes, _)| *bytes),
+            busiest_upload_bytes_per_payment: most_sent,
+            busiest_upload_ratio: most_sent * payments / bytes.max(1.0),
             first_ballot_share: counted("first_ballot_ledgers")
                 / counted("ledgers_agreed").max(1.0),
             mean_payment_bytes: bytes / payments,

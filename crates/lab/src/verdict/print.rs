@@ -182,7 +182,10 @@ fn print_costs(costs: &Costs) {
         .and_then(|name| costs.by_node.get_key_value(name))
     {
         let (bytes, peak) = (node.sent_bytes_per_payment, node.peak_upload_mbit_s);
-        println!("most upload ({name}): {bytes:.0} bytes a payment, {peak:.0} Mbit/s at its peak");
+        println!(
+            "most upload ({name}): {bytes:.0} bytes a payment, {:.2} times the payments' own; {peak:.0} Mbit/s at its peak",
+            costs.busiest_upload_ratio
+        );
     }
     let first_ballot = 100.0 * costs.first_ballot_share;
     println!(

@@ -40,9 +40,17 @@ impl World {
                 );
             machine.disk.set_fuse(Some(self.rng.spread(1..=20) - 1));
         }
+        let sizes = match self.plan.large_files {
+            true => Options {
+                log_segment_bytes: 1 << 20,
+                journal_bytes: 256 << 10,
+                ..Options::new(&machine.key)
+            },
+            false => Options::tiny(&machine.key),
+        };
         let options = Options {
             snapshots: self.plan.snapshots,
-            ..Options::tiny(&machine.key)
+            ..sizes
         };
         let Opened {
             store,

@@ -34,6 +34,7 @@ use crate::liars::Lying;
 use crate::links::Links;
 use crate::log::EventLog;
 use crate::machine::{Machine, Process};
+use crate::meter::{Meter, Readings};
 use crate::network::test_key;
 use crate::oracle::{Answers, ChainModel, Maps, Verdict, ensure};
 use crate::plan::{Conduct, Plan};
@@ -86,6 +87,7 @@ pub struct World {
     messages_of_liars: u64,
     /// Every message that was sent, if someone wants them.
     overheard: Option<Vec<Message>>,
+    meter: Option<Meter>,
     /// Folds in the time, place and outcome of every turn.
     fingerprint: u64,
 }
@@ -140,6 +142,7 @@ impl World {
             clients: Clients::new(),
             attacks: BTreeMap::new(),
             overheard: None,
+            meter: None,
             chain,
             maps,
         };
@@ -195,6 +198,17 @@ impl World {
     /// The messages that were sent since the last call. Before the first, none are kept.
     pub fn overhear(&mut self) -> Vec<Message> {
         self.overheard.replace(Vec::new()).unwrap_or_default()
+    }
+
+    /// From now on traffic and waits are measured, and each machine's upload may be capped.
+    pub fn start_meter(&mut self, upload_mbit_s: Option<u64>) {
+        self.meter = Some(Meter::new(self.machines.len(), upload_mbit_s));
+    }
+
+    /// What was measured since the last call.
+    pub fn read_meter(&mut self) -> Readings {
+        let meter = self.meter.as_mut();
+        meter.map(Meter::take_readings).unwrap_or_default()
     }
 
     /// Takes effect at the machine's next start. The node then counts as a liar for what it has forgotten.

@@ -13,6 +13,7 @@ use crate::event::{Event, Incarnation};
 use crate::liars::Outgoing;
 use crate::log::Summary;
 use crate::machine::{Arrival, Process};
+use crate::meter::Parcel;
 use crate::oracle::{Verdict, ensure};
 use crate::tally::RarePath;
 
@@ -49,8 +50,11 @@ impl World {
     }
 
     pub fn submit(&mut self, machine: usize, payment: Payment) {
-        self.answers
-            .sent(payment.view().id(&self.chain.network), &payment);
+        let id = payment.view().id(&self.chain.network);
+        self.answers.sent(id, &payment);
+        if let Some(meter) = &mut self.meter {
+            meter.on_submitted(machine, id, self.now_ms);
+        }
         self.arrive(self.incarnation(machine), Arrival::Payment(payment));
     }
 
@@ -218,9 +222,14 @@ impl World {
                     request,
                 },
             ),
-            Effect::Answers(answers) => answers
-                .iter()
-                .for_each(|(id, _)| _ = self.running(at).owed.remove(id)),
+            Effect::Answers(answers) => {
+                for (id, answer) in answers {
+                    self.running(at).owed.remove(&id);
+                    if let Some(meter) = &mut self.meter {
+                        meter.on_answer(at, id, answer, done_ms);
+                    }
+                }
+            }
             Effect::CheckSafety(check) => self.run_safety_check(incarnation, &check),
             Effect::Closed(_) | Effect::Roster(_) => {}
         }
@@ -265,7 +274,8 @@ impl World {
         let busy_until_ms = self
             .process(from)
             .map_or(0, |process| process.busy_until_ms);
-        let (message, leaves_ms) = (Rc::new(message), self.now_ms.max(busy_until_ms));
+        let parcel = self.meter.is_some().then(|| Parcel::of(&message));
+        let (message, ready_ms) = (Rc::new(message), self.now_ms.max(busy_until_ms));
         for &machine in to
             .iter()
             .filter_map(|key| self.machines_of.get(key))
@@ -273,6 +283,10 @@ impl World {
         {
             self.tally.messages += 1;
             self.messages_of_liars += u64::from(self.machines[from.machine].lying.is_some());
+            let leaves_ms = match self.meter.as_mut().zip(parcel) {
+                Some((meter, parcel)) => meter.carry((from.machine, machine), parcel, ready_ms),
+                None => ready_ms,
+            };
             let delays = self.links.delays(
                 &mut self.rng,
                 self.faults.values(),
