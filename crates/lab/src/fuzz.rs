@@ -126,7 +126,8 @@ fn use_message(message: Message) {
         Message::Proposal(proposal) => _ = (proposal.is_whole(), state.check_proposal(&proposal)),
         Message::Seals { header, seals } => _ = state.roster().sealers(network, &header, &seals),
         Message::RecoveryResponse(response) => _ = response.is_signed(network),
-        Message::Batch(batch) | Message::Spread(batch) => use_batch(batch),
+        Message::Batch(batch) | Message::Spread { batch, .. } => use_batch(batch),
+        Message::Forwarded(batches) => batches.into_iter().for_each(use_batch),
         Message::Handoff(payments) => payments
             .iter()
             .for_each(|payment| use_payment(payment.view())),

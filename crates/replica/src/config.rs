@@ -28,8 +28,8 @@ pub struct Tuning {
     pub cut_age_ms: u64,
     /// A lane also cuts just in time for the leader's proposal, with this much to spare.
     pub cut_margin_ms: u64,
-    /// A lane that carries this much sends one copy to each firm, to be passed on there.
-    pub spread_from_bytes_per_s: u64,
+    /// In a network of this many nodes or more, batches go by way of forwarders.
+    pub spread_from_nodes: usize,
     /// The time between overlapping slots, as a percentage of the time that one takes.
     pub slot_interval_percent: u64,
     /// That time is also no less than this many times the mean lateness of our ticks.
@@ -57,7 +57,7 @@ impl Default for Tuning {
             cut_bytes: 64 << 10,
             cut_age_ms: 1_000,
             cut_margin_ms: 20,
-            spread_from_bytes_per_s: 16_000,
+            spread_from_nodes: 24,
             slot_interval_percent: 34,
             lateness_factor: 200,
             rest_ms: 8_000,

@@ -87,7 +87,7 @@ pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Vote};
 pub use map_history::MapHistory;
 pub use message::{
-    Channel, Message, OverloadReport, Place, SnapshotOffer, Undecodable, WIRE_VERSION,
+    Channel, Message, OverloadReport, Place, Region, SnapshotOffer, Undecodable, WIRE_VERSION,
 };
 pub use recovery::Fetched;
 pub use recovery_response::RecoveryResponse;

@@ -11,10 +11,13 @@ use crate::{Envelope, HistoryReply, HistoryRequest, RecoveryResponse};
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
-pub const WIRE_VERSION: u16 = 8;
+pub const WIRE_VERSION: u16 = 9;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
 pub(crate) const MAX_WANTED_BATCHES: usize = 32;
+
+/// The most batches in one [`Message::Forwarded`].
+pub(crate) const MAX_FORWARDED_BATCHES: usize = 32;
 
 /// The most snapshots of one [`SnapshotOffer`] that count.
 pub(crate) const MAX_OFFERED_SNAPSHOTS: usize = 2;
@@ -95,8 +98,11 @@ pub enum Message {
     HistoryReply(Box<HistoryReply>),
     /// A trust edit that a watcher took on, for a validator of its firm to pack.
     Edit(Box<SignedEdit>),
-    /// From its author, a batch to pass on to the receiver's colleagues. From a colleague, one that is being passed on.
-    Spread(Batch),
+    /// From its author, a batch for the receiver to keep and to forward to these nodes, by their numbers in the trust map.
+    Spread {
+        to: Vec<u16>,
+        batch: Batch,
+    },
     /// The receiver's batches have not been reaching the sender, which wants them with no forwarder up to this ledger.
     WantDirect {
         until: u64,
@@ -121,6 +127,29 @@ pub enum Message {
     Snapshots(Box<SnapshotOffer>),
     /// The newest version of the protocol that the sender can run.
     CanRun(u16),
+    /// Batches that their authors have asked the sender to pass on.
+    Forwarded(#[borsh(deserialize_with = "read_forwarded")] Vec<Batch>),
+    Region(Region),
+}
+
+/// Each batch is hashed as it is read, before any rate limit has counted it.
+fn read_forwarded<R: std::io::Read>(reader: &mut R) -> std::io::Result<Vec<Batch>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MAX_FORWARDED_BATCHES {
+        return Err(std::io::Error::other("too many batches"));
+    }
+    (0..count)
+        .map(|_| Batch::deserialize_reader(reader))
+        .collect()
+}
+
+/// With whom the sender can share a forwarder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Region {
+    /// The first node in the trust map that is near the sender. Nodes that name the same one are near each other.
+    pub anchor: PublicKey,
+    /// False while its own lane keeps its uplink busy.
+    pub will_forward: bool,
 }
 
 /// The snapshots that the sender holds past the receiver's tip.
@@ -159,11 +188,22 @@ pub struct Undecodable(#[from] std::io::Error);
 impl Message {
     pub fn channel(&self) -> Channel {
         match self {
-            Message::Batch(_) | Message::Spread(_) | Message::Handoff(_) | Message::Edit(_) => {
-                Channel::Lanes
-            }
+            Message::Batch(_)
+            | Message::Spread { .. }
+            | Message::Forwarded(_)
+            | Message::Handoff(_)
+            | Message::Edit(_) => Channel::Lanes,
             Message::HistoryReply(_) => Channel::History,
             _ => Channel::Votes,
+        }
+    }
+
+    /// The batches that it carries on the lanes' channel.
+    pub fn batches(&self) -> &[Batch] {
+        match self {
+            Message::Batch(batch) | Message::Spread { batch, .. } => std::slice::from_ref(batch),
+            Message::Forwarded(batches) => batches,
+            _ => &[],
         }
     }
 

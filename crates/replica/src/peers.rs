@@ -6,7 +6,7 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{Header, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
-use crate::Now;
+use crate::{Now, Region};
 
 /// The one-way delay to a peer until it is measured.
 const UNMEASURED_DELAY_MS: u64 = 150;
@@ -36,6 +36,9 @@ struct Peer {
     heard_ms: u64,
     /// The last two, newest first.
     samples: [Option<Sample>; 2],
+    /// The least of all samples on this link, which shows its length however busy either end is now.
+    least_one_way_ms: u64,
+    region: Option<Region>,
 }
 
 /// What the order of leaders depends on. It is read for every open slot whenever any peer closes a ledger.
@@ -66,6 +69,8 @@ impl Peers {
             newest_protocol: 0,
             heard_ms: now.steady_ms,
             samples: [None; 2],
+            least_one_way_ms: u64::MAX,
+            region: None,
         });
         if let Some(id) = peer.id {
             self.linked.insert(id);
@@ -125,6 +130,12 @@ impl Peers {
         }
     }
 
+    pub fn is_in(&mut self, key: &PublicKey, region: Region) {
+        if let Some(peer) = self.by_key.get_mut(key) {
+            peer.region = Some(region);
+        }
+    }
+
     /// A ping that left at `sent_ms` by our wall clock was answered at `answered_ms` by the peer's.
     pub fn measured(&mut self, now: Now, key: &PublicKey, sent_ms: u64, answered_ms: u64) {
         if let Some(peer) = self.by_key.get_mut(key)
@@ -135,6 +146,7 @@ impl Peers {
                 clock_offset_ms: answered_ms.wrapping_sub(sent_ms.midpoint(now.wall_ms)) as i64,
             };
             peer.samples = [Some(sample), peer.samples[0]];
+            peer.least_one_way_ms = peer.least_one_way_ms.min(sample.one_way_ms);
         }
     }
 
@@ -226,6 +238,26 @@ impl Peers {
     /// As measured, however long.
     pub fn round_trip_ms(&self, key: &PublicKey) -> Option<u64> {
         self.best_sample(key).map(|sample| 2 * sample.one_way_ms)
+    }
+
+    /// Those whom a message has reached in this time or less.
+    pub fn ever_within(&self, one_way_ms: u64) -> NodeSet {
+        self.those(|peer| peer.least_one_way_ms <= one_way_ms)
+    }
+
+    /// Those who have announced a region, by its anchor.
+    pub fn by_region(&self) -> BTreeMap<PublicKey, NodeSet> {
+        let mut regions = BTreeMap::<PublicKey, NodeSet>::new();
+        for peer in self.by_key.values() {
+            if let Some((id, region)) = peer.id.zip(peer.region) {
+                regions.entry(region.anchor).or_default().insert(id);
+            }
+        }
+        regions
+    }
+
+    pub fn willing_to_forward(&self) -> NodeSet {
+        self.those(|peer| peer.region.is_some_and(|region| region.will_forward))
     }
 
     fn copy_standing(&mut self, key: &PublicKey) {

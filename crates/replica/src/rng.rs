@@ -34,3 +34,10 @@ impl SeededRng {
 pub(crate) fn first_u64(hash: &Hash) -> u64 {
     u64::from_le_bytes(hash.0.as_chunks().0[0])
 }
+
+/// SplitMix64's finalizer: a quick hash of a number, for choices that need not be hard to predict.
+pub(crate) fn mix(mut bits: u64) -> u64 {
+    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
+}

@@ -104,7 +104,13 @@ impl Topic {
     /// A statement that is past a step counts as that step too, since it implies it.
     pub fn covers(self, message: &Message) -> bool {
         match (self, message) {
-            (Topic::Batches, Message::Batch(_) | Message::Spread(_) | Message::Handoff(_))
+            (
+                Topic::Batches,
+                Message::Batch(_)
+                | Message::Spread { .. }
+                | Message::Forwarded(_)
+                | Message::Handoff(_),
+            )
             | (Topic::Fetches, Message::WantBatches(_))
             | (Topic::Proposals, Message::Proposal(_))
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })

@@ -292,7 +292,7 @@ fn draw_tuning(rng: &mut SeededRng) -> Tuning {
 
         cut_age_ms: rng.one_of([20, 250, 1_000]),
         cut_margin_ms: rng.one_of([0, 30, 30, 300]),
-        spread_from_bytes_per_s: rng.one_of([u64::MAX, 0, 0, 100]),
+        spread_from_nodes: rng.one_of([usize::MAX, 0, 0, 0]),
         ..Tuning::default()
     };
     if rng.percent(50) {
@@ -418,8 +418,8 @@ impl fmt::Display for Plan {
         )?;
         writeln!(
             f,
-            "batches are spread from {} bytes a second",
-            self.tuning.spread_from_bytes_per_s
+            "batches are spread from {} nodes",
+            self.tuning.spread_from_nodes
         )?;
         writeln!(f, "snapshots: {:?}", self.snapshots)?;
         let (safety, liveness) = (self.charter.safety_margin, self.charter.liveness_margin);

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
-use trellis_quorum::NodeId;
+use trellis_quorum::{NodeId, NodeSet};
 
 use super::Consensus;
 use super::limits::{
     FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS, MAX_HEDGED_BATCHES, MAX_NEARBY_BATCHES,
-    NEARBY_FETCH_DELAY_MS, NEARBY_FIRMS_ASKED,
+    NEARBY_FETCH_DELAY_MS, NEIGHBOURS_ASKED,
 };
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Context, View};
@@ -43,22 +43,34 @@ impl Fetch {
 }
 
 /// Proposals and batches are sent to everyone. So one that was lost on its way to us is most likely held next door,
-/// a few milliseconds away, long before any vote says who has it. Colleagues may have lost it with us, through the
-/// firm's forwarder, so this asks the nearest validators of other firms.
+/// a few milliseconds away, long before any vote says who has it.
 fn ask_nearby(cx: &mut Context, value: Hash, missing: &[Hash]) {
-    let others = (cx.present() & cx.recently_heard()) - cx.membership.colleagues;
-    let mut nearest: Vec<NodeId> = others.iter().collect();
-    nearest.sort_by_cached_key(|node| cx.peers.one_way_ms(&cx.key_of(*node)));
-    let mut firms = BTreeSet::new();
-    nearest.retain(|node| firms.insert(cx.roster().firm_index(*node)));
     let request = match missing {
         [] => Message::WantProposal(value),
         _ => Message::WantBatches(missing.to_vec()),
     };
-    cx.send_to(
-        nearest.into_iter().take(NEARBY_FIRMS_ASKED).collect(),
-        request,
-    );
+    let asked = neighbours(cx);
+    cx.send_to(asked, request);
+}
+
+/// Two validators nearby that are unlikely to have lost the same message as we have.
+fn neighbours(view: &View) -> NodeSet {
+    let fit = view.present() & view.recently_heard();
+    let mut nearest: Vec<NodeId> = (fit - view.membership.colleagues).iter().collect();
+    nearest.sort_by_cached_key(|node| view.peers.one_way_ms(&view.key_of(*node)));
+    let is_ours = |region: &NodeSet| nearest.first().is_some_and(|node| region.contains(*node));
+    if let Some(region) = view.peers.by_region().into_values().find(is_ours)
+        && let region = Vec::from_iter((region & fit).iter())
+        && region.len() >= NEIGHBOURS_ASKED
+    {
+        // A region is dealt out to its groups in turn, so the nodes on either side of us have another forwarder.
+        let next = region.partition_point(|node| Some(*node) < view.membership.me);
+        let around = region.iter().cycle().skip(next + region.len() - 1);
+        return around.take(NEIGHBOURS_ASKED).copied().collect();
+    }
+    let mut firms = BTreeSet::new();
+    nearest.retain(|node| firms.insert(view.roster().firm_index(*node)));
+    nearest.into_iter().take(NEIGHBOURS_ASKED).collect()
 }
 
 impl Consensus {

@@ -4,6 +4,7 @@ use trellis_ledger::MAX_MANIFEST_BATCHES;
 
 use crate::chain::LAST_WINDOWS;
 use crate::context::OVERDUE_MS;
+use crate::message::MAX_WANTED_BATCHES;
 
 // Proposals and their bodies.
 
@@ -12,10 +13,10 @@ pub(super) const MAX_PROPOSALS_PER_PROPOSER: usize = 2;
 /// A batch that goes by way of a forwarder arrives up to this long after a proposal that lists it. Then neighbours are
 /// asked for it...
 pub(super) const NEARBY_FETCH_DELAY_MS: u64 = 40;
-/// ...one of each of this many firms...
-pub(super) const NEARBY_FIRMS_ASKED: usize = 2;
-/// ...unless more than this many are missing, which is congestion rather than loss.
-pub(super) const MAX_NEARBY_BATCHES: usize = 12;
+/// ...this many of them...
+pub(super) const NEIGHBOURS_ASKED: usize = 2;
+/// ...unless more than this many are missing, which is congestion rather than a lost message.
+pub(super) const MAX_NEARBY_BATCHES: usize = MAX_WANTED_BATCHES;
 /// What a body lacks is usually on its way already, so the first request to its voters waits this long.
 pub(super) const FETCH_DELAY_MS: u64 = 120;
 /// The backoff between further requests grows by this much each time...

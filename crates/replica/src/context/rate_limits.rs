@@ -40,7 +40,8 @@ impl Cost {
             | Message::Ping(_)
             | Message::Place(_)
             | Message::HistoryRequest(_)
-            | Message::Spread(_)
+            | Message::Spread { .. }
+            | Message::Region(_)
             | Message::WantDirect { .. }
             | Message::LeavingOut
             | Message::CanRun(_)
@@ -53,6 +54,7 @@ impl Cost {
             | Message::RecoveryRequest { .. }
             | Message::Snapshots(_)
             | Message::Equivocated(_) => 2,
+            Message::Forwarded(batches) => batches.len().max(1) as u64,
             Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
             Message::WantProposal(_)
             | Message::WantBatches(_)

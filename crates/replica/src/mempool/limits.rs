@@ -22,13 +22,18 @@ pub(super) const SHORT_LEDGER_CUT_MS: u64 = 50;
 pub(super) const GATHER_MS: u64 = 5;
 /// How long before its last cut for a proposal a lane makes an early one.
 pub(super) const EARLY_CUT_MS: u64 = 200;
-// Spreading batches through one forwarder in each firm.
 
-/// A lane's rate is averaged over about this long.
-pub(super) const RATE_WINDOW_MS: u64 = 4_000;
-/// Each batch that we forward counts against our rate limit with our colleagues, and our votes need the rest.
-pub(super) const MAX_FORWARDED_PER_SECOND: u64 = 250;
-/// For how many windows a firm that asked is sent to directly.
+// Spreading batches through forwarders.
+
+/// Nodes are in one region if a message between them takes no longer than this. It is what a forwarder may add.
+pub(super) const NEAR_MS: u64 = 20;
+/// How often a node reconsiders its region, and whether it will forward.
+pub(super) const SURVEY_MS: u64 = 2_000;
+/// A validator forwards nothing while the copies of its own batches come to more than all lanes' bytes over this.
+pub(super) const BUSY_LANE_DIVISOR: usize = 3;
+/// A batch of this size has forwarders of its own.
+pub(super) const LARGE_BATCH_BYTES: usize = 4 << 10;
+/// For how many windows a node that asked is sent to directly.
 pub(super) const DIRECT_WINDOWS: u64 = 32;
 /// We ask to be sent to directly after two missed batches this close together. One alone is often an author with a
 /// full uplink, which more copies would only make worse.

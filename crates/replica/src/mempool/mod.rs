@@ -4,11 +4,13 @@
 //! validator that admitted it, to every node, ahead of consensus. A proposal then lists batches by hash.
 
 mod exclusion;
+mod forwarding;
 mod handoff;
 mod limits;
 mod own_lane;
 mod pending;
 mod receiving;
+mod region;
 mod settling;
 mod spreading;
 #[cfg(test)]
@@ -19,10 +21,12 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Batch, BatchRef, Checked, Hash, Payment, PaymentView, PublicKey};
 
 use self::exclusion::Exclusion;
+use self::forwarding::Forwarding;
 use self::handoff::Packers;
 use self::limits::LOST_MS;
 use self::own_lane::Lane;
 use self::pending::{Location, Pending};
+use self::region::Survey;
 use self::spreading::Spreading;
 use crate::context::{Context, View};
 use crate::pool::{Held, Pool};
@@ -37,6 +41,8 @@ pub(crate) struct Mempool {
     lane: Lane,
     packers: Packers,
     spreading: Spreading,
+    forwarding: Forwarding,
+    survey: Survey,
     exclusion: Exclusion,
     /// Since when no pending payment has had an answer.
     last_settled_ms: u64,
@@ -179,8 +185,15 @@ impl Mempool {
         self.pool.passed_over().map(move |lane| (lane, why))
     }
 
+    /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.
+    pub fn step_spreading(&mut self, cx: &mut Context) {
+        self.forwarding.flush(cx);
+        self.survey.step(cx);
+    }
+
     /// Sends a peer those of our batches that no ledger has taken, since it may have missed them.
     pub fn on_link_up(&self, cx: &mut Context, peer: PublicKey) {
+        self.survey.tell(cx, peer);
         let mut ours: Vec<&Batch> = self
             .pool
             .iter()

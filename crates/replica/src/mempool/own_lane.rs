@@ -100,7 +100,7 @@ impl Mempool {
         groups
     }
 
-    /// Packs all queued payments into batches and sends them out, directly to the firms of the coming `leaders`.
+    /// Packs all queued payments into batches and sends them out, directly to the coming `leaders`.
     pub fn cut(&mut self, cx: &mut Context, leaders: NodeSet) -> Result<(), Halt> {
         for group in self.take_queued() {
             self.cut_batch(cx, Vec::new(), &group, leaders)?;
@@ -160,7 +160,9 @@ impl Mempool {
             self.pending.move_to(cx, id, Location::Batch(number));
         }
         cx.disk.keep_batch(&batch)?;
-        self.spreading.publish(cx, &batch, leaders);
+        self.survey.count(cx, &batch);
+        self.spreading
+            .publish(cx, &batch, self.survey.region(), leaders);
         // Each payment's signatures and inputs were checked at admission.
         let checked = group.iter().map(|(id, _)| Checked {
             id: *id,

@@ -1,6 +1,6 @@
 //! Taking in the batches of other lanes, and serving them to peers that lack them.
 
-use trellis_ledger::{Batch, Hash, PublicKey};
+use trellis_ledger::{Batch, Hash, PublicKey, check_authors};
 
 use super::Mempool;
 use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, POOL_LEDGERS};
@@ -8,6 +8,17 @@ use crate::context::{Cause, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::pool::Held;
 use crate::{Effect, Halt, Message};
+
+/// How a batch came to us.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    /// Its author's link vouches for it, so the check of its signature can wait.
+    Direct,
+    /// From a forwarder. Its signature has been checked.
+    Forwarded,
+    /// From anyone else, in answer to a request or through a subscription.
+    Indirect,
+}
 
 impl Mempool {
     /// `asked_for` says that a proposal which consensus is waiting for lists it.
@@ -18,25 +29,49 @@ impl Mempool {
         asked_for: bool,
         batch: Batch,
     ) -> Result<(), Halt> {
-        self.receive(cx, from, batch, asked_for, false)
+        let route = if batch.lane() == *from {
+            Route::Direct
+        } else {
+            Route::Indirect
+        };
+        self.receive(cx, batch, route, asked_for)
     }
 
-    /// A batch that its author wants us to forward within our firm, or that a colleague is forwarding.
+    /// A batch that its author wants us to pass on to the nodes `to`.
     pub fn on_spread(
         &mut self,
         cx: &mut Context,
         from: &PublicKey,
         asked_for: bool,
         batch: Batch,
+        to: &[u16],
     ) -> Result<(), Halt> {
-        let is_forwarded = cx.membership.is_colleague(from);
-        self.receive(cx, from, batch.clone(), asked_for, is_forwarded)?;
+        if batch.lane() != *from {
+            return Ok(());
+        }
+        self.receive(cx, batch.clone(), Route::Direct, asked_for)?;
         // Only what the pool took goes further, so an author's budget bounds this too.
-        if batch.lane() == *from
-            && let Some(held) = self.pool.held_mut(&batch.hash())
+        if let Some(held) = self.pool.held_mut(&batch.hash())
             && !std::mem::replace(&mut held.forwarded, true)
         {
-            self.spreading.forward(cx, batch);
+            self.forwarding.push(cx, batch, to);
+        }
+        Ok(())
+    }
+
+    /// Batches from a forwarder. Their authors' signatures are checked together.
+    pub fn on_forwarded(
+        &mut self,
+        cx: &mut Context,
+        batches: Vec<Batch>,
+        is_asked_for: impl Fn(&Batch) -> bool,
+    ) -> Result<(), Halt> {
+        let verdicts = check_authors(cx.network, &batches);
+        for (batch, is_signed) in batches.into_iter().zip(verdicts) {
+            if is_signed {
+                let asked_for = is_asked_for(&batch);
+                self.receive(cx, batch, Route::Forwarded, asked_for)?;
+            }
         }
         Ok(())
     }
@@ -44,30 +79,29 @@ impl Mempool {
     fn receive(
         &mut self,
         cx: &mut Context,
-        from: &PublicKey,
         batch: Batch,
+        route: Route,
         asked_for: bool,
-        is_forwarded: bool,
     ) -> Result<(), Halt> {
-        let is_direct = batch.lane() == *from;
         // One that a relay brings before it is needed is as good as one from its author.
-        let delivered_ms = (is_direct || is_forwarded || !asked_for).then_some(cx.now.steady_ms);
+        let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
         if let Some(held) = self.pool.held_mut(&batch.hash()) {
             held.delivered_ms = held.delivered_ms.or(delivered_ms);
             return Ok(());
         }
-        let is_stale = cx.state.is_stale(&batch.lane(), batch.number());
-        let is_welcome = !is_stale
+        let lane = batch.lane();
+        let is_welcome = !cx.state.is_stale(&lane, batch.number())
             && cx.config.restarts.allow_batch(&batch)
             && (asked_for || self.has_room_for(cx, &batch));
         // From anyone but its author, an unchecked batch could use up that author's budget.
-        if !is_welcome || !(is_direct || batch.is_signed_by_its_author(cx.network)) {
+        if !is_welcome || route == Route::Indirect && !batch.is_signed_by_its_author(cx.network) {
             return Ok(());
         }
         cx.counters.batches_fetched += u64::from(delivered_ms.is_none());
-        if is_direct {
-            cx.relay(from, from, batch.size(), || Message::Batch(batch.clone()));
+        if route != Route::Indirect {
+            cx.relay(&lane, &lane, batch.size(), || Message::Batch(batch.clone()));
         }
+        self.survey.count(cx, &batch);
         cx.disk.keep_batch(&batch)?;
         let check_deferred = self.pool.defers_check(&batch);
         if !check_deferred {
@@ -75,7 +109,7 @@ impl Mempool {
         }
         self.pool.insert(Held {
             check_deferred,
-            authentic: (!is_direct).then_some(true),
+            authentic: (route != Route::Direct).then_some(true),
             delivered_ms,
             ..Held::new(batch, cx.tip())
         });

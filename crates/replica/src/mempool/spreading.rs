@@ -1,31 +1,25 @@
-//! Getting a batch to every node without uploading it to every node.
+//! Getting a batch to every node without uploading it to every node: a multicast tree of two levels.
 //!
-//! A busy lane sends one copy to each other firm, and the node that gets it forwards it to its colleagues. That
-//! forwarder can fail only its own firm. Its colleagues cannot tell its fault from the author's, so before they blame
-//! a lane they ask to be sent to directly.
+//! Each region is divided into groups. An author sends one copy to each group, and the *forwarder* that gets it passes
+//! it to the rest, a few milliseconds away. The duty moves with every ledger, so all nodes share the upload. A forwarder
+//! that fails costs its group one request to a neighbour, who is in another group.
+//!
+//! A node cannot tell its forwarder's fault from the author's, so before it blames a lane it asks to be sent to directly.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::{Batch, PublicKey};
-use trellis_quorum::NodeSet;
+use trellis_ledger::{Batch, Hash, PublicKey};
+use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
-    DIRECT_WINDOWS, MAX_FORWARDED_PER_SECOND, MISSES_APART_WINDOWS, RATE_WINDOW_MS,
-    SPREAD_IN_FLIGHT_WINDOWS,
+    DIRECT_WINDOWS, LARGE_BATCH_BYTES, MISSES_APART_WINDOWS, NEAR_MS, SPREAD_IN_FLIGHT_WINDOWS,
 };
-use crate::context::{Cause, Context, Cost, View};
-use crate::{Message, Now};
+use crate::context::{Context, View};
+use crate::rng::{first_u64, mix};
+use crate::{Message, Region};
 
 #[derive(Default)]
 pub(super) struct Spreading {
-    /// About what our lane cut in the window that ended at `cut_ms`.
-    recent_bytes: u64,
-    cut_ms: u64,
-    /// Rotates the forwarder within each firm.
-    turn: usize,
-    /// How many batches we were asked to forward in this second of the steady clock.
-    forwarded: u64,
-    forwarded_second: u64,
     /// Nodes that want our batches directly, and up to which ledger.
     direct_until: BTreeMap<PublicKey, u64>,
     /// Lanes that we want directly, and the ledger at which we first said so.
@@ -34,75 +28,91 @@ pub(super) struct Spreading {
     last_missed: BTreeMap<PublicKey, u64>,
 }
 
-#[derive(Default)]
-struct Routes {
-    /// One node of each firm that can do with one copy.
-    forwarders: NodeSet,
-    /// All the nodes of those firms.
-    served: NodeSet,
+/// Whether the network is large enough for forwarders to save more than they cost.
+pub(super) fn is_in_use(view: &View) -> bool {
+    view.roster().node_count() >= view.config.tuning.spread_from_nodes
+}
+
+/// With groups of the square root of the network's size, authors and forwarders send about as many copies of a batch.
+pub(super) fn largest_group(view: &View) -> usize {
+    view.roster().node_count().isqrt() + 1
+}
+
+/// Deals each region's nodes out in turn, so that neighbours in the map, who are mostly colleagues, fall in different groups.
+fn groups(view: &View, own: Region) -> Vec<NodeSet> {
+    let mut regions = view.peers.by_region();
+    let ours = regions.entry(own.anchor).or_default();
+    *ours = *ours | view.membership.only_me();
+    let mut groups = Vec::new();
+    for nodes in regions.into_values() {
+        let count = nodes.len().div_ceil(largest_group(view));
+        groups.extend(
+            (0..count).map(|first| NodeSet::from_iter(nodes.iter().skip(first).step_by(count))),
+        );
+    }
+    groups
+}
+
+/// What the forwarders of `batch` are drawn by. The lanes of a region cut their batches at the same moment, so with the
+/// same forwarders those travel on together, in one message. Large ones would gain nothing by that, and fill an uplink.
+fn draw_for(view: &View, own: Region, batch: &Batch) -> u64 {
+    if batch.size() < LARGE_BATCH_BYTES {
+        mix(view.tip()) ^ first_u64(&Hash(own.anchor.0))
+    } else {
+        first_u64(&batch.hash())
+    }
+}
+
+/// Rendezvous hashing, by which authors mostly choose alike even if they differ about who is fit. A node that is much
+/// further from us than the others is slow, or is not where it says.
+fn choose_forwarder(view: &View, fit: NodeSet, draw: u64) -> Option<NodeId> {
+    let mut by_distance: Vec<(u64, NodeId)> = fit
+        .iter()
+        .map(|node| (view.peers.one_way_ms(&view.key_of(node)), node))
+        .collect();
+    by_distance.sort_unstable();
+    let (median_ms, _) = *by_distance.get(by_distance.len().saturating_sub(1) / 2)?;
+    by_distance
+        .into_iter()
+        .filter(|(one_way_ms, _)| *one_way_ms <= median_ms + NEAR_MS)
+        .map(|(_, node)| node)
+        .max_by_key(|node| mix(draw ^ u64::from(node.0)))
 }
 
 impl Spreading {
-    /// Sends out a batch of our own lane. One that a leader lacks goes stale once ledgers have taken a
-    /// window of later ones, so the firms of the coming `leaders` get it directly.
-    pub fn publish(&mut self, cx: &mut Context, batch: &Batch, leaders: NodeSet) {
-        let is_busy =
-            self.count_cut(cx.now, batch.size()) >= cx.config.tuning.spread_from_bytes_per_s;
-        let Routes { forwarders, served } = if is_busy {
-            self.next_routes(cx, leaders)
-        } else {
-            Routes::default()
-        };
-        cx.send_to(cx.peers.linked() - served, Message::Batch(batch.clone()));
-        cx.send_to(forwarders, Message::Spread(batch.clone()));
-    }
-
-    /// Returns the lane's bytes a second, with this batch.
-    fn count_cut(&mut self, now: Now, bytes: usize) -> u64 {
-        let left_ms = RATE_WINDOW_MS.saturating_sub(now.steady_ms.saturating_sub(self.cut_ms));
-        self.recent_bytes = self.recent_bytes * left_ms / RATE_WINDOW_MS + bytes as u64;
-        self.cut_ms = now.steady_ms;
-        self.recent_bytes * 1_000 / RATE_WINDOW_MS
-    }
-
-    fn next_routes(&mut self, view: &View, leaders: NodeSet) -> Routes {
-        self.turn += 1;
-        let (roster, present) = (view.roster(), view.present());
-        let asking = self
-            .direct_until
-            .iter()
-            .filter(|(_, until)| **until > view.tip())
-            .filter_map(|(key, _)| roster.id(key));
-        let direct = view.membership.colleagues | leaders | asking.collect();
-        let mut routes = Routes::default();
-        for firm in 0..roster.map().firms.len() {
-            let nodes = roster.nodes_of(firm);
-            let able = nodes & present;
-            if nodes.len() > 1 && !able.is_empty() && (nodes & direct).is_empty() {
-                let forwarder = able.iter().nth((self.turn + firm) % able.len());
-                routes.forwarders = routes.forwarders | forwarder.into_iter().collect();
-                routes.served = routes.served | nodes;
+    /// Sends out a batch of our own lane. The coming `leaders` get it directly, so no forwarder can keep it out of a
+    /// proposal. `own` is our region, if we have announced one.
+    pub fn publish(&self, cx: &mut Context, batch: &Batch, own: Option<Region>, leaders: NodeSet) {
+        let mut unserved = cx.peers.linked();
+        let mut spread = Vec::new();
+        if let Some(own) = own {
+            let direct = leaders | self.asking(cx) | cx.membership.only_me();
+            let fit = cx.present() & cx.recently_heard() & cx.peers.willing_to_forward();
+            let draw = draw_for(cx, own, batch);
+            for group in groups(cx, own) {
+                if let Some(forwarder) = choose_forwarder(cx, group & fit, draw)
+                    && let served = (group - direct).without(forwarder)
+                    && !served.is_empty()
+                {
+                    unserved = unserved - served.with(forwarder);
+                    spread.push((forwarder, served));
+                }
             }
         }
-        routes
-    }
-
-    /// Passes a batch that came from its author on to our colleagues, within the author's rate limit and our own.
-    pub fn forward(&mut self, cx: &mut Context, batch: Batch) {
-        let colleagues = cx.membership.colleagues;
-        let cost = Cost::of_relaying(colleagues.len(), batch.size());
-        if cx.charge(&batch.lane(), cost, Cause::ThirdParty) && self.may_forward(cx.now) {
-            cx.send_to(colleagues, Message::Spread(batch));
+        // The leaders' copies go first, since they have the least time to spare.
+        cx.send_to(unserved, Message::Batch(batch.clone()));
+        for (forwarder, served) in spread {
+            let (to, batch) = (served.iter().map(|node| node.0).collect(), batch.clone());
+            cx.send(cx.key_of(forwarder), Message::Spread { to, batch });
         }
     }
 
-    fn may_forward(&mut self, now: Now) -> bool {
-        let second = now.steady_ms / 1_000;
-        if std::mem::replace(&mut self.forwarded_second, second) != second {
-            self.forwarded = 0;
-        }
-        self.forwarded += 1;
-        self.forwarded <= MAX_FORWARDED_PER_SECOND
+    fn asking(&self, view: &View) -> NodeSet {
+        self.direct_until
+            .iter()
+            .filter(|(_, until)| **until > view.tip())
+            .filter_map(|(key, _)| view.roster().id(key))
+            .collect()
     }
 
     pub fn send_directly_to(&mut self, view: &View, node: PublicKey, until: u64) {
@@ -128,7 +138,7 @@ impl Spreading {
         self.last_missed
             .retain(|_, last| *last + cx.windows(MISSES_APART_WINDOWS) >= tip);
         lanes.retain(|lane| cx.peers.is_linked(lane));
-        if cx.membership.colleagues.len() > 1 {
+        if is_in_use(cx) {
             lanes.retain(|lane| self.ask_for_direct(cx, *lane));
         }
         lanes

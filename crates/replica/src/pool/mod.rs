@@ -37,7 +37,7 @@ pub(crate) struct Held {
     pub check_deferred: bool,
     /// Whether its author's signature is good. `None` while only its author's link vouches for it.
     pub authentic: Option<bool>,
-    /// Whether its author has had us forward it to our colleagues.
+    /// Whether its author has had us forward it.
     pub forwarded: bool,
     /// The tip when it went into the log.
     pub kept_at: u64,

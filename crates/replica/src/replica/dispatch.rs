@@ -98,9 +98,13 @@ impl Replica {
             Message::Batch(batch) => {
                 mempool.on_batch(cx, &from, consensus.is_missing(&batch), batch)?
             }
-            Message::Spread(batch) => {
-                mempool.on_spread(cx, &from, consensus.is_missing(&batch), batch)?
+            Message::Spread { to, batch } => {
+                mempool.on_spread(cx, &from, consensus.is_missing(&batch), batch, &to)?
             }
+            Message::Forwarded(batches) => {
+                mempool.on_forwarded(cx, batches, |batch| consensus.is_missing(batch))?
+            }
+            Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
             Message::WantBatches(hashes) => mempool.serve_batches(cx, from, &hashes),
             Message::WantDirect { until } => mempool.on_want_direct(cx, from, until),
             Message::LeavingOut => mempool.on_leaving_out(cx, &from),
@@ -177,7 +181,10 @@ impl Replica {
                 value.proposer != *from && !self.consensus.is_fetching(value)
             }
             Message::Batch(batch) => batch.lane() != *from && !self.consensus.is_missing(batch),
-            Message::WantSeals(_) | Message::WantSeal(_) | Message::WantSnapshots { .. } => true,
+            Message::Forwarded(_)
+            | Message::WantSeals(_)
+            | Message::WantSeal(_)
+            | Message::WantSnapshots { .. } => true,
             Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
             _ => false,
         };

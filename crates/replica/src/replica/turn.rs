@@ -405,6 +405,7 @@ impl Replica {
 
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
+        self.mempool.step_spreading(cx);
         if !self
             .mempool
             .is_cut_due(cx, |view| self.consensus.forecast(view))

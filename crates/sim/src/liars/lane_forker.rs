@@ -11,7 +11,9 @@ pub(super) struct LaneForker;
 impl Liar for LaneForker {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
         let batch = match &message {
-            Message::Batch(batch) | Message::Spread(batch) if batch.lane() == voice.me() => batch,
+            Message::Batch(batch) | Message::Spread { batch, .. } if batch.lane() == voice.me() => {
+                batch
+            }
             _ => return voice.send(to, message),
         };
         let (some, others) = voice.halves(to, batch.number());
@@ -28,8 +30,9 @@ impl Liar for LaneForker {
             Vec::new(),
             all_but_one,
         ) {
-            if matches!(message, Message::Spread(_)) {
-                voice.send(&others, Message::Spread(twin.clone()));
+            if let Message::Spread { to, .. } = &message {
+                let (to, batch) = (to.clone(), twin.clone());
+                voice.send(&others, Message::Spread { to, batch });
             }
             voice.publish(&others, Message::Batch(twin));
         }

@@ -18,10 +18,7 @@ pub(super) struct Meddler {
 
 impl Meddler {
     fn overhear(&mut self, message: &Message) {
-        let (Message::Batch(batch) | Message::Spread(batch)) = message else {
-            return;
-        };
-        for notice in batch.notices() {
+        for notice in message.batches().iter().flat_map(|batch| batch.notices()) {
             match notice {
                 Notice::Edit(signed) if !self.overheard.contains(signed) => {
                     remember(&mut self.overheard, *signed.clone())

@@ -82,7 +82,7 @@ impl Liar for Polluter {
     }
 
     fn hear(&mut self, _voice: &mut Voice, _from: PublicKey, message: &Message) {
-        if let Message::Batch(batch) | Message::Spread(batch) = message
+        if let Some(batch) = message.batches().first()
             && let Some(payment) = batch.payments().next()
         {
             remember(&mut self.overheard, payment.to_payment());

@@ -32,7 +32,7 @@ impl Liar for Straddler {
                     },
                 );
             }
-            Message::Batch(_) | Message::Spread(_) => voice.send(to, message),
+            _ if !message.batches().is_empty() => voice.send(to, message),
             _ => self.0.say(voice, to, message),
         }
     }

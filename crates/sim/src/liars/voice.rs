@@ -161,7 +161,7 @@ impl Voice {
             Message::Closed { header, .. } if self.headers.back() != Some(header) => {
                 remember(&mut self.headers, header.clone());
             }
-            Message::Batch(batch) | Message::Spread(batch) => {
+            Message::Batch(batch) | Message::Spread { batch, .. } => {
                 self.batch_number = self.batch_number.max(batch.number())
             }
             _ => {}
@@ -170,7 +170,7 @@ impl Voice {
 
     pub(super) fn notice_heard(&mut self, from: PublicKey, message: &Message) {
         self.peers.insert(from);
-        if let Message::Batch(batch) | Message::Spread(batch) = message {
+        for batch in message.batches() {
             self.batch_number = self.batch_number.max(batch.number());
         }
         let wanted = self

@@ -12,7 +12,7 @@ pub(super) struct Withholder(Substitute);
 
 impl Liar for Withholder {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
-        if let Message::Batch(batch) | Message::Spread(batch) = &message {
+        if let Some(batch) = message.batches().first() {
             // Whoever does get the batch may list it when it leads, and everyone else must then fetch it.
             let (favoured, _) = voice.halves(to, batch.number());
             return voice.send(&favoured[..favoured.len().min(2)], message);

@@ -12,7 +12,7 @@ use crate::stage::{Scene, play, with_liars};
 fn spreading(liars: &[(u16, Lie)]) -> Plan {
     let trusts = NamedQuorumSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
     let mut plan = with_liars(0, Graph::new("firms", vec![(3, trusts); 6]), liars);
-    (plan.tuning.spread_from_bytes_per_s, plan.payment_gap_ms) = (0, Some(20));
+    (plan.tuning.spread_from_nodes, plan.payment_gap_ms) = (0, Some(20));
     plan
 }
 
@@ -49,7 +49,7 @@ fn honest_go_betweens_leave_nothing_to_fetch() {
             world
                 .overhear()
                 .iter()
-                .any(|message| matches!(message, Message::Spread(_)))
+                .any(|message| matches!(message, Message::Forwarded(_)))
         );
         assert_eq!(fetched_by(world, 0..18), 0);
         Ok(())
@@ -78,7 +78,9 @@ fn only_an_author_can_have_a_batch_passed_on_and_only_once() {
             Vec::new(),
         )
         .unwrap();
-        let spread = Message::Spread(batch);
+        let passed_on = Message::Forwarded(vec![batch.clone()]);
+        let to = vec![7, 8];
+        let spread = Message::Spread { to, batch };
         let mut passings_on = |from: usize, times: usize| {
             (0..times).for_each(|_| world.forge(from, &[6], spread.clone()));
             world.overhear();
@@ -86,7 +88,7 @@ fn only_an_author_can_have_a_batch_passed_on_and_only_once() {
                 world
                     .overhear()
                     .iter()
-                    .filter(|message| **message == spread)
+                    .filter(|message| **message == passed_on)
                     .count()
             })
         };
