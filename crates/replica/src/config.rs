@@ -30,8 +30,6 @@ pub struct Tuning {
     pub cut_margin_ms: u64,
     /// In a network of this many nodes or more, batches go by way of forwarders.
     pub spread_from_nodes: usize,
-    /// Whether forwarders get shards of a batch, rather than all of it.
-    pub erasure_coding: bool,
     /// The time between overlapping slots, as a percentage of the time that one takes.
     pub slot_interval_percent: u64,
     /// That time is also no less than this many times the mean lateness of our ticks.
@@ -60,7 +58,6 @@ impl Default for Tuning {
             cut_age_ms: 1_000,
             cut_margin_ms: 20,
             spread_from_nodes: 24,
-            erasure_coding: false,
             slot_interval_percent: 34,
             lateness_factor: 200,
             rest_ms: 8_000,

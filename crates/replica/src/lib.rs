@@ -61,7 +61,6 @@ mod io;
 mod journal;
 mod message;
 mod recovery_response;
-mod shard;
 mod status;
 mod storage;
 
@@ -93,7 +92,6 @@ pub use message::{
 pub use recovery::Fetched;
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
-pub use shard::Shard;
 pub use status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
 };

@@ -7,7 +7,7 @@ use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Value};
 
-use crate::{Envelope, HistoryReply, HistoryRequest, RecoveryResponse, Shard};
+use crate::{Envelope, HistoryReply, HistoryRequest, RecoveryResponse};
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
@@ -130,11 +130,6 @@ pub enum Message {
     /// Batches that their authors have asked the sender to pass on.
     Forwarded(#[borsh(deserialize_with = "read_forwarded")] Vec<Batch>),
     Region(Region),
-    SpreadShard {
-        to: Vec<u16>,
-        shard: Shard,
-    },
-    Shards(Vec<Shard>),
 }
 
 /// Each batch is hashed as it is read, before any rate limit has counted it.
@@ -196,8 +191,6 @@ impl Message {
             Message::Batch(_)
             | Message::Spread { .. }
             | Message::Forwarded(_)
-            | Message::SpreadShard { .. }
-            | Message::Shards(_)
             | Message::Handoff(_)
             | Message::Edit(_) => Channel::Lanes,
             Message::HistoryReply(_) => Channel::History,

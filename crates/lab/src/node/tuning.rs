@@ -28,7 +28,6 @@ fn set(tuning: &mut Tuning, key: &str, value: &str) -> anyhow::Result<()> {
         "cut_bytes" => tuning.cut_bytes = value.parse()?,
         "cut_age_ms" => tuning.cut_age_ms = value.parse()?,
         "cut_margin_ms" => tuning.cut_margin_ms = value.parse()?,
-        "erasure_coding" => tuning.erasure_coding = value.parse()?,
         "spread_from_nodes" => tuning.spread_from_nodes = value.parse()?,
         _ => bail!("there is no such setting"),
     }

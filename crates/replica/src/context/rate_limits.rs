@@ -55,8 +55,6 @@ impl Cost {
             | Message::Snapshots(_)
             | Message::Equivocated(_) => 2,
             Message::Forwarded(batches) => batches.len().max(1) as u64,
-            Message::SpreadShard { .. } => 1,
-            Message::Shards(shards) => shards.len() as u64,
             Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
             Message::WantProposal(_)
             | Message::WantBatches(_)

@@ -3,7 +3,6 @@
 //! A *lane* is the series of signed batches that one validator cuts. Each payment travels once, in the lane of the
 //! validator that admitted it, to every node, ahead of consensus. A proposal then lists batches by hash.
 
-mod coding;
 mod exclusion;
 mod forwarding;
 mod handoff;
@@ -44,7 +43,6 @@ pub(crate) struct Mempool {
     spreading: Spreading,
     forwarding: Forwarding,
     survey: Survey,
-    coding: coding::Coding,
     exclusion: Exclusion,
     /// Since when no pending payment has had an answer.
     last_settled_ms: u64,
@@ -190,7 +188,6 @@ impl Mempool {
     /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.
     pub fn step_spreading(&mut self, cx: &mut Context) {
         self.forwarding.flush(cx);
-        self.coding.flush(cx);
         self.survey.step(cx);
     }
 

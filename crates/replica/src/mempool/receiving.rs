@@ -7,7 +7,7 @@ use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, POOL_LEDGERS};
 use crate::context::{Cause, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::pool::Held;
-use crate::{Effect, Halt, Message, Shard};
+use crate::{Effect, Halt, Message};
 
 /// How a batch came to us.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,26 +74,6 @@ impl Mempool {
             }
         }
         Ok(())
-    }
-
-    pub fn forward_shard(&mut self, cx: &Context, shard: Shard, to: &[u16]) {
-        self.coding.push(cx, shard, to);
-    }
-
-    pub fn on_shards(
-        &mut self,
-        cx: &mut Context,
-        from: PublicKey,
-        shards: Vec<Shard>,
-        is_asked_for: impl Fn(&Batch) -> bool,
-    ) -> Result<(), Halt> {
-        let wanted = shards
-            .into_iter()
-            .filter(|shard| self.pool.get(&shard.batch).is_none());
-        let batches = wanted
-            .filter_map(|shard| self.coding.take(from, shard))
-            .collect();
-        self.on_forwarded(cx, batches, is_asked_for)
     }
 
     fn receive(

@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_ledger::{Batch, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::coding::{SHARDS, shards_of};
 use super::limits::{
     DIRECT_WINDOWS, LARGE_BATCH_BYTES, MISSES_APART_WINDOWS, NEAR_MS, SPREAD_IN_FLIGHT_WINDOWS,
 };
@@ -84,9 +83,6 @@ impl Spreading {
     /// Sends out a batch of our own lane. The coming `leaders` get it directly, so no forwarder can keep it out of a
     /// proposal. `own` is our region, if we have announced one.
     pub fn publish(&self, cx: &mut Context, batch: &Batch, own: Option<Region>, leaders: NodeSet) {
-        if let Some(own) = own.filter(|_| cx.config.tuning.erasure_coding) {
-            return self.publish_shards(cx, batch, own, leaders);
-        }
         let mut unserved = cx.peers.linked();
         let mut spread = Vec::new();
         if let Some(own) = own {
@@ -108,38 +104,6 @@ impl Spreading {
         for (forwarder, served) in spread {
             let (to, batch) = (served.iter().map(|node| node.0).collect(), batch.clone());
             cx.send(cx.key_of(forwarder), Message::Spread { to, batch });
-        }
-    }
-
-    fn publish_shards(&self, cx: &mut Context, batch: &Batch, own: Region, leaders: NodeSet) {
-        let direct = leaders | self.asking(cx);
-        let fit = cx.present() & cx.recently_heard() & cx.peers.willing_to_forward();
-        let (draw, shards) = (draw_for(cx, own, batch), shards_of(batch));
-        let (mut unserved, mut spread) = (cx.peers.linked(), Vec::new());
-        for region in cx.peers.by_region().into_values() {
-            let mut left = region & fit;
-            let next = || choose_forwarder(cx, left, draw).inspect(|node| left.remove(*node));
-            let forwarders: Vec<NodeId> = std::iter::from_fn(next).take(SHARDS).collect();
-            if forwarders.len() == SHARDS {
-                unserved = unserved - (region - direct);
-                spread.extend(
-                    forwarders
-                        .into_iter()
-                        .zip(shards.clone())
-                        .map(|(node, shard)| {
-                            let to = (region - direct)
-                                .without(node)
-                                .iter()
-                                .map(|node| node.0)
-                                .collect();
-                            (node, Message::SpreadShard { to, shard })
-                        }),
-                );
-            }
-        }
-        cx.send_to(unserved, Message::Batch(batch.clone()));
-        for (forwarder, message) in spread {
-            cx.send(cx.key_of(forwarder), message);
         }
     }
 

@@ -104,13 +104,6 @@ impl Replica {
             Message::Forwarded(batches) => {
                 mempool.on_forwarded(cx, batches, |batch| consensus.is_missing(batch))?
             }
-            Message::SpreadShard { to, shard } => {
-                mempool.forward_shard(cx, shard.clone(), &to);
-                mempool.on_shards(cx, from, vec![shard], |batch| consensus.is_missing(batch))?
-            }
-            Message::Shards(shards) => {
-                mempool.on_shards(cx, from, shards, |batch| consensus.is_missing(batch))?
-            }
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
             Message::WantBatches(hashes) => mempool.serve_batches(cx, from, &hashes),
             Message::WantDirect { until } => mempool.on_want_direct(cx, from, until),

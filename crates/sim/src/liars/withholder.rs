@@ -12,9 +12,6 @@ pub(super) struct Withholder(Substitute);
 
 impl Liar for Withholder {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
-        if matches!(message, Message::Shards(_) | Message::SpreadShard { .. }) {
-            return;
-        }
         if let Some(batch) = message.batches().first() {
             // Whoever does get the batch may list it when it leads, and everyone else must then fetch it.
             let (favoured, _) = voice.halves(to, batch.number());
