@@ -65,6 +65,11 @@ impl<'a> View<'a> {
         &self.membership.roster
     }
 
+    /// Whether the network has so many nodes that batches go by way of forwarders.
+    pub fn is_large(&self) -> bool {
+        self.roster().node_count() >= self.config.tuning.spread_from_nodes
+    }
+
     pub fn key_of(&self, node: NodeId) -> PublicKey {
         self.roster().node(node).key
     }

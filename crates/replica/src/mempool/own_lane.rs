@@ -8,7 +8,7 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 use trellis_quorum::NodeSet;
 
 use super::Mempool;
-use super::limits::{EARLY_CUT_MS, GATHER_MS, LONG_LEDGER_MS, SHORT_LEDGER_CUT_MS};
+use super::limits::{EARLY_CUT_MS, GATHER_MS, LONG_LEDGER_MS, NEAR_MS, SHORT_LEDGER_CUT_MS};
 use super::pending::Location;
 use crate::context::{Context, View};
 use crate::pool::Held;
@@ -44,7 +44,11 @@ impl Lane {
         let tuning = view.config.tuning;
         let has_slow_ledgers = view.charter().ledger_ms >= LONG_LEDGER_MS;
         let deadlines = forecast.proposals.iter().flat_map(|coming| {
-            let lead_ms = view.peers.one_way_ms(&view.key_of(coming.leader)) + tuning.cut_margin_ms;
+            let way_ms = match view.key_of(coming.leader) {
+                leader if leader == view.key && view.is_large() => NEAR_MS / 2,
+                leader => view.peers.one_way_ms(&leader),
+            };
+            let lead_ms = way_ms + tuning.cut_margin_ms;
             // If the last cut is held up and misses, only what came after the early one waits for another ledger.
             [0, if has_slow_ledgers { EARLY_CUT_MS } else { 0 }]
                 .map(|early_ms| coming.due_ms.saturating_sub(lead_ms + early_ms))

@@ -6,7 +6,7 @@
 use trellis_ledger::{Batch, PublicKey};
 
 use super::limits::{BUSY_LANE_DIVISOR, NEAR_MS, SURVEY_MS};
-use super::spreading::{is_in_use, largest_group};
+use super::spreading::largest_group;
 use crate::context::{Context, View};
 use crate::{Message, Region};
 
@@ -36,7 +36,7 @@ impl Survey {
         if cx.now.steady_ms < self.next_ms {
             return;
         }
-        let region = is_in_use(cx).then(|| Region {
+        let region = cx.is_large().then(|| Region {
             anchor: anchor(cx),
             will_forward: !self.is_busy(cx),
         });

@@ -28,11 +28,6 @@ pub(super) struct Spreading {
     last_missed: BTreeMap<PublicKey, u64>,
 }
 
-/// Whether the network is large enough for forwarders to save more than they cost.
-pub(super) fn is_in_use(view: &View) -> bool {
-    view.roster().node_count() >= view.config.tuning.spread_from_nodes
-}
-
 /// With groups of the square root of the network's size, authors and forwarders send about as many copies of a batch.
 pub(super) fn largest_group(view: &View) -> usize {
     view.roster().node_count().isqrt() + 1
@@ -138,7 +133,7 @@ impl Spreading {
         self.last_missed
             .retain(|_, last| *last + cx.windows(MISSES_APART_WINDOWS) >= tip);
         lanes.retain(|lane| cx.peers.is_linked(lane));
-        if is_in_use(cx) {
+        if cx.is_large() {
             lanes.retain(|lane| self.ask_for_direct(cx, *lane));
         }
         lanes

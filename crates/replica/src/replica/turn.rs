@@ -257,7 +257,10 @@ impl Replica {
         {
             Some(earlier) => earlier,
             None => {
-                self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
+                // A batch that left only now, by way of forwarders, would arrive after the proposal and hold up every vote.
+                if !cx.is_large() {
+                    self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
+                }
                 self.mempool.authenticate(cx);
                 self.consensus.sign_proposal(cx, slot, self.mempool.pool())
             }
