@@ -28,7 +28,7 @@ pub struct Tuning {
     pub cut_age_ms: u64,
     /// A lane also cuts just in time for the leader's proposal, with this much to spare.
     pub cut_margin_ms: u64,
-    /// In a network of this many nodes or more, batches go by way of forwarders.
+    /// In a network of this many nodes or more, batches go by way of forwarders, and proposals as outlines.
     pub spread_from_nodes: usize,
     /// The time between overlapping slots, as a percentage of the time that one takes.
     pub slot_interval_percent: u64,

@@ -60,6 +60,7 @@ mod evidence;
 mod io;
 mod journal;
 mod message;
+mod outline;
 mod recovery_response;
 mod status;
 mod storage;
@@ -89,6 +90,7 @@ pub use map_history::MapHistory;
 pub use message::{
     Channel, Message, OverloadReport, Place, Region, SnapshotOffer, Undecodable, WIRE_VERSION,
 };
+pub use outline::{Outline, ShortIds};
 pub use recovery::Fetched;
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;

@@ -7,7 +7,7 @@ use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Value};
 
-use crate::{Envelope, HistoryReply, HistoryRequest, RecoveryResponse};
+use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, ShortIds};
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
@@ -130,6 +130,10 @@ pub enum Message {
     /// Batches that their authors have asked the sender to pass on.
     Forwarded(#[borsh(deserialize_with = "read_forwarded")] Vec<Batch>),
     Region(Region),
+    /// From its proposer, in the place of a proposal.
+    Outline(Outline),
+    /// Asks for batches that an outline lists.
+    WantOutlined(ShortIds),
 }
 
 /// Each batch is hashed as it is read, before any rate limit has counted it.

@@ -111,8 +111,8 @@ impl Topic {
                 | Message::Forwarded(_)
                 | Message::Handoff(_),
             )
-            | (Topic::Fetches, Message::WantBatches(_))
-            | (Topic::Proposals, Message::Proposal(_))
+            | (Topic::Fetches, Message::WantBatches(_) | Message::WantOutlined(_))
+            | (Topic::Proposals, Message::Proposal(_) | Message::Outline(_))
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
             | (Topic::RecoveryResponses, Message::RecoveryResponse(_))
             | (Topic::History, Message::HistoryReply(_)) => true,

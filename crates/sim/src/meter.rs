@@ -19,7 +19,7 @@ pub enum Kind {
 impl Kind {
     fn of(message: &Message) -> Kind {
         match message {
-            Message::Proposal(_) => Kind::Proposals,
+            Message::Proposal(_) | Message::Outline(_) => Kind::Proposals,
             Message::Statement(_) => Kind::Statements,
             Message::Closed { .. } | Message::Seals { .. } => Kind::Seals,
             _ if message.channel() == Channel::Lanes => Kind::Batches,

@@ -104,8 +104,12 @@ impl Consensus {
             self.pacer.want(cx, slot);
         }
         let is_wanted = has_room || self.is_fetching(&proposal.value);
+        let hard_to_get = self.outlines.finish(&proposal);
         match self.find_mut(slot) {
-            Some(open) if is_wanted => open.admit_proposal(cx, proposal),
+            Some(open) if is_wanted => {
+                open.hard_to_get.extend(hard_to_get);
+                open.admit_proposal(cx, proposal)
+            }
             None if has_room && is_direct => self.heard.keep_proposal(cx, proposal),
             _ => {}
         }
@@ -150,6 +154,7 @@ impl Consensus {
         value: Hash,
         in_lockstep: bool,
     ) -> bool {
+        self.retry_outline(cx, pool, slot, &value);
         let open = self.slot(slot);
         let Some(body) = open.bodies.get(&value) else {
             self.fetch(cx, slot, value, Vec::new(), in_lockstep);

@@ -42,18 +42,9 @@ impl Fetch {
     }
 }
 
-/// Proposals and batches are sent to everyone. So one that was lost on its way to us is most likely held next door,
-/// a few milliseconds away, long before any vote says who has it.
-fn ask_nearby(cx: &mut Context, value: Hash, missing: &[Hash]) {
-    let request = match missing {
-        [] => Message::WantProposal(value),
-        _ => Message::WantBatches(missing.to_vec()),
-    };
-    let asked = neighbours(cx);
-    cx.send_to(asked, request);
-}
-
-/// Two validators nearby that are unlikely to have lost the same message as we have.
+/// Proposals and batches are sent to everyone. So one that was lost on its way to us is most likely held next door, a few
+/// milliseconds away, long before any vote says who has it. These are two validators there that are unlikely to have
+/// lost it with us.
 fn neighbours(view: &View) -> NodeSet {
     let fit = view.present() & view.recently_heard();
     let mut nearest: Vec<NodeId> = (fit - view.membership.colleagues).iter().collect();
@@ -73,6 +64,20 @@ fn neighbours(view: &View) -> NodeSet {
     nearest.into_iter().take(NEIGHBOURS_ASKED).collect()
 }
 
+/// Where little is `lacking`, asking two peers makes up for a silent one cheaply.
+fn ask_holders(cx: &mut Context, holders: &[PublicKey], requests: Vec<Message>, lacking: usize) {
+    let copies = if lacking <= MAX_HEDGED_BATCHES { 2 } else { 1 };
+    for request in requests {
+        let mut unasked = holders.to_vec();
+        for _ in 0..copies {
+            if let Some(holder) = cx.rng.pick(&unasked) {
+                unasked.retain(|other| *other != holder);
+                cx.send(holder, request.clone());
+            }
+        }
+    }
+}
+
 impl Consensus {
     pub fn is_fetching(&self, value: &Value) -> bool {
         self.find(value.sequence)
@@ -89,11 +94,13 @@ impl Consensus {
         self.slots
             .iter()
             .any(|open| open.missing.contains(&batch.hash()))
+            || self.outlines.is_missing(batch)
     }
 
     /// Because missing batches get past every budget, each turn lists them afresh.
     pub fn forget_missing(&mut self) {
         self.slots.iter_mut().for_each(|open| open.missing.clear());
+        self.outlines.forget_missing(self.first().sequence);
     }
 
     /// Asks for the `missing` batches of `value`, or if there are none, for its proposal.
@@ -123,16 +130,30 @@ impl Consensus {
         let fetch = open.fetches.entry(value).or_insert(first);
         let (is_due, attempt) = (fetch.take_attempt(cx.now, missing.len()), fetch.attempts);
         cx.wake_at(fetch.next_ms);
-        if missing.len() <= MAX_NEARBY_BATCHES
-            && fetch.nearby_ms.take_if(|at_ms| cx.is_due(*at_ms)).is_some()
-        {
-            ask_nearby(cx, value, &missing);
-        }
+        let is_nearby_due = missing.len() <= MAX_NEARBY_BATCHES
+            && fetch.nearby_ms.take_if(|at_ms| cx.is_due(*at_ms)).is_some();
         open.missing.extend(&missing);
         if is_due {
             open.hard_to_get.extend(&missing);
+        }
+        if !is_nearby_due && !is_due {
+            return;
+        }
+        let chunks = missing.chunks(MAX_WANTED_BATCHES);
+        let mut requests = Vec::from_iter(chunks.map(|it| Message::WantBatches(it.to_vec())));
+        if missing.is_empty() {
+            let outlined = self.outlines.to_fetch(slot, &value, is_due);
+            requests.extend(outlined.map(Message::WantOutlined));
+            requests.push(Message::WantProposal(value));
+        }
+        if is_nearby_due {
+            let asked = neighbours(cx);
+            cx.send_to(asked, requests[0].clone());
+        }
+        if is_due {
             self.ask_history(cx, slot, attempt);
-            self.ask_holders(cx, slot, value, &missing, attempt);
+            let holders = self.holders(cx, slot, &value, attempt);
+            ask_holders(cx, &holders, requests, missing.len());
         }
     }
 
@@ -154,39 +175,6 @@ impl Consensus {
         }
     }
 
-    fn ask_holders(
-        &self,
-        cx: &mut Context,
-        slot: u64,
-        value: Hash,
-        missing: &[Hash],
-        attempt: u64,
-    ) {
-        let holders = self.holders(cx, slot, &value, attempt);
-        let mut requests: Vec<Message> = missing
-            .chunks(MAX_WANTED_BATCHES)
-            .map(|hashes| Message::WantBatches(hashes.to_vec()))
-            .collect();
-        if requests.is_empty() {
-            requests.push(Message::WantProposal(value));
-        }
-        // Where little is missing, asking two peers makes up for a silent one cheaply.
-        let copies = if missing.len() <= MAX_HEDGED_BATCHES {
-            2
-        } else {
-            1
-        };
-        for request in requests {
-            let mut unasked = holders.clone();
-            for _ in 0..copies {
-                if let Some(holder) = cx.rng.pick(&unasked) {
-                    unasked.retain(|other| *other != holder);
-                    cx.send(holder, request.clone());
-                }
-            }
-        }
-    }
-
     /// Peers that should hold the body: those who voted for it, or have applied it. In case they all withhold it or
     /// are out of reach, every third attempt goes to anyone that we hear.
     fn holders(&self, view: &View, sequence: u64, value: &Hash, attempt: u64) -> Vec<PublicKey> {
@@ -205,7 +193,8 @@ impl Consensus {
             .slot(sequence)
             .bodies
             .get(value)
-            .map(|body| body.proposal.value.proposer);
+            .map(|body| body.proposal.value.proposer)
+            .or_else(|| self.outlines.proposer_of(value));
         let known = holders
             .iter()
             .filter_map(|holder| roster.id(holder))

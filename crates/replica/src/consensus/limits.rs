@@ -10,6 +10,8 @@ use crate::message::MAX_WANTED_BATCHES;
 
 /// How many proposals of one proposer we keep in a slot. A second is enough to show that it equivocates.
 pub(super) const MAX_PROPOSALS_PER_PROPOSER: usize = 2;
+/// For how many windows past the tip we keep an outline that lists batches which we lack.
+pub(super) const OUTLINE_WINDOWS: u64 = 2;
 /// A batch that goes by way of a forwarder arrives up to this long after a proposal that lists it. Then neighbours are
 /// asked for it...
 pub(super) const NEARBY_FETCH_DELAY_MS: u64 = 40;

@@ -17,6 +17,7 @@ mod holdings;
 mod leaders;
 mod limits;
 mod open_slot;
+mod outlines;
 mod pacing;
 mod placement;
 mod proposing;
@@ -35,6 +36,7 @@ use trellis_scp::Paths;
 
 use self::heard::Heard;
 use self::open_slot::OpenSlot;
+use self::outlines::Outlines;
 use self::pacing::{Pacer, SlotStage};
 use self::placement::Placement;
 use self::reminders::Reminders;
@@ -53,6 +55,7 @@ pub(crate) struct Consensus {
     slots: VecDeque<OpenSlot>,
     journal: VoteJournal,
     heard: Heard,
+    outlines: Outlines,
     pacer: Pacer,
     placement: Placement,
     reminders: Reminders,
@@ -76,6 +79,7 @@ impl Consensus {
             slots: VecDeque::new(),
             journal,
             heard,
+            outlines: Outlines::default(),
             pacer: Pacer::new(view),
             placement: Placement::default(),
             reminders: Reminders::default(),

@@ -43,6 +43,8 @@ pub(super) struct OpenSlot {
 
     /// The proposals that we hold, by the hash of their value.
     pub bodies: BTreeMap<Hash, Body>,
+    /// Whether the first leader's proposal has come as an outline that we could not fill in at once.
+    pub is_outlined: bool,
     /// Our requests for what a value lacks, by its hash.
     pub fetches: BTreeMap<Hash, Fetch>,
     /// Batches that some wanted proposal names and that we lack.
@@ -85,6 +87,7 @@ impl OpenSlot {
             candidates: None,
             leaders_untold: true,
             bodies: BTreeMap::new(),
+            is_outlined: false,
             fetches: BTreeMap::new(),
             missing: BTreeSet::new(),
             hard_to_get: BTreeSet::new(),

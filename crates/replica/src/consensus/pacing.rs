@@ -176,7 +176,8 @@ impl Pacer {
         let mut round_ms = timing.first_round_ms;
         // A silent leader holds up every slot behind its own, so it gets only the time that its distance explains. It may
         // learn of the slot from us, hence the whole round trip.
-        if view.window() > 1 && slot.bodies.is_empty() && slot.is_untouched() {
+        let is_silent = slot.bodies.is_empty() && !slot.is_outlined;
+        if view.window() > 1 && is_silent && slot.is_untouched() {
             let round_trip_ms = 2 * view.peers.one_way_ms(&view.key_of(slot.leaders[0]));
             round_ms = round_ms.min(round_trip_ms + SILENT_LEADER_MS);
         }

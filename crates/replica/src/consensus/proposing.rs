@@ -4,9 +4,9 @@ use trellis_ledger::{Hash, Proposal};
 
 use super::Consensus;
 use super::pacing::SlotStage;
-use crate::Message;
 use crate::context::{Context, View};
 use crate::pool::Pool;
+use crate::{Message, Outline};
 
 impl Consensus {
     /// If our clock has been put back since we proposed, nobody can vote for that proposal. Were it so for every
@@ -77,7 +77,10 @@ impl Consensus {
         if let Some(value) = open.proposed
             && let Some(body) = open.valid_body(&value)
         {
-            cx.broadcast(Message::Proposal(body.proposal.clone()));
+            cx.broadcast(match cx.is_large() {
+                true => Message::Outline(Outline::of(&body.proposal)),
+                false => Message::Proposal(body.proposal.clone()),
+            });
             open.scp.propose(trellis_scp::Value(value.0));
         }
     }

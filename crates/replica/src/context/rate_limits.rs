@@ -55,9 +55,11 @@ impl Cost {
             | Message::Snapshots(_)
             | Message::Equivocated(_) => 2,
             Message::Forwarded(batches) => batches.len().max(1) as u64,
+            Message::Outline(outline) => 5 + outline.batches.len() as u64 / 256,
             Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
             Message::WantProposal(_)
             | Message::WantBatches(_)
+            | Message::WantOutlined(_)
             | Message::WantSeals(_)
             | Message::WantSnapshots { .. }
             | Message::Waiting { .. } => 5,

@@ -65,7 +65,7 @@ impl<'a> View<'a> {
         &self.membership.roster
     }
 
-    /// Whether the network has so many nodes that batches go by way of forwarders.
+    /// Whether the network has so many nodes that batches go by way of forwarders, and proposals as outlines.
     pub fn is_large(&self) -> bool {
         self.roster().node_count() >= self.config.tuning.spread_from_nodes
     }

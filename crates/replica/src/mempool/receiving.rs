@@ -7,7 +7,7 @@ use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, POOL_LEDGERS};
 use crate::context::{Cause, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::pool::Held;
-use crate::{Effect, Halt, Message};
+use crate::{Effect, Halt, Message, ShortIds};
 
 /// How a batch came to us.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,6 +148,15 @@ impl Mempool {
             {
                 cx.send(to, Message::Batch(batch.clone()));
             }
+        }
+    }
+
+    pub fn serve_outlined(&self, cx: &mut Context, to: PublicKey, ids: &ShortIds) {
+        if ids.count() <= MAX_WANTED_BATCHES {
+            let closed = cx.chain.last_ledgers().flat_map(|ledger| &ledger.batches);
+            let known = self.pool.iter().chain(closed).map(Batch::hash);
+            let wanted = known.filter(|hash| ids.contains(hash)).take(ids.count());
+            self.serve_batches(cx, to, &wanted.collect::<Vec<_>>());
         }
     }
 

@@ -66,12 +66,14 @@ impl Replica {
         match message {
             Message::WantProposal(_)
             | Message::WantBatches(_)
+            | Message::WantOutlined(_)
             | Message::HistoryRequest(_)
             | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
 
             Message::Statement(envelope) => self.on_statement(&from, envelope),
             Message::Proposal(proposal) => consensus.on_proposal(cx, &from, proposal),
+            Message::Outline(outline) => consensus.on_outline(cx, mempool.pool(), &from, outline),
             Message::WantProposal(value) => consensus.serve_proposal(cx, from, &value),
             Message::Holding { slot, batches } => consensus.on_holding(cx, &from, slot, batches),
             Message::Equivocated(pair) => consensus.on_equivocated(cx, &pair),
@@ -106,6 +108,7 @@ impl Replica {
             }
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
             Message::WantBatches(hashes) => mempool.serve_batches(cx, from, &hashes),
+            Message::WantOutlined(ids) => mempool.serve_outlined(cx, from, &ids),
             Message::WantDirect { until } => mempool.on_want_direct(cx, from, until),
             Message::LeavingOut => mempool.on_leaving_out(cx, &from),
             Message::Handoff(payments) => {

@@ -131,6 +131,7 @@ impl Lying {
     /// What to send instead of `message`.
     pub fn outgoing(&mut self, to: &[PublicKey], message: Message) -> Vec<Outgoing> {
         self.voice.notice_said(to, &message);
+        let message = self.voice.spelled_out(message);
         self.liar.say(&mut self.voice, to, message);
         self.voice.take_outgoing()
     }

@@ -9,11 +9,13 @@ use trellis_ledger::trust::{Notice, Roster};
 use trellis_ledger::{
     Batch, BatchRef, Domain, Hash, Header, Proposal, PublicKey, SecretKey, SlotId,
 };
-use trellis_replica::{Envelope, Message};
+use trellis_replica::{Envelope, Message, Outline};
 use trellis_scp::Statement;
 
 /// How many headers, and how many forgeries, a liar remembers.
 const MEMORY: usize = 64;
+/// How many batches it remembers, to fill in its own outlines.
+const KNOWN_BATCHES: usize = 4_096;
 const HALVES: Domain = Domain::new("trellis-lab/halves");
 
 #[derive(Clone, Debug)]
@@ -33,6 +35,9 @@ pub struct Voice {
     batch_number: u64,
     /// Forged proposals and batches, which the replica knows nothing of and so cannot serve.
     published: VecDeque<Message>,
+    known_batches: VecDeque<BatchRef>,
+    /// Whether its replica sends outlines. Then so does the liar, for half of its proposals.
+    outlines: bool,
     outgoing: Vec<Outgoing>,
 }
 
@@ -47,11 +52,21 @@ impl Voice {
             headers: VecDeque::new(),
             batch_number: 0,
             published: VecDeque::new(),
+            known_batches: VecDeque::new(),
+            outlines: false,
             outgoing: Vec::new(),
         }
     }
 
     pub fn send(&mut self, to: &[PublicKey], message: Message) {
+        let message = match message {
+            Message::Proposal(it)
+                if self.outlines && to.len() > 1 && it.value.hash().0[0] < 128 =>
+            {
+                Message::Outline(Outline::of(&it))
+            }
+            other => other,
+        };
         if !to.is_empty() {
             self.outgoing.push(Outgoing {
                 to: to.to_vec(),
@@ -155,24 +170,40 @@ impl Voice {
         Hash(self.rng.random())
     }
 
+    /// Turns its replica's outline back into the proposal, which is what liars work on.
+    pub(super) fn spelled_out(&mut self, message: Message) -> Message {
+        let Message::Outline(outline) = &message else {
+            return message;
+        };
+        self.outlines = true;
+        let known = self.known_batches.iter().map(|it| (it.hash, || Some(*it)));
+        let proposal = outline.fill_in(known).ok().filter(Proposal::is_whole);
+        proposal.map_or(message, Message::Proposal)
+    }
+
+    fn notice_batches(&mut self, message: &Message) {
+        for batch in message.batches() {
+            self.batch_number = self.batch_number.max(batch.number());
+            if self.known_batches.len() == KNOWN_BATCHES {
+                self.known_batches.pop_front();
+            }
+            self.known_batches.extend(self.refer_to(batch));
+        }
+    }
+
     pub(super) fn notice_said(&mut self, to: &[PublicKey], message: &Message) {
         self.peers.extend(to);
         match message {
             Message::Closed { header, .. } if self.headers.back() != Some(header) => {
                 remember(&mut self.headers, header.clone());
             }
-            Message::Batch(batch) | Message::Spread { batch, .. } => {
-                self.batch_number = self.batch_number.max(batch.number())
-            }
-            _ => {}
+            _ => self.notice_batches(message),
         }
     }
 
     pub(super) fn notice_heard(&mut self, from: PublicKey, message: &Message) {
         self.peers.insert(from);
-        for batch in message.batches() {
-            self.batch_number = self.batch_number.max(batch.number());
-        }
+        self.notice_batches(message);
         let wanted = self
             .published
             .iter()
@@ -183,6 +214,7 @@ impl Voice {
                 (Message::WantBatches(hashes), Message::Batch(batch)) => {
                     hashes.contains(&batch.hash())
                 }
+                (Message::WantOutlined(ids), Message::Batch(batch)) => ids.contains(&batch.hash()),
                 _ => false,
             });
         self.outgoing.extend(wanted.map(|forgery| Outgoing {

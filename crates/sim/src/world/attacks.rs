@@ -79,6 +79,7 @@ impl World {
         let (author, sequence) = match message {
             Message::Statement(said) => (said.node, said.slot),
             Message::Proposal(proposal) => (proposal.value.proposer, proposal.value.sequence),
+            Message::Outline(outline) => (outline.value.proposer, outline.value.sequence),
             _ => return false,
         };
         author == machine.public

@@ -1,0 +1,136 @@
+//! Turning leaders' [`Outline`]s back into proposals, and keeping those whose batches have yet to arrive.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::{Batch, BatchRef, Hash, MAX_MANIFEST_BATCHES, Proposal, PublicKey};
+
+use super::Consensus;
+use super::limits::OUTLINE_WINDOWS;
+use crate::context::{Context, View};
+use crate::message::MAX_WANTED_BATCHES;
+use crate::pool::Pool;
+use crate::{Outline, ShortIds};
+
+/// By slot and proposer.
+#[derive(Default)]
+pub(super) struct Outlines(BTreeMap<(u64, PublicKey), Unfilled>);
+
+struct Unfilled {
+    outline: Outline,
+    value: Hash,
+    /// The batches that it lacks, if SCP is waiting for it. They get past every budget, so there may be only a few.
+    /// For more, we ask for the proposal, which says whose they are.
+    missing: Option<ShortIds>,
+    /// Those that our neighbours could not supply in time.
+    hard_to_get: Option<ShortIds>,
+}
+
+impl Outlines {
+    fn find(&mut self, slot: u64, value: &Hash) -> Option<&mut Unfilled> {
+        let mut of_slot = self.0.iter_mut().filter(|((it, _), _)| *it == slot);
+        of_slot.find_map(|(_, unfilled)| (unfilled.value == *value).then_some(unfilled))
+    }
+
+    pub fn proposer_of(&self, value: &Hash) -> Option<PublicKey> {
+        let unfilled = self.0.values().find(|it| it.value == *value)?;
+        Some(unfilled.outline.value.proposer)
+    }
+
+    pub fn is_missing(&self, batch: &Batch) -> bool {
+        let mut missing = self.0.values().filter_map(|it| it.missing.as_ref());
+        missing.any(|ids| ids.contains(&batch.hash()))
+    }
+
+    /// Also drops the outlines of slots before `first_slot`.
+    pub fn forget_missing(&mut self, first_slot: u64) {
+        self.0.retain(|(slot, _), unfilled| {
+            unfilled.missing = None;
+            *slot >= first_slot
+        });
+    }
+
+    /// What to ask for, in the place of the proposal of `value`. `is_late` counts those batches against their lanes.
+    pub fn to_fetch(&mut self, slot: u64, value: &Hash, is_late: bool) -> Option<ShortIds> {
+        let unfilled = self.find(slot, value)?;
+        if is_late && unfilled.hard_to_get.is_none() {
+            unfilled.hard_to_get = unfilled.missing.clone();
+        }
+        unfilled.missing.clone()
+    }
+
+    /// Drops the outline of a proposal that has come whole. Returns the batches that were hard to get for it.
+    pub fn finish(&mut self, Proposal { value, manifest }: &Proposal) -> Vec<Hash> {
+        let key = (value.sequence, value.proposer);
+        let finished = self
+            .0
+            .extract_if(key..=key, |_, it| it.outline.value == *value)
+            .next();
+        let Some(late) = finished.and_then(|(_, unfilled)| unfilled.hard_to_get) else {
+            return Vec::new();
+        };
+        let listed = manifest.iter().map(|entry| entry.hash);
+        listed.filter(|hash| late.contains(hash)).collect()
+    }
+}
+
+/// A leader may list batches that an earlier slot has taken since, so the last ledgers are searched as well as the pool.
+fn fill_in(view: &View, pool: &Pool, outline: &Outline) -> Result<Proposal, ShortIds> {
+    let since = outline.value.sequence.saturating_sub(view.windows(2));
+    let ledgers = view
+        .chain
+        .last_ledgers()
+        .filter(|it| it.header.sequence >= since);
+    let refer = |batch| move || -> Option<BatchRef> { view.state.refer_to(batch) };
+    let known = |batch| (Batch::hash(batch), refer(batch));
+    outline.fill_in(pool.iter().map(known)).or_else(|_| {
+        let taken = ledgers.flat_map(|ledger| &ledger.batches);
+        outline.fill_in(pool.iter().chain(taken).map(known))
+    })
+}
+
+impl Consensus {
+    /// Only its proposer sends an outline, so the link vouches for it until it is filled in and its signature checked.
+    pub fn on_outline(
+        &mut self,
+        cx: &mut Context,
+        pool: &Pool,
+        from: &PublicKey,
+        outline: Outline,
+    ) {
+        let slot = outline.value.sequence;
+        if outline.value.proposer != *from
+            || cx.roster().validator(from).is_none()
+            || outline.batches.len() > MAX_MANIFEST_BATCHES
+        {
+            return;
+        }
+        if let Ok(proposal) = fill_in(cx, pool, &outline) {
+            self.on_proposal(cx, from, proposal);
+        } else if (cx.tip() + 1..=cx.tip() + cx.windows(OUTLINE_WINDOWS)).contains(&slot) {
+            self.pacer.want(cx, slot);
+            if let Some(open) = self.find_mut(slot) {
+                open.is_outlined |= cx.key_of(open.leaders[0]) == *from;
+            }
+            let unfilled = Unfilled {
+                value: outline.value.hash(),
+                outline,
+                missing: None,
+                hard_to_get: None,
+            };
+            self.outlines.0.insert((slot, *from), unfilled);
+        }
+    }
+
+    /// Tries again to fill in the outline of a value that SCP is waiting for, if we have one.
+    pub(super) fn retry_outline(&mut self, cx: &mut Context, pool: &Pool, slot: u64, value: &Hash) {
+        let Some(unfilled) = self.outlines.find(slot, value) else {
+            return;
+        };
+        match fill_in(cx, pool, &unfilled.outline) {
+            Ok(proposal) => self.on_proposal(cx, &proposal.value.proposer.clone(), proposal),
+            Err(missing) => {
+                unfilled.missing = (missing.count() <= MAX_WANTED_BATCHES).then_some(missing)
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! A proposal in a tenth of the bytes, for nodes that already hold its batches. Bitcoin's compact blocks work this way.
+//!
+//! A leader lists a batch of almost every lane, and sends that list to every node, so its upload grows with the square
+//! of the network's size. An outline names each batch by four bytes instead. The value has the hash of the true
+//! manifest, so a wrong guess at what those stand for is always noticed, and costs only a request for the proposal.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::{BatchRef, Hash, Proposal, Value};
+
+use crate::rng::{first_u64, mix};
+
+/// Names a batch within one outline.
+pub type ShortId = u32;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outline {
+    pub value: Value,
+    /// In the manifest's order.
+    pub batches: Vec<ShortId>,
+}
+
+/// Some of the batches of an outline.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShortIds {
+    salt: u64,
+    ids: Vec<ShortId>,
+}
+
+impl ShortIds {
+    pub fn contains(&self, batch: &Hash) -> bool {
+        self.ids.contains(&short_id(self.salt, batch))
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.ids.len()
+    }
+}
+
+/// No author knows the salt when it signs a batch, so none can make its batch pass for another.
+fn short_id(salt: u64, batch: &Hash) -> ShortId {
+    let words = batch.0.as_chunks().0.iter();
+    words.fold(salt, |mixed, word| mix(mixed ^ u64::from_le_bytes(*word))) as ShortId
+}
+
+impl Outline {
+    pub fn of(Proposal { value, manifest }: &Proposal) -> Outline {
+        let salt = first_u64(&value.manifest);
+        Outline {
+            value: value.clone(),
+            batches: manifest.iter().map(|it| short_id(salt, &it.hash)).collect(),
+        }
+    }
+
+    /// Fills in the manifest from `known` batches, each a hash and a way to its entry. If some are not among them,
+    /// returns those. The proposal may still turn out not to be whole.
+    pub fn fill_in<F: FnOnce() -> Option<BatchRef>>(
+        &self,
+        known: impl Iterator<Item = (Hash, F)>,
+    ) -> Result<Proposal, ShortIds> {
+        let salt = first_u64(&self.value.manifest);
+        let mut entries: BTreeMap<_, _> = self.batches.iter().map(|id| (*id, None)).collect();
+        for (hash, refer) in known {
+            if let Some(entry @ None) = entries.get_mut(&short_id(salt, &hash)) {
+                *entry = refer();
+            }
+        }
+        match self.batches.iter().map(|id| entries[id]).collect() {
+            Some(manifest) => Ok(Proposal {
+                value: self.value.clone(),
+                manifest,
+            }),
+            None => {
+                entries.retain(|_, entry| entry.is_none());
+                let ids = entries.into_keys().collect();
+                Err(ShortIds { salt, ids })
+            }
+        }
+    }
+}
