@@ -31,6 +31,8 @@ pub(super) const NEAR_MS: u64 = 20;
 pub(super) const SURVEY_MS: u64 = 2_000;
 /// A validator forwards nothing while the copies of its own batches come to more than all lanes' bytes over this.
 pub(super) const BUSY_LANE_DIVISOR: usize = 3;
+/// For how long, by the wall clock, the small batches of one region keep their forwarders.
+pub(super) const DUTY_MS: u64 = 200;
 /// A batch of this size has forwarders of its own.
 pub(super) const LARGE_BATCH_BYTES: usize = 4 << 10;
 /// For how many windows a node that asked is sent to directly.

@@ -1,7 +1,7 @@
 //! Getting a batch to every node without uploading it to every node: a multicast tree of two levels.
 //!
 //! Each region is divided into groups. An author sends one copy to each group, and the *forwarder* that gets it passes
-//! it to the rest, a few milliseconds away. The duty moves with every ledger, so all nodes share the upload. A forwarder
+//! it to the rest, a few milliseconds away. The duty moves several times a second, so all nodes share the upload. A forwarder
 //! that fails costs its group one request to a neighbour, who is in another group.
 //!
 //! A node cannot tell its forwarder's fault from the author's, so before it blames a lane it asks to be sent to directly.
@@ -12,7 +12,8 @@ use trellis_ledger::{Batch, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
-    DIRECT_WINDOWS, LARGE_BATCH_BYTES, MISSES_APART_WINDOWS, NEAR_MS, SPREAD_IN_FLIGHT_WINDOWS,
+    DIRECT_WINDOWS, DUTY_MS, LARGE_BATCH_BYTES, MISSES_APART_WINDOWS, NEAR_MS,
+    SPREAD_IN_FLIGHT_WINDOWS,
 };
 use crate::context::{Context, View};
 use crate::rng::{first_u64, mix};
@@ -52,7 +53,7 @@ fn groups(view: &View, own: Region) -> Vec<NodeSet> {
 /// same forwarders those travel on together, in one message. Large ones would gain nothing by that, and fill an uplink.
 fn draw_for(view: &View, own: Region, batch: &Batch) -> u64 {
     if batch.size() < LARGE_BATCH_BYTES {
-        mix(view.tip()) ^ first_u64(&Hash(own.anchor.0))
+        mix(view.now.wall_ms / DUTY_MS) ^ first_u64(&Hash(own.anchor.0))
     } else {
         first_u64(&batch.hash())
     }
