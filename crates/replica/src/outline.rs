@@ -79,3 +79,55 @@ impl Outline {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_ledger::{SecretKey, SlotId};
+
+    use super::*;
+
+    fn entry(number: u8) -> BatchRef {
+        BatchRef {
+            lane: number.into(),
+            number: number.into(),
+            hash: Hash([number; 32]),
+        }
+    }
+
+    fn proposal() -> Proposal {
+        let slot = SlotId {
+            network: Hash::default(),
+            trust_map: Hash::default(),
+            sequence: 1,
+        };
+        Proposal::sign(
+            &SecretKey::from_seed([1; 32]),
+            slot,
+            0,
+            [3, 1, 2].map(entry).into(),
+        )
+    }
+
+    fn fill_in(outline: &Outline, known: &[u8]) -> Result<Proposal, ShortIds> {
+        outline.fill_in(
+            known
+                .iter()
+                .map(|it| (entry(*it).hash, || Some(entry(*it)))),
+        )
+    }
+
+    #[test]
+    fn an_outline_gives_back_its_proposal_or_names_just_what_is_lacking() {
+        let outline = Outline::of(&proposal());
+        assert_eq!(fill_in(&outline, &[1, 2, 3, 4]), Ok(proposal()));
+        let lacking = fill_in(&outline, &[1, 3, 4]).unwrap_err();
+        assert!(lacking.count() == 1 && lacking.contains(&entry(2).hash));
+    }
+
+    #[test]
+    fn a_false_outline_gives_no_whole_proposal() {
+        let mut outline = Outline::of(&proposal());
+        outline.batches.swap(0, 1);
+        assert!(!fill_in(&outline, &[1, 2, 3]).unwrap().is_whole());
+    }
+}

@@ -142,7 +142,7 @@ impl Consensus {
         let chunks = missing.chunks(MAX_WANTED_BATCHES);
         let mut requests = Vec::from_iter(chunks.map(|it| Message::WantBatches(it.to_vec())));
         if missing.is_empty() {
-            let outlined = self.outlines.to_fetch(slot, &value, is_due);
+            let outlined = self.outlines.lacking(slot, &value, is_due);
             requests.extend(outlined.map(Message::WantOutlined));
             requests.push(Message::WantProposal(value));
         }

@@ -50,7 +50,7 @@ impl Outlines {
     }
 
     /// What to ask for, in the place of the proposal of `value`. `is_late` counts those batches against their lanes.
-    pub fn to_fetch(&mut self, slot: u64, value: &Hash, is_late: bool) -> Option<ShortIds> {
+    pub fn lacking(&mut self, slot: u64, value: &Hash, is_late: bool) -> Option<ShortIds> {
         let unfilled = self.find(slot, value)?;
         if is_late && unfilled.hard_to_get.is_none() {
             unfilled.hard_to_get = unfilled.missing.clone();

@@ -119,3 +119,38 @@ fn it_takes_a_blocking_set_to_convince_us_that_our_lane_is_left_out() {
     it.mempool.on_leaving_out(&mut it.node.cx(), &key(PEERS[1]));
     assert!(it.mempool.is_left_out(&it.node.view()));
 }
+
+#[test]
+fn a_forgery_from_a_forwarder_is_dropped_and_what_came_with_it_is_kept() {
+    let (mut node, mut mempool) = (TestNode::new(), Mempool::default());
+    let genuine = PEERS.map(|author| node.batch(author, Vec::new(), &[]));
+    let forged = Batch::sign(
+        &Hash::default(),
+        &secret(PEERS[0]),
+        7,
+        Vec::new(),
+        Vec::new(),
+    );
+    let bundle = [&genuine[..], &[forged.unwrap()]].concat();
+    mempool
+        .on_forwarded(&mut node.cx(), bundle, |_| false)
+        .unwrap();
+    assert_eq!(mempool.pool().iter().len(), genuine.len());
+    assert!(mempool.pool().iter().all(|batch| genuine.contains(batch)));
+}
+
+#[test]
+fn no_author_can_have_more_copies_made_than_a_group_needs() {
+    let (mut node, mut mempool) = (TestNode::new(), Mempool::default());
+    let batch = node.batch(PEERS[0], Vec::new(), &[]);
+    let (author, to) = (key(PEERS[0]), [u16::MAX, 1, 2, 3, 4]);
+    mempool
+        .on_spread(&mut node.cx(), &author, false, batch.clone(), &to)
+        .unwrap();
+    mempool.step_spreading(&mut node.cx());
+    let sent = node.sent().pop().unwrap();
+    assert_eq!(
+        (sent.to.len(), sent.message),
+        (2, Message::Forwarded(vec![batch]))
+    );
+}

@@ -12,7 +12,7 @@ mod cut_off_nodes_send_clients_away;
 mod drawn_runs_hold;
 mod far_statements_are_judged;
 mod forgotten_votes_still_count;
-mod go_betweens_fail_only_their_firm;
+mod forwarders_cost_only_time;
 mod halted_networks_restart;
 mod known_forks_stop_a_node;
 mod laggards_come_back;
