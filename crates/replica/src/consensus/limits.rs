@@ -58,6 +58,8 @@ pub(super) const AVERAGED_TICKS: u64 = 64;
 pub(super) const MOST_COUNTED_LATENESS_US: u64 = 20_000;
 /// The configured timeouts allow for a load that calls for this interval, and grow in proportion to any more.
 pub(super) const INTERVAL_WITHIN_TIMEOUTS_MS: u64 = 200;
+/// The message delays that a ballot needs, with one to spare.
+pub(super) const BALLOT_DELAYS: u64 = 5;
 /// A proposal that is this much later than its distance explains is asked for.
 pub(super) const LATE_PROPOSAL_MS: u64 = 40;
 /// An overlapping slot's first leader is given up on if it is silent for this much longer than a round trip.

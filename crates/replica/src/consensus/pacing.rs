@@ -14,10 +14,10 @@ use trellis_ledger::Value;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
-    AVERAGED_TICKS, INTERVAL_WITHIN_TIMEOUTS_MS, LAGGARD_SILENT_MS, LAGGARD_STUCK_MS,
-    LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS,
-    MOST_COUNTED_LATENESS_US, QUICKENING_DIVISOR, SILENT_LEADER_MS, SLOWED_LEDGER_MS,
-    SLOWING_DIVISOR,
+    AVERAGED_TICKS, BALLOT_DELAYS, INTERVAL_WITHIN_TIMEOUTS_MS, LAGGARD_SILENT_MS,
+    LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS,
+    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, QUICKENING_DIVISOR, SILENT_LEADER_MS,
+    SLOWED_LEDGER_MS, SLOWING_DIVISOR,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -112,6 +112,8 @@ pub(super) struct Pacer {
     latencies_ms: VecDeque<u64>,
     /// A running mean of how late our ticks are.
     lateness_us: u64,
+    /// The one-way delay to the furthest member of our nearest quorum, as of the last ledger.
+    quorum_delay_ms: u64,
     /// Some node has shown that it wants the slots up to this one.
     wanted_up_to: u64,
 }
@@ -123,6 +125,7 @@ impl Pacer {
             least_ms: least_interval_ms(view),
             latencies_ms: VecDeque::new(),
             lateness_us: 0,
+            quorum_delay_ms: 0,
             wanted_up_to: 0,
         }
     }
@@ -134,6 +137,7 @@ impl Pacer {
             None => Start::of_fetched(view, value),
         });
         self.least_ms = least_interval_ms(view);
+        self.quorum_delay_ms = quorum_delay_ms(view);
         if let Some(start) = agreed {
             self.latencies_ms
                 .push_front(view.now.steady_ms - start.at_ms);
@@ -181,7 +185,12 @@ impl Pacer {
             let round_trip_ms = 2 * view.peers.one_way_ms(&view.key_of(slot.leaders[0]));
             round_ms = round_ms.min(round_trip_ms + SILENT_LEADER_MS);
         }
+        // On links that are too slow for the first ballot, the second gets all that it needs. Otherwise every slot would
+        // creep up to that through many failed rounds.
+        let lacking_ms =
+            (BALLOT_DELAYS * self.quorum_delay_ms).saturating_sub(timing.first_ballot_ms);
         trellis_scp::Timing {
+            ballot_increment_ms: timing.ballot_increment_ms.max(lacking_ms),
             first_round_ms: stretched(round_ms),
             first_ballot_ms: stretched(timing.first_ballot_ms),
             ..timing
@@ -261,6 +270,24 @@ impl Pacer {
             cx.send_to(leader, Message::Due(slot.sequence));
         }
     }
+}
+
+/// Liars that answer pings late cannot raise it, unless we have no quorum without them.
+fn quorum_delay_ms(view: &View) -> u64 {
+    let delay_of = |node| (view.peers.one_way_ms(&view.key_of(node)), node);
+    let me = view.membership.only_me();
+    let mut by_delay: Vec<_> = (view.membership.closure - me)
+        .iter()
+        .map(delay_of)
+        .collect();
+    by_delay.sort_unstable();
+    let furthest = by_delay.partition_point(|last| {
+        let nearest = by_delay.iter().take_while(|it| *it <= last);
+        !view
+            .membership
+            .is_quorum(&(me | nearest.map(|(_, node)| *node).collect()))
+    });
+    by_delay.get(furthest).map_or(0, |(delay_ms, _)| *delay_ms)
 }
 
 /// Wallets give a payment half of the longest lifetime from the latest close time, and a rest may use up only half of that.

@@ -5,7 +5,7 @@ use trellis_replica::Message;
 use trellis_sim::network::Network;
 use trellis_sim::{Fault, FaultKind, Graph, Plan, SeededRng, Topic, World};
 
-use crate::stage::{Scene, play};
+use crate::stage::{Scene, apart, play};
 
 #[test]
 fn once_the_faults_are_over_ledgers_come_on_time_again() {
@@ -70,5 +70,25 @@ fn one_slow_slot_gets_no_relays_for_nodes_that_merely_had_nothing_to_say() {
         world.end(fault);
         world.end(seals);
         world.heal()
+    });
+}
+
+/// At 600 ms each way, and twice that through a relay, no first ballot finishes in its time. Timeouts that grew by their
+/// usual steps took 17 s a slot.
+#[test]
+fn ballots_soon_get_the_time_that_slow_links_need() {
+    let mut plan = Plan::calm(0, Graph::flat(4, 4));
+    plan.graph
+        .one_way_ms
+        .iter_mut()
+        .for_each(|from| from.fill(600));
+    play(plan, |world| {
+        world.begin(apart(0, [1], true));
+        world.close_ledgers(2)?;
+        let began_ms = world.now_ms();
+        world.close_ledgers(8)?;
+        let slot_ms = (world.now_ms() - began_ms) / 8;
+        assert!(slot_ms < 11_000, "a slot took {slot_ms} ms");
+        Ok(())
     });
 }
