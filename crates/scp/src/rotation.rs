@@ -190,9 +190,11 @@ impl Rotation {
         }
     }
 
-    /// If the leader has confirmed any ballot as prepared, we have accepted one.
+    /// If the leader has confirmed any ballot as prepared, we have accepted one, unless the rest of its quorum died
+    /// before we heard them. That is rare enough to allow for only once the first leaders have all failed.
     fn end_of_round(&self, balloting: &Balloting) -> Option<u64> {
-        let leader_may_wait = balloting.highest_accepted().is_some();
+        let leader_may_wait = balloting.highest_accepted().is_some()
+            || self.pacemaker.round() > balloting.led_rounds();
         self.pacemaker.deadline(leader_may_wait)
     }
 

@@ -372,3 +372,12 @@ fn a_lock_is_released_and_never_carried_over_to_a_value_confirmed_by_implication
             .says("PREPARE 2y p=3x p'=2y h=2 + ROUND 9");
     }
 }
+
+/// The leader's lock rests on nodes that died unheard, so we have accepted nothing. It still waits before it speaks.
+#[test]
+fn after_the_first_leaders_one_that_waits_is_followed_though_we_know_of_no_lock() {
+    let mut node = follower_in(6, "PREPARE 5y");
+    node.is_quiet().at_time(1_700).is_quiet();
+    node.hears_at_once(&[4], "PREPARE 6x p=2x c=2 h=2 + ROUND 6")
+        .says("PREPARE 6x + ROUND 6");
+}
