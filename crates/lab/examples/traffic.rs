@@ -158,6 +158,7 @@ fn main() -> anyhow::Result<()> {
         waits_ms.extend(world.read_meter().waits_ms);
     }
     confirmed += waits_ms.len();
+    let mut waits_ms = Vec::from_iter(waits_ms.into_iter().map(|(_, ms)| ms));
     waits_ms.sort_unstable();
 
     let wait_ms = |per_mille: usize| waits_ms.get(waits_ms.len() * per_mille / 1_000);

@@ -45,8 +45,8 @@ pub struct Traffic {
 pub struct Readings {
     /// By machine.
     pub traffic: Vec<Traffic>,
-    /// From the submission of each payment until its machine called it confirmed.
-    pub waits_ms: Vec<u64>,
+    /// For each payment, a machine that it was submitted to, and how long until that one called it confirmed.
+    pub waits_ms: Vec<(usize, u64)>,
 }
 
 /// A message as the meter sees it.
@@ -115,7 +115,7 @@ impl Meter {
         if matches!(answer, Answer::Confirmed { .. })
             && let Some(since_ms) = self.submitted_ms.remove(&(machine, id))
         {
-            self.readings.waits_ms.push(now_ms - since_ms);
+            self.readings.waits_ms.push((machine, now_ms - since_ms));
         }
     }
 

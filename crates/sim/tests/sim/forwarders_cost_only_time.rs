@@ -130,13 +130,14 @@ fn a_forwarder_serves_only_its_own_region_and_saves_the_author_half_of_its_copie
     });
 }
 
-/// The 99th percentile of the waits in the next six seconds.
+/// The longest wait of the next six seconds, but for the clients of machine 4. Enough payments must be confirmed.
 fn slow_wait_ms(world: &mut World) -> Result<u64, Broken> {
     world.start_meter(None);
     world.run_for(6_000)?;
     let mut waits_ms = world.read_meter().waits_ms;
-    waits_ms.sort_unstable();
-    Ok(waits_ms[waits_ms.len() * 99 / 100])
+    waits_ms.retain(|(machine, _)| *machine != 4);
+    assert!(waits_ms.len() > 60, "{}", waits_ms.len());
+    Ok(waits_ms.iter().map(|(_, ms)| *ms).max().unwrap())
 }
 
 #[test]
