@@ -27,7 +27,8 @@ pub(crate) struct Checker {
 #[derive(Default)]
 struct Shared {
     queue: Mutex<Queue>,
-    woken: Condvar,
+    /// One for each worker.
+    woken: [Condvar; MAX_WORKERS],
 }
 
 #[derive(Default)]
@@ -39,6 +40,9 @@ struct Queue {
     /// Until the queue is next empty, groups are checked however small they are.
     hurried: bool,
     stopped: bool,
+    /// The workers that are waiting. The last to finish is woken first, since its memory is the warmest, and so a light
+    /// load touches the memory of one worker only.
+    idle: Vec<usize>,
 }
 
 impl Queue {
@@ -79,9 +83,9 @@ impl Checker {
             shared: Arc::default(),
             _workers: Vec::new(),
         };
-        for _ in 0..cores.min(MAX_WORKERS) {
+        for worker in 0..cores.min(MAX_WORKERS) {
             let (shared, history, inbox) = (checker.shared.clone(), history.clone(), inbox.clone());
-            let work = move || shared.work(&network, &*history, &inbox);
+            let work = move || shared.work(worker, &network, &*history, &inbox);
             checker
                 ._workers
                 .push(Thread::spawn("checker", Priority::Checks, work)?);
@@ -96,15 +100,14 @@ impl Checker {
         queue.batches.push_back(batch);
         queue.due.get_or_insert_with(|| Instant::now() + MAX_WAIT);
         if queue.is_ready() && !was_ready {
-            self.shared.woken.notify_one();
+            self.shared.wake_one(&mut queue);
         }
     }
 
     pub fn hurry(&self) {
         let mut queue = self.shared.queue.lock();
-        if !queue.batches.is_empty() {
-            queue.hurried = true;
-            self.shared.woken.notify_one();
+        if !queue.batches.is_empty() && !std::mem::replace(&mut queue.hurried, true) {
+            self.shared.wake_one(&mut queue);
         }
     }
 
@@ -117,8 +120,8 @@ impl Checker {
 }
 
 impl Shared {
-    fn work(&self, network: &Hash, history: &dyn History, inbox: &Inbox) {
-        while let Some(group) = self.next_group() {
+    fn work(&self, worker: usize, network: &Hash, history: &dyn History, inbox: &Inbox) {
+        while let Some(group) = self.next_group(worker) {
             for (batch, mut checked) in group.iter().zip(check_batches(network, &group)) {
                 mark_funded(history, batch, &mut checked);
                 inbox.push_without_waking(
@@ -134,21 +137,32 @@ impl Shared {
         }
     }
 
-    fn next_group(&self) -> Option<Vec<Batch>> {
+    fn next_group(&self, worker: usize) -> Option<Vec<Batch>> {
         let mut queue = self.queue.lock();
-        self.woken
-            .wait_while(&mut queue, |queue| !queue.stopped && !queue.is_ready());
+        while !queue.stopped && !queue.is_ready() {
+            // A `parking_lot` wait ends only when it is notified, and whoever does that takes the worker off the list.
+            queue.idle.push(worker);
+            self.woken[worker].wait(&mut queue);
+        }
         let group = (!queue.stopped).then(|| queue.take_group());
         if queue.is_ready() {
-            self.woken.notify_one();
+            self.wake_one(&mut queue);
         }
         group
+    }
+
+    fn wake_one(&self, queue: &mut Queue) {
+        if let Some(worker) = queue.idle.pop() {
+            self.woken[worker].notify_one();
+        }
     }
 }
 
 impl Drop for Checker {
     fn drop(&mut self) {
         self.shared.queue.lock().stopped = true;
-        self.shared.woken.notify_all();
+        for woken in &self.shared.woken {
+            woken.notify_one();
+        }
     }
 }

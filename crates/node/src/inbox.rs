@@ -8,8 +8,9 @@
 
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
-use tokio::sync::OwnedSemaphorePermit;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::timeout_at;
 use trellis_replica::{Channel, Input};
 
 use crate::command::Command;
@@ -52,7 +53,7 @@ impl Urgency {
 #[derive(Default)]
 pub(crate) struct Inbox {
     state: Mutex<State>,
-    woken: Condvar,
+    woken: Notify,
 }
 
 #[derive(Default)]
@@ -72,6 +73,14 @@ impl State {
         !self.urgent.is_empty()
             || self.is_full()
             || (!self.deferred.is_empty() && self.defer_until.is_none())
+    }
+
+    fn move_to(&mut self, entries: &mut Vec<Entry>, now: Instant) {
+        if !self.deferred.is_empty() {
+            self.defer_until = Some(now + COALESCING_INTERVAL);
+        }
+        entries.append(&mut self.urgent);
+        entries.append(&mut self.deferred);
     }
 }
 
@@ -111,25 +120,19 @@ impl Inbox {
 
     /// Waits until there is work or until `deadline`, and moves all that waits into `entries`, the urgent first.
     /// It is false once the inbox is closed.
-    pub fn take(&self, deadline: Instant, entries: &mut Vec<Entry>) -> bool {
-        let mut state = self.state.lock();
-        let now = loop {
-            let now = Instant::now();
-            state.defer_until.take_if(|until| *until <= now);
-            if state.closed || state.is_ready() || now >= deadline {
-                break now;
-            }
-            let until = state
-                .defer_until
-                .map_or(deadline, |until| until.min(deadline));
-            self.woken.wait_until(&mut state, until);
-        };
-        if !state.deferred.is_empty() {
-            state.defer_until = Some(now + COALESCING_INTERVAL);
+    pub async fn take(&self, deadline: Instant, entries: &mut Vec<Entry>) -> bool {
+        loop {
+            let until = {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                state.defer_until.take_if(|until| *until <= now);
+                if state.closed || state.is_ready() || now >= deadline {
+                    state.move_to(entries, now);
+                    return !state.closed;
+                }
+                deadline.min(state.defer_until.unwrap_or(deadline))
+            };
+            let _ = timeout_at(until.into(), self.woken.notified()).await;
         }
-        entries.append(&mut state.urgent);
-        entries.append(&mut state.deferred);
-        !state.closed
     }
 
     /// Drops all that waits, and all that comes later.

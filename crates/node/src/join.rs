@@ -1,22 +1,21 @@
 //! Fetching the genesis from the seeds, for a node whose folder has none.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trellis_ledger::{Genesis, Hash};
 use trellis_replica::{Effect, Joining};
 
 use crate::clock::Clock;
-use crate::inbox::{Inbox, Item};
+use crate::inbox::Item;
 use crate::links::Links;
 
 const WARNING_GAP: Duration = Duration::from_secs(10);
 
 /// `None` if the inbox is closed first.
-pub(crate) fn fetch_genesis(network: Hash, links: Links, inbox: Arc<Inbox>) -> Option<Genesis> {
+pub(crate) fn fetch_genesis(network: Hash, links: Links) -> Option<Genesis> {
     let (mut joining, clock, mut entries) = (Joining::new(network), Clock::start(), Vec::new());
     let mut warn_at = Instant::now() + WARNING_GAP;
-    while inbox.take(clock.instant(joining.deadline()).min(warn_at), &mut entries) {
+    while links.receive(clock.instant(joining.deadline()).min(warn_at), &mut entries) {
         for entry in entries.drain(..) {
             if let Item::Input(input) = entry.item
                 && let Some(genesis) = joining.handle(input)

@@ -229,8 +229,8 @@ impl Node {
             &inbox,
             &Arc::new(Metrics::new()),
         )?;
-        let ((end, ended), inputs) = (oneshot::channel(), inbox.clone());
-        let fetch = move || drop(end.send(join::fetch_genesis(network, links, inputs)));
+        let (end, ended) = oneshot::channel();
+        let fetch = move || drop(end.send(join::fetch_genesis(network, links)));
         let _joining = Thread::spawn("joining", Priority::Votes, fetch)?;
         let genesis = tokio::select! {
             ended = ended => ended.ok().flatten(),

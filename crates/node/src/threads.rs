@@ -82,3 +82,43 @@ impl TaskThread {
         })
     }
 }
+
+/// Tasks with no thread of their own. They run only while some thread is inside one of these methods.
+pub(crate) struct LentRuntime(Option<runtime::Runtime>);
+
+impl LentRuntime {
+    pub fn new() -> io::Result<LentRuntime> {
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            // One round then runs every task that is ready, even with a task for each of a thousand peers.
+            .event_interval(4_096)
+            .build()?;
+        Ok(LentRuntime(Some(runtime)))
+    }
+
+    pub fn handle(&self) -> &runtime::Handle {
+        self.runtime().handle()
+    }
+
+    /// Runs the tasks that are ready, and then learns which sockets and timers are, without waiting for any.
+    pub fn run_one_round(&self) {
+        self.run_until(tokio::task::yield_now());
+    }
+
+    pub fn run_until<T>(&self, done: impl Future<Output = T>) -> T {
+        self.runtime().block_on(done)
+    }
+
+    fn runtime(&self) -> &runtime::Runtime {
+        self.0.as_ref().expect("only a drop takes it")
+    }
+}
+
+/// A runtime's own drop would panic inside another runtime, which is where a node that fails to start drops this.
+impl Drop for LentRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

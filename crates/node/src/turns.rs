@@ -51,6 +51,8 @@ impl Turns {
             reporter.report(&self.replica, now, closed.as_deref());
             self.note_length(began.elapsed());
 
+            self.links.flush();
+
             let checks_due = self.checker.deadline();
             let deadline = self.clock.instant(self.replica.deadline());
             let tick = began + self.replica.tick();
@@ -59,7 +61,7 @@ impl Turns {
             // A timer that fell due during the turn says nothing about load.
             self.replica
                 .note_tick(awake.saturating_duration_since(next_turn.max(ended.min(tick))));
-            if !self.inbox.take(
+            if !self.links.receive(
                 checks_due.map_or(deadline, |due| due.min(deadline)),
                 &mut entries,
             ) {

@@ -1,8 +1,11 @@
 //! Links with other nodes: mutually authenticated TLS over TCP, keyed to the trust map.
 //!
-//! A link is three connections, one for each [`Channel`], that come up and go down together. Each channel has a
-//! thread of its own, so a vote waits neither for a batch's bytes nor for their encryption, and history is decoded
-//! at a low priority. A fourth thread dials, accepts and runs handshakes.
+//! A link is three connections, one for each channel, that come up and go down together. Lanes and history each have
+//! a thread, so a vote waits neither for a batch's bytes nor for their encryption, and history is decoded at a low
+//! priority. A third thread dials, accepts and runs handshakes.
+//!
+//! Votes have no thread. They are small and many, and waking a thread costs more than reading one. So the replica's thread
+//! reads them all before a turn ([`Links::receive`]), and makes one write to each peer after it ([`Links::flush`]).
 
 mod compression;
 mod handshake;
@@ -18,18 +21,17 @@ mod tests;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use trellis_ledger::SecretKey;
 use trellis_ledger::trust::Roster;
-use trellis_replica::Channel;
 
 pub(crate) use table::LinkTable;
 
-use crate::inbox::Inbox;
+use crate::inbox::{Entry, Inbox};
 use crate::metrics::Metrics;
-use crate::threads::{Priority, TaskThread};
+use crate::threads::{LentRuntime, Priority, TaskThread};
 use crate::{Hooks, NodeConfig, NodeError};
 use handshake::Handshaker;
 use manager::{LinkManager, address_of};
@@ -41,8 +43,11 @@ const LANES_COALESCING: Duration = Duration::from_millis(5);
 pub(crate) struct Links {
     pub table: Arc<LinkTable>,
     roster: watch::Sender<Option<Arc<Roster>>>,
+    inbox: Arc<Inbox>,
     _manager: TaskThread,
-    _channel_threads: [TaskThread; 3],
+    votes: LentRuntime,
+    _lanes: TaskThread,
+    _history: TaskThread,
 }
 
 impl Links {
@@ -55,10 +60,16 @@ impl Links {
         metrics: &Arc<Metrics>,
     ) -> Result<Links, NodeError> {
         let bound = bind(config, address_of(&key.public(), &roster))?;
-        let [votes, lanes, history] =
-            Channel::ALL.map(|channel| channel_thread(channel, inbox.clone()));
-        let threads = [votes?, lanes?, history?];
-        let channel_threads = threads.each_ref().map(|thread| thread.handle.clone());
+        let votes = LentRuntime::new()?;
+        let (for_lanes, for_history) = (inbox.clone(), inbox.clone());
+        let lanes = TaskThread::spawn("lanes", Priority::Votes, move || {
+            for_lanes.wake_if_ready();
+            std::thread::sleep(LANES_COALESCING);
+        })?;
+        let history = TaskThread::spawn("history", Priority::Background, move || {
+            for_history.wake_if_ready()
+        })?;
+        let channel_threads = [votes.handle(), &lanes.handle, &history.handle].map(Clone::clone);
         let table = LinkTable::start(
             key.public(),
             hooks,
@@ -90,9 +101,25 @@ impl Links {
         Ok(Links {
             table,
             roster,
+            inbox: inbox.clone(),
             _manager: thread,
-            _channel_threads: threads,
+            votes,
+            _lanes: lanes,
+            _history: history,
         })
+    }
+
+    /// Reads the votes that have arrived, and then does as [`Inbox::take`]. While it waits, votes come and go.
+    pub fn receive(&self, deadline: Instant, entries: &mut Vec<Entry>) -> bool {
+        // The first round finds the sockets that have something, and the second reads them.
+        self.votes.run_one_round();
+        self.votes.run_one_round();
+        self.votes.run_until(self.inbox.take(deadline, entries))
+    }
+
+    /// Writes the votes that have been sent since the last call, as far as their sockets have room.
+    pub fn flush(&self) {
+        self.votes.run_one_round();
     }
 
     pub fn follow(&self, roster: Arc<Roster>) {
@@ -118,20 +145,5 @@ fn bind(
             Err(NodeError::Listen { address, error })
         }
         bound => Ok(bound.ok()),
-    }
-}
-
-fn channel_thread(channel: Channel, inbox: Arc<Inbox>) -> io::Result<TaskThread> {
-    match channel {
-        Channel::Votes => {
-            TaskThread::spawn("votes", Priority::Votes, move || inbox.wake_if_ready())
-        }
-        Channel::Lanes => TaskThread::spawn("lanes", Priority::Votes, move || {
-            inbox.wake_if_ready();
-            std::thread::sleep(LANES_COALESCING);
-        }),
-        Channel::History => TaskThread::spawn("history", Priority::Background, move || {
-            inbox.wake_if_ready()
-        }),
     }
 }

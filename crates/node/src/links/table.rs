@@ -204,12 +204,14 @@ impl LinkTable {
             .as_ref()
             .is_none_or(|interceptor| interceptor.incoming(from, &message, post))
         {
-            let urgency = Urgency::of(message.channel());
-            self.inbox.push_without_waking(
-                Item::Input(Input::Message { from, message }),
-                place,
-                urgency,
-            );
+            let channel = message.channel();
+            let item = Item::Input(Input::Message { from, message });
+            self.inbox
+                .push_without_waking(item, place, Urgency::of(channel));
+            // The other channels' threads do this when they run out of work.
+            if channel == Channel::Votes {
+                self.inbox.wake_if_ready();
+            }
         }
     }
 

@@ -36,7 +36,7 @@ fn a_member_that_dials_over_and_over_gets_a_few_links() {
             .map(|channel| runtime.block_on(handshaker.dial(&address, link_id, channel)));
     }
     let mut inputs = Vec::new();
-    member.inbox.take(Instant::now(), &mut inputs);
+    member.links.receive(Instant::now(), &mut inputs);
     let links = inputs
         .iter()
         .filter(|entry| matches!(entry.item, Item::Input(Input::LinkUp(_))))

@@ -2,16 +2,17 @@
 
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, TcpListener};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use trellis_ledger::trust::{Firm, NamedQuorumSet, Node, Role, Roster, TrustMap};
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 use trellis_replica::{Input, Message};
 
-use crate::inbox::{Entry, Inbox, Item};
+use crate::inbox::{Entry, Item};
 use crate::links::Links;
 use crate::metrics::Metrics;
+use crate::threads::{Priority, Thread};
 use crate::{Hooks, NodeConfig};
 
 pub const NETWORK: Hash = Hash([7; 32]);
@@ -65,9 +66,10 @@ pub fn roster(nodes: &[(u8, &str)]) -> Arc<Roster> {
 
 pub struct Peer {
     pub key: PublicKey,
-    pub links: Links,
-    pub inbox: Arc<Inbox>,
+    pub links: Arc<Links>,
     taken: VecDeque<Input>,
+    /// Dropping the sender ends the thread.
+    _ticking: (mpsc::Sender<()>, Thread),
 }
 
 impl Peer {
@@ -87,10 +89,20 @@ impl Peer {
         let (key, inbox, metrics) = (key(number), Arc::default(), Arc::new(Metrics::new()));
         let links =
             Links::start(config, &key, roster, &Hooks::default(), &inbox, &metrics).unwrap();
+        // A replica moves its votes in each turn, but a test attends to one peer at a time.
+        let (links, (alive, dropped)) = (Arc::new(links), mpsc::channel());
+        let ticked = links.clone();
+        let ticking = Thread::spawn("ticking", Priority::Votes, move || {
+            while dropped.recv_timeout(Duration::from_millis(1))
+                == Err(mpsc::RecvTimeoutError::Timeout)
+            {
+                ticked.flush();
+            }
+        });
         Peer {
             key: key.public(),
             links,
-            inbox,
+            _ticking: (alive, ticking.unwrap()),
             taken: VecDeque::new(),
         }
     }
@@ -104,7 +116,7 @@ impl Peer {
                 return found;
             }
             assert!(Instant::now() < deadline, "it never came");
-            self.inbox.take(deadline, &mut entries);
+            self.links.receive(deadline, &mut entries);
             let input = |Entry { item, .. }| {
                 if let Item::Input(input) = item {
                     Some(input)

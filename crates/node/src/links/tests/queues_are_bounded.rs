@@ -84,10 +84,10 @@ fn a_flood_takes_a_bounded_part_of_each_turn_and_leaves_other_channels_open() {
     // The entries are held and never handled, as by a replica that is stuck.
     let (deadline, mut held) = (Instant::now() + Duration::from_secs(60), Vec::new());
     while held.len() < 128 + 1 && Instant::now() < deadline {
-        two.inbox.take(deadline, &mut held);
+        two.links.receive(deadline, &mut held);
     }
-    two.inbox
-        .take(Instant::now() + Duration::from_millis(200), &mut held);
+    two.links
+        .receive(Instant::now() + Duration::from_millis(200), &mut held);
     assert_eq!(held.len(), 128 + 1);
 }
 
@@ -110,7 +110,7 @@ fn history_that_nobody_asked_for_never_reaches_the_replica() {
     assert!(one.next_message().1 == reply(1));
 
     let mut later = Vec::new();
-    one.inbox
-        .take(Instant::now() + Duration::from_millis(300), &mut later);
+    one.links
+        .receive(Instant::now() + Duration::from_millis(300), &mut later);
     assert!(later.is_empty());
 }
