@@ -12,14 +12,12 @@ pub struct Hash(pub [u8; 32]);
 
 hex_text!(Hash, 32, "hash");
 
-/// The order of the bytes. The first eight nearly always settle it, with no call to compare memory.
+/// The order of the bytes. Comparing them as numbers spares a call to compare memory.
 impl Ord for Hash {
     #[inline]
     fn cmp(&self, other: &Hash) -> Ordering {
-        let first_word = |hash: &Hash| u64::from_be_bytes(hash.0.as_chunks().0[0]);
-        first_word(self)
-            .cmp(&first_word(other))
-            .then_with(|| self.0.cmp(&other.0))
+        let half = |hash: &Hash, index: usize| u128::from_be_bytes(hash.0.as_chunks().0[index]);
+        (half(self, 0).cmp(&half(other, 0))).then_with(|| half(self, 1).cmp(&half(other, 1)))
     }
 }
 

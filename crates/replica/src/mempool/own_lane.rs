@@ -75,12 +75,15 @@ impl Mempool {
         if lane.queue.is_empty() {
             return false;
         }
-        let at_ms = if cx.membership.is_validator() {
-            lane.cut_ms(cx, &forecast(cx))
-        } else {
-            lane.oldest_ms + GATHER_MS
+        let is_full = lane.bytes >= cx.config.tuning.cut_bytes;
+        let gathered_ms = lane.oldest_ms + GATHER_MS;
+        // Even a full queue gathers, or a very busy lane would cut more batches than its peers' rate limits take.
+        let at_ms = match cx.membership.is_validator() {
+            true if is_full => lane.cut_ms(cx, &forecast(cx)).min(gathered_ms),
+            true => lane.cut_ms(cx, &forecast(cx)),
+            false => gathered_ms,
         };
-        lane.bytes >= cx.config.tuning.cut_bytes || cx.is_due(at_ms)
+        cx.is_due(at_ms)
     }
 
     /// Empties the queue into groups that each fit a batch, leaving out any that were answered meanwhile.

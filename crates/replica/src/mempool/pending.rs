@@ -1,7 +1,9 @@
 //! The payments that this node has taken on, and where each one is.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
+use hashbrown::{DefaultHashBuilder, HashSet};
+use indexmap::IndexMap;
 use trellis_ledger::{Hash, Payment, PublicKey};
 
 use super::limits::MAX_REFUSALS;
@@ -32,9 +34,10 @@ pub(super) struct Entry {
 
 #[derive(Default)]
 pub(super) struct Pending {
-    entries: BTreeMap<Hash, Entry>,
+    /// Its order follows from the insertions and removals alone, so the hasher's random seed never shows.
+    entries: IndexMap<Hash, Entry, DefaultHashBuilder>,
     /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
-    inputs: BTreeSet<u64>,
+    inputs: HashSet<u64>,
     bytes: u64,
     /// The payments that we lately rejected or found expired, and their order from the oldest.
     refusals: BTreeMap<Hash, Answer>,
@@ -144,7 +147,7 @@ impl Pending {
 
     /// Drops the payment if it is pending, and remembers an answer that refuses it for good.
     pub fn conclude(&mut self, id: &Hash, answer: Answer) {
-        if let Some(entry) = self.entries.remove(id) {
+        if let Some(entry) = self.entries.swap_remove(id) {
             for input in entry.payment.view().inputs() {
                 self.inputs.remove(&input);
             }
