@@ -7,9 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
-use trellis_ledger::{Checked, Hash, PaymentView, check_payments};
+use trellis_ledger::{Checked, Hash, Payment, PaymentView, check_payments};
 use trellis_replica::TryLater;
 
 use super::clients::Client;
@@ -18,7 +20,7 @@ use crate::answer_queue::StatusUpdate;
 use crate::command::{QueuePlaces, QueuedPayment, Screened};
 use crate::handle::Handle;
 
-/// A group takes no further submission once it has this many payments.
+/// The most payments that are checked as one. One bad signature makes its whole group cost several times as much.
 pub(super) const FULL_GROUP: usize = 512;
 /// While the replica refuses payments, it screens up to this many in one command. Most of those go no further.
 const FULL_SCREENING: usize = 32 * FULL_GROUP;
@@ -29,8 +31,9 @@ const BUSY_GAP: Duration = Duration::from_micros(500);
 const BATCHING_DELAY: Duration = Duration::from_millis(4);
 /// A payment costs a third as much in a group of this many as alone, and little less in one twice the size.
 const EFFICIENT_GROUP: usize = 24;
-/// Groups that are checked on worker threads at once. A client has one at a time, so clients take turns.
+/// Groups that are checked on worker threads at once. Clients take turns, and none can have all.
 const MAX_CHECKS: usize = 4;
+const MAX_CHECKS_EACH: usize = MAX_CHECKS - 1;
 /// For this long after a bad signature, none of its client's payments is checked on the API's own thread.
 const DISTRUST: Duration = Duration::from_secs(10);
 
@@ -69,7 +72,11 @@ impl Pipeline {
         tokio::spawn(async move {
             while let Some(mut group) = queued.recv().await {
                 let screens = is_refusing(&self.handle);
-                let most = if screens { FULL_SCREENING } else { FULL_GROUP };
+                let most = if screens {
+                    FULL_SCREENING
+                } else {
+                    MAX_CHECKS_EACH * FULL_GROUP
+                };
                 self.gather(&mut group, most, &mut queued).await;
                 if screens {
                     group.payments = screen(&self.handle, group.payments).await;
@@ -115,14 +122,14 @@ impl Pipeline {
     ) -> Vec<QueuedPayment> {
         let is_quick =
             signatures(&payments) <= FEW_SIGNATURES && Instant::now() >= self.distrust_until;
-        let network = self.network;
-        let check = move || check_signatures(&network, payments);
-        let (good, bad) = if is_quick {
-            check()
-        } else {
-            let _worker = self.checks.acquire().await;
-            tokio::task::spawn_blocking(check).await.unwrap_or_default()
+        let checked = match is_quick {
+            true => check_signatures(&self.network, &payments_of(&payments)),
+            false => self.check_on_workers(&payments).await,
         };
+        let mut checked = checked.into_iter();
+        let (good, bad): (Vec<_>, Vec<_>) = payments
+            .into_iter()
+            .partition(|_| checked.next().is_some_and(|checked| checked.signed));
         if let Some(client) = client.filter(|_| !bad.is_empty()) {
             client.charge_bad_signatures(bad.len(), signatures(&bad));
             self.distrust_until = Instant::now() + DISTRUST;
@@ -131,6 +138,27 @@ impl Pipeline {
             queued.subscriber.send(StatusUpdate::BadSignature);
         }
         good
+    }
+
+    /// A backlog is checked on several threads at once, so that one client's rate is not bound by one core.
+    async fn check_on_workers(&self, payments: &[QueuedPayment]) -> Vec<Checked> {
+        let check = async |group: Vec<Payment>| {
+            let (_worker, network) = (self.checks.acquire().await, self.network);
+            match spawn_blocking(move || check_signatures(&network, &group)).await {
+                Ok(checked) => checked,
+                // The node is stopping.
+                Err(_) => std::future::pending().await,
+            }
+        };
+        let groups: Vec<_> = payments
+            .chunks(FULL_GROUP)
+            .map(payments_of)
+            .map(check)
+            .collect();
+        stream::iter(groups)
+            .buffered(MAX_CHECKS_EACH)
+            .concat()
+            .await
     }
 }
 
@@ -160,22 +188,11 @@ fn signatures(payments: &[QueuedPayment]) -> usize {
         .sum()
 }
 
-/// Returns the well signed payments, and the others.
-fn check_signatures(
-    network: &Hash,
-    payments: Vec<QueuedPayment>,
-) -> (Vec<QueuedPayment>, Vec<QueuedPayment>) {
-    let views: Vec<PaymentView> = payments
-        .iter()
-        .map(|queued| queued.payment.view())
-        .collect();
-    // One bad signature makes its whole group cost several times as much.
-    let checked: Vec<Checked> = views
-        .chunks(FULL_GROUP)
-        .flat_map(|group| check_payments(network, group))
-        .collect();
-    let mut checked = checked.into_iter();
-    payments
-        .into_iter()
-        .partition(|_| checked.next().is_some_and(|checked| checked.signed))
+fn payments_of(queued: &[QueuedPayment]) -> Vec<Payment> {
+    queued.iter().map(|queued| queued.payment.clone()).collect()
+}
+
+fn check_signatures(network: &Hash, payments: &[Payment]) -> Vec<Checked> {
+    let views: Vec<PaymentView> = payments.iter().map(Payment::view).collect();
+    check_payments(network, &views)
 }
