@@ -58,6 +58,11 @@ impl Trust {
             && self.fbas.has_quorum_for(self.node, nodes, settled)
     }
 
+    /// Whether `nodes` hold a quorum, ours or not.
+    pub fn holds_any_quorum(&self, nodes: &NodeSet) -> bool {
+        !self.fbas.greatest_quorum(nodes, &NodeSet::EMPTY).is_empty()
+    }
+
     pub fn is_blocking(&self, nodes: &NodeSet) -> bool {
         !nodes.is_empty() && self.fbas.blocks(self.node, nodes)
     }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use trellis_quorum::NodeSet;
+
 use super::{Balloting, opening};
 use crate::BallotStatement::{Confirm, Externalize, Prepare};
 use crate::trust::{Grounds, Trust};
@@ -32,7 +34,7 @@ impl Balloting {
                 .tally
                 .grounds(trust, implies_vote, |s| s.implies_prepared(ballot))
                 .or(self
-                    .may_have_prepared(ballot)
+                    .is_lock_credible(trust, ballot)
                     .then_some(Grounds::BlockingSet))
             else {
                 continue;
@@ -63,15 +65,33 @@ impl Balloting {
         }
     }
 
-    /// Whether a peer's commit vote for `ballot` may rest on a statement that we have forgotten. Without that statement the
-    /// others might never learn of the lock, so the peer's word then does for a blocking set's.
-    fn may_have_prepared(&self, ballot: Ballot) -> bool {
+    /// Whether the word of those who vote to commit `ballot` does for a blocking set's. Their lock may rest on statements
+    /// that are lost for good, and the rest of us would then never learn of it.
+    fn is_lock_credible(&self, trust: &Trust, ballot: Ballot) -> bool {
+        if ballot.counter >= self.counter() {
+            return false;
+        }
         let counters = ballot.counter..=ballot.counter;
-        let is_locked = |said: &BallotStatement| said.votes_commit(ballot.value, &counters);
-        self.may_have_forgotten
-            && self.lock().is_none()
-            && ballot.counter < self.counter()
-            && !self.tally.who(is_locked).is_empty()
+        let locked = self
+            .tally
+            .who(|said| said.votes_commit(ballot.value, &counters));
+        let may_rest_on_us = self.may_have_forgotten && self.lock().is_none();
+        !locked.is_empty()
+            && (may_rest_on_us || ballot.counter > 1 && self.are_all_that_is_left(trust, locked))
+    }
+
+    /// Whether `nodes` make a quorum with those who have dropped out of the slot, while the rest make one of ours. The two
+    /// share nobody else. So `nodes` cannot all be lying, or they could fork the network anyway.
+    fn are_all_that_is_left(&self, trust: &Trust, nodes: NodeSet) -> bool {
+        let led_rounds = self.led_rounds();
+        if led_rounds == 0 || self.counter() <= led_rounds {
+            return false;
+        }
+        let active = self
+            .tally
+            .who(|said| said.ballot().counter >= self.counter());
+        trust.is_quorum(&active, &NodeSet::EMPTY)
+            && trust.holds_any_quorum(&((trust.counted - active) | nodes))
     }
 
     pub(super) fn accept_prepared(

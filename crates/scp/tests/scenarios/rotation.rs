@@ -2,7 +2,8 @@
 
 use trellis_scp::{Config, Path};
 
-use crate::node::{Node, led, network, trusts};
+use crate::node::{Node, led, mesh, network, trusts};
+use crate::notation::statement;
 
 fn follower(said: &str) -> Node {
     Node::new(led(4)).having_said(said).led_by(&[4, 1, 2, 3, 0])
@@ -380,4 +381,21 @@ fn after_the_first_leaders_one_that_waits_is_followed_though_we_know_of_no_lock(
     node.is_quiet().at_time(1_700).is_quiet();
     node.hears_at_once(&[4], "PREPARE 6x p=2x c=2 h=2 + ROUND 6")
         .says("PREPARE 6x + ROUND 6");
+}
+
+/// Node 1 is locked on a later ballot than ours, which it prepared with nodes that died unheard.
+#[test]
+fn a_lone_survivors_later_lock_releases_ours_only_where_it_could_fork_the_network_anyway() {
+    let keeps_its_lock = |config: Config, others: &[u16]| {
+        let timing = led(4).timing;
+        let mut node =
+            Node::new(Config { timing, ..config }).having_said("PREPARE 5x p=2x c=2 h=2 + ROUND 5");
+        node.hears_at_once(&[1], "PREPARE 5y p=3y p'=2x c=3 h=3 + ROUND 5");
+        node.hears_at_once(others, "PREPARE 5x + ROUND 5");
+        node.slot.advance(0);
+        let said = node.slot.take_statement();
+        said.is_none_or(|it| it.statement.ballot == statement("PREPARE 5x p=2x c=2 h=2").ballot)
+    };
+    assert!(!keeps_its_lock(mesh(2, 3), &[]));
+    assert!(keeps_its_lock(mesh(3, 4), &[2]));
 }
