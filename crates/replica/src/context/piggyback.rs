@@ -22,11 +22,8 @@ pub(super) struct Piggyback {
 impl Piggyback {
     /// Holds one of our own messages for `to`, until `until_ms` at the latest.
     pub fn hold(&mut self, to: NodeSet, message: Message, until_ms: u64) {
-        for (nodes, older) in &mut self.held {
-            if replaces(&message, older) {
-                *nodes = *nodes - to;
-            }
-        }
+        // Those of the older one's peers that are not in `to` have been sent the newer at once.
+        self.held.retain(|(_, older)| !replaces(&message, older));
         self.held.push((to, message));
         let due = self.deadlines.entry(until_ms).or_default();
         *due = *due | to;
@@ -105,6 +102,14 @@ mod tests {
         assert_eq!(piggyback.next_deadline(), Some(100));
         assert_eq!(piggyback.release(100), [(nodes(&[2]), Message::Due(7))]);
         assert_eq!(piggyback.next_deadline(), None);
+    }
+
+    #[test]
+    fn a_held_statement_never_leaves_after_a_newer_one_that_went_to_everyone_at_once() {
+        let mut piggyback = Piggyback::default();
+        piggyback.hold(nodes(&[1]), statement(5, 0), 100);
+        piggyback.hold(NodeSet::EMPTY, statement(5, 1), 150);
+        assert_eq!(piggyback.release(200), []);
     }
 
     #[test]
