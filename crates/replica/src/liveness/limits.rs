@@ -22,6 +22,8 @@ pub(super) const POLL_TIMEOUT_MS: u64 = 300;
 pub(super) const IN_FLIGHT_WINDOWS: u64 = 2;
 /// Peers that answer but leave a slot open for this long are of no use to a client either.
 pub(super) const STALLED_MS: u64 = 3 * OVERDUE_MS;
+/// After a slow slot they get twice its time, up to this, and for as long.
+pub(super) const MAX_STALLED_MS: u64 = 5 * STALLED_MS;
 
 // A node that is not held up loses none of its time.
 const _: () = assert!(PING_INTERVAL_MS < MAX_GAP_MS);

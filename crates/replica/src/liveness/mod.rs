@@ -20,7 +20,8 @@ use trellis_quorum::{NodeId, NodeSet};
 use self::clock::ListeningClock;
 use self::limits::{
     IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_MEAN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS,
-    PING_INTERVAL_MS, POLL_TIMEOUT_MS, PROBE_BACKOFF_MS, PROBE_TIMEOUT_MS, STALLED_MS,
+    MAX_STALLED_MS, PING_INTERVAL_MS, POLL_TIMEOUT_MS, PROBE_BACKOFF_MS, PROBE_TIMEOUT_MS,
+    STALLED_MS,
 };
 use crate::context::{Context, OVERDUE_MS, View};
 use crate::{Message, Now};
@@ -75,6 +76,10 @@ pub(crate) struct Liveness {
     polled_ms: u64,
     /// When the last ledger closed here.
     closed_ms: u64,
+    /// When the wait for the next ledger began.
+    awaited_ms: u64,
+    /// The longest such wait of late that did end, and when it did.
+    slowest: (u64, u64),
     /// The slot in which we last sought a way around.
     sought_in_slot: u64,
 }
@@ -108,6 +113,10 @@ impl Liveness {
     /// A ledger with a batch that we sent after we were cut off shows that relays carry us.
     pub fn on_ledger(&mut self, view: &View, ledger: &Ledger) {
         self.closed_ms = view.now.steady_ms;
+        let waited_ms = self.closed_ms.saturating_sub(self.awaited_ms);
+        if waited_ms >= self.slowest_wait_ms(view.now) {
+            self.slowest = (waited_ms, self.closed_ms);
+        }
         if self.reach == Reach::Stuck {
             self.reach = Reach::Direct;
         }
@@ -134,6 +143,7 @@ impl Liveness {
         let now_ms = self.clock.read(cx.now);
         // Among overlapping slots, the oldest may be long past its due time although ledgers keep closing.
         let awaited_ms = signs.due_ms.max(self.closed_ms);
+        self.awaited_ms = awaited_ms;
         let overdue_ms = cx.now.steady_ms.saturating_sub(awaited_ms);
         let events = self.conclude_poll(cx, now_ms, overdue_ms, signs.heard_through_relays);
         let is_suspicious = self.reach != Reach::Direct
@@ -176,7 +186,7 @@ impl Liveness {
             _ if is_cut_off && !is_relayed => Reach::CutOff {
                 since_tip: cx.tip(),
             },
-            _ if overdue_ms >= STALLED_MS => Reach::Stuck,
+            _ if overdue_ms >= self.patience_ms(cx.now) => Reach::Stuck,
             _ if is_cut_off => Reach::Relayed,
             _ => Reach::Direct,
         };
@@ -224,6 +234,20 @@ impl Liveness {
         cx.send_to(nodes, Message::Ping(cx.now.wall_ms));
         self.pinged_ms = now_ms;
         cx.wake_at(cx.now.steady_ms + PING_INTERVAL_MS);
+    }
+
+    fn slowest_wait_ms(&self, now: Now) -> u64 {
+        let (waited_ms, ended_ms) = self.slowest;
+        if now.steady_ms < ended_ms + MAX_STALLED_MS {
+            waited_ms
+        } else {
+            0
+        }
+    }
+
+    /// A network whose every slot is slow is not stalled, and its clients would do no better elsewhere.
+    fn patience_ms(&self, now: Now) -> u64 {
+        (2 * self.slowest_wait_ms(now)).clamp(STALLED_MS, MAX_STALLED_MS)
     }
 
     fn round_trip_ms(&self) -> u64 {

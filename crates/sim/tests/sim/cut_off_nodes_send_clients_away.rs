@@ -5,7 +5,7 @@
 use trellis_ledger::Payment;
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::{Answer, TryLater};
-use trellis_sim::{Broken, Fault, Graph, Plan, World};
+use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
 
 use crate::stage::{Scene, apart, play};
 
@@ -265,4 +265,24 @@ fn a_node_whose_overlapping_slots_are_slow_but_keep_closing_takes_payments() {
             Ok(())
         });
     }
+}
+
+/// Nothing closes for eight seconds at a time, although all nodes answer. Only the first such wait is news.
+#[test]
+fn a_node_whose_every_slot_is_slow_lets_its_clients_wait() {
+    play(plan(), |world| {
+        for is_first in [true, false, false] {
+            let deafness = world.begin(Fault::Deaf {
+                machines: (0..world.machine_count()).collect(),
+                to: Topic::Decision(world.height() + 1),
+            });
+            let payment = pay(world, 3);
+            world.run_for(3_000 + 8_000)?;
+            assert_eq!(world.last_answer(3, &payment) == STALLED, is_first);
+            world.end(deafness);
+            world.close_ledgers(1)?;
+            world.run_for(100)?;
+        }
+        Ok(())
+    });
 }
