@@ -72,9 +72,12 @@ impl Recovery {
         journal: &VoteJournal,
         sealers: &NodeSet,
     ) -> bool {
-        let roster = view.roster();
         convinces(view, view.membership, journal, sealers)
-            || self.catch_up.satisfies_newer_set(roster, sealers) && roster.holds_a_quorum(sealers)
+            || self.is_quorum_by_newer_set(view.roster(), sealers)
+    }
+
+    fn is_quorum_by_newer_set(&self, roster: &Roster, sealers: &NodeSet) -> bool {
+        self.catch_up.satisfies_newer_set(roster, sealers) && roster.holds_a_quorum(sealers)
     }
 
     /// Whether the first `count` headers of `run` may be replayed. They must be linked to our tip.
@@ -95,7 +98,9 @@ impl Recovery {
             .range(..count)
             .any(|header| journal.contradicts(header.sequence, header.value))
         {
-            return view.membership.is_quorum(&sealers);
+            // The liars that made us accept another value may be the very ones that our firm has since edited out.
+            return view.membership.is_quorum(&sealers)
+                || self.is_quorum_by_newer_set(view.roster(), &sealers);
         }
         // An operator who overrides amnesia from a slot has seen the network come that far. The nodes that would complete
         // our slice may have lost their disks too. This holds even if an override from an earlier slot has ended our amnesia.

@@ -2,9 +2,13 @@
 
 use trellis_ledger::trust::{Change, NamedQuorumSet, Node, Role};
 use trellis_quorum::NodeId;
+use trellis_replica::{Envelope, Message};
+use trellis_scp::{Statement, Value};
+use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Graph, Plan, World};
 
-use crate::stage::{Scene, apart, crash, nodes, play};
+use crate::stage::{Scene, apart, crash, nodes, play, with_liars};
 
 /// Machines 0 to 3 are firms that need three of themselves. Machines 4 and 5 are a firm that follows them. Those
 /// after them are a firm that needs itself whole, and both of 4 and 5.
@@ -117,4 +121,35 @@ fn what_such_a_watcher_says_is_relayed() {
             world.demand_progress(nodes(0..7)).map(drop)
         });
     }
+}
+
+/// Firm 4 needs all four of the others, so any one of them can make it accept a made-up value.
+#[test]
+fn a_firm_that_edits_out_a_liar_gets_past_the_value_that_the_liar_made_it_accept() {
+    let firms = |need, count| NamedQuorumSet::of_firms(need, (0..count).map(|at| format!("f{at}")));
+    let mut sets = vec![(1, firms(3, 4)); 4];
+    sets.push((1, firms(4, 4)));
+    let plan = with_liars(0, Graph::new("tiers", sets), &[(3, Lie::Meddle)]);
+    play(plan, |world| {
+        world.run_for(200)?;
+        let (slot, made_up) = (world.height() + 2, Value([7; 32]));
+        let network = world.slot_after(world.header(0)).network;
+        let lie = Envelope::sign(
+            &network,
+            &test_key("f3-1"),
+            slot,
+            99,
+            Statement::externalized(made_up),
+        );
+        world.forge(3, &[4], Message::Statement(lie));
+        world.wait_for("the slot", |world| world.tip_of(4) == Some(slot - 1))?;
+        world.begin(crash([3], Aftermath::Synced));
+        world.close_ledgers(10)?;
+        let vote = world.replica(4).unwrap().vote_in(slot).unwrap();
+        assert_eq!(vote.statement.accepted_commit(), Some(made_up));
+
+        let edit = world.sign_edit(4, Change::Trust(firms(3, 4)), 600_000);
+        assert!(world.submit_edit(0, edit));
+        world.wait_for("its return", |world| world.tip_of(4) > Some(slot + 10))
+    });
 }
