@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use trellis_ledger::trust::SignedEdit;
+use trellis_ledger::trust::{NamedQuorumSet, SignedEdit};
 use trellis_ledger::{Batch, Hash, Payment, PublicKey, SecretKey};
 use trellis_quorum::NodeId;
 use trellis_replica::{History, Input, Joining, Now, Replica};
@@ -96,6 +96,8 @@ pub struct Record {
     pub ever_closed: u64,
     pub ever_served: u64,
     pub snapshots_fetched: u64,
+    /// The quorum sets that peers have shown it as its firm's newer choice, under its admin's signature.
+    pub newer_sets: Vec<NamedQuorumSet>,
 }
 
 impl Machine {

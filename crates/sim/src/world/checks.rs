@@ -1,7 +1,8 @@
 //! Where the oracles look: at each start, each input, each effect and each answer of an intertwined node.
 
+use trellis_ledger::trust::{Change, Member, NamedQuorumSet};
 use trellis_ledger::{Hash, Header, Ledger};
-use trellis_quorum::NodeSet;
+use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::{
     Answer, Counters, Effect, Envelope, Halt, History, HistoryRequest, Input, Message, Recovered,
     Stage,
@@ -83,6 +84,18 @@ impl World {
                     .filter(|_| honest && Some(told.nonce) == machine.record.nonce)
                 {
                     machine.record.votes.show(shown);
+                }
+            }
+            Message::NewerSet(signed) => {
+                let machine = &mut self.machines[at];
+                if let Change::Trust(set) = &signed.edit.change
+                    && signed.edit.firm == self.roster.firm(machine.node).name
+                    && !machine.record.newer_sets.contains(set)
+                    && signed
+                        .verify(&self.roster, self.maps.state.rulebook())
+                        .is_ok()
+                {
+                    machine.record.newer_sets.push(set.clone());
                 }
             }
             Message::Statement(said) if said.node != *from && self.plan.liars.is_empty() => {
@@ -234,7 +247,11 @@ impl World {
             | unreliable;
         let installed = self.machines[at].restarts.iter();
         let mut restarts = installed.filter_map(|signed| signed.edit.restart());
+        // A firm that has chosen another set takes the ledgers before that edit from a quorum that satisfies the new one.
+        let mut newer_sets = self.machines[at].record.newer_sets.iter();
         let backed = fbas.has_quorum_for(node, &behind_it, &unreliable)
+            || self.roster.holds_a_quorum(&behind_it)
+                && newer_sets.any(|set| self.is_satisfied(set, behind_it))
             || restarts.any(|restart| {
                 let survivors = restart.quorum_set(&self.roster);
                 restart.map == self.maps.state.roster().hash()
@@ -258,6 +275,21 @@ impl World {
         );
         self.log.record(self.now_ms, what);
         Ok(())
+    }
+
+    /// A member that has no validator in the present map counts as agreeing.
+    fn is_satisfied(&self, set: &NamedQuorumSet, by: NodeSet) -> bool {
+        let roster = &self.roster;
+        let agrees = |member: &&Member| match member {
+            Member::Group(group) => self.is_satisfied(group, by),
+            Member::Firm(name) | Member::Validator(name) => {
+                let is_named =
+                    |it: &NodeId| [&roster.firm(*it).name, &roster.node(*it).name].contains(&name);
+                let named: NodeSet = roster.validators().iter().filter(is_named).collect();
+                named.is_empty() || (named & by).len() > (named - by).len()
+            }
+        };
+        set.members.iter().filter(agrees).count() >= set.need as usize
     }
 
     pub(super) fn check_submission(&mut self, at: usize, id: Hash, answer: Answer) -> Verdict {

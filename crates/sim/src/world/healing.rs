@@ -51,11 +51,10 @@ impl World {
         if due.is_empty() {
             return self.run_for(5_000);
         }
-        if !self.demand_progress(due)? {
+        if !(self.demand_progress(due)? && self.await_skipped_ledgers(due)?) {
             // An edit that was still under way has changed who is intact.
             return self.heal();
         }
-        self.await_skipped_ledgers(due)?;
         due.iter().try_for_each(|node| {
             self.attributed_to(node.index(), |world| world.check_history(node.index()))
         })?;
@@ -313,18 +312,25 @@ impl World {
         Ok(())
     }
 
-    /// The nodes fetch the ledgers that snapshots let them skip.
-    fn await_skipped_ledgers(&mut self, due: NodeSet) -> Verdict {
+    /// The nodes fetch the ledgers that snapshots let them skip. It too returns false if the trust map changes.
+    fn await_skipped_ledgers(&mut self, due: NodeSet) -> Result<bool, crate::Broken> {
+        let maps = self.past_maps.len();
+        let has_changed = |world: &World| world.past_maps.len() > maps;
         let lacking = |world: &World| {
             let mut machines = due.iter().map(NodeId::index);
             machines.find(|at| world.replica(*at).is_none() || !world.gaps(*at).is_empty())
         };
-        self.run_until(RECOVERY_BOUND_MS, |world| lacking(world).is_none())?;
+        self.run_until(RECOVERY_BOUND_MS, |world| {
+            lacking(world).is_none() || has_changed(world)
+        })?;
+        if has_changed(self) {
+            return Ok(false);
+        }
         if let Some(at) = lacking(self) {
             let gaps = self.gaps(at);
             ensure!(false, Durability, "node {at} still lacks ledgers {gaps:?}");
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Every ledger is in the node's log, whole. One with a damaged disk may not know of that yet.
