@@ -317,10 +317,13 @@ impl Slot {
         self.accepted_commit().filter(|_| self.is_over())
     }
 
-    /// Whether we have externalized `value`, or it is that of the highest ballot that we have confirmed as prepared.
+    /// Whether we have externalized `value`, or it is that of the highest ballot that we have confirmed as prepared,
+    /// or a quorum has accepted its commit. That need not be one of ours, which may be waiting for our own vote.
     pub fn is_backed_by_quorum(&self, value: Value) -> bool {
         let prepared = self.balloting.confirmed_prepared().map(|high| high.value);
+        let committed = self.balloting.committed_to(value);
         self.externalized().or(prepared) == Some(value)
+            || !committed.is_empty() && self.trust.holds_any_quorum(&committed)
     }
 
     /// Whether the slot seems stuck on a lock on `value`, which we could help to prepare if we found the value valid.

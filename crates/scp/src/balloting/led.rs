@@ -115,6 +115,11 @@ impl Balloting {
         !gone.is_empty() && !trust.is_quorum(&(trust.counted - gone), &NodeSet::EMPTY)
     }
 
+    /// Those who have accepted a commit of `value`.
+    pub fn committed_to(&self, value: Value) -> NodeSet {
+        self.tally.who(|said| said.accepted_commit() == Some(value))
+    }
+
     pub fn externalized_nodes(&self) -> NodeSet {
         self.tally.externalized()
     }

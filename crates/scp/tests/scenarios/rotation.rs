@@ -3,7 +3,7 @@
 use trellis_scp::{Config, Path};
 
 use crate::node::{Node, led, mesh, network, trusts};
-use crate::notation::statement;
+use crate::notation::{statement, value};
 
 fn follower(said: &str) -> Node {
     Node::new(led(4)).having_said(said).led_by(&[4, 1, 2, 3, 0])
@@ -398,4 +398,16 @@ fn a_lone_survivors_later_lock_releases_ours_only_where_it_could_fork_the_networ
     };
     assert!(!keeps_its_lock(mesh(2, 3), &[]));
     assert!(keeps_its_lock(mesh(3, 4), &[2]));
+}
+
+/// Nodes 1 and 2 need only each other. We need any two of 0, 1 and 3, so they neither block us nor satisfy us. If our
+/// clock finds their value too early, only this lets us vote for it.
+#[test]
+fn a_value_is_backed_by_a_quorum_that_is_not_ours() {
+    let (ours, theirs) = (trusts(2, &[0, 1, 3]), trusts(2, &[1, 2]));
+    let mut node = Node::new(network(vec![ours.clone(), theirs.clone(), theirs, ours]));
+    node.hears(&[1], "EXTERNALIZE 1m h=1").is_quiet();
+    assert!(!node.slot.is_backed_by_quorum(value('m')));
+    node.hears(&[2], "EXTERNALIZE 1m h=1").is_quiet();
+    assert!(node.slot.is_backed_by_quorum(value('m')));
 }
