@@ -150,7 +150,7 @@ fn read_forwarded<R: std::io::Read>(reader: &mut R) -> std::io::Result<Vec<Batch
 /// With whom the sender can share a forwarder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Region {
-    /// The first node in the trust map that is near the sender. Nodes that name the same one are near each other.
+    /// The region's label, which is the key of one of its nodes.
     pub anchor: PublicKey,
     /// False while its own lane keeps its uplink busy.
     pub will_forward: bool,

@@ -27,12 +27,18 @@ pub(super) const EARLY_CUT_MS: u64 = 200;
 
 /// Nodes are in one region if a message between them takes no longer than this. It is what a forwarder may add.
 pub(super) const NEAR_MS: u64 = 20;
+/// A node joins no region whose label is the key of a node further off than this.
+pub(super) const FARTHEST_ANCHOR_MS: u64 = 3 * NEAR_MS;
 /// How often a node reconsiders its region, and whether it will forward.
 pub(super) const SURVEY_MS: u64 = 2_000;
 /// A validator forwards nothing while the copies of its own batches come to more than all lanes' bytes over this.
 pub(super) const BUSY_LANE_DIVISOR: usize = 3;
 /// For how long, by the wall clock, the small batches of one region keep their forwarders.
 pub(super) const DUTY_MS: u64 = 200;
+/// Forwarded batches wait for their signatures to be checked together until there are this many...
+pub(super) const MAX_UNVERIFIED_BATCHES: usize = 64;
+/// ...or for this long, unless they are needed sooner.
+pub(super) const MAX_UNVERIFIED_MS: u64 = 100;
 /// A batch of this size has forwarders of its own.
 pub(super) const LARGE_BATCH_BYTES: usize = 4 << 10;
 /// For how many windows a node that asked is sent to directly.

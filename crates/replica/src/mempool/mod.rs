@@ -23,7 +23,7 @@ use trellis_ledger::{Batch, BatchRef, Checked, Hash, Payment, PaymentView, Publi
 use self::exclusion::Exclusion;
 use self::forwarding::Forwarding;
 use self::handoff::Packers;
-use self::limits::LOST_MS;
+use self::limits::{LOST_MS, MAX_UNVERIFIED_MS};
 use self::own_lane::Lane;
 use self::pending::{Location, Pending};
 use self::region::Survey;
@@ -42,6 +42,9 @@ pub(crate) struct Mempool {
     packers: Packers,
     spreading: Spreading,
     forwarding: Forwarding,
+    /// Batches from forwarders, whose signatures have yet to be checked, and when the first came.
+    unverified: Vec<Batch>,
+    unverified_since_ms: u64,
     survey: Survey,
     exclusion: Exclusion,
     /// Since when no pending payment has had an answer.
@@ -186,9 +189,13 @@ impl Mempool {
     }
 
     /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.
-    pub fn step_spreading(&mut self, cx: &mut Context) {
+    pub fn step_spreading(&mut self, cx: &mut Context) -> Result<(), Halt> {
         self.forwarding.flush(cx);
         self.survey.step(cx);
+        if !self.unverified.is_empty() && cx.is_due(self.unverified_since_ms + MAX_UNVERIFIED_MS) {
+            self.verify_forwarded(cx)?;
+        }
+        Ok(())
     }
 
     /// Sends a peer those of our batches that no ledger has taken, since it may have missed them.

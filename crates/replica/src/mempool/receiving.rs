@@ -3,7 +3,7 @@
 use trellis_ledger::{Batch, Hash, PublicKey, check_authors};
 
 use super::Mempool;
-use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, POOL_LEDGERS};
+use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use crate::context::{Cause, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::pool::Held;
@@ -59,18 +59,26 @@ impl Mempool {
         Ok(())
     }
 
-    /// Batches from a forwarder. Their authors' signatures are checked together.
-    pub fn on_forwarded(
-        &mut self,
-        cx: &mut Context,
-        batches: Vec<Batch>,
-        is_asked_for: impl Fn(&Batch) -> bool,
-    ) -> Result<(), Halt> {
+    /// Batches from a forwarder. They stay out of the pool until [`Mempool::verify_forwarded`].
+    pub fn on_forwarded(&mut self, cx: &mut Context, batches: Vec<Batch>) -> Result<(), Halt> {
+        if self.unverified.is_empty() {
+            self.unverified_since_ms = cx.now.steady_ms;
+        }
+        self.unverified.extend(batches);
+        if self.unverified.len() >= MAX_UNVERIFIED_BATCHES {
+            self.verify_forwarded(cx)?;
+        }
+        Ok(())
+    }
+
+    /// Checks the authors' signatures on all forwarded batches together, which costs a third of checking each message's
+    /// alone, and takes the good ones in. Call it before anything that needs the pool to be complete.
+    pub fn verify_forwarded(&mut self, cx: &mut Context) -> Result<(), Halt> {
+        let batches = std::mem::take(&mut self.unverified);
         let verdicts = check_authors(cx.network, &batches);
         for (batch, is_signed) in batches.into_iter().zip(verdicts) {
             if is_signed {
-                let asked_for = is_asked_for(&batch);
-                self.receive(cx, batch, Route::Forwarded, asked_for)?;
+                self.receive(cx, batch, Route::Forwarded, false)?;
             }
         }
         Ok(())

@@ -1,11 +1,15 @@
 //! Finding out which region this node is in, and telling the lanes that spread batches to it.
 //!
-//! Nobody configures a region. This is lowest-id clustering: each node names the first node in the map that is near it.
-//! A wrong or false answer costs only time, since a node that is alone in its region is sent to directly.
+//! Nobody configures a region. They form by label propagation: each node takes the label that most of the nodes near it
+//! have. So it needs quick round trips with only a few of them, which even a busy machine gets, and a liar is outvoted.
+//! A wrong answer costs only time, and a node that is alone in its region is sent to directly.
+
+use std::cmp::Reverse;
 
 use trellis_ledger::{Batch, PublicKey};
+use trellis_quorum::NodeSet;
 
-use super::limits::{BUSY_LANE_DIVISOR, NEAR_MS, SURVEY_MS};
+use super::limits::{BUSY_LANE_DIVISOR, FARTHEST_ANCHOR_MS, NEAR_MS, SURVEY_MS};
 use super::spreading::largest_group;
 use crate::context::{Context, View};
 use crate::{Message, Region};
@@ -37,7 +41,7 @@ impl Survey {
             return;
         }
         let region = cx.is_large().then(|| Region {
-            anchor: anchor(cx),
+            anchor: commonest_label(cx, self.announced.map_or(cx.key, |it| it.anchor)),
             will_forward: !self.is_busy(cx),
         });
         if let Some(region) = region.filter(|region| self.announced != Some(*region)) {
@@ -63,8 +67,22 @@ impl Survey {
     }
 }
 
-fn anchor(view: &View) -> PublicKey {
-    let near = view.peers.ever_within(NEAR_MS) | view.membership.only_me();
-    let first = near.iter().next();
-    first.map_or(view.key, |node| view.key_of(node))
+/// `own` is our label so far. Ties go to the lowest.
+fn commonest_label(view: &View, own: PublicKey) -> PublicKey {
+    let near = view.peers.ever_within(NEAR_MS);
+    let mut regions = view.peers.by_region();
+    regions.entry(own).or_default();
+    // Where nodes lie in a long chain, each near the next, one label would otherwise spread along all of it.
+    let far = view.peers.linked() - view.peers.ever_within(FARTHEST_ANCHOR_MS);
+    regions.retain(|label, _| view.roster().id(label).is_none_or(|it| !far.contains(it)));
+    let votes = |(label, nodes): (PublicKey, NodeSet)| {
+        (
+            (nodes & near).len() + usize::from(label == own),
+            Reverse(label),
+        )
+    };
+    match regions.into_iter().map(votes).max() {
+        Some((1.., Reverse(label))) => label,
+        _ => view.key,
+    }
 }

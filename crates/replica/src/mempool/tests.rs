@@ -132,9 +132,8 @@ fn a_forgery_from_a_forwarder_is_dropped_and_what_came_with_it_is_kept() {
         Vec::new(),
     );
     let bundle = [&genuine[..], &[forged.unwrap()]].concat();
-    mempool
-        .on_forwarded(&mut node.cx(), bundle, |_| false)
-        .unwrap();
+    mempool.on_forwarded(&mut node.cx(), bundle).unwrap();
+    mempool.verify_forwarded(&mut node.cx()).unwrap();
     assert_eq!(mempool.pool().iter().len(), genuine.len());
     assert!(mempool.pool().iter().all(|batch| genuine.contains(batch)));
 }
@@ -147,7 +146,7 @@ fn no_author_can_have_more_copies_made_than_a_group_needs() {
     mempool
         .on_spread(&mut node.cx(), &author, false, batch.clone(), &to)
         .unwrap();
-    mempool.step_spreading(&mut node.cx());
+    mempool.step_spreading(&mut node.cx()).unwrap();
     let sent = node.sent().pop().unwrap();
     assert_eq!(
         (sent.to.len(), sent.message),

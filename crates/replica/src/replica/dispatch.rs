@@ -63,6 +63,9 @@ impl Replica {
             recovery,
             ..
         } = self;
+        if let Message::Outline(_) | Message::WantBatches(_) | Message::WantOutlined(_) = message {
+            mempool.verify_forwarded(cx)?;
+        }
         match message {
             Message::WantProposal(_)
             | Message::WantBatches(_)
@@ -103,9 +106,7 @@ impl Replica {
             Message::Spread { to, batch } => {
                 mempool.on_spread(cx, &from, consensus.is_missing(&batch), batch, &to)?
             }
-            Message::Forwarded(batches) => {
-                mempool.on_forwarded(cx, batches, |batch| consensus.is_missing(batch))?
-            }
+            Message::Forwarded(batches) => mempool.on_forwarded(cx, batches)?,
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
             Message::WantBatches(hashes) => mempool.serve_batches(cx, from, &hashes),
             Message::WantOutlined(ids) => mempool.serve_outlined(cx, from, &ids),

@@ -217,6 +217,7 @@ impl Replica {
         let (in_lockstep, mut validated) = (self.recovery.is_in_lockstep(), false);
         for value in self.consensus.wanted(slot) {
             let cx = &mut self.shared.context();
+            self.mempool.verify_forwarded(cx)?;
             if self
                 .consensus
                 .gather_body(cx, self.mempool.pool(), slot, value, in_lockstep)
@@ -261,6 +262,7 @@ impl Replica {
                 if !cx.is_large() {
                     self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
                 }
+                self.mempool.verify_forwarded(cx)?;
                 self.mempool.authenticate(cx);
                 self.consensus.sign_proposal(cx, slot, self.mempool.pool())
             }
@@ -408,7 +410,7 @@ impl Replica {
 
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
-        self.mempool.step_spreading(cx);
+        self.mempool.step_spreading(cx)?;
         if !self
             .mempool
             .is_cut_due(cx, |view| self.consensus.forecast(view))
