@@ -30,7 +30,9 @@ pub(super) const NEAR_MS: u64 = 20;
 /// A node joins no region whose label is the key of a node further off than this.
 pub(super) const FARTHEST_ANCHOR_MS: u64 = 3 * NEAR_MS;
 /// How often a node reconsiders its region, and whether it will forward.
-pub(super) const SURVEY_MS: u64 = 2_000;
+pub(super) const SURVEY_MS: u64 = 500;
+/// Lanes' bytes are averaged over about this many surveys.
+pub(super) const AVERAGED_SURVEYS: usize = 4;
 /// A validator forwards nothing while the copies of its own batches come to more than all lanes' bytes over this.
 pub(super) const BUSY_LANE_DIVISOR: usize = 3;
 /// For how long, by the wall clock, the small batches of one region keep their forwarders.

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use trellis_ledger::{Batch, PublicKey};
 use trellis_quorum::NodeSet;
 
-use super::limits::{BUSY_LANE_DIVISOR, FARTHEST_ANCHOR_MS, NEAR_MS, SURVEY_MS};
+use super::limits::{AVERAGED_SURVEYS, BUSY_LANE_DIVISOR, FARTHEST_ANCHOR_MS, NEAR_MS, SURVEY_MS};
 use super::spreading::largest_group;
 use crate::context::{Context, View};
 use crate::{Message, Region};
@@ -18,7 +18,7 @@ use crate::{Message, Region};
 pub(super) struct Survey {
     announced: Option<Region>,
     next_ms: u64,
-    /// Of the batches since the last survey.
+    /// Of recent batches.
     own_bytes: usize,
     all_bytes: usize,
 }
@@ -50,7 +50,8 @@ impl Survey {
         *self = Survey {
             announced: region,
             next_ms: cx.now.steady_ms + SURVEY_MS,
-            ..Survey::default()
+            own_bytes: self.own_bytes - self.own_bytes / AVERAGED_SURVEYS,
+            all_bytes: self.all_bytes - self.all_bytes / AVERAGED_SURVEYS,
         };
     }
 
