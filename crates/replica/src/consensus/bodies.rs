@@ -104,7 +104,7 @@ impl Consensus {
             self.pacer.want(cx, slot);
         }
         let is_wanted = has_room || self.is_fetching(&proposal.value);
-        let hard_to_get = self.outlines.finish(&proposal);
+        let hard_to_get = self.outlines.finish(&proposal, is_direct);
         match self.find_mut(slot) {
             Some(open) if is_wanted => {
                 open.hard_to_get.extend(hard_to_get);

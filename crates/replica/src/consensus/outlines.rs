@@ -11,9 +11,10 @@ use crate::message::MAX_WANTED_BATCHES;
 use crate::pool::Pool;
 use crate::{Outline, ShortIds};
 
-/// By slot and proposer.
+/// By slot and proposer. Each gets one, and `None` marks one that is done with. With more, a leader could go on getting
+/// new batches past our budgets.
 #[derive(Default)]
-pub(super) struct Outlines(BTreeMap<(u64, PublicKey), Unfilled>);
+pub(super) struct Outlines(BTreeMap<(u64, PublicKey), Option<Unfilled>>);
 
 struct Unfilled {
     outline: Outline,
@@ -28,23 +29,27 @@ struct Unfilled {
 impl Outlines {
     fn find(&mut self, slot: u64, value: &Hash) -> Option<&mut Unfilled> {
         let mut of_slot = self.0.iter_mut().filter(|((it, _), _)| *it == slot);
-        of_slot.find_map(|(_, unfilled)| (unfilled.value == *value).then_some(unfilled))
+        of_slot.find_map(|(_, unfilled)| unfilled.as_mut().filter(|it| it.value == *value))
     }
 
     pub fn proposer_of(&self, value: &Hash) -> Option<PublicKey> {
-        let unfilled = self.0.values().find(|it| it.value == *value)?;
+        let unfilled = self.0.values().flatten().find(|it| it.value == *value)?;
         Some(unfilled.outline.value.proposer)
     }
 
     pub fn is_missing(&self, batch: &Batch) -> bool {
-        let mut missing = self.0.values().filter_map(|it| it.missing.as_ref());
+        let mut missing = self
+            .0
+            .values()
+            .flatten()
+            .filter_map(|it| it.missing.as_ref());
         missing.any(|ids| ids.contains(&batch.hash()))
     }
 
     /// Also drops the outlines of slots before `first_slot`.
     pub fn forget_missing(&mut self, first_slot: u64) {
         self.0.retain(|(slot, _), unfilled| {
-            unfilled.missing = None;
+            unfilled.iter_mut().for_each(|it| it.missing = None);
             *slot >= first_slot
         });
     }
@@ -59,13 +64,14 @@ impl Outlines {
     }
 
     /// Drops the outline of a proposal that has come whole. Returns the batches that were hard to get for it.
-    pub fn finish(&mut self, Proposal { value, manifest }: &Proposal) -> Vec<Hash> {
-        let key = (value.sequence, value.proposer);
-        let finished = self
-            .0
-            .extract_if(key..=key, |_, it| it.outline.value == *value)
-            .next();
-        let Some(late) = finished.and_then(|(_, unfilled)| unfilled.hard_to_get) else {
+    /// A false manifest counts only from the proposer, or anyone could have us drop an honest outline.
+    pub fn finish(&mut self, proposal: &Proposal, is_direct: bool) -> Vec<Hash> {
+        let Proposal { value, manifest } = proposal;
+        let is_finished =
+            |it: &mut Unfilled| it.outline.value == *value && (is_direct || proposal.is_whole());
+        let held = self.0.get_mut(&(value.sequence, value.proposer));
+        let finished = held.and_then(|unfilled| unfilled.take_if(is_finished));
+        let Some(late) = finished.and_then(|unfilled| unfilled.hard_to_get) else {
             return Vec::new();
         };
         let listed = manifest.iter().map(|entry| entry.hash);
@@ -117,7 +123,7 @@ impl Consensus {
                 missing: None,
                 hard_to_get: None,
             };
-            self.outlines.0.insert((slot, *from), unfilled);
+            (self.outlines.0.entry((slot, *from))).or_insert(Some(unfilled));
         }
     }
 

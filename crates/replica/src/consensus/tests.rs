@@ -7,7 +7,7 @@ use crate::pool::{Held, Pool};
 use crate::seal_book::SealBook;
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
 use crate::vote_journal::VoteJournal;
-use crate::{Envelope, Journal, JournalEntry, Message};
+use crate::{Envelope, Journal, JournalEntry, Message, Outline};
 
 /// Consensus at the genesis, with a pool that the test fills.
 struct Voter {
@@ -173,4 +173,34 @@ fn a_peer_that_contradicts_itself_leaves_evidence() {
         voter.hear(peer, 1, Hash([value; 32]));
     }
     assert!(voter.consensus.journal().evidence().keys().eq([&key(liar)]));
+}
+
+/// The batches that an outline lacks get past every budget.
+#[test]
+fn a_leader_cannot_go_on_adding_batches_to_its_outline() {
+    let mut voter = Voter::new(Some(Journal::default()));
+    let batches = [0, 1].map(|input| {
+        let payment = voter.node.payment(input, "bob");
+        voter.node.batch(PEERS[1], Vec::new(), &[&payment])
+    });
+    let view = voter.node.view();
+    let listing = |batch| Vec::from_iter(view.state.refer_to(batch));
+    let value = Proposal::sign(&secret(PEERS[0]), view.state.slot(1), 0, Vec::new()).value;
+    let outlines = batches.each_ref().map(|batch| {
+        let (value, manifest) = (value.clone(), listing(batch));
+        Outline::of(&Proposal { value, manifest })
+    });
+    for peer in PEERS {
+        voter.hear(peer, 1, value.hash());
+    }
+    let mut were_missing = Vec::new();
+    for (outline, batch) in outlines.into_iter().zip(&batches) {
+        let cx = &mut voter.node.cx();
+        (voter.consensus).on_outline(cx, &voter.pool, &key(PEERS[0]), outline);
+        voter.step(1);
+        were_missing.push(voter.consensus.is_missing(batch));
+        voter.hold(batch);
+        voter.step(1);
+    }
+    assert_eq!(were_missing, [true, false]);
 }
