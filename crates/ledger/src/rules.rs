@@ -74,7 +74,7 @@ impl State {
     }
 
     /// The same, for a caller that may know what `funding` comes to without reading.
-    pub(crate) fn judge_with<E>(
+    pub fn judge_with<E>(
         &self,
         payment: PaymentView,
         close_time_ms: u64,

@@ -123,7 +123,7 @@ impl Shared {
     fn work(&self, worker: usize, network: &Hash, history: &dyn History, inbox: &Inbox) {
         while let Some(group) = self.next_group(worker) {
             for (batch, mut checked) in group.iter().zip(check_batches(network, &group)) {
-                mark_funded(history, batch, &mut checked);
+                mark_funded(history, &Vec::from_iter(batch.payments()), &mut checked);
                 inbox.push_without_waking(
                     Item::Input(Input::Checked {
                         batch: batch.hash(),

@@ -1,17 +1,17 @@
-//! Reading a batch's inputs as it arrives, and not when its ledger is applied.
+//! Reading payments' inputs as they arrive, and not when the replica judges them.
 //!
 //! An input that is not in memory costs a read of the disk, and a ledger has tens of thousands. Outputs never change,
 //! so whether they fund a payment can be settled long before, on another thread, while nobody is waiting.
 
-use trellis_ledger::{Batch, Checked};
+use trellis_ledger::{Checked, PaymentView};
 
 use crate::History;
 
 /// Sets [`Checked::funded`] wherever the outputs at hand show it. The rest is left for apply to judge.
-pub fn mark_funded(history: &dyn History, batch: &Batch, checked: &mut [Checked]) {
+pub fn mark_funded(history: &dyn History, payments: &[PaymentView], checked: &mut [Checked]) {
     let signed = || {
-        batch
-            .payments()
+        payments
+            .iter()
             .zip(checked.iter())
             .filter(|(_, checked)| checked.signed)
     };
@@ -21,8 +21,8 @@ pub fn mark_funded(history: &dyn History, batch: &Batch, checked: &mut [Checked]
         return;
     };
     let mut rest = &outputs[..];
-    for (payment, checked) in batch
-        .payments()
+    for (payment, checked) in payments
+        .iter()
         .zip(checked)
         .filter(|(_, checked)| checked.signed)
     {

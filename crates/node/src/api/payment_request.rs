@@ -102,6 +102,7 @@ impl PaymentRequest {
                 },
                 id,
                 payment,
+                funded: false,
                 attempt: classify(index, life_ms.min(charter.max_lifetime_ms)),
             });
         }

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use trellis_ledger::{Checked, Hash, Payment, PaymentView, check_payments};
-use trellis_replica::TryLater;
+use trellis_replica::{History, TryLater, mark_funded};
 
 use super::clients::Client;
 use super::coalescing::coalesce_wake_ups;
@@ -123,13 +123,19 @@ impl Pipeline {
         let is_quick =
             signatures(&payments) <= FEW_SIGNATURES && Instant::now() >= self.distrust_until;
         let checked = match is_quick {
-            true => check_signatures(&self.network, &payments_of(&payments)),
+            true => check_payments(
+                &self.network,
+                &Vec::from_iter(payments.iter().map(|queued| queued.payment.view())),
+            ),
             false => self.check_on_workers(&payments).await,
         };
-        let mut checked = checked.into_iter();
-        let (good, bad): (Vec<_>, Vec<_>) = payments
-            .into_iter()
-            .partition(|_| checked.next().is_some_and(|checked| checked.signed));
+        let (mut good, mut bad) = (Vec::with_capacity(payments.len()), Vec::new());
+        for (queued, Checked { signed, funded, .. }) in payments.into_iter().zip(checked) {
+            match signed {
+                true => good.push(QueuedPayment { funded, ..queued }),
+                false => bad.push(queued),
+            }
+        }
         if let Some(client) = client.filter(|_| !bad.is_empty()) {
             client.charge_bad_signatures(bad.len(), signatures(&bad));
             self.distrust_until = Instant::now() + DISTRUST;
@@ -144,7 +150,8 @@ impl Pipeline {
     async fn check_on_workers(&self, payments: &[QueuedPayment]) -> Vec<Checked> {
         let check = async |group: Vec<Payment>| {
             let (_worker, network) = (self.checks.acquire().await, self.network);
-            match spawn_blocking(move || check_signatures(&network, &group)).await {
+            let history = self.handle.history().clone();
+            match spawn_blocking(move || check_and_read_inputs(&network, &*history, &group)).await {
                 Ok(checked) => checked,
                 // The node is stopping.
                 Err(_) => std::future::pending().await,
@@ -192,7 +199,14 @@ fn payments_of(queued: &[QueuedPayment]) -> Vec<Payment> {
     queued.iter().map(|queued| queued.payment.clone()).collect()
 }
 
-fn check_signatures(network: &Hash, payments: &[Payment]) -> Vec<Checked> {
+/// A worker may wait for the disk, and so spares the replica those reads.
+fn check_and_read_inputs(
+    network: &Hash,
+    history: &dyn History,
+    payments: &[Payment],
+) -> Vec<Checked> {
     let views: Vec<PaymentView> = payments.iter().map(Payment::view).collect();
-    check_payments(network, &views)
+    let mut checked = check_payments(network, &views);
+    mark_funded(history, &views, &mut checked);
+    checked
 }

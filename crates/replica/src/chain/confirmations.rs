@@ -1,14 +1,14 @@
 //! The ids of recently confirmed payments, without which a copy could not be told from a double spend.
 //!
-//! Every payment is added, but few are ever looked up here. So each ledger has a small table of its own, which is built
-//! in the cache and dropped whole, and a look-up tries one table after another.
+//! Every payment is added, but few are ever looked up here. So ids go into one hash table after another, each small
+//! enough to be filled in the cache, and dropped whole. A look-up tries them in turn.
 
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
 use trellis_ledger::{Charter, Confirmation, Hash, Header, State};
 
-use super::limits::{REMEMBERED_MS, REMEMBERED_WINDOWS};
+use super::limits::{IDS_PER_INDEX, REMEMBERED_MS, REMEMBERED_WINDOWS};
 use crate::rng::first_u64;
 use crate::{Answer, History, StorageError, TryLater};
 
@@ -20,7 +20,20 @@ struct Page {
     /// The ledger could not be read, so the page is empty until the ledger has been repaired.
     is_damaged: bool,
     confirmations: Vec<Confirmation>,
-    positions: HashTable<u32>,
+}
+
+/// Where some of the pages' ids are. It may outlive those pages.
+struct Index {
+    places: HashTable<Place>,
+    /// Neither this index nor an older one has a later ledger.
+    last_sequence: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    /// The low bits of the ledger's sequence.
+    sequence: u32,
+    position: u32,
 }
 
 impl Page {
@@ -30,14 +43,15 @@ impl Page {
             close_time_ms,
             is_damaged: true,
             confirmations: Vec::new(),
-            positions: HashTable::new(),
         }
     }
 }
 
 pub(super) struct RecentConfirmations {
-    /// Newest first.
+    /// Newest first, with no ledger missing in between.
     pages: VecDeque<Page>,
+    /// Newest first.
+    indexes: VecDeque<Index>,
     /// Every ledger that closed after this is among the pages. `None` if every ledger is.
     complete_after_ms: Option<u64>,
     /// The ledger before the oldest page, while we have yet to read it. Only a gap in our history holds that up.
@@ -55,6 +69,7 @@ impl RecentConfirmations {
     ) -> Result<RecentConfirmations, StorageError> {
         let mut recent = RecentConfirmations {
             pages: VecDeque::new(),
+            indexes: VecDeque::new(),
             complete_after_ms: None,
             unread: Some(state.tip().sequence),
             salt: salt | 1,
@@ -110,7 +125,7 @@ impl RecentConfirmations {
     }
 
     fn read_page(
-        &self,
+        &mut self,
         history: &dyn History,
         state: &State,
         sequence: u64,
@@ -120,7 +135,8 @@ impl RecentConfirmations {
     }
 
     pub fn push(&mut self, header: &Header, confirmations: Vec<Confirmation>, charter: &Charter) {
-        self.pages.push_front(self.page(header, confirmations));
+        let page = self.page(header, confirmations);
+        self.pages.push_front(page);
         while let Some(oldest_ms) = self
             .pages
             .back()
@@ -130,6 +146,12 @@ impl RecentConfirmations {
             self.pages.pop_back();
             (self.complete_after_ms, self.unread) = (Some(oldest_ms), None);
         }
+        let oldest = self.pages.back().map_or(0, |page| page.sequence);
+        while self
+            .indexes
+            .pop_back_if(|index| index.last_sequence < oldest)
+            .is_some()
+        {}
     }
 
     /// Whether we would know if a payment with this expiry had been confirmed.
@@ -140,7 +162,7 @@ impl RecentConfirmations {
 
     /// `Confirmed`; or "try later" while a damaged or skipped ledger may hold the payment; or `None` if no recent ledger does.
     pub fn look_up(&self, id: &Hash) -> Option<Answer> {
-        let confirmed = self.pages.iter().find_map(|page| self.find(page, id));
+        let confirmed = self.indexes.iter().find_map(|index| self.find(index, id));
         confirmed.or_else(|| {
             let is_lacking = self.unread.is_some() || self.pages.iter().any(|page| page.is_damaged);
             is_lacking.then_some(Answer::TryLater(TryLater::NotInSync))
@@ -148,7 +170,14 @@ impl RecentConfirmations {
     }
 
     pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
-        self.find(self.pages.front()?, id)
+        let tip = self.pages.front()?.sequence;
+        let with_tip = self
+            .indexes
+            .iter()
+            .take_while(|index| index.last_sequence == tip);
+        with_tip
+            .filter_map(|index| self.find(index, id))
+            .find(|answer| matches!(answer, Answer::Confirmed { ledger, .. } if *ledger == tip))
     }
 
     fn is_stale(&self, close_time_ms: u64, charter: &Charter) -> bool {
@@ -157,30 +186,52 @@ impl RecentConfirmations {
             .is_some_and(|later| later.close_time_ms > needed_until_ms(close_time_ms, charter))
     }
 
-    fn page(&self, header: &Header, confirmations: Vec<Confirmation>) -> Page {
-        let mut positions = HashTable::with_capacity(confirmations.len());
-        let hash_at = |position: &u32| self.table_hash(&confirmations[*position as usize].id);
-        for position in 0..confirmations.len() as u32 {
-            positions.insert_unique(hash_at(&position), position, hash_at);
+    /// Makes a page, and indexes it.
+    fn page(&mut self, header: &Header, confirmations: Vec<Confirmation>) -> Page {
+        for (position, confirmation) in (0..).zip(&confirmations) {
+            let (hash, sequence) = (self.table_hash(&confirmation.id), header.sequence as u32);
+            let index = self.index_with_room();
+            index.last_sequence = index.last_sequence.max(header.sequence);
+            index
+                .places
+                .insert_unique(hash, Place { sequence, position }, |_| {
+                    unreachable!("a table with room does not grow")
+                });
         }
         Page {
             sequence: header.sequence,
             close_time_ms: header.close_time_ms,
             is_damaged: false,
             confirmations,
-            positions,
         }
     }
 
-    fn find(&self, page: &Page, id: &Hash) -> Option<Answer> {
-        let at = |position: &u32| page.confirmations[*position as usize];
-        let found = page
-            .positions
-            .find(self.table_hash(id), |position| at(position).id == *id)?;
-        Some(Answer::Confirmed {
-            ledger: page.sequence,
-            first_output: at(found).first_output,
-        })
+    fn index_with_room(&mut self) -> &mut Index {
+        let newest = self.indexes.front();
+        if newest.is_none_or(|index| index.places.len() == index.places.capacity()) {
+            self.indexes.push_front(Index {
+                places: HashTable::with_capacity(IDS_PER_INDEX),
+                last_sequence: newest.map_or(0, |index| index.last_sequence),
+            });
+        }
+        &mut self.indexes[0]
+    }
+
+    fn find(&self, index: &Index, id: &Hash) -> Option<Answer> {
+        let tip = self.pages.front()?.sequence;
+        index
+            .places
+            .iter_hash(self.table_hash(id))
+            .find_map(|place| {
+                let page = self
+                    .pages
+                    .get((tip as u32).wrapping_sub(place.sequence) as usize)?;
+                let confirmation = page.confirmations.get(place.position as usize)?;
+                (confirmation.id == *id).then_some(Answer::Confirmed {
+                    ledger: page.sequence,
+                    first_output: confirmation.first_output,
+                })
+            })
     }
 
     fn table_hash(&self, id: &Hash) -> u64 {

@@ -14,6 +14,8 @@ pub(super) const REMEMBERED_MS: u64 = 20_000;
 /// ...and for how many windows of ledgers after that. These are for the clients of a stalled network, whose next close time
 /// leaps ahead.
 pub(super) const REMEMBERED_WINDOWS: u64 = 8;
+/// What a hash table of 65,536 places holds. At 600 KB it fits a core's cache.
+pub(super) const IDS_PER_INDEX: usize = 57_344;
 
 /// How far a close time may be ahead of our wall clock, if it does not follow from the tip's.
 pub(super) const MAX_CLOSE_TIME_LEAD_MS: u64 = 1_000;

@@ -239,13 +239,14 @@ impl Chain {
     }
 
     /// What to say of a payment that the next ledger could not take, or `None` if it could. `Confirmed`, `Rejected`
-    /// and `Expired` are final, so each is said only when it is certain.
+    /// and `Expired` are final, so each is said only when it is certain. `funded` is as in [`Checked`].
     pub fn judge(
         &self,
         disk: &mut Disk,
         now: Now,
         payment: &Payment,
         id: &Hash,
+        funded: bool,
     ) -> Result<Option<Answer>, StorageError> {
         let (charter, expiry_ms) = (&self.state.rulebook().charter, payment.view().expiry_ms());
         // Expiry is judged by close times alone. Our clock only spares a payment from being called too early.
@@ -258,10 +259,11 @@ impl Chain {
             .close_time_ms
             .saturating_add(1)
             .max(opens_ms);
-        let Err(rejection) = self
-            .state
-            .judge(payment.view(), soonest_ms, |input| disk.output(input))?
-        else {
+        let funding = || match funded {
+            true => Ok(Ok(())),
+            false => payment.view().check_funding(|input| disk.output(input)),
+        };
+        let Err(rejection) = self.state.judge_with(payment.view(), soonest_ms, funding)? else {
             return Ok(None);
         };
         Ok(Some(match rejection {

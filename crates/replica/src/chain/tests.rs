@@ -1,8 +1,9 @@
 //! The chain gives a final answer only when it is certain.
 
-use trellis_ledger::{Payment, Rejection};
+use trellis_ledger::{Confirmation, Domain, Header, Payment, Rejection};
 
-use super::limits::{REMEMBERED_MS, REMEMBERED_WINDOWS};
+use super::confirmations::RecentConfirmations;
+use super::limits::{IDS_PER_INDEX, REMEMBERED_MS, REMEMBERED_WINDOWS};
 use crate::test_node::{LIFETIME_MS, PEERS, TestNode, WINDOW};
 use crate::{Answer, TryLater};
 
@@ -10,7 +11,7 @@ fn judge(node: &mut TestNode, payment: &Payment) -> Option<Answer> {
     let id = node.id(payment);
     let cx = &mut node.cx();
     let (chain, now) = (cx.chain, cx.now);
-    chain.judge(&mut cx.disk, now, payment, &id).unwrap()
+    chain.judge(&mut cx.disk, now, payment, &id, false).unwrap()
 }
 
 fn having_confirmed_a_payment() -> (TestNode, Payment) {
@@ -65,4 +66,56 @@ fn an_input_that_we_have_yet_to_see_is_no_rejection() {
         matches!(answer, Some(Answer::TryLater(TryLater::NotYet(_)))),
         "{answer:?}"
     );
+}
+
+#[test]
+fn ids_are_found_wherever_ledgers_and_indexes_begin_and_are_forgotten_with_their_ledger() {
+    let node = TestNode::new();
+    let view = node.view();
+    let mut recent = RecentConfirmations::load(view.chain.history(), view.state, 7).unwrap();
+    let id = |number: u64| Domain::new("test").hash_of(&number);
+    let per_ledger = IDS_PER_INDEX as u64 * 2 / 3;
+    let push = |recent: &mut RecentConfirmations, sequence, close_time_ms, count| {
+        let header = Header {
+            sequence,
+            close_time_ms,
+            ..view.state.tip().clone()
+        };
+        let numbers = sequence * per_ledger..sequence * per_ledger + count;
+        let confirmations = numbers.map(|first_output| Confirmation {
+            id: id(first_output),
+            first_output,
+        });
+        recent.push(&header, confirmations.collect(), view.charter());
+    };
+    let late_ms = view.charter().max_lifetime_ms + REMEMBERED_MS + 10;
+    for (sequence, close_time_ms) in [(1, 1), (2, late_ms), (3, late_ms), (4, late_ms)] {
+        push(&mut recent, sequence, close_time_ms, per_ledger);
+    }
+    let confirmed = |first_output| Answer::Confirmed {
+        ledger: first_output / per_ledger,
+        first_output,
+    };
+    for number in (0..6 * per_ledger).step_by(97) {
+        let ledger = number / per_ledger;
+        assert_eq!(
+            recent.look_up(&id(number)),
+            (1..=4).contains(&ledger).then(|| confirmed(number))
+        );
+        assert_eq!(
+            recent.confirmed_by_tip(&id(number)),
+            (ledger == 4).then(|| confirmed(number))
+        );
+    }
+
+    for sequence in 5..=5 + REMEMBERED_WINDOWS * WINDOW {
+        push(&mut recent, sequence, late_ms, 0);
+    }
+    for number in (0..6 * per_ledger).step_by(97) {
+        let is_kept = (2..=4).contains(&(number / per_ledger));
+        assert_eq!(
+            recent.look_up(&id(number)),
+            is_kept.then(|| confirmed(number))
+        );
+    }
 }

@@ -78,12 +78,13 @@ impl Mempool {
         cx: &mut Context,
         payment: &Payment,
         id: &Hash,
+        funded: bool,
     ) -> Result<Option<Answer>, Halt> {
         if self.pending.contains(id) {
             return Ok(Some(Answer::Pending));
         }
         let (chain, now) = (cx.chain, cx.now);
-        let answer = chain.judge(&mut cx.disk, now, payment, id)?;
+        let answer = chain.judge(&mut cx.disk, now, payment, id, funded)?;
         if let Some(answer) = answer {
             self.pending.conclude(id, answer);
         }

@@ -42,7 +42,7 @@ impl Mempool {
             location,
         } in doubtful
         {
-            if let Some(answer) = chain.judge(&mut cx.disk, now, &payment, &id)? {
+            if let Some(answer) = chain.judge(&mut cx.disk, now, &payment, &id, false)? {
                 settlement.answers.push((id, answer));
                 continue;
             }

@@ -114,7 +114,7 @@ impl Replica {
             Message::LeavingOut => mempool.on_leaving_out(cx, &from),
             Message::Handoff(payments) => {
                 for (id, payment) in mempool.check_handoff(cx, &from, payments) {
-                    self.admit(payment, id, Submitter::Watcher)?;
+                    self.admit(payment, id, false, Submitter::Watcher)?;
                 }
             }
             Message::Overload(report) => self.admission.on_report(cx, mempool.pool(), from, report),

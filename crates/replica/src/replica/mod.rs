@@ -84,16 +84,34 @@ impl Replica {
         attempt: Try,
     ) -> Result<Answer, Halt> {
         self.shared.set_time(now);
-        self.admit(payment, id, Submitter::Client(attempt))
+        self.admit(payment, id, false, Submitter::Client(attempt))
     }
 
-    fn admit(&mut self, payment: Payment, id: Hash, submitter: Submitter) -> Result<Answer, Halt> {
+    /// The same for a payment that [`crate::mark_funded`] has found funded, so that its inputs are not read again.
+    pub fn submit_funded(
+        &mut self,
+        now: Now,
+        payment: Payment,
+        id: Hash,
+        attempt: Try,
+    ) -> Result<Answer, Halt> {
+        self.shared.set_time(now);
+        self.admit(payment, id, true, Submitter::Client(attempt))
+    }
+
+    fn admit(
+        &mut self,
+        payment: Payment,
+        id: Hash,
+        funded: bool,
+        submitter: Submitter,
+    ) -> Result<Answer, Halt> {
         let health = self.health(&self.shared.view());
         if !health.is_serving {
             return Ok(Answer::TryLater(TryLater::NotInSync));
         }
         let cx = &mut self.shared.context();
-        if let Some(answer) = self.mempool.answer_at_once(cx, &payment, &id)? {
+        if let Some(answer) = self.mempool.answer_at_once(cx, &payment, &id, funded)? {
             return Ok(answer);
         }
         let refusal = self

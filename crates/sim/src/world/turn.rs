@@ -322,7 +322,11 @@ impl World {
                 .or_insert_with(|| check_batches(network, std::slice::from_ref(&batch)).remove(0))
                 .clone();
             if let Some(process) = self.process(incarnation) {
-                mark_funded(&*process.history, &batch, &mut checked);
+                mark_funded(
+                    &*process.history,
+                    &Vec::from_iter(batch.payments()),
+                    &mut checked,
+                );
             }
             self.input(
                 incarnation,

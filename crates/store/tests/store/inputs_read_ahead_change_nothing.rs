@@ -51,7 +51,11 @@ fn unmarked(chain: &Chain, batch: &Batch) -> Vec<Checked> {
 
 fn marked(chain: &Chain, node: &Node, batch: &Batch) -> Vec<Checked> {
     let mut checked = unmarked(chain, batch);
-    mark_funded(&*node.store.history(), batch, &mut checked);
+    mark_funded(
+        &*node.store.history(),
+        &Vec::from_iter(batch.payments()),
+        &mut checked,
+    );
     checked
 }
 
