@@ -5,7 +5,7 @@ use std::fmt::Write;
 use anyhow::{Context, bail, ensure};
 
 use crate::load::EntryShares;
-use crate::run::Host;
+use crate::run::{Host, carriers};
 use trellis_sim::network::Network;
 
 struct Listed<'a> {
@@ -92,6 +92,16 @@ pub fn place(list: &str, network: &Network, shares: &EntryShares) -> anyhow::Res
             .context("no host carries the load; give at least one the role load or both")?]
         .firms
         .push(firm);
+    }
+    // One host can decide about 130,000 payments a second, so a host that is left over helps with the busiest firm.
+    for host in (0..hosts.len()).filter(|host| listed[*host].has_load) {
+        if hosts[host].firms.is_empty() {
+            let carried = shares.divided(|firm| carriers(&hosts, firm));
+            let busiest = (0..firms.len())
+                .filter(|firm| listed[host].regions.contains(&firms[*firm].region.as_str()))
+                .max_by_key(|firm| (carried.mean_of_firms(&[*firm]) * 1e9) as u64);
+            hosts[host].firms.extend(busiest);
+        }
     }
     Ok(hosts)
 }

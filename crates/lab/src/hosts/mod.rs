@@ -138,7 +138,7 @@ fn plan(
             .join(" ")
     };
     for (number, host) in setting.plan.hosts.iter().enumerate() {
-        let share = 100.0 * setting.shares.mean_of_firms(&host.firms);
+        let share = 100.0 * setting.carried().mean_of_firms(&host.firms);
         let load = if host.firms.is_empty() {
             String::new()
         } else {

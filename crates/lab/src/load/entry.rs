@@ -50,6 +50,13 @@ impl EntryShares {
         Ok(EntryShares(phases.collect::<anyhow::Result<_>>()?))
     }
 
+    /// The shares that one host carries of each firm, if `carriers` hosts divide that firm's traffic evenly.
+    pub fn divided(&self, carriers: impl Fn(usize) -> usize) -> EntryShares {
+        let part = |(firm, share): (usize, &f64)| share / carriers(firm).max(1) as f64;
+        let of_phase = |shares: &Vec<f64>| shares.iter().enumerate().map(part).collect();
+        EntryShares(self.0.iter().map(of_phase).collect())
+    }
+
     pub fn of_firms(&self, phase: usize, firms: &[usize]) -> f64 {
         firms.iter().map(|firm| self.0[phase][*firm]).sum()
     }

@@ -55,6 +55,8 @@ pub struct Load {
     pub shares: EntryShares,
     /// The firms whose entering traffic it carries.
     pub firms: Vec<usize>,
+    /// `shares`, less what other hosts carry of the same firms.
+    pub carried: EntryShares,
     /// Of every node's API.
     pub urls: Vec<String>,
     pub spender: Spender,
@@ -108,7 +110,7 @@ impl Load {
                     arrivals(
                         phase,
                         start_s,
-                        self.shares.of_firms(number, &self.firms),
+                        self.carried.of_firms(number, &self.firms),
                         rng.random(),
                     )
                     .try_for_each(|due| {
@@ -132,7 +134,7 @@ impl Load {
     fn runtime(&self) -> std::io::Result<tokio::runtime::Runtime> {
         let phases = self.workload.phases.iter().enumerate();
         let rates = phases.map(|(number, phase)| {
-            phase.highest_rate() * self.shares.of_firms(number, &self.firms)
+            phase.highest_rate() * self.carried.of_firms(number, &self.firms)
         });
         let wanted = 1 + (rates.fold(0.0, f64::max) / RATE_PER_THREAD).ceil() as usize;
         let threads = wanted.min(

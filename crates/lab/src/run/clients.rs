@@ -32,6 +32,7 @@ pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
         schedule: setting.schedule.clone(),
         shares: setting.shares.clone(),
         firms: setting.plan.hosts[host].firms.clone(),
+        carried: setting.carried(),
         urls: (0..setting.network.nodes.len())
             .map(|node| setting.url(node))
             .collect(),

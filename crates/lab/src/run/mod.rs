@@ -18,7 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use clients::{carry, load_of};
 pub use editor::EditOutcome;
-pub use plan::{Host, Options, Plan, Setting};
+pub use plan::{Host, Options, Plan, Setting, carriers};
 pub use ports::Ports;
 pub use site::{Site, remove_folder};
 pub use summary::{ClientSummary, LedgerDigest, Summary};

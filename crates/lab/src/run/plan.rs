@@ -86,8 +86,16 @@ pub struct Host {
     /// What other hosts reach it by.
     pub name: String,
     pub nodes: Vec<usize>,
-    /// It carries the traffic that enters at these firms, and watches their nodes.
+    /// It carries the traffic that enters at these firms, and watches their nodes. Hosts with the same firm divide it.
     pub firms: Vec<usize>,
+}
+
+/// How many of `hosts` carry the traffic of `firm`.
+pub fn carriers(hosts: &[Host], firm: usize) -> usize {
+    hosts
+        .iter()
+        .filter(|host| host.firms.contains(&firm))
+        .count()
 }
 
 impl Plan {
@@ -232,16 +240,22 @@ impl Setting {
 
     /// The wallets of a host's load: as large a part of all as its traffic is.
     pub fn slice(&self, host: usize) -> Slice {
+        let carried = self.carried();
         let before = |host: usize| -> f64 {
             self.plan.hosts[..host]
                 .iter()
-                .map(|host| self.shares.mean_of_firms(&host.firms))
+                .map(|host| carried.mean_of_firms(&host.firms))
                 .sum()
         };
         let is_last = self.plan.hosts[host + 1..]
             .iter()
             .all(|later| later.firms.is_empty());
         Slice(before(host)..if is_last { 1.0 } else { before(host + 1) })
+    }
+
+    /// For each firm, the share of all traffic that one of its load hosts carries.
+    pub fn carried(&self) -> EntryShares {
+        self.shares.divided(|firm| carriers(&self.plan.hosts, firm))
     }
 
     /// Nodes are measured until the payments of the last phase have had time to confirm.
