@@ -22,7 +22,7 @@ impl Seals {
         cx.send(to, self.tip_message(cx, leads_from));
     }
 
-    /// Sends our seal on a new tip to those whose slots depend on us. The others need only know that we keep up, and
+    /// Sends our seal on a new tip to the near audience of our statements. The others need only know that we keep up, and
     /// hear of that twice in a window, at a ledger that differs from node to node. Peers can close the ledger without
     /// the seal, so it may wait up to `piggyback_ms` for our next statement.
     pub fn announce_agreed(
@@ -40,7 +40,7 @@ impl Seals {
         }
         let message = self.tip_message(cx, leads_from);
         cx.piggyback_to(
-            membership.audience | membership.colleagues,
+            membership.near_audience | membership.colleagues,
             message,
             piggyback_ms,
         );
