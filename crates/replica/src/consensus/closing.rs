@@ -91,10 +91,11 @@ impl Consensus {
             .filter(|_| closed.scp.externalized().is_some());
         self.pacer
             .on_ledger(view, &ledger.proposal.value, agreed.map(|body| body.start));
-
         self.are_leaders_stale = true;
         self.slots.iter_mut().for_each(OpenSlot::reconsider_bodies);
-        self.fill_window(view)
+        let opened = self.fill_window(view);
+        self.suspect_the_silent(view);
+        opened
     }
 
     pub(super) fn fill_window(&mut self, view: &View) -> Range<u64> {

@@ -7,7 +7,7 @@ use trellis_ledger::{Domain, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Consensus;
-use super::limits::COMING_LEADERS;
+use super::limits::{COMING_LEADERS, SUSPECT_AFTER_MS};
 use super::pacing::SlotStage;
 use crate::Place;
 use crate::context::{Context, View};
@@ -76,9 +76,27 @@ impl Consensus {
 
     fn candidates(&self, view: &View, slot: u64) -> Candidates {
         Candidates {
-            fit: self.fit_leaders(view, slot),
+            fit: self.fit_leaders(view, slot)
+                - self
+                    .find(slot)
+                    .map_or(NodeSet::EMPTY, |open| open.suspected),
             central: self.placement.central(view, slot),
         }
+    }
+
+    /// Call it on applying a ledger. All whom we depend on have just voted, so one that we have not heard is frozen or
+    /// cut off. This shows several seconds before it stops counting as present.
+    pub(super) fn suspect_the_silent(&mut self, view: &View) {
+        let silence_ms = self.interval_ms(view) + self.pacer.stretched_ms(view, SUSPECT_AFTER_MS);
+        let heard = view
+            .peers
+            .heard_since(view.now.steady_ms.saturating_sub(silence_ms));
+        let silent = view.membership.closure - heard - view.membership.only_me();
+        // Nodes that changed leaders in a slot that is about to begin would do so at different moments, and split it.
+        let later = self.slots.iter_mut().filter(|open| {
+            open.stage != SlotStage::Begun && open.sequence > view.tip() + view.window() / 2
+        });
+        later.for_each(|open| open.suspected = silent);
     }
 
     /// The validators that are present, are willing to lead, and have no penalty.

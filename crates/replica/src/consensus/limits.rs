@@ -62,7 +62,7 @@ pub(super) const INTERVAL_WITHIN_TIMEOUTS_MS: u64 = 200;
 pub(super) const BALLOT_DELAYS: u64 = 5;
 /// A proposal that is this much later than its distance explains is asked for.
 pub(super) const LATE_PROPOSAL_MS: u64 = 40;
-/// An overlapping slot's first leader is given up on if it is silent for this much longer than a round trip.
+/// Until an overlapping slot has a proposal, its rounds grow from this much more than the round trip to their leaders.
 pub(super) const SILENT_LEADER_MS: u64 = 120;
 /// A node that lags by this many windows no longer holds the seals that it was sent.
 pub(super) const LAGGARD_WINDOWS: u64 = 4;
@@ -81,6 +81,8 @@ pub(super) const HEARD_WINDOWS: u64 = LAST_WINDOWS + 1;
 
 // Leader reputation.
 
+/// A validator that has been silent for this long beyond one interval does not lead, until it is heard again.
+pub(super) const SUSPECT_AFTER_MS: u64 = 300;
 /// For how many windows a leader is passed over after its first failure. Each further one makes it four times as many...
 pub(super) const FIRST_PENALTY_WINDOWS: u64 = 64;
 /// ...up to this.

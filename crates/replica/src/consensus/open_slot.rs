@@ -36,6 +36,8 @@ pub(super) struct OpenSlot {
     pub next_schedule: OnceCell<Vec<NodeId>>,
     /// This slot's order, with those who seem unable to lead moved to the back.
     pub leaders: Vec<NodeId>,
+    /// The validators that had gone silent when this slot was about to begin. They would waste a round.
+    pub suspected: NodeSet,
     /// What `leaders` was worked out from.
     pub candidates: Option<Candidates>,
     /// Whether SCP has yet to hear of `leaders`.
@@ -84,6 +86,7 @@ impl OpenSlot {
             leaders: schedule.clone(),
             schedule,
             next_schedule: OnceCell::new(),
+            suspected: NodeSet::EMPTY,
             candidates: None,
             leaders_untold: true,
             bodies: BTreeMap::new(),

@@ -172,17 +172,24 @@ impl Pacer {
         self.lateness_us * view.config.tuning.lateness_factor / 1_000
     }
 
-    /// SCP's timeouts for `slot`, made longer while this machine is slow. A timeout that is due to load only adds to the
-    /// load. Nothing that a peer says makes them longer.
+    /// A timeout, made longer while this machine is slow. One that is due to load only adds to the load.
+    pub fn stretched_ms(&self, view: &View, ms: u64) -> u64 {
+        ms.max(ms * self.interval_for_load_ms(view) / INTERVAL_WITHIN_TIMEOUTS_MS)
+    }
+
+    /// SCP's timeouts for `slot`. Nothing that a peer says makes them longer than those configured.
     pub fn timeouts(&self, view: &View, slot: &OpenSlot) -> trellis_scp::Timing {
-        let (timing, load_ms) = (view.config.tuning.timing, self.interval_for_load_ms(view));
-        let stretched = |ms: u64| ms.max(ms * load_ms / INTERVAL_WITHIN_TIMEOUTS_MS);
+        let timing = view.config.tuning.timing;
         let mut round_ms = timing.first_round_ms;
         // A silent leader holds up every slot behind its own, so it gets only the time that its distance explains. It may
         // learn of the slot from us, hence the whole round trip.
         let is_silent = slot.bodies.is_empty() && !slot.is_outlined;
-        if view.window() > 1 && is_silent && slot.is_untouched() {
-            let round_trip_ms = 2 * view.peers.one_way_ms(&view.key_of(slot.leaders[0]));
+        if view.window() > 1
+            && is_silent
+            && slot.scp.counter() == 0
+            && let Some(leader) = slot.scp.leader_of(slot.scp.round())
+        {
+            let round_trip_ms = 2 * view.peers.one_way_ms(&view.key_of(leader));
             round_ms = round_ms.min(round_trip_ms + SILENT_LEADER_MS);
         }
         // On links that are too slow for the first ballot, the second gets all that it needs. Otherwise every slot would
@@ -191,8 +198,8 @@ impl Pacer {
             (BALLOT_DELAYS * self.quorum_delay_ms).saturating_sub(timing.first_ballot_ms);
         trellis_scp::Timing {
             ballot_increment_ms: timing.ballot_increment_ms.max(lacking_ms),
-            first_round_ms: stretched(round_ms),
-            first_ballot_ms: stretched(timing.first_ballot_ms),
+            first_round_ms: self.stretched_ms(view, round_ms),
+            first_ballot_ms: self.stretched_ms(view, timing.first_ballot_ms),
             ..timing
         }
     }
