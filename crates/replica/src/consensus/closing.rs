@@ -94,7 +94,7 @@ impl Consensus {
         self.are_leaders_stale = true;
         self.slots.iter_mut().for_each(OpenSlot::reconsider_bodies);
         let opened = self.fill_window(view);
-        self.suspect_the_silent(view);
+        self.suspect_the_silent(view, closed.due_ms);
         opened
     }
 

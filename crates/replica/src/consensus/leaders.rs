@@ -84,13 +84,12 @@ impl Consensus {
         }
     }
 
-    /// Call it on applying a ledger. All whom we depend on have just voted, so one that we have not heard is frozen or
-    /// cut off. This shows several seconds before it stops counting as present.
-    pub(super) fn suspect_the_silent(&mut self, view: &View) {
+    /// Call it on applying a ledger, whose slot was due at `due_ms`. All whom we depend on have voted since, so one that
+    /// we have not heard is frozen or cut off. This shows several seconds before it stops counting as present.
+    pub(super) fn suspect_the_silent(&mut self, view: &View, due_ms: u64) {
         let silence_ms = self.interval_ms(view) + self.pacer.stretched_ms(view, SUSPECT_AFTER_MS);
-        let heard = view
-            .peers
-            .heard_since(view.now.steady_ms.saturating_sub(silence_ms));
+        let since_ms = due_ms.min(view.now.steady_ms.saturating_sub(silence_ms));
+        let heard = view.peers.heard_since(since_ms);
         let silent = view.membership.closure - heard - view.membership.only_me();
         // Nodes that changed leaders in a slot that is about to begin would do so at different moments, and split it.
         let later = self.slots.iter_mut().filter(|open| {

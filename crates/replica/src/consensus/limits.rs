@@ -81,7 +81,7 @@ pub(super) const HEARD_WINDOWS: u64 = LAST_WINDOWS + 1;
 
 // Leader reputation.
 
-/// A validator that has been silent for this long beyond one interval does not lead, until it is heard again.
+/// A validator that has been silent for a whole slot, and for this long beyond one interval, does not lead until it is heard again.
 pub(super) const SUSPECT_AFTER_MS: u64 = 300;
 /// For how many windows a leader is passed over after its first failure. Each further one makes it four times as many...
 pub(super) const FIRST_PENALTY_WINDOWS: u64 = 64;
