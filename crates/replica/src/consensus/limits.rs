@@ -48,9 +48,9 @@ pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 pub(super) const MIN_INTERVAL_MS: u64 = 30;
 /// Nor further apart, however slow. The window holds back a network that is slower still.
 pub(super) const MAX_INTERVAL_MS: u64 = 1_000;
-/// From one slot to the next, the interval grows by at most one part in this many...
-pub(super) const SLOWING_DIVISOR: u64 = 4;
-/// ...and shrinks by one part in this many of the way to its aim. Load shows only a second later, so more would swing.
+/// From one slot to the next, the interval grows by at most one part in this many, or shrinks by as much.
+pub(super) const STEP_DIVISOR: u64 = 4;
+/// Near its aim, it shrinks by one part in this many of the way there. Load shows only a second later, so more would swing.
 pub(super) const QUICKENING_DIVISOR: u64 = 8;
 /// The lateness of ticks is averaged over about this many...
 pub(super) const AVERAGED_TICKS: u64 = 64;

@@ -17,7 +17,7 @@ use super::limits::{
     AVERAGED_TICKS, BALLOT_DELAYS, INTERVAL_WITHIN_TIMEOUTS_MS, LAGGARD_SILENT_MS,
     LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS,
     MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, QUICKENING_DIVISOR, SILENT_LEADER_MS,
-    SLOWED_LEDGER_MS, SLOWING_DIVISOR,
+    SLOWED_LEDGER_MS, STEP_DIVISOR,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -61,13 +61,12 @@ impl Start {
         }
     }
 
-    /// As far as it is believable after `before`. No slot begins before the one before it, or a liar could start the next
-    /// leader's time without telling it. And the bounds on advice leave room for two honest steps, since a node may have
-    /// missed one proposal.
+    /// As far as it is believable after `before`. No slot begins before the one before it. The bounds on advice leave
+    /// room for two honest steps, since a node may have missed one proposal.
     fn after(self, before: Option<Start>) -> Start {
         before.map_or(self, |before| {
             let most_ms = slowed_ms(slowed_ms(before.advice_ms));
-            let least_ms = before.advice_ms - 2 * before.advice_ms / QUICKENING_DIVISOR;
+            let least_ms = quickened_ms(quickened_ms(before.advice_ms));
             Start {
                 at_ms: self.at_ms.max(before.at_ms),
                 advice_ms: self.advice_ms.clamp(least_ms, most_ms),
@@ -81,15 +80,18 @@ fn advice_of(value: &Value) -> u64 {
 }
 
 fn slowed_ms(interval_ms: u64) -> u64 {
-    interval_ms + interval_ms / SLOWING_DIVISOR
+    interval_ms + interval_ms / STEP_DIVISOR
 }
 
-/// One leader's step from `interval_ms` toward `aim_ms`.
+fn quickened_ms(interval_ms: u64) -> u64 {
+    interval_ms - interval_ms / (STEP_DIVISOR + 1)
+}
+
+/// One leader's step from `interval_ms` toward `aim_ms`. It is a whole one, unless the interval is only a little too long.
 fn step_ms(interval_ms: u64, aim_ms: u64) -> u64 {
-    match interval_ms.checked_sub(aim_ms) {
-        Some(above_ms) => interval_ms - above_ms.div_ceil(QUICKENING_DIVISOR),
-        None => aim_ms.min(slowed_ms(interval_ms)),
-    }
+    let excess_ms = interval_ms.saturating_sub(aim_ms);
+    let kept_ms = (excess_ms - excess_ms.div_ceil(QUICKENING_DIVISOR)).min(aim_ms / 2);
+    (aim_ms + kept_ms).clamp(quickened_ms(interval_ms), slowed_ms(interval_ms))
 }
 
 /// Where a slot stands in time.
@@ -255,7 +257,14 @@ impl Pacer {
             if proposed.is_none() && may_rest {
                 Self::wake_leader(cx, slot);
             }
-            let proposed = proposed.map(|start| start.after(before));
+            // Or a liar could start the next leader's time well before that leader knows.
+            let earliest_ms = before.map_or(0, |before| {
+                before.at_ms + self.interval_ms(cx, before.advice_ms) / 2
+            });
+            let proposed = proposed.map(|start| Start {
+                at_ms: start.at_ms.max(earliest_ms),
+                ..start.after(before)
+            });
             before = Some(proposed.unwrap_or(Start {
                 at_ms: slot.due_ms,
                 advice_ms: slot.advice_ms,
@@ -354,8 +363,21 @@ mod tests {
     fn one_leader_cannot_move_the_pace_far_or_start_its_slot_before_the_last() {
         let before = Some(start(1_000, 200));
         assert_eq!(start(1_200, MAX_INTERVAL_MS).after(before).advice_ms, 312);
-        assert_eq!(start(1_200, MIN_INTERVAL_MS).after(before).advice_ms, 150);
+        assert_eq!(start(1_200, MIN_INTERVAL_MS).after(before).advice_ms, 128);
         assert_eq!(start(0, 200).after(before).at_ms, 1_000);
+    }
+
+    #[test]
+    fn a_liar_that_leads_one_slot_in_four_cannot_double_the_interval() {
+        let (aim_ms, mut interval_ms, mut total_ms) = (200, 200, 0);
+        for slot in 0..100 {
+            interval_ms = match slot % 4 {
+                0 => slowed_ms(slowed_ms(interval_ms)),
+                _ => step_ms(interval_ms, aim_ms),
+            };
+            total_ms += interval_ms;
+        }
+        assert!(total_ms / 100 < 2 * aim_ms, "{total_ms}");
     }
 
     #[test]

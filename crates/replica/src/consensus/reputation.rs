@@ -38,6 +38,8 @@ impl Offence {
 
 pub(super) struct LeaderReputation {
     penalties: BTreeMap<PublicKey, Penalty>,
+    /// Leaders that have let one turn pass in silence, and the slot at which that is forgotten.
+    warnings: BTreeMap<PublicKey, u64>,
     /// How many slots may be open at once.
     window: u64,
 }
@@ -57,9 +59,21 @@ impl LeaderReputation {
     pub fn new(window: u64) -> LeaderReputation {
         LeaderReputation {
             penalties: BTreeMap::new(),
+            warnings: BTreeMap::new(),
             window,
         }
     }
+
+    /// Returns whether `leader` is let off with a warning for making no proposal.
+    ///
+    /// An honest one does that when it takes another for the leader. Nodes then differ about whom to blame, so if each
+    /// such slot led to penalties, it would lead to more such slots, without end.
+    fn warn(&mut self, leader: PublicKey, sequence: u64) -> bool {
+        self.warnings.retain(|_, until| *until > sequence);
+        let until = sequence + FIRST_PENALTY_WINDOWS * self.window;
+        self.warnings.insert(leader, until).is_none()
+    }
+
     fn penalize(&mut self, leader: PublicKey, sequence: u64, offence: Offence) {
         let after = sequence + self.window - 1;
         let slots = match self.penalties.get_mut(&leader) {
@@ -144,8 +158,11 @@ impl Consensus {
     ) {
         let (sequence, winner) = (ledger.header.sequence, ledger.proposal.value.proposer);
         for leader in self.who_missed_their_turn(cx, &winner, arrived_ms) {
-            self.reputation
-                .penalize(leader, sequence, Offence::MissedTurn);
+            let was_silent = self.first().proposals_by(leader).next().is_none();
+            if !(was_silent && self.reputation.warn(leader, sequence)) {
+                self.reputation
+                    .penalize(leader, sequence, Offence::MissedTurn);
+            }
         }
         if left_out_too_much(cx, pool, ledger, arrived_ms) {
             self.reputation
@@ -290,5 +307,13 @@ mod tests {
         reputation.keep_at_most(1, 2);
         let passed_over: Vec<_> = reputation.penalized(3).map(|(key, _)| *key).collect();
         assert_eq!(passed_over, [liar]);
+    }
+
+    #[test]
+    fn a_silent_leader_is_let_off_once_in_the_time_of_a_penalty() {
+        let (mut reputation, leader) = (LeaderReputation::new(1), PublicKey([1; 32]));
+        assert!(reputation.warn(leader, 10));
+        assert!(!reputation.warn(leader, 20));
+        assert!(reputation.warn(leader, 20 + FIRST_PENALTY_WINDOWS));
     }
 }
