@@ -46,20 +46,21 @@ All but the last four were hidden by cases that it used to write off. These seed
 | With many slow slots open, the oldest is always seconds past its due time. A node that heard part of its slice only through relays took that for a stall, and refused every payment while ledgers kept closing. Lateness now counts from the last ledger too, and relayed statements count as heard. | 1 seed of 2,000 | `a_node_whose_overlapping_slots_are_slow_but_keep_closing_takes_payments` |
 | A liar's statement for the highest slot number was taken for news and then not kept, as a sum saturated. Relays passed it round and round, which used up what they may send for a node, and that node never heard its quorum. | Seed 301307 just before `8ef7da0` | `a_statement_for_the_highest_slot_number_is_kept_like_any_other`, in `replica` |
 
-### Still open
+## With overlapping slots, ticks and a detector that never stands down
 
-From seeds 300000..306000 just before `8ef7da0`.
-
-| Seed | What is known |
-| --- | --- |
-| 304950 | Two of three, with the third gone. One survivor is locked on a value, and the other never follows it, although it leads in turn. Clocks had been ahead together, so the value's close time is the likely reason: one node does not block the other, so nothing shows that a quorum backed it. |
-| 305107 | A ring of seven that each need two of three, with one firm gone and two nodes with amnesia. Three nodes have confirmed a value as prepared, and the fourth, which they do not block, never follows them. The cause is not known. |
-
-One more, from later runs:
-
-| Seed | What is known |
-| --- | --- |
-| 1000362 at `bb80099` | A long run with a window of 12 and two flooders passes the limit on messages, which does not grow with a run's length. The flooders send more than half of them, and ledgers keep closing. |
+| What it was | Found by | Test |
+| --- | --- | --- |
+| A wiped node passed over its only live peer, for headers that no seals could prove. So it asked only dead peers for the genesis, and never got far enough to name its override. That fault now counts only when headers are wanted. | 1109197 at `9ba9e5d` | `a_peer_whose_headers_cannot_be_proved_is_still_asked_for_the_genesis` |
+| An override ended a node's amnesia in a slot that the others then closed. The later slot that its operator gave next vouched for nothing, as that took amnesia. | 1109333 at `9ba9e5d` | `a_later_slot_can_be_given_to_a_node_whose_first_override_was_too_early` |
+| A lock rested on votes that overridden nodes had forgotten. `03fa209` mended that, for [another seed](proving-history.md). | 1109770 and 1120537 at `9ba9e5d` | In `restart_and_roles`, in `scp` |
+| At most half the validators are passed over as leaders. With half of them lying, honest leaders' penalties for spoiled rounds grew longest, so the liars' were lifted, and eleven ledgers in a row were their empty ones. Equivocators are now let off last. | 1 seed, on a draft of piggybacking | `an_equivocator_is_not_let_off_to_make_room_for_leaders_whose_turns_it_spoiled` |
+| On links too slow for the first ballot, every slot crept up to a long enough timeout, 100 ms a round. The second ballot now gets five times the delay to the nearest quorum. With default timeouts, 600 ms links and one of them cut, a slot takes 7 s where it took 17. Learning from how long slots take was rejected, since liars can lengthen those. | 3014767, 3015602, 3015715 and 3015882 at `c9732c0` | `ballots_soon_get_the_time_that_slow_links_need` |
+| Behind cut links, nodes differed about leaders and each slot took nine seconds. In each they called themselves stalled after six, so no client ever saw its payment confirmed. They now allow twice the slowest recent slot. | 4204990 and 4600296 at `d6dba67` | `a_node_whose_every_slot_is_slow_lets_its_clients_wait` |
+| A survivor was locked through a node that died unheard. As leader it waited for other locks to show, and the rest, who knew of no prepared ballot, never waited for it. After the first leaders, everyone now does. Seeds 304950 and 305107 before `8ef7da0` looked the same, but were not run again. | 3021433 at `c9732c0` | `after_the_first_leaders_one_that_waits_is_followed_though_we_know_of_no_lock`, in `scp` |
+| With two of three, each survivor was locked on another value, and the statement that would have released the earlier lock had died with the third. Journaling the statements behind each lock would not survive a second lost disk. So the later lock is [believed](../docs/safety.md#progress) where its holders could fork the network anyway. | 4803741 at `d6dba67` | `a_lone_survivors_later_lock_releases_ours_only_where_it_could_fork_the_network_anyway`, in `scp` |
+| A quorum closed a slot under wrong clocks, and neither blocked nor satisfied a node that everyone later needed. That node held the value for too early, for good. | 3200875 at `ef770e2` | `a_value_is_backed_by_a_quorum_that_is_not_ours`, in `scp` |
+| A liar made a node accept a made-up value. Its firm edited the liar out, but only the old quorum set could outweigh that acceptance. | 4901883 at `d6dba67` | `a_firm_that_edits_out_a_liar_gets_past_the_value_that_the_liar_made_it_accept` |
+| A statement that was held to share a packet left after a newer one. Peers would have ignored it. | 4904761, and 103 on `meridian.toml`, at `d6dba67` | `a_held_statement_never_leaves_after_a_newer_one_that_went_to_everyone_at_once`, in `replica` |
 
 ## A second reading, by someone who wrote none of it
 
@@ -75,7 +76,7 @@ It covered overlapping slots, the early vote, the fence, snapshots, motions and 
 ## Alarms that were the simulator's own fault
 
 - With ledger time far ahead of the clocks, its fresh payment expired a whole lifetime after the newest ledger. A watcher that was always one ledger behind
-  found it too early (seeds 304671 and 4003104). The expiry is now reckoned from the asked node's own last ledger.
+  found it too early (seeds 304671, 1177755 and 4003104). The expiry is now reckoned from the asked node's own last ledger.
 - It took an old disk for exposed when a peer showed a forgotten statement that the node had since signed again, bit for bit (a `Consistency` alarm).
   The node's journal held that statement, so it was no news to it.
 - It looked in a journal for a vote that was 35 slots old. The node was its own quorum and had no links, so the simulator had seen none of its later
@@ -100,8 +101,7 @@ It covered overlapping slots, the early vote, the fence, snapshots, motions and 
   oracles judged it under the old map. They now read such a ledger from its log first. Two runs, both with more liars than the margin.
 - Its first model of recovery let a node count itself beside any sealers, and protected one that needs only its own firm besides a whole quorum
   of liars. `docs/safety.md` promises neither.
-
-## Open
-
-Of 49,980 fresh seeds at `9ba9e5d`, six failed. None forked, lost data or gave a wrong answer. Seeds 1109197, 1109333, 1109770 and 1120537 did not
-close ledgers after the healing, 1177755 did not confirm a payment, and 1000362 passed the limit on messages. Only the last has been looked into.
+- Its limit on messages counted the flooders' own, 60% of all, and had not grown when long runs went from 60 ledgers to 240 (seed 1000362 at `9ba9e5d`). Honest links carried
+  20 messages a second. Honest senders now have the limit to themselves, for each 60 planned ledgers.
+- It demanded skipped ledgers of a node that was expelled while it fetched them (seed 4205399 at `d6dba67`). A change of map now starts the healing over there too.
+- Its `Quorum` oracle did not know that a firm's newer set proves history (seeds 4900696 and 5001098 at `d6dba67`).

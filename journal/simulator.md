@@ -18,6 +18,9 @@ At `e06df61` five of the 14 passed
 when run again. With the memo added, the other nine passed in 31 to 86 core-seconds, with 3 to 14 million messages, and each
 recovered within 8.3 s.
 
+**Most runs take turns by the tick,** as a real node does. A quarter still begin a turn for each message, which tries more orders of events. On `meridian.toml` all tick,
+and a seed of overlapping slots has 7 to 30 messages to a turn. The rest of its cost is spread thin over cache misses in 137 replicas; comparing keys through `memcmp` was the largest part, 8%.
+
 **One run in twenty is drawn to make a node withdraw a commit vote.** Left to chance that happened in 114 of 10,000 runs, so 240
 seeds would miss it after one change in sixteen. A fault that let one node alone hear the first ballot's acceptances did not help
 (15 of 1,200): the others must also change their candidate within that one step. A liar that claims the ballot aborted, in a firm
@@ -54,6 +57,8 @@ Allowing them in 3% of runs gives 11%.
 | --- | --- | --- |
 | An honest sealer, and a whole quorum against a node's own acceptance ([proving history](proving-history.md)) | 3, all `Agreement` | 568 forks; in 489 and 887 one liar stops the node for good |
 | The header in the journal, proving a run short of its end, and history under an override | 6, all `Progress` | 67, 496, 707, 808, 1423, 1871 |
+
+Drawn runs also find the halts by [liars that adapt](leader-rotation.md#liars-that-adapt), 3 of 903, and by [wrong clocks](ledger-time.md), 10 of 150, when those fixes are taken out.
 
 With one slot at a time, a seed took 0.17 to 0.19 core-seconds on a busy machine, much as before.
 

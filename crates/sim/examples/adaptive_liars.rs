@@ -18,6 +18,9 @@ use trellis_quorum::NodeSet;
 use trellis_sim::network::Network;
 use trellis_sim::{Conduct, Graph, Plan, SeededRng, World, intact};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The slots before this one show how nodes start.
 const FIRST_ATTACKED_SLOT: u64 = 20;
 
