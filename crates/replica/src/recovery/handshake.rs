@@ -243,6 +243,19 @@ impl Recovery {
         self.handshake.heard_quorum
     }
 
+    /// Whether a quorum lacks only the responses of `sealers`, who have closed a slot and may since have left for good.
+    /// We may then vote in that slot: it is decided, and nodes that need us could not get past it otherwise.
+    pub fn has_heard_all_but(&self, view: &View, sealers: NodeSet) -> bool {
+        let has_waited = view.now.steady_ms >= self.handshake.began_ms + MAX_HANDSHAKE_WAIT_MS;
+        let (Some(me), true) = (view.membership.me, has_waited && !sealers.is_empty()) else {
+            return false;
+        };
+        let heard = view.roster().validators() - self.handshake.unheard(view);
+        view.roster()
+            .fbas()
+            .has_quorum_for(me, &(heard | sealers), &sealers)
+    }
+
     /// Until we have heard a quorum: those whose response could help.
     pub fn awaited_responders(&self, view: &View) -> Option<NodeSet> {
         (!self.has_heard_quorum()).then(|| self.handshake.unheard(view) & view.membership.closure)

@@ -249,11 +249,16 @@ impl Replica {
 
     /// Whether we can be sure of not contradicting ourselves in the slot after the tip.
     pub fn may_vote(&self) -> bool {
-        self.may_vote_in(self.consensus.open_slots().start)
+        self.recovery.has_heard_quorum() && self.may_vote_in(self.consensus.open_slots().start)
     }
 
     fn may_vote_in(&self, slot: u64) -> bool {
-        self.recovery.has_heard_quorum() && self.consensus.may_vote(&self.shared.view(), slot)
+        let (view, recovery) = (&self.shared.view(), &self.recovery);
+        let is_settled = || {
+            let sealers = recovery.lockstep_sealers(view, self.seals.book(), slot);
+            recovery.has_heard_all_but(view, sealers)
+        };
+        (recovery.has_heard_quorum() || is_settled()) && self.consensus.may_vote(view, slot)
     }
 
     /// How long after the beginning of a turn the driver should let inputs gather. It follows the pace of slots, so the

@@ -370,3 +370,24 @@ fn relays_that_are_a_window_ahead_still_pass_on_statements_of_the_slots_that_the
         });
     }
 }
+
+/// Nodes 4 and 5 need each other and node 3, which is gone when they start, and so never responds to their handshakes.
+#[test]
+fn restarted_nodes_that_need_each_other_get_as_far_as_a_departed_node_has_sealed() {
+    let mut sets = vec![(1, NamedQuorumSet::of_firms(3, ["f0", "f1", "f2", "f3"])); 4];
+    sets.extend(vec![
+        (1, NamedQuorumSet::of_firms(3, ["f3", "f4", "f5"]));
+        2
+    ]);
+    play(Plan::calm(0, Graph::new("dependent", sets)), |world| {
+        let away = world.begin(crash([4, 5], Aftermath::Synced));
+        world.close_ledgers(8)?;
+        let sealed = world.height();
+        world.close_ledgers(2)?;
+        world.begin(crash([3], Aftermath::Synced));
+        world.end(away);
+        world.wait_for("their ledgers", |world| {
+            world.tip_of(4).min(world.tip_of(5)) >= Some(sealed)
+        })
+    });
+}

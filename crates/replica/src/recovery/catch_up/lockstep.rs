@@ -90,6 +90,14 @@ impl Recovery {
         })
     }
 
+    /// Those who have sealed `slot` or the run's last header, if that slot is the next in lockstep.
+    pub fn lockstep_sealers(&self, view: &View, seals: &SealBook, slot: u64) -> NodeSet {
+        let later = (slot == view.tip() + 1).then(|| self.later_seals(view, seals));
+        later.flatten().map_or(NodeSet::EMPTY, |later| {
+            later.sealers | seals.sealers_of_value(slot, later.value, view.roster())
+        })
+    }
+
     /// In lockstep, the ledger of this sequence if it was fetched ahead.
     pub fn lockstep_ledger(&self, sequence: u64) -> Option<&Ledger> {
         self.lockstep()?.downloads.ready(sequence)
