@@ -61,7 +61,7 @@ All but the last four were hidden by cases that it used to write off. These seed
 | A quorum closed a slot under wrong clocks, and neither blocked nor satisfied a node that everyone later needed. That node held the value for too early, for good. | 3200875 at `ef770e2` | `a_value_is_backed_by_a_quorum_that_is_not_ours`, in `scp` |
 | Two restarted laggards needed each other, and a node that had sealed the ledgers they missed and then left. Without its response to their handshakes neither could vote. Its seal now stands in for that, in the slot that it closed. | 3300733 at `e5ac4e4` | `restarted_nodes_that_need_each_other_get_as_far_as_a_departed_node_has_sealed` |
 | A liar made a node accept a made-up value. Its firm edited the liar out, but only the old quorum set could outweigh that acceptance. | 4901883 at `d6dba67` | `a_firm_that_edits_out_a_liar_gets_past_the_value_that_the_liar_made_it_accept` |
-| A statement that was held to share a packet left after a newer one. Peers would have ignored it. | 4904761, and 103 on `meridian.toml`, at `d6dba67` | `a_held_statement_never_leaves_after_a_newer_one_that_went_to_everyone_at_once`, in `replica` |
+| A statement that was held to share a packet left after a newer one. Peers would have ignored it. | 4904761, and 103 on `meridian.toml`, at `d6dba67`; 3303609 at `e5ac4e4` | `a_held_statement_never_leaves_after_a_newer_one_that_went_to_everyone_at_once`, in `replica` |
 
 ## A second reading, by someone who wrote none of it
 

@@ -85,7 +85,10 @@ impl Context<'_> {
     pub fn piggyback_to(&mut self, nodes: NodeSet, message: Message, wait_ms: u64) {
         let until_ms = self.now.steady_ms + wait_ms;
         match wait_ms {
-            0 => self.send_to(nodes, message),
+            0 => {
+                self.outbox.piggyback.drop_replaced_by(&message);
+                self.send_to(nodes, message)
+            }
             _ => self.outbox.piggyback.hold(nodes, message, until_ms),
         }
     }

@@ -22,11 +22,15 @@ pub(super) struct Piggyback {
 impl Piggyback {
     /// Holds one of our own messages for `to`, until `until_ms` at the latest.
     pub fn hold(&mut self, to: NodeSet, message: Message, until_ms: u64) {
-        // Those of the older one's peers that are not in `to` have been sent the newer at once.
-        self.held.retain(|(_, older)| !replaces(&message, older));
+        self.drop_replaced_by(&message);
         self.held.push((to, message));
         let due = self.deadlines.entry(until_ms).or_default();
         *due = *due | to;
+    }
+
+    /// For all its peers, since those that do not wait for `newer` are sent it at once.
+    pub fn drop_replaced_by(&mut self, newer: &Message) {
+        self.held.retain(|(_, older)| !replaces(newer, older));
     }
 
     /// `message` goes to `to` in this turn.
