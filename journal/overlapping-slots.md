@@ -3,6 +3,8 @@
 **The problem.** With one slot at a time and ledgers back to back, p99 was 1.52 s against a goal of 1.0. A slot among seven regions
 takes about 0.6 s. A payment that just missed a proposal waited for that slot, and then for its own. No tuning removes that wait.
 
+[A later entry](cheap-slots.md) replaces the brake and the share chosen here, and explains the faults that this one leaves open.
+
 **The floor.** Before building anything we worked out what distance alone allows, from `meridian.toml`'s round trips and quorum sets, with
 no processing time. The figures are p50 / p99 in ms. `meridian-mesh.toml` is within 10 ms of each.
 
@@ -93,10 +95,3 @@ The two phases went from 1.90 and 4.58 s to 1.44 and 2.35, along with the other 
 
 Statements weighed as much as the payments. LZ4 on each message, with the sender's key as the dictionary, halves a statement and is done once for
 all links. A stream for each link would do better, but costs its processor time 136 times over.
-
-## Not built: a smaller audience
-
-Every statement goes to all 137 nodes, because trust is transitive. If each node heard only the 18 most trusted firms and those in its own set,
-the floor would be the same to 4 ms, with 45% of the messages. But with only the top 13 it is 170 ms worse, the mesh has no such core, and
-when top firms fail or lag the rest are needed at once. Widening in time needs a trigger that we had no good design for. This is the largest
-saving left, and it is what a network of 1,000 validators would need.
