@@ -139,7 +139,10 @@ impl Timeline<'_> {
                 Action::Kill(_) | Action::Pause => up = up - targets,
                 Action::Partition { one_way } => cuts.push((targets, one_way)),
                 Action::Lie(_) => liars = liars | targets,
-                Action::Lag { .. } | Action::Trust { .. } => {}
+                Action::Lag { .. }
+                | Action::Trust { .. }
+                | Action::Upgrade
+                | Action::Command(_) => {}
             }
         }
         let hears = |listener: NodeId, speaker: NodeId| {
@@ -179,7 +182,7 @@ impl Timeline<'_> {
         for episode in self.episodes {
             let sets_back = matches!(
                 episode.action,
-                Action::Kill(_) | Action::Pause | Action::Partition { .. }
+                Action::Kill(_) | Action::Pause | Action::Partition { .. } | Action::Upgrade
             );
             if !episode.until_s.is_finite() || !(sets_back || episode.catch_up_s.is_some()) {
                 continue;

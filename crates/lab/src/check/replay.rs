@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use trellis_ledger::{AssetId, Genesis, Hash, Header, Output, PaymentView, PublicKey, State};
+use trellis_ledger::trust::{Change, Notice};
+use trellis_ledger::{
+    Amendment, AssetId, Genesis, Hash, Header, KeySet, Ledger, Output, PaymentView, PublicKey,
+    Rulebook, State,
+};
 
 use super::{Examined, Findings, Promise};
 
@@ -23,6 +27,10 @@ pub struct Replay {
     pub ledgers: Vec<Closed>,
     pub findings: Findings,
     genesis: Genesis,
+    /// As the last ledger left it.
+    rulebook: Rulebook,
+    /// Every motion that a ledger has carried.
+    motions: Vec<Amendment>,
     /// Every output since the genesis.
     created: Vec<Output>,
     spent: Vec<bool>,
@@ -46,6 +54,8 @@ impl Replay {
             }],
             findings: Findings::default(),
             genesis: genesis.clone(),
+            rulebook: genesis.rulebook(),
+            motions: Vec::new(),
             created: Vec::new(),
             spent: vec![false; genesis.output_count as usize],
             confirmed: HashMap::new(),
@@ -112,6 +122,7 @@ impl Replay {
             self.findings.violate(Promise::Conservation, what);
         }
         self.check_header(&ledger.header, count, made_before);
+        self.follow_motions(&ledger);
         let (hash, proposer) = (ledger.header.hash(), Some(ledger.proposal.value.proposer));
         self.ledgers.push(Closed {
             header: ledger.header,
@@ -133,7 +144,10 @@ impl Replay {
         let numbers: Vec<u64> = payment.inputs().collect();
         let repeats = |place: usize| numbers[..place].contains(&numbers[place]);
         let signs = |key: PublicKey| payment.signers().any(|signer| signer == key);
-        let asset = |asset: AssetId| self.genesis.assets.get(usize::from(asset));
+        let asset = |asset: AssetId| self.rulebook.asset(asset);
+        let is_signed_by = |issuer: &KeySet| {
+            issuer.keys.iter().filter(|key| signs(**key)).count() >= issuer.need.into()
+        };
         let lifetime =
             close_time_ms..=close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
         let mut surplus = Surplus::new();
@@ -155,7 +169,7 @@ impl Replay {
                 "makes an output of nothing"
             } else if !payment
                 .supply_changes()
-                .all(|change| asset(change.asset).is_some_and(|asset| signs(asset.issuer)))
+                .all(|change| asset(change.asset).is_some_and(|asset| is_signed_by(&asset.issuer)))
             {
                 "changes a supply without its issuer"
             } else if surplus.values().any(|amount| *amount != 0) {
@@ -178,6 +192,38 @@ impl Replay {
             .or_insert((sequence, self.spent.len() as u64));
         self.created.extend(payment.outputs());
         self.spent.extend(payment.outputs().map(|_| false));
+    }
+
+    /// The rulebook may change only to what some motion makes of it. Who signed that is not checked here.
+    fn follow_motions(&mut self, ledger: &Ledger) {
+        for notice in ledger.batches.iter().flat_map(|batch| batch.notices()) {
+            if let Notice::Edit(signed) = notice
+                && let Change::Amend(motion) = &signed.edit.change
+            {
+                self.motions.push(motion.clone());
+            }
+        }
+        let Header {
+            sequence, rulebook, ..
+        } = ledger.header;
+        if self
+            .ledgers
+            .last()
+            .is_some_and(|parent| parent.header.rulebook == rulebook)
+        {
+            return;
+        }
+        let mut amended = self
+            .motions
+            .iter()
+            .flat_map(|motion| self.rulebook.amended(motion));
+        match amended.find(|amended| amended.hash() == rulebook) {
+            Some(amended) => self.rulebook = amended,
+            None => self.findings.violate(
+                Promise::Rules,
+                format!("ledger {sequence} changed the rules without a motion"),
+            ),
+        }
     }
 
     fn check_header(&mut self, header: &Header, applied: u32, made_before: usize) {

@@ -85,6 +85,9 @@ impl FaultedNode {
                 self.kill(*fate, copy)
                     .context("cannot replace its data folder")?;
             }
+            if episode.action == Action::Upgrade && episode.from_s == at_s {
+                self.stop()?;
+            }
         }
         let is_under =
             |wanted: fn(&Action) -> bool| schedule.actions_on(self.node, at_s).any(wanted);
@@ -132,7 +135,7 @@ impl FaultedNode {
     }
 
     /// Stops the node as an operator would, and fails unless that goes cleanly.
-    pub fn stop(mut self) -> anyhow::Result<()> {
+    pub fn stop(&mut self) -> anyhow::Result<()> {
         self.check_alive()?;
         let Some(mut process) = self.process.take() else {
             return Ok(());
@@ -166,8 +169,15 @@ impl FaultedNode {
         let next_kill = later.find(|(_, episode)| matches!(episode.action, Action::Kill(_)));
         let volatile =
             next_kill.is_some_and(|(_, episode)| episode.action == Action::Kill(DiskFate::Synced));
+        let mut launch = self.launch.clone();
+        let is_yet_to_upgrade = |(_, episode): (_, &Episode)| {
+            episode.action == Action::Upgrade && episode.from_s > at_s
+        };
+        if episodes_of(&self.schedule, self.node).any(is_yet_to_upgrade) {
+            launch.program.clone_from(&launch.old_program);
+        }
         self.process =
-            Some(NodeProcess::start(&self.launch, volatile).context("cannot start its process")?);
+            Some(NodeProcess::start(&launch, volatile).context("cannot start its process")?);
         (self.paused, self.conditions) = (false, Conditions::default());
         Ok(())
     }

@@ -31,6 +31,26 @@ impl Episode {
     fn is_on(&self, node: usize, at_s: f64) -> bool {
         (self.from_s..self.until_s).contains(&at_s) && self.targets.contains(&node)
     }
+
+    /// An instant for each target, spread evenly over this episode. Every firm's first node comes before any second.
+    fn node_by_node(mut self, network: &Network) -> impl Iterator<Item = Episode> {
+        let mut nodes = std::mem::take(&mut self.targets);
+        nodes.sort_by_key(|node| {
+            network
+                .nodes_of(network.nodes[*node].firm)
+                .position(|own| own == *node)
+        });
+        let gap_s = (self.until_s - self.from_s) / nodes.len() as f64;
+        (0..).zip(nodes).map(move |(place, node)| {
+            let at_s = self.from_s + f64::from(place) * gap_s;
+            Episode {
+                targets: vec![node],
+                from_s: at_s,
+                until_s: at_s,
+                ..self.clone()
+            }
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -92,7 +112,10 @@ impl Schedule {
             };
             match objection {
                 None => {
-                    schedule.episodes.push(episode);
+                    match episode.action {
+                        Action::Upgrade => schedule.episodes.extend(episode.node_by_node(network)),
+                        _ => schedule.episodes.push(episode),
+                    }
                     schedule.trust_requests.extend(request);
                     tolerance = edited.unwrap_or(tolerance);
                 }
@@ -110,6 +133,9 @@ impl Schedule {
                 }
             }
         }
+        schedule
+            .episodes
+            .sort_by(|one, other| one.from_s.total_cmp(&other.from_s));
         Ok(schedule)
     }
 
@@ -193,7 +219,11 @@ impl Schedule {
                     conditions.loss += (1.0 - conditions.loss) * loss;
                 }
                 Action::Lie(mode) => conditions.lie = Some(mode),
-                Action::Kill(_) | Action::Pause | Action::Trust { .. } => {}
+                Action::Kill(_)
+                | Action::Pause
+                | Action::Trust { .. }
+                | Action::Upgrade
+                | Action::Command(_) => {}
             }
         }
         conditions

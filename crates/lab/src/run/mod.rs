@@ -5,6 +5,7 @@
 
 mod clients;
 mod editor;
+mod operator;
 mod plan;
 mod ports;
 mod site;
@@ -54,7 +55,13 @@ pub async fn play(
                 .position(|host| !host.firms.is_empty())
                 == Some(host);
         if is_the_editor {
-            editor::edit(setting, site.genesis.hash(), clock).await
+            let (edits, commands) = tokio::join!(
+                editor::edit(setting, site.genesis.hash(), clock),
+                operator::run_commands(setting, site, clock)
+            );
+            let (outcomes, mut misses) = edits?;
+            misses.extend(commands.err().map(|error| error.to_string()));
+            anyhow::Ok((outcomes, misses))
         } else {
             Ok(Default::default())
         }

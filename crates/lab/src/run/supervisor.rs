@@ -170,8 +170,8 @@ impl Supervisor {
 
     pub async fn close(self) -> Troubles {
         let stop = |Supervised { node, faulted, .. }| async move {
-            let faulted = Arc::into_inner(faulted)?.into_inner();
-            let trouble = spawn_blocking(|| faulted.stop()).await.ok()?.err()?;
+            let mut faulted = Arc::into_inner(faulted)?.into_inner();
+            let trouble = spawn_blocking(move || faulted.stop()).await.ok()?.err()?;
             Some((node, format!("{trouble:#}")))
         };
         join_all(self.nodes.into_iter().map(stop))

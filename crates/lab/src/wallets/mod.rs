@@ -10,7 +10,12 @@ use trellis_ledger::{AssetId, Output};
 pub use keys::WalletKeys;
 pub use purses::Purses;
 
-use crate::workload::Workload;
+use trellis_sim::network::test_key;
+
+use crate::workload::{Action, Workload};
+
+/// The name of the key that a workload's commands pay with. It owns the last output of the genesis, if there are any.
+pub const OPERATOR: &str = "operator";
 
 /// A wallet's number. The businesses come first.
 pub type Wallet = u32;
@@ -31,6 +36,7 @@ pub struct Wallets {
     pub asset_codes: Vec<String>,
     outputs: u64,
     business_outputs: u64,
+    has_operator: bool,
     /// For each asset, the share of wallets that start with it or with an earlier one.
     shares_up_to: Vec<f64>,
     amount: u64,
@@ -52,6 +58,10 @@ impl Wallets {
             asset_codes: asked.assets.keys().cloned().collect(),
             outputs: asked.outputs.into(),
             business_outputs: asked.business_outputs.into(),
+            has_operator: workload
+                .faults
+                .iter()
+                .any(|fault| matches!(fault.action, Action::Command(_))),
             shares_up_to: shares_up_to.collect(),
             amount: 0,
             seed: workload.seed,
@@ -63,7 +73,7 @@ impl Wallets {
 
     /// How many outputs the genesis has.
     pub fn output_count(&self) -> u64 {
-        self.first_output(self.count)
+        self.first_output(self.count) + u64::from(self.has_operator)
     }
 
     /// The one asset that the wallet starts with.
@@ -85,12 +95,17 @@ impl Wallets {
     pub fn first_outputs(&self, numbers: impl Iterator<Item = u64>) -> Vec<Output> {
         let owners: Vec<Wallet> = numbers.map(|number| self.first_owner(number)).collect();
         let runs = || owners.chunk_by(PartialEq::eq);
-        let keys = self.keys.public(runs().map(|run| run[0]));
+        let keys = self.keys.public(runs().map(|run| run[0] % self.count));
         let mut outputs = Vec::with_capacity(owners.len());
         for (run, owner) in runs().zip(keys) {
+            let (owner, asset) = if run[0] == self.count {
+                (test_key(OPERATOR).public(), 0)
+            } else {
+                (owner, self.asset_of(run[0]))
+            };
             let output = Output {
                 owner,
-                asset: self.asset_of(run[0]),
+                asset,
                 amount: self.amount,
             };
             outputs.extend(std::iter::repeat_n(output, run.len()));

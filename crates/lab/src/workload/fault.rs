@@ -36,6 +36,10 @@ pub enum Action {
         trusts: Selector,
         expected: Expected,
     },
+    /// The target runs the older program until then. It is stopped as an operator would, and started with this one.
+    Upgrade,
+    /// A shell script, for which the target is the node to ask.
+    Command(String),
 }
 
 /// What must become of the edits of one `trust` fault.
@@ -104,6 +108,10 @@ enum ActionEntry {
         applied: Option<usize>,
         within_ledgers: Option<u64>,
     },
+    Upgrade {},
+    Command {
+        run: String,
+    },
 }
 
 #[derive(Deserialize, PartialEq)]
@@ -118,7 +126,7 @@ enum DiskEntry {
 impl Fault {
     /// An edit is for good, but asking for it takes no time.
     pub fn lasts_s(&self) -> f64 {
-        if matches!(self.action, Action::Trust { .. }) {
+        if matches!(self.action, Action::Trust { .. } | Action::Command(_)) {
             0.0
         } else {
             self.for_s.unwrap_or(f64::INFINITY)
@@ -185,6 +193,8 @@ impl TryFrom<ActionEntry> for Action {
                 })
             }
             ActionEntry::Pause {} => Action::Pause,
+            ActionEntry::Upgrade {} => Action::Upgrade,
+            ActionEntry::Command { run } => Action::Command(run),
             ActionEntry::Partition { one_way } => Action::Partition {
                 one_way: one_way.unwrap_or(false),
             },

@@ -211,3 +211,9 @@ fn a_final_answer_needs_a_reason_that_the_ledgers_bear_out() {
         );
     }
 }
+
+#[test]
+fn rules_that_change_without_a_motion_break_the_rules() {
+    let broken = broken_by(|run| run.ledgers[1].header.rulebook = Hash::default());
+    assert!(broken.contains(&Promise::Rules), "{broken:?}");
+}

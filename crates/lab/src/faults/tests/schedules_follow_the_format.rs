@@ -10,6 +10,7 @@ const MERIDIAN: &str = include_str!("../../../../../networks/meridian.toml");
 const SMOKE: &str = include_str!("../../../../../workloads/smoke.toml");
 const PEAK_FAULTS: &str = include_str!("../../../../../workloads/peak-faults.toml");
 const PEAK_TAILS: &str = include_str!("../../../../../workloads/peak-tails.toml");
+const UPGRADE: &str = include_str!("../../../../../workloads/upgrade.toml");
 
 fn schedule(network: &str, workload: &str) -> Schedule {
     Schedule::new(
@@ -125,4 +126,28 @@ fn faults_on_one_node_add_up_and_end_one_by_one() {
     );
     assert_eq!(at(7.0), (30, 0.5, vec![]));
     assert_eq!(at(10.0), (0, 0.0, vec![]));
+}
+
+#[test]
+fn an_upgrade_takes_each_node_once_and_leaves_a_firm_time_between_its_validators() {
+    let (planned, network) = (
+        schedule(MERIDIAN, UPGRADE),
+        Network::parse(MERIDIAN).unwrap(),
+    );
+    let upgraded_s = |node: usize| {
+        let mut own = planned
+            .episodes
+            .iter()
+            .filter(|episode| episode.targets == [node]);
+        let at_s = own.next().unwrap().from_s;
+        assert!(own.next().is_none());
+        at_s
+    };
+    for firm in 0..network.file.firms.len() {
+        let times = Vec::from_iter(network.nodes_of(firm).map(upgraded_s));
+        assert!(
+            times.windows(2).all(|pair| pair[1] - pair[0] > 30.0),
+            "{times:?}"
+        );
+    }
 }
