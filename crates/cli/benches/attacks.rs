@@ -1,11 +1,11 @@
 //! What each attack on a node's ports does to another client's waits, and to the node's memory.
 //!
 //! `cargo bench -p trellis-cli --bench attacks [-- NAME...]` runs all the attacks, or those named, for a minute each.
-//! Where other work shares the disk, set `TMPDIR=/dev/shm`.
 //!
-//! Each gets three real nodes on loopback. A well-behaved client pays and reads at a steady rate throughout, while the
-//! attack is switched off and on in turn, so that whatever else the machine does falls on both alike. Each figure is the
-//! median of the seven windows' p99s. The run fails if one more than doubles, or memory grows by 200 MB.
+//! Each gets eight real nodes on loopback, of five firms that each need four, with 100 ms ledgers. A well-behaved client
+//! pays and reads at the attacked node throughout, while the attack is switched off and on in turn, so that whatever else
+//! the machine does falls on both alike. Each figure is the p99 of all its requests with the attack off, or on. The run
+//! fails if one more than doubles, or memory grows by 200 MB.
 
 #[allow(dead_code)]
 #[path = "../tests/api/attacks.rs"]
@@ -28,6 +28,13 @@ use trellis_client::api::PaymentStatus;
 use crate::attacks::*;
 use crate::network::{Network, VALIDATOR, WATCHER, bob, eventually};
 
+const FIRMS: [(&str, &[&str]); 5] = [
+    ("a", &["a-1", "a-w"]),
+    ("b", &["b-1"]),
+    ("c", &["c-1"]),
+    ("d", &["d-1"]),
+    ("e", &["e-1", "e-2", "e-3"]),
+];
 const ROUNDS: usize = 7;
 const WINDOW: Duration = Duration::from_secs(3);
 /// After each attack, for the node to work off what it had taken on.
@@ -179,7 +186,7 @@ fn now_ms() -> u64 {
 }
 
 async fn start_network(attack: Attack) -> Network {
-    let mut network = Network::found_with(2 * STATEMENT_LINES);
+    let mut network = Network::of_firms(&FIRMS, 4, 2 * STATEMENT_LINES);
     let api = &mut network.configs[VALIDATOR].api;
     api.indexes = Some(true);
     api.clients = vec![
@@ -187,7 +194,7 @@ async fn start_network(attack: Attack) -> Network {
         client_entry("other", 100_000),
     ];
     network.start_with_max_files(VALIDATOR, 1_024);
-    (1..3).for_each(|node| network.start(node));
+    (1..network.configs.len()).for_each(|node| network.start(node));
     if attack == Attack::Statements {
         lengthen_alices_statement(&network, WATCHER, STATEMENT_LINES).await;
     }
@@ -203,7 +210,7 @@ async fn measure(attack: Attack, attackers: &Runtime) -> bool {
     let before_mb = network.peak_memory_mb(VALIDATOR).unwrap();
     let (mut calm, mut attacked, mut inputs) = (Vec::new(), Vec::new(), 0..);
     for _ in 0..ROUNDS {
-        calm.push(probe_for_a_window(&network, &mut inputs).await);
+        calm.extend(probe_for_a_window(&network, &mut inputs).await);
         let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
         let (target, runtime) = (network.clone(), attackers.handle().clone());
         let attacking = std::thread::spawn(move || {
@@ -212,7 +219,7 @@ async fn measure(attack: Attack, attackers: &Runtime) -> bool {
                 stopped,
             ));
         });
-        attacked.push(probe_for_a_window(&network, &mut inputs).await);
+        attacked.extend(probe_for_a_window(&network, &mut inputs).await);
         drop(stop);
         // It panics if the node has died, which the line below reports.
         _ = attacking.join();
@@ -221,7 +228,7 @@ async fn measure(attack: Attack, attackers: &Runtime) -> bool {
     print!("{:18}", format!("{attack:?}"));
     let mut holds = true;
     for probe in Probe::ALL {
-        let [calm, attacked] = [&calm, &attacked].map(|windows| median_p99_ms(windows, probe));
+        let [calm, attacked] = [&calm, &attacked].map(|samples| p99_ms(samples, probe));
         print!("{calm:9.1} ->{attacked:8.1}");
         holds &= attacked <= MAX_SLOWDOWN * calm;
     }
@@ -234,17 +241,11 @@ async fn measure(attack: Attack, attackers: &Runtime) -> bool {
     holds
 }
 
-fn median_p99_ms(windows: &[Vec<Sample>], probe: Probe) -> f64 {
-    let p99 = |samples: &Vec<Sample>| {
-        let wanted = samples.iter().filter(|sample| sample.probe == probe);
-        percentile(99, wanted.map(|sample| sample.wait).collect())
-    };
-    percentile(50, windows.iter().map(p99).collect()).as_secs_f64() * 1e3
-}
-
-fn percentile(percent: usize, mut waits: Vec<Duration>) -> Duration {
+fn p99_ms(samples: &[Sample], probe: Probe) -> f64 {
+    let wanted = samples.iter().filter(|sample| sample.probe == probe);
+    let mut waits = Vec::from_iter(wanted.map(|sample| sample.wait));
     waits.sort();
-    waits[waits.len() * percent / 100]
+    waits[waits.len() * 99 / 100].as_secs_f64() * 1e3
 }
 
 fn main() -> ExitCode {

@@ -50,7 +50,7 @@ pub struct Network {
     pub genesis: Genesis,
     pub id: Hash,
     pub configs: Vec<NodeConfig>,
-    running: [Option<Child>; 3],
+    running: Vec<Option<Child>>,
     pub folder: tempfile::TempDir,
 }
 
@@ -60,6 +60,11 @@ impl Network {
     }
 
     pub fn found_with(first_outputs: u64) -> Network {
+        Network::of_firms(&[("a", &["a-1", "a-w"]), ("b", &["b-1"])], 2, first_outputs)
+    }
+
+    /// Each firm has the named nodes, and needs `need` of all the firms. A watcher's name ends in `w`.
+    pub fn of_firms(firms: &[(&str, &[&str])], need: u32, first_outputs: u64) -> Network {
         // A loopback address of its own, so that no other test can take a port while its node is down.
         let host = Ipv4Addr::new(
             127,
@@ -67,39 +72,35 @@ impl Network {
             rand::random(),
             rand::random_range(1..255),
         );
-        let sockets = [(); 6].map(|()| reserve_port(host));
-        let ports = sockets
-            .each_ref()
-            .map(|socket| socket.local_addr().unwrap());
-        let (folder, keys) = (
-            tempfile::tempdir().unwrap(),
-            [(); 3].map(|()| key_file::generate()),
+        let nodes = Vec::from_iter(
+            firms
+                .iter()
+                .flat_map(|(firm, nodes)| nodes.iter().map(move |node| (*firm, *node))),
         );
-        let node = |firm, name, role, number: usize| {
+        let count = nodes.len();
+        let sockets = Vec::from_iter((0..2 * count).map(|_| reserve_port(host)));
+        let ports = Vec::from_iter(sockets.iter().map(|socket| socket.local_addr().unwrap()));
+        let folder = tempfile::tempdir().unwrap();
+        let keys = Vec::from_iter((0..count).map(|_| key_file::generate()));
+        let node = |number: usize| {
+            let (firm, name) = nodes[number];
+            let role = if name.ends_with('w') {
+                Role::Watcher
+            } else {
+                Role::Validator
+            };
             Node::new(firm, name, role, &ports[number].to_string(), &keys[number])
         };
-        let firm = |name: &str, nodes| {
-            let (admin, trusts) = (
-                key_file::generate().public(),
-                NamedQuorumSet::of_firms(2, ["a", "b"]),
-            );
-            Firm {
-                name: name.into(),
-                admin,
-                trusts,
-                nodes,
-            }
+        let firm = |(name, _): &(&str, _)| Firm {
+            name: name.to_string(),
+            admin: key_file::generate().public(),
+            trusts: NamedQuorumSet::of_firms(need, firms.iter().map(|(name, _)| *name)),
+            nodes: (0..count)
+                .filter(|number| nodes[*number].0 == *name)
+                .map(node)
+                .collect(),
         };
-        let firms = vec![
-            firm(
-                "a",
-                vec![
-                    node("a", "a-1", Role::Validator, VALIDATOR),
-                    node("a", "a-w", Role::Watcher, WATCHER),
-                ],
-            ),
-            firm("b", vec![node("b", "b-1", Role::Validator, OTHER)]),
-        ];
+        let firms = firms.iter().map(firm).collect();
         let mut genesis = Genesis {
             name: "test".into(),
             close_time_ms: 0,
@@ -137,12 +138,12 @@ impl Network {
             key_file::write(&key_file, &keys[number]).unwrap();
             DataFolder::init(&data, id, keys[number].public(), &founding).unwrap();
             let api = ApiConfig {
-                listen: ports[3 + number],
+                listen: ports[count + number],
                 ..ApiConfig::default()
             };
             // A node that has lost its whole disk no longer knows where its peers are.
             let links = LinksConfig {
-                seeds: vec![ports[(number + 1) % 3].to_string()],
+                seeds: vec![ports[(number + 1) % count].to_string()],
                 ..LinksConfig::default()
             };
             NodeConfig {
@@ -154,10 +155,10 @@ impl Network {
             }
         };
         Network {
-            configs: (0..3).map(configure).collect(),
+            configs: (0..count).map(configure).collect(),
             genesis,
             id,
-            running: Default::default(),
+            running: (0..count).map(|_| None).collect(),
             folder,
         }
     }
@@ -342,9 +343,9 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        (0..3).for_each(|node| self.kill(node));
+        (0..self.running.len()).for_each(|node| self.kill(node));
         if std::thread::panicking() {
-            for node in 0..3 {
+            for node in 0..self.running.len() {
                 let log = std::fs::read_to_string(self.log_file(node)).unwrap_or_default();
                 let lines = Vec::from_iter(log.lines());
                 let last = lines[lines.len().saturating_sub(10)..].join("\n");
