@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -35,6 +36,11 @@ pub struct Ports {
 
 impl Ports {
     pub fn claim() -> Ports {
+        Ports::claim_among(15_200..16_000, BLOCK)
+    }
+
+    /// `block` counts the port that is held.
+    pub fn claim_among(ports: Range<u16>, block: u16) -> Ports {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |port| {
             Some(Ports {
@@ -42,11 +48,11 @@ impl Ports {
                 _claim: bind(port)?,
             })
         };
-        let mut claimed = (15_200..16_000).step_by(BLOCK.into()).filter_map(claim);
+        let mut claimed = ports.step_by(block.into()).filter_map(claim);
         // A trial bind could live on for a moment in a process that another test is starting.
         let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
         claimed
-            .find(|ports| (ports.first..ports.first + BLOCK - 1).all(is_free))
+            .find(|ports| (ports.first..ports.first + block - 1).all(is_free))
             .unwrap()
     }
 }

@@ -8,6 +8,7 @@ mod founding_follows_the_guide;
 mod guide;
 mod harness;
 mod keys_stay_in_hardware;
+mod meridian_restarts;
 mod rules_change_by_the_guide;
 mod under_load;
 mod wallet_commands;

@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinSet;
 use trellis_client::wallet::Outcome;
+use trellis_ledger::trust::NetworkFile;
 
 use crate::harness::*;
 use crate::wallets::{funded, key, to};
@@ -20,16 +21,17 @@ const PAYEE: u8 = 2;
 /// So that a phase has a 99th percentile.
 const LEAST_PAYMENTS: usize = 500;
 
-/// Firms `f0`, `f1` and so on, of one validator each, which all trust all.
-struct Network {
-    nodes: Vec<Option<Running>>,
-    user: User,
+/// A devnet whose nodes are started one by one, and known by their numbers.
+pub struct Network {
+    pub nodes: Vec<Option<Running>>,
+    pub names: Vec<String>,
+    pub user: User,
     ports: Ports,
 }
 
 impl Network {
+    /// Firms `f0`, `f1` and so on, of one validator each, which all trust all.
     fn found(program: &str, firms: usize, need: usize, charter: &str) -> Network {
-        let (user, ports) = (User::new(), Ports::claim());
         let names: Vec<String> = (0..firms).map(|firm| format!("f{firm}")).collect();
         let firm = |name| {
             format!(
@@ -37,45 +39,50 @@ impl Network {
             )
         };
         let entries: String = names.iter().map(firm).collect();
-        user.write(
-            "network.toml",
-            &format!("[charter]\nledger_ms = 0\nliveness_margin = 1\n{charter}\n{entries}"),
-        );
+        let file = format!("[charter]\nledger_ms = 0\nliveness_margin = 1\n{charter}\n{entries}");
+        Network::of_file(program, &file, Ports::claim())
+    }
+
+    pub fn of_file(program: &str, file: &str, ports: Ports) -> Network {
+        let user = User::new();
+        user.write("network.toml", file);
         let found = format!(
             "devnet --network network.toml --for 0 --port {}",
             ports.first
         );
         Ran::of(user.program(program).args(found.split(' '))).says(0, "confirmed");
+        let nodes = NetworkFile::parse(file).unwrap().nodes();
         Network {
-            nodes: names.iter().map(|_| None).collect(),
+            nodes: nodes.iter().map(|_| None).collect(),
+            names: nodes.into_iter().map(|node| node.name).collect(),
             user,
             ports,
         }
     }
 
-    fn config(firm: usize) -> String {
-        format!("devnet/nodes/f{firm}-1/node.toml")
+    fn config(&self, node: usize) -> String {
+        format!("devnet/nodes/{}/node.toml", self.names[node])
     }
 
-    fn start(&mut self, firm: usize, program: &str) {
-        self.nodes[firm] = None;
+    pub fn start(&mut self, node: usize, program: &str) {
+        self.nodes[node] = None;
         let mut command = self.user.program(program);
-        command.args(["node", &Network::config(firm)]);
-        self.nodes[firm] = Some(Running(command.stderr(Stdio::null()).spawn().unwrap()));
+        command.args(["node", &self.config(node)]);
+        self.nodes[node] = Some(Running(command.stderr(Stdio::null()).spawn().unwrap()));
     }
 
-    fn start_all(&mut self, program: &str) {
+    pub fn start_all(&mut self, program: &str) {
         (0..self.nodes.len()).for_each(|firm| self.start(firm, program));
         (0..self.nodes.len()).for_each(|firm| self.until_it_serves(firm));
     }
 
-    fn until_it_serves(&self, firm: usize) {
+    pub fn until_it_serves(&self, firm: usize) {
         eventually("a node serves", || {
             self.at(firm, "trellis status").code == 0
         });
     }
 
-    fn at(&self, firm: usize, script: &str) -> Ran {
+    pub fn at(&self, firm: usize, script: &str) -> Ran {
         let mut shell = self.user.program("sh");
         shell.env("TRELLIS_NODE", api(&self.ports, firm as u16));
         Ran::of(shell.args(["-euc", script]))
@@ -93,7 +100,7 @@ impl Network {
         (0..self.nodes.len()).for_each(|firm| self.until_it_has_caught_up(firm));
     }
 
-    fn applied(&self, firm: usize) -> u64 {
+    pub fn applied(&self, firm: usize) -> u64 {
         let status = self.at(firm, "trellis status --json").json();
         status["applied"].as_u64().unwrap()
     }
@@ -104,8 +111,8 @@ impl Network {
     }
 }
 
-/// Payments of one cent, through the nodes of `f2`, `f3` and `f4`.
-struct Load {
+/// Payments of one cent, through nodes 2, 3 and 4.
+pub struct Load {
     payers: JoinSet<()>,
     is_over: Arc<AtomicBool>,
     latencies: UnboundedReceiver<Duration>,
@@ -114,7 +121,7 @@ struct Load {
 }
 
 impl Load {
-    fn start(network: &Network) -> Load {
+    pub fn start(network: &Network, payer_count: u32) -> Load {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
@@ -123,7 +130,7 @@ impl Load {
         let wallet = runtime.block_on(funded(&network.user, &network.ports, 100_000));
         let (sender, latencies) = unbounded_channel();
         let (mut payers, is_over) = (JoinSet::new(), Arc::new(AtomicBool::new(false)));
-        for payer in 0..PAYERS {
+        for payer in 0..payer_count {
             let (wallet, sender, is_over) = (wallet.clone(), sender.clone(), is_over.clone());
             let pay = async move {
                 for number in (0..).take_while(|_| !is_over.load(Relaxed)) {
@@ -149,7 +156,7 @@ impl Load {
         load
     }
 
-    fn end_phase(&mut self, name: &str) {
+    pub fn end_phase(&mut self, name: &str) {
         let mut latencies = Vec::new();
         eventually("payments are confirmed", || {
             latencies.extend(std::iter::from_fn(|| self.latencies.try_recv().ok()));
@@ -164,7 +171,7 @@ impl Load {
     }
 
     /// Requires that every payment was confirmed, and that the payee has each of them once.
-    fn finish(mut self, network: &Network) {
+    pub fn finish(mut self, network: &Network) {
         self.is_over.store(true, Relaxed);
         self.runtime.block_on(self.payers.join_all());
         let cents = self.confirmed + std::iter::from_fn(|| self.latencies.try_recv().ok()).count();
@@ -182,13 +189,13 @@ impl Load {
 fn an_upgrade_and_motions_lose_no_payment() {
     let old = std::env::var("TRELLIS_OLD").unwrap_or(TRELLIS.into());
     let mut network = Network::found(&old, 5, 4, "safety_margin = 1\nprotocol = 1");
-    let configs = [0, 1, 2, 3, 4].map(|firm| network.user.read(&Network::config(firm)));
+    let configs = [0, 1, 2, 3, 4].map(|firm| network.user.read(&network.config(firm)));
     for (firm, config) in configs.iter().enumerate() {
         let held_back = format!("newest_protocol = 1\n{config}");
-        network.user.write(&Network::config(firm), &held_back);
+        network.user.write(&network.config(firm), &held_back);
     }
     network.start_all(&old);
-    let mut load = Load::start(&network);
+    let mut load = Load::start(&network, PAYERS);
     load.end_phase("before");
 
     for (firm, config) in configs.iter().enumerate() {
@@ -197,7 +204,7 @@ fn an_upgrade_and_motions_lose_no_payment() {
                 .at(0, "trellis trust plan --firm f0 --charter protocol=2")
                 .says(1, "version 2");
         }
-        network.user.write(&Network::config(firm), config);
+        network.user.write(&network.config(firm), config);
         network.start(firm, TRELLIS);
         eventually("the node votes again", || {
             let status = network.at(firm, "trellis status");
@@ -244,7 +251,7 @@ fn a_proved_restart_keeps_every_payment_and_those_left_out_confirm_none() {
     const SURVIVORS: usize = 6;
     let mut network = Network::found(TRELLIS, 9, 7, "safety_margin = 2");
     network.start_all(TRELLIS);
-    let mut load = Load::start(&network);
+    let mut load = Load::start(&network, PAYERS);
     let receipt = "trellis wallet receipt --out receipt.json \
         $(trellis wallet pay alice bob 1 USD --idempotency-key early | sed -n 's/^payment //p')";
     network.at(0, receipt).says(0, "valid");
