@@ -18,6 +18,8 @@ pub struct FaultedNode {
     schedule: Arc<Schedule>,
     node: usize,
     launch: Launch,
+    /// What it runs until its upgrade, if it has one to come.
+    old_program: Option<PathBuf>,
     data: PathBuf,
     process: Option<NodeProcess>,
     paused: bool,
@@ -30,12 +32,14 @@ impl FaultedNode {
         schedule: Arc<Schedule>,
         node: usize,
         launch: Launch,
+        old_program: Option<PathBuf>,
     ) -> anyhow::Result<FaultedNode> {
         let data = NodeConfig::load(&launch.config)?.data;
         let mut faulted = FaultedNode {
             schedule,
             node,
             launch,
+            old_program,
             data,
             process: None,
             paused: false,
@@ -173,8 +177,10 @@ impl FaultedNode {
         let is_yet_to_upgrade = |(_, episode): (_, &Episode)| {
             episode.action == Action::Upgrade && episode.from_s > at_s
         };
-        if episodes_of(&self.schedule, self.node).any(is_yet_to_upgrade) {
-            launch.program.clone_from(&launch.old_program);
+        if let Some(old) = &self.old_program
+            && episodes_of(&self.schedule, self.node).any(is_yet_to_upgrade)
+        {
+            launch.program.clone_from(old);
         }
         self.process =
             Some(NodeProcess::start(&launch, volatile).context("cannot start its process")?);

@@ -30,7 +30,7 @@ pub enum Command {
         prefix: String,
     },
     /// Write DIR/plan.json, for a run on a list of hosts
-    Plan(PlanArguments),
+    Plan(Box<PlanArguments>),
     /// On each host, ahead of time: make the genesis and found its nodes
     Prepare(host::Place),
     /// On each host: run its nodes, load and faults by the clock. After a loss of power, give the same command again
@@ -93,7 +93,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
                 )
             );
         }
-        Command::Plan(arguments) => plan(arguments)?,
+        Command::Plan(arguments) => plan(*arguments)?,
         Command::Prepare(place) => host::prepare(&place)?,
         Command::Host(arguments) => host::run(&arguments)?,
         Command::Check(arguments) => return check(&arguments),

@@ -18,8 +18,6 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct Launch {
     /// `trellis-lab` itself.
     pub program: PathBuf,
-    /// The build that it runs until an `upgrade`.
-    pub old_program: PathBuf,
     pub config: PathBuf,
     pub network_file: PathBuf,
     /// Its logs are added to this file.

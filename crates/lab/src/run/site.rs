@@ -74,10 +74,8 @@ impl Site {
 
     pub fn launch(&self, setting: &Setting, node: usize, logs: &Path) -> anyhow::Result<Launch> {
         let name = setting.network.name(node);
-        let (program, old) = (std::env::current_exe()?, &setting.plan.options.old_program);
         Ok(Launch {
-            old_program: old.as_ref().unwrap_or(&program).clone(),
-            program,
+            program: std::env::current_exe()?,
             config: self.config(setting, node),
             network_file: self.folder.join("network.toml"),
             log: logs.join(format!("{name}.log")),

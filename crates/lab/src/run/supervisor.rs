@@ -53,6 +53,7 @@ impl Supervisor {
                 setting.schedule.clone(),
                 node,
                 site.launch(setting, node, logs)?,
+                setting.plan.options.old_program.clone(),
             )?;
             Ok(Supervised {
                 node,

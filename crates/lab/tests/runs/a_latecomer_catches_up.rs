@@ -66,7 +66,6 @@ fn from_a_kept_disk_and_again_after_that_is_damaged() {
             site.join("network.toml"),
         );
         let launch = Launch {
-            old_program: program.clone(),
             program,
             config: config(name),
             network_file,
