@@ -161,6 +161,9 @@ impl Report {
             ("linked to", counted(&self.status.linked)),
             ("hears", counted(&self.status.present)),
         ]);
+        if !self.status.silent.is_empty() {
+            lines.push(("no answer", counted(&self.status.silent)));
+        }
         if let Some(Peers {
             absent,
             outages,

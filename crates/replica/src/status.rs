@@ -41,6 +41,8 @@ pub struct Status {
     pub fence: u64,
     /// Nodes that it has a link with.
     pub linked: Vec<String>,
+    /// Those of them that have left a ping unanswered for three seconds. In a stall it pings all that it trusts.
+    pub silent: Vec<String>,
     /// Validators that keep up with the ledgers, as far as it can tell, itself included.
     pub present: Vec<String>,
     /// The id of the restart of the network that is under way.

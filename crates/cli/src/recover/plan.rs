@@ -48,7 +48,9 @@ pub async fn run(args: &Args) -> Result<bool> {
     let validators = halted.validators();
     let reached = validators
         .iter()
-        .filter(|id| is_reached(&halted.node(*id).name, &status));
+        .filter(|id| is_reached(&halted.node(*id).name, &status))
+        // A firm can answer pings and still refuse to vote, which only its peers' operators can tell.
+        .filter(|id| !args.gone.contains(&halted.firm(*id).name));
     if halted.holds_a_quorum(&reached.collect()) {
         println!(
             "The rest contain a quorum, so the network needs no restart. To drop a firm, use `trellis trust plan --expel`."
@@ -122,7 +124,8 @@ impl Args {
 }
 
 fn is_reached(node: &String, status: &NodeStatus) -> bool {
-    status.linked.contains(node) || status.name.as_ref() == Some(node)
+    status.linked.contains(node) && !status.silent.contains(node)
+        || status.name.as_ref() == Some(node)
 }
 
 fn is_present(firm: &Firm, status: &NodeStatus) -> bool {

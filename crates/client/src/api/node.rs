@@ -97,6 +97,9 @@ pub struct NodeStatus {
     pub fence: u64,
     /// Nodes that it has a link with.
     pub linked: Vec<String>,
+    /// Those of them that have left a ping unanswered for three seconds. In a stall it pings all that it trusts.
+    #[serde(default)]
+    pub silent: Vec<String>,
     /// Validators that keep up with the ledgers, as far as it can tell, itself included.
     pub present: Vec<String>,
     /// The id of the restart of the network that it has been given, until a ledger has enacted it.

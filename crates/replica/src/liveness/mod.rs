@@ -89,6 +89,15 @@ impl Liveness {
         matches!(self.reach, Reach::CutOff { .. } | Reach::Stuck)
     }
 
+    /// Peers that keep their links and yet leave a ping unanswered, as a frozen process does.
+    pub fn silent(&self, view: &View) -> NodeSet {
+        let late = self
+            .unanswered
+            .iter()
+            .filter(|(_, sent_ms)| **sent_ms + MAX_ROUND_TRIP_MS < self.pinged_ms);
+        ids(view, late.map(|(peer, _)| peer))
+    }
+
     pub fn on_pong(&mut self, now: Now, peer: &PublicKey) {
         let Some(sent_ms) = self.unanswered.remove(peer) else {
             return;

@@ -56,6 +56,16 @@ fn a_partition_is_found_within_three_seconds_and_ends_when_peers_answer() {
 }
 
 #[test]
+fn peers_that_keep_their_links_and_answer_nothing_are_named() {
+    let mut detector = Detector::new();
+    let silent = |detector: &Detector| detector.liveness.silent(&detector.node.view()).len();
+    detector.run(8_000, &PEERS[..2]);
+    assert_eq!(silent(&detector), PEERS.len() - 2);
+    detector.run(1_000, &PEERS);
+    assert_eq!(silent(&detector), 0);
+}
+
+#[test]
 fn an_even_split_is_found_within_three_seconds() {
     let mut detector = Detector::new();
     assert_eq!(detector.run(5_000, &PEERS), 0);

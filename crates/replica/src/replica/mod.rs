@@ -361,6 +361,7 @@ impl Replica {
             ),
             fence: self.consensus.journal().fence(),
             linked: roster.names(&view.peers.linked()),
+            silent: roster.names(&self.liveness.silent(view)),
             present: roster.names(&view.present()),
             restart: membership.restart.as_ref().map(|signed| signed.edit.id()),
             newest_protocol: view.config.newest_protocol,

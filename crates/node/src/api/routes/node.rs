@@ -39,6 +39,7 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         snapshots: status.snapshots,
         fence: status.fence,
         linked: status.linked,
+        silent: status.silent,
         present: status.present,
         restart: status.restart,
         newest_protocol: status.newest_protocol,
