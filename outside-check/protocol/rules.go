@@ -27,7 +27,7 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 	} else if p.Expiry-closeTime > c.Genesis.Charter.MaxLifetime {
 		faults = append(faults, Rejection{Reason: "too_early"})
 	}
-	if uint16(p.version()) > c.Rulebooks[parent].Charter.Protocol {
+	if uint16(p.version()) > min(c.Rulebooks[parent].Charter.Protocol, 2) {
 		return append(faults, Rejection{Reason: "newer_version"})
 	}
 	faults = append(faultsOfForm(p, c.Rulebooks[parent].Assets), faults...)

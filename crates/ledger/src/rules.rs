@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AssetId, KeySet, Output, PaymentView, PublicKey, State};
+use crate::{AssetId, JOINT_VERSION, KeySet, Output, PaymentView, PublicKey, State};
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -81,7 +81,7 @@ impl State {
         funding: impl FnOnce() -> Result<Result<(), Rejection>, E>,
     ) -> Result<Result<(), Rejection>, E> {
         let version = payment.version();
-        if u16::from(version) > self.rulebook().charter.protocol {
+        if version > JOINT_VERSION || u16::from(version) > self.rulebook().charter.protocol {
             // The rules for it may be unknown to this build. Only its expiry means the same in every version.
             let in_time = self.check_time(payment, close_time_ms);
             return Ok(in_time.and(Err(Rejection::NewerVersion { version })));

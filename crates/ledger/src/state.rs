@@ -116,7 +116,7 @@ impl State {
     }
 
     /// The slots after the tip, up to this one, may be voted in. They all run under the tip's trust map and
-    /// rulebook, because the window stops at a ledger that may change either until that ledger has been applied.
+    /// charter, because the window stops at a ledger that may change either until that ledger has been applied.
     pub fn last_open_slot(&self) -> u64 {
         self.books
             .governance

@@ -83,6 +83,8 @@ impl Plan {
             charter: Charter {
                 ledger_ms: 500,
                 max_open_slots: 1,
+                // Fixed, since the genesis' hash orders the leaders, and a seed should play the same after a new version.
+                protocol: 2,
                 ..Charter::default()
             },
             tuning: Tuning {

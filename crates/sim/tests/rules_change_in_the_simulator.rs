@@ -141,3 +141,20 @@ fn a_blackout_at_any_point_of_an_upgrade_loses_nothing() {
         });
     }
 }
+
+/// The campaign's runs begin on version 1 and end on 2. These are the same with their faults and liars, one version on.
+/// `AMENDMENT_SEEDS=1000..9000` tries others.
+#[test]
+fn drawn_amendments_keep_every_promise_on_the_way_to_version_three_and_after() {
+    let seeds = std::env::var("AMENDMENT_SEEDS").unwrap_or("0..160".into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    let plans = (from.parse().unwrap()..to.parse().unwrap()).map(|seed| Plan::draw(seed, None));
+    for mut plan in plans.filter(|plan| plan.amendment_gap_ms.is_some()) {
+        let seed = plan.seed;
+        plan.charter.protocol = 2 + (seed % 2) as u16;
+        let mut world = World::new(plan);
+        if let Err(broken) = world.run() {
+            panic!("{}seed {seed}: {broken}", world.account());
+        }
+    }
+}

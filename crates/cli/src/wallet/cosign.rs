@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use trellis_client::wallet::{Outcome, Paid};
-use trellis_ledger::{Hash, NEWEST_PROTOCOL, Payment};
+use trellis_ledger::{Hash, JOINT_VERSION, Payment};
 
 use super::home::Money;
 use super::pay::describe;
@@ -128,7 +128,7 @@ impl Draft {
     pub fn show(&self, connection: &Connection) -> Result<Reply> {
         let (payment, missing) = (self.payment.view(), self.missing_signers());
         ensure!(
-            u16::from(payment.version()) <= NEWEST_PROTOCOL,
+            payment.version() <= JOINT_VERSION,
             "the draft needs version {} of the protocol; install a newer program",
             payment.version()
         );

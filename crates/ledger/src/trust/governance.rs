@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::{Approval, Change, Edit, EditError, Roster, SignedEdit, TrustMap};
-use crate::{Batch, Domain, Hash, PublicKey, Rulebook};
+use crate::{Amendment, Batch, Domain, Hash, PublicKey, Rulebook};
 
 /// An edit that is not endorsed in this time lapses, however far off its expiry. Signatures may take days to gather,
 /// but a refused edit must not lie in wait for a map under which it happens to pass.
@@ -23,6 +23,8 @@ pub const MAX_LANE_EDITS: usize = 2;
 /// [`CHANGE_INTERVAL_MS`] of close time. Every new node and wallet must go through all changes there have ever been.
 const CHANGE_BURST: u64 = 16;
 const CHANGE_INTERVAL_MS: u64 = 60_000;
+/// From this version on, an amendment of the assets is enacted by the ledger that sees it endorsed.
+const PROMPT_ASSETS_PROTOCOL: u16 = 3;
 
 const MOTIONS: Domain = Domain::new("trellis/trust-motions");
 
@@ -84,6 +86,13 @@ impl Motion {
     fn is_ready(&self, roster: &Roster, close_time_ms: u64) -> bool {
         self.is_restart()
             || !self.is_rate_limited(close_time_ms) && roster.holds_a_quorum(&self.endorsers())
+    }
+
+    fn concerns_only_assets(&self) -> bool {
+        matches!(
+            self.edit.change,
+            Change::Amend(Amendment::AddAsset(_) | Amendment::SetIssuer { .. })
+        )
     }
 
     fn take_token(&mut self, close_time_ms: u64) {
@@ -219,9 +228,13 @@ impl Governance {
         self.lapse(|motion| motion.lapses_ms < close_time_ms && !motion.is_restart());
         self.take_edits(network, sequence, close_time_ms, batches);
         self.count_endorsements(batches);
-        let is_ready = |motion: &&Motion| motion.is_ready(&self.roster, close_time_ms);
-        if self.changes_at.is_none() && self.pending().iter().any(is_ready) {
-            self.changes_at = Some(sequence + window - 1);
+        if self.changes_at.is_none()
+            && let Some(motion) = self.first_ready(close_time_ms)
+        {
+            // Agreement never looks at assets, so the slots that are open need not be waited for.
+            let is_prompt = motion.concerns_only_assets()
+                && self.rulebook.charter.protocol >= PROMPT_ASSETS_PROTOCOL;
+            self.changes_at = Some(sequence + if is_prompt { 0 } else { window - 1 });
         }
         if self.changes_at.take_if(|at| *at == sequence).is_some() {
             self.enact_oldest_endorsed(sequence, close_time_ms);
@@ -295,14 +308,18 @@ impl Governance {
         }
     }
 
-    fn enact_oldest_endorsed(&mut self, sequence: u64, close_time_ms: u64) {
-        let pending = self
-            .motions
-            .values_mut()
-            .filter(|motion| motion.stage == Stage::Pending);
+    /// The edit to enact next: a restart, or else the oldest that is endorsed.
+    fn first_ready(&self, close_time_ms: u64) -> Option<&Motion> {
+        let pending = self.pending().into_iter();
         let ready = pending.filter(|motion| motion.is_ready(&self.roster, close_time_ms));
-        let Some(motion) = ready.min_by_key(|motion| (!motion.is_restart(), motion.taken_in))
-        else {
+        ready.min_by_key(|motion| !motion.is_restart())
+    }
+
+    fn enact_oldest_endorsed(&mut self, sequence: u64, close_time_ms: u64) {
+        let firm = self
+            .first_ready(close_time_ms)
+            .map(|motion| motion.edit.firm.clone());
+        let Some(motion) = firm.and_then(|firm| self.motions.get_mut(&firm)) else {
             return;
         };
         let rulebook = match &motion.edit.change {

@@ -118,6 +118,27 @@ fn a_new_asset_is_issued_by_two_of_three_keys_and_a_replaced_key_stops_counting(
 }
 
 #[test]
+fn from_version_three_only_an_amendment_of_the_charter_waits_for_the_open_slots() {
+    for (protocol, is_prompt) in [(2, false), (3, true)] {
+        let charter = Charter {
+            ledger_ms: 0,
+            max_open_slots: 5,
+            protocol,
+            ..Charter::default()
+        };
+        let mut world = World::with_charter(charter.clone());
+        world.endorse(&euro_motion(&world));
+        assert_eq!(world.state.rulebook().asset(EUR).is_some(), is_prompt);
+        assert_eq!(world.state.last_open_slot(), if is_prompt { 6 } else { 5 });
+
+        let mut world = World::with_charter(charter);
+        let lower = charter_with(&world, |charter| charter.max_firm_bytes = 1 << 20);
+        world.endorse(&world.motion(lower, &QUORUM));
+        assert_eq!(world.state.governance().changes_at(), Some(5));
+    }
+}
+
+#[test]
 fn one_key_that_signs_twice_counts_once() {
     let mut world = World::new();
     world.endorse(&euro_motion(&world));
