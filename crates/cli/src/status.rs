@@ -16,7 +16,7 @@ use crate::remote::{Access, block_on};
 use crate::trust;
 
 /// A ledger this long overdue is a stall. A leader that misses its turn costs much less.
-const STALL_MS: u64 = 5_000;
+pub const STALL_MS: u64 = 5_000;
 /// Honest clocks keep close times nearer to the truth than this.
 const CLOCK_TOLERANCE_MS: u64 = 2_000;
 /// Longer lists of those who are well are only counted.

@@ -1,12 +1,20 @@
 //! `balance` and `history`. They need no passphrase, and work for anyone's address.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use serde_json::json;
+use tokio::time::timeout;
 use trellis_client::api::{ErrorCode, HistoryEntry, MAX_PAGE};
+use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientError};
 
 use super::home::Money;
 use super::{Home, Reply};
+use crate::status::STALL_MS;
+
+/// How long a read looks for a node that is not stalled.
+const SECOND_OPINION: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct HistoryArgs {
@@ -35,12 +43,34 @@ async fn up_to_date<T>(
     }
 }
 
+/// A node that is cut off, or that a restart left out, serves its last ledger for ever. So its reply is taken only if
+/// no node whose ledgers still close gives one soon.
+async fn from_a_live_node<T, F>(nodes: &Nodes, read: impl Fn(Client) -> F) -> Result<T, ClientError>
+where
+    F: Future<Output = Result<T, ClientError>>,
+{
+    let read = async |node: Client| {
+        let is_stalled = node.node_status().await?.slot.open_ms > STALL_MS;
+        Ok((is_stalled, read(node).await?))
+    };
+    let (is_stalled, reply) = nodes.ask(&read).await?;
+    if !is_stalled {
+        return Ok(reply);
+    }
+    let unless_stalled = async |node| match read(node).await? {
+        (true, _) => Err(ErrorCode::NotYet.because("the node is stalled").into()),
+        (false, reply) => Ok(reply),
+    };
+    let newer = timeout(SECOND_OPINION, nodes.ask(&unless_stalled)).await;
+    Ok(newer.ok().and_then(Result::ok).unwrap_or(reply))
+}
+
 pub async fn balance(home: &Home, owner: &str) -> Result<Reply> {
     let (mut connection, address) = (home.connection()?, home.keyring().resolve(owner)?);
     let ask = |node: Client| async move {
         up_to_date(&node, node.balances(&address.0), |reply| reply.as_of).await
     };
-    let reply = connection.nodes.ask(ask).await?;
+    let reply = from_a_live_node(&connection.nodes, ask).await?;
     connection
         .learn_of(reply.balances.iter().map(|balance| balance.asset))
         .await?;
@@ -71,7 +101,7 @@ pub async fn history(home: &Home, args: &HistoryArgs) -> Result<Reply> {
         )
         .await
     };
-    let page = connection.nodes.ask(ask).await?;
+    let page = from_a_live_node(&connection.nodes, ask).await?;
     let movements = page.entries.iter().flat_map(|entry| &entry.movements);
     connection
         .learn_of(movements.map(|movement| movement.asset))
