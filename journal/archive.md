@@ -18,7 +18,7 @@ The others were not built. A bundle is read whole, so one old receipt costs up t
 
 Only segments of the log. Headers stay, at 316 bytes a ledger: the replica's thread reads them to seal old ledgers and to find forks, and must never
 wait for the archive. They are also what archived ledgers are checked against, so the archive need not be trusted. The API's indexes stay too, since
-an owner's holdings are worked out from all its entries. Those two still grow with history, and [`docs/storage.md`](../docs/storage.md) says so.
+an owner's holdings are worked out from all its entries. Headers still grow with history, indexes [can now forget](aging.md#indexes), and [`docs/storage.md`](../docs/storage.md) says so.
 
 Nothing records which ledgers a segment holds. A checkpoint already says that every later ledger is past its tail, so the segments below the tail can
 go once the ledgers that the node held at that checkpoint are archived.

@@ -7,7 +7,7 @@ rebuilt that address's holdings for every page.
 
 | Option | |
 | --- | --- |
-| A least amount for an output | Not built. It changes the rules, and an attacker pays only that least amount |
+| A least amount for an output | Not built then; [it is now](aging.md#the-price-of-junk). It changes the rules, and an attacker pays only that least amount |
 | Let wallets page to the end | Not built. It gives the right answer, but takes 1,042 requests for each listing |
 | A `min_amount` filter | Not built. The wallet cannot know what to ask for, nor what the filter hid |
 | A second tree, by amount, for each cached owner | Not built. It doubles the memory and the cost of a first read, which is what the attacker raises |

@@ -54,8 +54,7 @@ it will be near the lab's bound of 180 s.
 
 ## Left
 
-The spent bits still grow with every output ever created, in memory, in checkpoints and in snapshots, unless a whole run of 131,072 is spent. After a year with unspent
-outputs scattered among 100 billion numbers they would be 12 GB. That needs a sparse form, and another commitment to it in the header.
+The spent bits still grew with every output ever created. [`aging.md`](aging.md) settles that, and has these figures at full size.
 
 ## Wrong guesses
 

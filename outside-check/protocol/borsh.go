@@ -1,4 +1,5 @@
-// Package protocol is docs/protocol.md in Go, written from that page alone.
+// Package protocol is docs/protocol.md in Go, written from that page alone. It leaves out the junk rules, and cannot
+// read a ledger that carries a motion for them.
 package protocol
 
 import (

@@ -29,6 +29,7 @@ type Chain struct {
 
 	spentIn map[uint64]uint64
 	spent   Bits
+	pages   []page
 	// The total of each asset's unspent outputs.
 	unspent map[uint16]uint64
 	lanes   lanes
@@ -114,6 +115,9 @@ func (c *Chain) Append(raw []byte) error {
 	c.Supplies, c.Payments = append(c.Supplies, slices.Clone(c.Supplies[parent.Sequence])), append(c.Payments, nil)
 	if err := c.apply(payments, ledger.Results.Applied, closeTime); err != nil {
 		return err
+	}
+	if c.Rulebooks[parent.Sequence].Charter.Protocol >= 3 {
+		c.mergePages()
 	}
 	at := moment{ledger.Value.Sequence, closeTime}
 	next := c.Edits.advance(c.Network, inForce{c.Maps[parent.Sequence], c.Rulebooks[parent.Sequence]}, ledger.Batches, at)
@@ -235,15 +239,15 @@ func (c *Chain) apply(payments []*Payment, claimed Bits, closeTime uint64) error
 	return nil
 }
 
-const spentPageBytes = 16384
-
 func (c *Chain) create(outputs []Output) {
 	c.Outputs = append(c.Outputs, outputs...)
 	for _, output := range outputs {
 		c.unspent[output.Asset] += output.Amount
 	}
 	for 8*len(c.spent) < len(c.Outputs) {
-		c.spent = append(c.spent, make(Bits, spentPageBytes)...)
+		start := uint64(8 * len(c.spent))
+		c.pages = append(c.pages, page{start: start, end: start + pageBits})
+		c.spent = append(c.spent, newBits(pageBits)...)
 	}
 }
 
@@ -277,8 +281,8 @@ func (c *Chain) state(n uint64) (Hash, error) {
 		}
 	}
 	var pages []Hash
-	for bytes := range slices.Chunk(c.spent, spentPageBytes) {
-		pages = append(pages, HashBytes("spent-page", bytes))
+	for _, p := range c.pages {
+		pages = append(pages, c.pageHash(p))
 	}
 	return H("state", HashBytes("spent", EndToEnd(pages)), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()), nil
 }

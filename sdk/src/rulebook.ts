@@ -14,16 +14,20 @@ export const charter = struct({
 });
 export const keySet = struct({ need: u8, keys: list(hex32) });
 const rulebook = struct({ charter, assets: list(struct({ code: text, decimals: u8, issuer: keySet })) });
+const junkRules = struct({ growth_per_s: u32, growth_burst: u32, min_amounts: list(u64) });
 
 /** `need` of the `keys` must sign. They are in hexadecimal, and in rising order. */
 export type KeySet = Value<typeof keySet>;
-export type Rulebook = Value<typeof rulebook>;
+/** It has `junk` only once the firms have set a bound on growth, or a least amount. */
+export type Rulebook = Value<typeof rulebook> & { junk?: Value<typeof junkRules> };
 
 export function rulebookHash(rules: Rulebook): Hex {
-  return hash("rulebook", encode(rulebook, rules));
+  const junk = rules.junk ? encode(junkRules, rules.junk) : [];
+  return hash("rulebook", Uint8Array.from([...encode(rulebook, rules), ...junk]));
 }
 
 /** A copy with nothing in it that the hash leaves out. */
 export function canonical(rules: Rulebook): Rulebook {
-  return decode(rulebook, encode(rulebook, rules));
+  const junk = rules.junk && { junk: decode(junkRules, encode(junkRules, rules.junk)) };
+  return { ...decode(rulebook, encode(rulebook, rules)), ...junk };
 }

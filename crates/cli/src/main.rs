@@ -69,7 +69,7 @@ enum Command {
     Key(key::Command),
     /// Analyse and edit whom the firms trust, and amend the charter and the assets
     #[command(subcommand)]
-    Trust(trust::Command),
+    Trust(Box<trust::Command>),
     /// Restart a network that has lost its quorum for good
     #[command(subcommand)]
     Recover(recover::Command),
@@ -89,7 +89,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(args) => founding::init::init(&args),
         Command::Join(args) => founding::init::join(args),
         Command::Key(command) => key::run(command),
-        Command::Trust(command) => trust::run(command),
+        Command::Trust(command) => trust::run(*command),
         Command::Recover(command) => recover::run(command),
     }
 }

@@ -28,6 +28,9 @@ pub fn setting(workload: &str) -> Setting {
         avoid_stalled: false,
         archive: None,
         disk_budget_mb: None,
+        index_budget_mb: None,
+        age_days: 0,
+        uncached_outputs: false,
     };
     let hosts = vec![Host {
         name: "127.0.0.1".into(),

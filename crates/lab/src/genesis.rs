@@ -60,6 +60,24 @@ pub fn make(
     Ok(genesis)
 }
 
+/// The genesis of an aged network. It has the wallets' money in its supplies, but no outputs.
+pub fn make_aged(
+    wallets: &Wallets,
+    charter: Charter,
+    map: TrustMap,
+    close_time_ms: u64,
+    writer: Option<GenesisWriter>,
+) -> anyhow::Result<Genesis> {
+    let mut genesis = Genesis {
+        close_time_ms,
+        ..unfunded(wallets, charter, map)
+    };
+    let assets = genesis.assets.iter_mut().zip(wallets.supplies());
+    assets.for_each(|(asset, supply)| asset.supply = supply);
+    writer.map(|writer| writer.finish(&genesis)).transpose()?;
+    Ok(genesis)
+}
+
 /// Finds whatever would be wrong with the genesis, without the work of making it.
 pub fn check(wallets: &Wallets, charter: Charter, map: TrustMap) -> Result<(), GenesisError> {
     unfunded(wallets, charter, map).check()

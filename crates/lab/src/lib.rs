@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod fixtures;
 
+mod aged;
 pub mod catch_up;
 pub mod check;
 pub mod clock;
@@ -20,6 +21,7 @@ pub mod record;
 pub mod report;
 pub mod run;
 pub mod sim;
+mod uncached;
 pub mod verdict;
 pub mod wallets;
 pub mod workload;

@@ -1,6 +1,9 @@
 //! Turning an agreed proposal into the next ledger.
 
+use crate::charter::AGING_VERSION;
 use crate::genesis::OUTPUTS;
+use crate::junk::Buckets;
+use crate::state::bounds_growth;
 use crate::{
     Batch, Checked, Domain, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results, State,
     SupplyChange, merkle,
@@ -59,30 +62,38 @@ impl State {
         let mut results = Results::new(taken, checked.len());
         let close_time_ms = self.close_time_of(&proposal.value);
         let mut applied = Applied::with_room_for(checked.len());
-        for (position, (payment, checked)) in batches
-            .iter()
-            .flat_map(Batch::payments)
-            .zip(checked)
-            .enumerate()
-        {
-            let funding = || {
-                if checked.funded {
-                    Ok(Ok(()))
-                } else {
-                    payment.check_funding(&mut read)
+        let (rulebook, roster) = (self.rulebook().clone(), self.roster().clone());
+        let (mut buckets, mut checked) = (
+            self.drained_buckets(close_time_ms),
+            checked.iter().enumerate(),
+        );
+        for batch in &batches {
+            let mut bucket = buckets.of(&rulebook.junk, &roster, &batch.lane(), 0);
+            for (payment, (position, checked)) in batch.payments().zip(&mut checked) {
+                let funding = || {
+                    if checked.funded {
+                        Ok(Ok(()))
+                    } else {
+                        payment.check_funding(&mut read)
+                    }
+                };
+                if checked.signed
+                    && bucket.as_ref().is_none_or(|it| it.has_room_for(payment))
+                    && self.judge_with(payment, close_time_ms, funding)?.is_ok()
+                {
+                    self.take(payment.inputs(), payment.supply_changes())
+                        .expect("the rules allowed this payment");
+                    bucket.iter_mut().for_each(|it| it.add(payment));
+                    let first_output = self.tip.output_count + applied.output_count();
+                    applied.confirmations.push(Confirmation {
+                        id: checked.id,
+                        first_output,
+                    });
+                    applied.created.extend_from_slice(payment.output_bytes());
+                    results.set_applied(position);
                 }
-            };
-            if checked.signed && self.judge_with(payment, close_time_ms, funding)?.is_ok() {
-                self.take(payment.inputs(), payment.supply_changes())
-                    .expect("the rules allowed this payment");
-                let first_output = self.tip.output_count + applied.output_count();
-                applied.confirmations.push(Confirmation {
-                    id: checked.id,
-                    first_output,
-                });
-                applied.created.extend_from_slice(payment.output_bytes());
-                results.set_applied(position);
             }
+            bucket.into_iter().for_each(|it| buckets.put_back(it));
         }
         self.advance(
             &proposal,
@@ -102,6 +113,32 @@ impl State {
         ))
     }
 
+    fn drained_buckets(&self, close_time_ms: u64) -> Buckets {
+        let mut buckets = self.books.buckets.clone();
+        buckets.drain(
+            &self.rulebook().junk,
+            close_time_ms - self.tip.close_time_ms,
+        );
+        buckets
+    }
+
+    /// The buckets that a ledger with these results leaves. A replay has only those to go by.
+    fn filled_buckets(&self, close_time_ms: u64, batches: &[Batch], results: &Results) -> Buckets {
+        let (mut buckets, mut positions) = (self.drained_buckets(close_time_ms), 0..);
+        for batch in batches {
+            let Some(mut bucket) =
+                buckets.of(&self.rulebook().junk, self.roster(), &batch.lane(), 0)
+            else {
+                break;
+            };
+            (batch.payments().zip(&mut positions))
+                .filter(|(_, position)| results.is_applied(*position))
+                .for_each(|(payment, _)| bucket.add(payment));
+            buckets.put_back(bucket);
+        }
+        buckets
+    }
+
     /// Moves the money. Even when replaying, it refuses to spend an output twice.
     pub(crate) fn take(
         &mut self,
@@ -109,10 +146,9 @@ impl State {
         supply_changes: impl IntoIterator<Item = SupplyChange>,
     ) -> Option<()> {
         for input in inputs {
-            if input >= self.tip.output_count || self.books.spent.is_spent(input) {
+            if input >= self.tip.output_count || !self.books.spent.spend(input) {
                 return None;
             }
-            self.books.spent.spend(input);
         }
         for change in supply_changes {
             let supply = self.books.supply.get_mut(usize::from(change.asset))?;
@@ -134,6 +170,9 @@ impl State {
     ) {
         let (sequence, close_time_ms) =
             (self.tip.sequence + 1, self.close_time_of(&proposal.value));
+        // The version that the ledger was agreed under. Older programs still apply the one that brings in the next.
+        let protocol = self.rulebook().charter.protocol;
+        self.books.buckets = self.filled_buckets(close_time_ms, batches, results);
         let books = &mut self.books;
         for batch in batches {
             books
@@ -143,9 +182,15 @@ impl State {
         books
             .governance
             .apply(&self.network, sequence, close_time_ms, batches, self.window);
+        if !bounds_growth(&books.governance) {
+            books.buckets = Buckets::default();
+        }
         let asset_count = books.governance.rulebook().assets.len();
         books.supply.resize(asset_count, 0);
         let output_count = self.tip.output_count + applied.output_count();
+        if protocol >= AGING_VERSION {
+            books.spent.merge_thin_pages(output_count);
+        }
         self.tip = Header {
             sequence,
             parent: self.tip.hash(),

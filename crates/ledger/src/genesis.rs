@@ -103,6 +103,7 @@ impl Genesis {
         Rulebook {
             charter: self.charter.clone(),
             assets: self.assets.iter().map(rules).collect(),
+            junk: Default::default(),
         }
     }
 

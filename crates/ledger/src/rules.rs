@@ -43,6 +43,14 @@ pub enum Rejection {
     SupplyOverflow { asset: AssetId },
     #[error("the payment needs protocol version {version}, which the network has not moved to")]
     NewerVersion { version: u8 },
+    #[error(
+        "the payment creates an output below the least amount for asset {asset}; pay more, or leave more change or none"
+    )]
+    BelowMinimum { asset: AssetId },
+    #[error(
+        "this firm has lately added as many outputs as the network allows; send the payment later, or to another firm"
+    )]
+    TooMuchGrowth,
 }
 
 impl Rejection {
@@ -56,6 +64,8 @@ impl Rejection {
                 | Rejection::UnknownAsset { .. }
                 | Rejection::MissingIssuer { .. }
                 | Rejection::NewerVersion { .. }
+                | Rejection::BelowMinimum { .. }
+                | Rejection::TooMuchGrowth
         )
     }
 }
@@ -92,7 +102,28 @@ impl State {
         if before_reading.is_err() {
             return Ok(before_reading);
         }
-        Ok(funding()?.and_then(|()| self.check_supply(payment)))
+        let amendable =
+            |()| (self.check_supply(payment)).and(self.rulebook().junk.check_amounts(payment));
+        Ok(funding()?.and_then(amendable))
+    }
+
+    /// The one rule that [`State::judge`] leaves out, since it depends on the lane: whether the firm of `node` could
+    /// bring the payment into a ledger that closes at `close_time_ms`.
+    pub fn check_growth(
+        &self,
+        node: &PublicKey,
+        payment: PaymentView,
+        close_time_ms: u64,
+    ) -> Result<(), Rejection> {
+        let elapsed_ms = close_time_ms.saturating_sub(self.tip.close_time_ms);
+        match self
+            .books
+            .buckets
+            .of(&self.rulebook().junk, self.roster(), node, elapsed_ms)
+        {
+            Some(bucket) if !bucket.has_room_for(payment) => Err(Rejection::TooMuchGrowth),
+            _ => Ok(()),
+        }
     }
 
     fn check_unspent(&self, payment: PaymentView) -> Result<(), Rejection> {

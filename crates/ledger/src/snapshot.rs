@@ -6,6 +6,7 @@
 //!
 //! The outputs of the genesis are left out, since the genesis proves those already.
 
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -126,4 +127,37 @@ pub struct Contents {
     pub state: State,
     /// Every ledger that has changed the trust map, with the edit that did it. Readers who know only an old map need them.
     pub map_changes: Vec<(Header, Edit)>,
+}
+
+impl Contents {
+    /// The hash of each piece of their encoding, and its length. It holds only one piece at a time.
+    pub fn piece_hashes(&self) -> (Vec<Hash>, usize) {
+        let mut pieces = Pieces::default();
+        self.serialize(&mut pieces).expect("hashing cannot fail");
+        let length = pieces.hashes.len() * PIECE_BYTES + pieces.last.len();
+        pieces.hashes.push(part_hash(&pieces.last));
+        (pieces.hashes, length)
+    }
+}
+
+#[derive(Default)]
+struct Pieces {
+    hashes: Vec<Hash>,
+    last: Vec<u8>,
+}
+
+impl io::Write for Pieces {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.last.len() == PIECE_BYTES && !bytes.is_empty() {
+            self.hashes.push(part_hash(&self.last));
+            self.last.clear();
+        }
+        let taken = bytes.len().min(PIECE_BYTES - self.last.len());
+        self.last.extend_from_slice(&bytes[..taken]);
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::genesis::OUTPUTS;
+use crate::junk::Buckets;
 use crate::lanes::Lanes;
 use crate::trust::{Governance, Roster};
 use crate::{
@@ -25,23 +26,60 @@ pub struct State {
 }
 
 /// What a header's `state`, `trust_map` and `rulebook` commit to.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub(crate) struct Books {
     pub spent: SpentBits,
     pub supply: Vec<u64>,
     pub lanes: Lanes,
     pub governance: Governance,
+    /// Empty unless the rulebook bounds growth.
+    pub buckets: Buckets,
 }
 
 impl Books {
     pub fn commit(&mut self, output_count: u64) -> Hash {
         let spent = self.spent.commit(output_count);
-        STATE.hash_of(&(
+        let always = (
             spent,
             &self.supply,
             &self.lanes,
             self.governance.pending_hash(),
-        ))
+        );
+        match self.buckets.is_empty() {
+            true => STATE.hash_of(&always),
+            false => STATE.hash_of(&(always, &self.buckets)),
+        }
+    }
+}
+
+pub(crate) fn bounds_growth(governance: &Governance) -> bool {
+    governance.rulebook().junk.growth_per_s > 0
+}
+
+impl BorshSerialize for Books {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.spent, &self.supply, &self.lanes, &self.governance).serialize(writer)?;
+        match bounds_growth(&self.governance) {
+            true => self.buckets.serialize(writer),
+            false => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for Books {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Books> {
+        let (spent, supply, lanes, governance) = BorshDeserialize::deserialize_reader(reader)?;
+        let buckets = match bounds_growth(&governance) {
+            true => Buckets::deserialize_reader(reader)?,
+            false => Buckets::default(),
+        };
+        Ok(Books {
+            spent,
+            supply,
+            lanes,
+            governance,
+            buckets,
+        })
     }
 }
 
@@ -54,6 +92,7 @@ impl State {
             supply: genesis.assets.iter().map(|asset| asset.supply).collect(),
             lanes: Lanes::default(),
             governance: Governance::new(genesis.map.clone(), genesis.rulebook()),
+            buckets: Buckets::default(),
         };
         let tip = Header {
             sequence: 0,
@@ -75,6 +114,32 @@ impl State {
             tip,
             books,
         }
+    }
+
+    /// A state as some long history might have left it, for tests and measurements: `output_count` outputs, of which
+    /// only the rising numbers `unspent` are left. No ledgers lead to it.
+    pub fn invented(
+        genesis: &Genesis,
+        sequence: u64,
+        close_time_ms: u64,
+        output_count: u64,
+        unspent: impl Iterator<Item = u64>,
+    ) -> State {
+        let mut state = State::at_genesis(genesis);
+        state.books.spent = SpentBits::with_unspent(output_count, unspent);
+        state.tip = Header {
+            sequence,
+            close_time_ms,
+            output_count,
+            state: state.books.commit(output_count),
+            ..state.tip
+        };
+        state
+    }
+
+    /// Frees what this state has in common with `other`, as if it were a copy of that. It changes no answer.
+    pub fn share_memory_with(&mut self, other: &State) {
+        self.books.spent.share_lists_with(&other.books.spent);
     }
 
     /// The hash of the genesis.

@@ -14,6 +14,8 @@ pub struct ApiConfig {
     pub listen: SocketAddr,
     /// `None` keeps them on a watcher, and not on a validator.
     pub indexes: Option<bool>,
+    /// Indexes that pass this size forget the older half of their ledgers.
+    pub index_budget_mb: Option<std::num::NonZeroU32>,
     /// A chain of certificates, in PEM.
     pub certificate_file: Option<PathBuf>,
     /// Its private key, in PEM.
@@ -88,6 +90,7 @@ impl Default for ApiConfig {
         ApiConfig {
             listen: SocketAddr::from(([127, 0, 0, 1], 7500)),
             indexes: None,
+            index_budget_mb: None,
             certificate_file: None,
             certificate_key_file: None,
             open_test_network: false,

@@ -45,6 +45,8 @@ pub struct NodeConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct DiskConfig {
     pub budget_mb: Option<NonZeroU32>,
+    /// After a start from a snapshot, the skipped ledgers before this one are left where they are.
+    pub fetch_history_from: Option<NonZeroU64>,
 }
 
 impl DiskConfig {
@@ -215,11 +217,25 @@ const NOTES: &[Note] = &[
         example: "true",
     },
     Note {
+        table: "api",
+        key: "index_budget_mb",
+        comment: "Indexes that pass this size forget the older half of their ledgers. Balances stay exact, but older history and\n\
+         statements must be asked of another node. Without it they keep all.",
+        example: "16384",
+    },
+    Note {
         table: "disk",
         key: "budget_mb",
         comment: "What `data` may take in all. To stay within it, the node removes old history that its archive has given back, and\n\
          serves it from there. It removes nothing else, and nothing at all without an archive; it then only warns.",
         example: "65536",
+    },
+    Note {
+        table: "disk",
+        key: "fetch_history_from",
+        comment: "A node that catches up by a snapshot then fetches the ledgers that it skipped. With this it goes no further back\n\
+         than this ledger, or than the last few minutes if that is earlier. Indexes need all history.",
+        example: "470000000",
     },
     Note {
         table: "snapshots",
@@ -278,6 +294,7 @@ impl NodeConfig {
         Options {
             snapshots: Some(self.snapshots.schedule()),
             archive: archive.map(|archive| archive.clone() as Arc<dyn Archive>),
+            fetch_history_from: self.disk.fetch_history_from.map_or(1, NonZeroU64::get),
             ..Options::new(key)
         }
     }

@@ -11,6 +11,9 @@ use crate::{Name, Options};
 
 /// The one before the newest is kept, so that damage to that does not mean a replay of all history.
 const KEPT: usize = 2;
+/// For each this much of an old network's state, a checkpoint waits for as many ledgers again. Otherwise writing
+/// checkpoints would be most of a node's work.
+const SMALL_STATE_BYTES: u64 = 16 << 20;
 const STAGGER: Domain = Domain::new("trellis/checkpoint-stagger");
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -29,11 +32,14 @@ pub(crate) struct Due {
 
 impl Due {
     /// After between half an interval and a whole one, so that nodes do not all write theirs at once.
-    pub fn after(options: &Options, sequence: u64, appended_bytes: u64) -> Due {
+    pub fn after(options: &Options, state: &State, appended_bytes: u64) -> Due {
+        let sequence = state.tip().sequence;
+        let ledgers =
+            options.checkpoint_ledgers * (1 + state.spent().list_bytes() / SMALL_STATE_BYTES);
         let draw = u64::from(STAGGER.hash_of(&(options.salt, sequence)).0[0]);
         let part = |interval: u64| interval - interval / 2 * draw / 256;
         Due {
-            sequence: sequence + part(options.checkpoint_ledgers),
+            sequence: sequence + part(ledgers),
             appended_bytes: appended_bytes + part(options.checkpoint_bytes),
         }
     }

@@ -1,66 +1,109 @@
-//! Compaction: dropping spent outputs from finished segments, so that their size follows what is unspent.
+//! Compaction: dropping spent outputs from finished segments, and merging those that are nearly empty, so that both the
+//! size and the number of their files follow what is unspent.
 
 use std::collections::BTreeSet;
 
-use trellis_ledger::{Output, State};
+use trellis_ledger::{Output, SpentBits, State};
 use trellis_replica::StorageError;
 
 use crate::Name;
 use crate::outputs::{read_or_recreate, segment};
 use crate::shared_store::SharedStore;
+use crate::span::{Span, may_merge};
 
-/// A segment is packed once no more than one in this many of its outputs is unspent, so that all the packing of its
-/// life writes a third of its first size.
-const SPARSE: u64 = 4;
+/// A file is packed once no more than one in this many of its outputs is unspent. So it takes at most twice the room
+/// that it needs, and all the packing of its life writes no more than its first size.
+const SPARSE: u64 = 2;
+/// Packing holds this many outputs in memory at a time.
+const RUN_OUTPUTS: usize = 16_384;
+
+struct Compaction<'a> {
+    shared: &'a SharedStore,
+    spent: &'a SpentBits,
+    /// The segments below this one get no more outputs.
+    finished: u64,
+    may_merge: bool,
+    names: BTreeSet<Name>,
+}
 
 /// Only what `state` has spent is dropped, so it must be one that the node cannot fall back from.
 pub(crate) fn compact(shared: &SharedStore, state: &State) -> Result<(), StorageError> {
-    let layout = shared.layout;
-    let names: BTreeSet<Name> = shared.files.list()?.into_iter().collect();
-    let finished = layout.segment_of(state.tip().output_count);
-    for segment in (0..finished).take_while(|_| !shared.queue.is_closed()) {
-        let (whole, packed) = (
-            names.contains(&Name::Outputs(segment)),
-            names.contains(&Name::Packed(segment)),
-        );
-        let damaged = shared.damage.lock().segments.remove(&segment);
-        if !(whole || packed || damaged) {
-            continue;
-        }
-        let held = match shared.files.open(Name::Packed(segment))? {
-            Some(file) => segment::packed_entries(file.size()?),
-            None => layout.per_segment,
-        };
-        let unspent = state.spent().count_unspent(layout.numbers(segment));
-        if unspent == 0 {
-            shared.files.remove(Name::Packed(segment))?;
-        } else if damaged || unspent * SPARSE <= held {
-            if !pack(shared, state, segment)? {
-                continue;
-            }
-        } else if !(whole && packed) {
-            continue;
-        }
-        shared.files.remove(Name::Outputs(segment))?;
-        shared.queue.note_replaced(segment);
-    }
-    Ok(())
+    let compaction = Compaction {
+        shared,
+        spent: state.spent(),
+        finished: shared.layout.segment_of(state.tip().output_count),
+        may_merge: may_merge(state),
+        names: shared.files.list()?.into_iter().collect(),
+    };
+    Span::widest_up_to(compaction.finished).try_for_each(|span| compaction.visit(span))
 }
 
-/// False if an output is damaged and so is its ledger, which is then on its way from a peer.
-fn pack(shared: &SharedStore, state: &State, segment: u64) -> Result<bool, StorageError> {
-    let range = shared.layout.numbers(segment);
-    let numbers: Vec<u64> = state.spent().unspent_in(range.clone()).collect();
-    let Some(outputs) = read_or_recreate(&shared.files, shared.layout, shared, &numbers)? else {
-        return Ok(false);
-    };
-    let run: Vec<_> = numbers
-        .into_iter()
-        .zip(outputs.iter().map(Output::to_bytes))
-        .collect();
-    let draft = shared.files.draft(Name::Packed(segment))?;
-    segment::write_packed(&draft, range.start, &run, 0, run.len() as u64)?;
-    shared.files.publish(&draft)?;
-    shared.files.sync_names()?;
-    Ok(true)
+impl Compaction<'_> {
+    /// Makes `span` one file if it should be, and otherwise looks at its parts. No wider file has it.
+    fn visit(&self, span: Span) -> Result<(), StorageError> {
+        let (shared, own) = (self.shared, Name::Packed(span));
+        let files = self.files_within(span);
+        let is_damaged = (shared.damage.lock().segments.range(span.segments())).count() > 0;
+        if shared.queue.is_closed() || files.is_empty() && !is_damaged {
+            return Ok(());
+        }
+        let unspent = self.spent.count_unspent(shared.layout.numbers_of(span));
+        let is_finished = span.end() <= self.finished;
+        let is_merged = self.may_merge
+            && is_finished
+            && files.len() > 1
+            && unspent <= shared.layout.per_segment;
+        if !(files.contains(&own) || span.width == 1 || is_merged) {
+            return span.parts().try_for_each(|part| self.visit(part));
+        }
+        if !is_finished {
+            return Ok(());
+        }
+        (shared.damage.lock().segments).retain(|segment| !span.segments().contains(segment));
+        let is_due = match shared.files.open(own)? {
+            Some(file) => unspent * SPARSE <= segment::packed_entries(file.size()?),
+            None => span.width > 1 || unspent * SPARSE <= shared.layout.per_segment,
+        };
+        let is_replaced = match unspent {
+            0 => shared.files.remove(own).map(|()| true)?,
+            _ if is_due || is_damaged => self.pack(span, unspent)?,
+            // The last run ended before it could remove those that its packed file replaced.
+            _ => files.contains(&own) && files.len() > 1,
+        };
+        if is_replaced {
+            let mut replaced = files.into_iter().filter(|name| *name != own);
+            replaced.try_for_each(|name| shared.files.remove(name))?;
+            shared.queue.note_replaced(span);
+        }
+        Ok(())
+    }
+
+    fn files_within(&self, span: Span) -> Vec<Name> {
+        let within = span.within();
+        let packed = Name::Packed(within.start)..Name::Packed(within.end);
+        let whole = Name::Outputs(span.first)..Name::Outputs(span.end());
+        let files = self.names.range(packed).chain(self.names.range(whole));
+        files.copied().collect()
+    }
+
+    /// False if an output is damaged and so is its ledger, which is then on its way from a peer.
+    fn pack(&self, span: Span, total: u64) -> Result<bool, StorageError> {
+        let SharedStore { files, layout, .. } = self.shared;
+        let range = layout.numbers_of(span);
+        let (draft, mut unspent) = (
+            files.draft(Name::Packed(span))?,
+            self.spent.unspent_in(range.clone()),
+        );
+        for before in (0..total).step_by(RUN_OUTPUTS) {
+            let numbers: Vec<u64> = unspent.by_ref().take(RUN_OUTPUTS).collect();
+            let Some(outputs) = read_or_recreate(files, *layout, self.shared, &numbers)? else {
+                return files.remove_draft(&draft).map(|()| false);
+            };
+            let bytes = outputs.iter().map(Output::to_bytes);
+            let run: Vec<_> = numbers.into_iter().zip(bytes).collect();
+            segment::write_packed(&draft, range.start, &run, before, total)?;
+        }
+        files.publish(&draft)?;
+        files.sync_names().map(|()| true)
+    }
 }

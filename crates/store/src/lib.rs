@@ -43,6 +43,7 @@ mod scrub;
 mod shared_store;
 mod snapshots;
 mod snapshotting;
+mod span;
 mod store;
 mod task_queue;
 
@@ -50,7 +51,9 @@ pub use archive::{Archive, ArchivedHistory, Unfinished};
 pub use archiver::Archiver;
 pub use disk::{Disk, File, Folder};
 pub use error::OpenError;
-pub use founding::{GenesisWriter, link_genesis, link_history, read_genesis, write_genesis};
+pub use founding::{
+    GenesisWriter, copy_sparse, link_genesis, link_history, read_genesis, write_genesis,
+};
 pub use maintenance::Maintenance;
 pub use open::{Opened, read_history};
 pub use options::Options;

@@ -2,7 +2,11 @@
 
 use std::fmt;
 
+use crate::span::Span;
+
 const DRAFT: &str = ".draft";
+/// Comes before the number of segments in a file that has several.
+const WIDTH: &str = "-x";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Name {
@@ -22,8 +26,8 @@ pub(crate) enum Name {
     Checkpoint(u64),
     /// A segment of outputs, every one of them.
     Outputs(u64),
-    /// A segment of outputs, with the spent ones left out.
-    Packed(u64),
+    /// One segment of outputs or several, with the spent ones left out.
+    Packed(Span),
     /// One of the vote journal's two files.
     Votes(u64),
     /// An empty file, which says that this chunk of the genesis must be fetched before the node goes on.
@@ -34,8 +38,8 @@ pub(crate) enum Name {
     Snapshot(u64),
     /// Says which snapshot is being fetched.
     Staging,
-    /// A packed segment of that snapshot's outputs.
-    Staged(u64),
+    /// A packed file of that snapshot's outputs.
+    Staged(Span),
     /// Its last segment, which is not packed.
     StagedTail,
     /// Its state and manifest. They are written last, and the next start installs it.
@@ -54,13 +58,13 @@ impl Name {
             Name::SealIndex => ("seal-index", None),
             Name::Checkpoint(number) => ("checkpoint", Some(number)),
             Name::Outputs(number) => ("outputs", Some(number)),
-            Name::Packed(number) => ("packed-outputs", Some(number)),
+            Name::Packed(span) => ("packed-outputs", Some(span.first)),
             Name::Votes(number) => ("votes", Some(number)),
             Name::WantedChunk(number) => ("wanted-chunk", Some(number)),
             Name::WantedLedger(number) => ("wanted-ledger", Some(number)),
             Name::Snapshot(number) => ("snapshot", Some(number)),
             Name::Staging => ("staging", None),
-            Name::Staged(number) => ("staged-outputs", Some(number)),
+            Name::Staged(span) => ("staged-outputs", Some(span.first)),
             Name::StagedTail => ("staged-tail", None),
             Name::FetchedSnapshot => ("fetched-snapshot", None),
         }
@@ -68,6 +72,17 @@ impl Name {
 
     pub fn parse(text: &str) -> Option<Name> {
         use Name::*;
+        if let Some((single, width)) = text.split_once(WIDTH) {
+            let widened = |span: Span| {
+                Span::around(span.first)
+                    .find(|it| it.first == span.first && width.parse() == Ok(it.width))
+            };
+            return match Name::parse(single)? {
+                Packed(span) => widened(span).map(Packed),
+                Staged(span) => widened(span).map(Staged),
+                _ => None,
+            };
+        }
         let Some((stem, Ok(number))) = text
             .rsplit_once('-')
             .map(|(stem, number)| (stem, number.parse()))
@@ -85,17 +100,17 @@ impl Name {
             .into_iter()
             .find(|name| name.parts().0 == text);
         };
-        let numbered = [
+        let numbered: [fn(u64) -> Name; _] = [
             GenesisOutputs,
             Log,
             Checkpoint,
             Outputs,
-            Packed,
+            |segment| Packed(Span::single(segment)),
             Votes,
             WantedChunk,
             WantedLedger,
             Snapshot,
-            Staged,
+            |segment| Staged(Span::single(segment)),
         ];
         numbered
             .into_iter()
@@ -116,8 +131,14 @@ impl Name {
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.parts() {
-            (stem, Some(number)) => write!(f, "{stem}-{number:08}"),
-            (stem, None) => f.write_str(stem),
+            (stem, Some(number)) => write!(f, "{stem}-{number:08}")?,
+            (stem, None) => f.write_str(stem)?,
+        }
+        match self {
+            Name::Packed(span) | Name::Staged(span) if span.width > 1 => {
+                write!(f, "{WIDTH}{}", span.width)
+            }
+            _ => Ok(()),
         }
     }
 }

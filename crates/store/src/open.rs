@@ -66,6 +66,7 @@ impl Store {
             state: State::at_genesis(&shared.genesis),
         });
         let checkpointed = state.tip().sequence;
+        let mut checkpoint_due = Due::after(&shared.options, &state, 0);
         let next_segment =
             sync_tail(&files, from)?.max(shared.index.last_segment_after(checkpointed)?) + 1;
         let index_is_short = shared.index.ledgers.extent()? <= checkpointed
@@ -79,7 +80,7 @@ impl Store {
             },
         )?;
         *shared.gaps.lock() = narrowed(&shared, gaps)?;
-        shared.snapshots.load(&files, &state.network())?;
+        shared.snapshots.load(&files, &state)?;
         let mut created = Created::new(&shared.files, shared.layout);
         replay(&shared, &mut state, &mut created)?;
 
@@ -88,7 +89,6 @@ impl Store {
         shared.damage.lock().chunks.extend(first.absent_chunks());
         let log = Writer::new(files, &shared.options, next_segment);
         shared.queue.note_synced(log.end())?;
-        let mut checkpoint_due = Due::after(&shared.options, checkpointed, 0);
         checkpoint_due.appended_bytes = checkpoint_due.appended_bytes.saturating_sub(tail.bytes);
         let mut open = tail.proposals;
         open.retain(|(proposal, _)| proposal.value.sequence > state.tip().sequence);

@@ -27,6 +27,8 @@ pub struct Options {
     pub journal_bytes: u64,
     /// Without it, the node neither makes snapshots nor fetches them.
     pub snapshots: Option<Schedule>,
+    /// Skipped ledgers before this one are fetched only while they are recent, or to make a damaged output again.
+    pub fetch_history_from: u64,
     /// Without it, the folder keeps all history.
     pub archive: Option<Arc<dyn Archive>>,
 }
@@ -42,6 +44,7 @@ impl Options {
             segment_outputs: 1 << 20,
             journal_bytes: 1 << 20,
             snapshots: Some(Schedule::default()),
+            fetch_history_from: 1,
             archive: None,
         }
     }

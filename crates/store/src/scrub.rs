@@ -35,10 +35,14 @@ impl Scrub {
         let (mut bytes, tip) = (0, shared.tip());
         for _ in 0..shared.options.checkpoint_ledgers.min(tip) {
             // Backward, because history grows faster than this reads, and a pass toward the tip would never end.
-            self.ledger = if self.ledger > 1 {
-                self.ledger - 1
-            } else {
-                tip
+            let skipped = shared
+                .gaps
+                .lock()
+                .containing(self.ledger)
+                .map(|gap| gap.first);
+            self.ledger = match skipped.unwrap_or(self.ledger) {
+                0 | 1 => tip,
+                ledger => ledger - 1,
             };
             if shared.catalog.bundle_of(self.ledger).is_none() {
                 let ledger = shared.ledger(self.ledger)?;

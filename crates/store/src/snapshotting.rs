@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::snapshot::{Chunk, Contents, Manifest, PIECE_BYTES, part_hash};
-use trellis_ledger::{Output, State, encode};
+use trellis_ledger::snapshot::{Chunk, Contents, Manifest, part_hash};
+use trellis_ledger::{Output, State};
 use trellis_replica::{MapHistory, StorageError};
 
 use crate::outputs::read_or_recreate;
@@ -17,24 +17,23 @@ pub(crate) fn make_snapshot(
     chunk_outputs: usize,
 ) -> Result<(), StorageError> {
     let sequence = state.tip().sequence;
+    tracing::info!(sequence, "making a snapshot");
     let map_changes = MapHistory::new(shared.clone()).all_up_to(sequence)?;
     let chunks = hash_chunks(shared, &state, chunk_outputs)?;
     let Some((map_changes, chunks)) = map_changes.zip(chunks) else {
         tracing::warn!(sequence, "no snapshot is made of this ledger");
         return Ok(());
     };
-    let contents = encode(&Contents { state, map_changes });
-    let manifest = Manifest {
-        pieces: contents.chunks(PIECE_BYTES).map(part_hash).collect(),
-        chunks,
+    let (contents, chunk_count) = (Contents { state, map_changes }, chunks.len());
+    let (pieces, contents_bytes) = contents.piece_hashes();
+    let file = SnapshotFile {
+        contents_bytes: (contents_bytes.try_into())
+            .map_err(|_| StorageError::Failed("the state has over 4 GiB".into()))?,
+        contents,
+        manifest: Manifest { pieces, chunks },
     };
-    let file = SnapshotFile { contents, manifest };
-    shared.snapshots.save(&shared.files, &file)?;
-    tracing::info!(
-        sequence,
-        chunks = file.manifest.chunks.len(),
-        "made a snapshot"
-    );
+    shared.snapshots.save(&shared.files, file)?;
+    tracing::info!(sequence, chunks = chunk_count, "made a snapshot");
     Ok(())
 }
 

@@ -10,6 +10,7 @@ use trellis_replica::StorageError;
 use crate::checkpoint::Checkpoint;
 use crate::disk::Handle;
 use crate::log::Position;
+use crate::span::Span;
 
 pub(crate) enum Task {
     Checkpoint {
@@ -43,7 +44,7 @@ struct QueueState {
     checkpointing: bool,
     failure: Option<StorageError>,
     /// Segments of outputs whose files were replaced, and that the store must open again.
-    replaced: BTreeSet<u64>,
+    replaced: BTreeSet<Span>,
     /// How far the log is synced.
     synced: Position,
 }
@@ -104,11 +105,11 @@ impl TaskQueue {
         self.state.lock().synced
     }
 
-    pub fn note_replaced(&self, segment: u64) {
-        self.state.lock().replaced.insert(segment);
+    pub fn note_replaced(&self, span: Span) {
+        self.state.lock().replaced.insert(span);
     }
 
-    pub fn take_replaced(&self) -> BTreeSet<u64> {
+    pub fn take_replaced(&self) -> BTreeSet<Span> {
         std::mem::take(&mut self.state.lock().replaced)
     }
 

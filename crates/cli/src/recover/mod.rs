@@ -101,6 +101,7 @@ fn install(args: &ProposalArgs, folders: &[PathBuf]) -> Result<bool> {
     let rulebook = Rulebook {
         charter: Charter::default(),
         assets: Vec::new(),
+        junk: Default::default(),
     };
     proposal.file.signed.verify(&proposal.halted, &rulebook)?;
     for parent in folders {

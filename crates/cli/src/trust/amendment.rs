@@ -1,7 +1,7 @@
 //! From the command line to an amendment of the charter or the assets.
 
 use anyhow::{Context, Result};
-use trellis_ledger::{Amendment, AssetRules, Charter, KeySet};
+use trellis_ledger::{Amendment, AssetRules, Charter, KeySet, Rulebook};
 
 use crate::key_set;
 
@@ -44,11 +44,39 @@ impl AssetDetails {
 /// The charter in force, with the fields that `settings` name changed. They read `NAME=NUMBER,NAME=NUMBER`.
 pub fn set_charter(in_force: &Charter, settings: &str) -> Result<Amendment> {
     let mut fields = serde_json::to_value(in_force)?;
-    for setting in settings.split(',') {
-        let form = || format!("cannot read {setting:?}; write it as NAME=NUMBER");
-        let (name, value) = setting.split_once('=').with_context(form)?;
-        fields[name.trim()] = value.trim().parse::<u64>().with_context(form)?.into();
+    for (name, number) in parse_settings(settings)? {
+        fields[name] = number.into();
     }
     let charter = serde_json::from_value(fields).context("that is no charter")?;
     Ok(Amendment::SetCharter(charter))
+}
+
+/// The junk rules in force, with the fields that `settings` name changed. An asset's code names its least amount.
+pub fn set_junk_rules(in_force: &Rulebook, settings: &str) -> Result<Amendment> {
+    let mut rules = in_force.junk.clone();
+    for (name, number) in parse_settings(settings)? {
+        let narrow = || u32::try_from(number).with_context(|| format!("{name} is too large"));
+        match name {
+            "growth_per_s" => rules.growth_per_s = narrow()?,
+            "growth_burst" => rules.growth_burst = narrow()?,
+            code => {
+                let unknown = || format!("{code:?} is not growth_per_s, growth_burst or an asset");
+                let asset = usize::from(in_force.asset_id(code).with_context(unknown)?);
+                let amounts = &mut rules.min_amounts;
+                amounts.resize(amounts.len().max(asset + 1), 0);
+                amounts[asset] = number;
+            }
+        }
+    }
+    while rules.min_amounts.pop_if(|amount| *amount == 0).is_some() {}
+    Ok(Amendment::SetJunkRules(rules))
+}
+
+fn parse_settings(settings: &str) -> Result<Vec<(&str, u64)>> {
+    let parsed = settings.split(',').map(|setting| {
+        let form = || format!("cannot read {setting:?}; write it as NAME=NUMBER");
+        let (name, value) = setting.split_once('=').with_context(form)?;
+        Ok((name.trim(), value.trim().parse().with_context(form)?))
+    });
+    parsed.collect()
 }

@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use trellis_client::Client;
 use trellis_client::api::Network;
 use trellis_ledger::trust::{Change, Edit, Node, Presence, Role, Roster, SignedEdit, TrustMap};
-use trellis_ledger::{Amendment, Charter, PublicKey};
+use trellis_ledger::{Amendment, PublicKey};
 
-use super::amendment::{AssetDetails, set_charter};
+use super::amendment::{AssetDetails, set_charter, set_junk_rules};
 use super::expression;
 use crate::files;
 
@@ -59,6 +59,10 @@ struct What {
     /// Change the charter, as in safety_margin=2 or protocol=2. The admin keys of a quorum of firms must sign
     #[arg(long, value_name = "NAME=N,..")]
     charter: Option<String>,
+    /// Put a price on junk, as in growth_per_s=2000,growth_burst=5000000 or, for an asset's least amount in its smallest
+    /// units, USD=10. The admin keys of a quorum of firms must sign
+    #[arg(long, value_name = "NAME=N,..")]
+    junk: Option<String>,
     /// An edit that `trust plan --out` wrote, with the signatures that it has gathered
     #[arg(long, value_name = "FILE")]
     edit: Option<PathBuf>,
@@ -130,7 +134,7 @@ impl Draft {
             expiry_ms: network
                 .close_time_ms
                 .saturating_add(u64::from(self.valid_hours) * 3_600_000),
-            change: match self.amendment(&network.charter)? {
+            change: match self.amendment(network)? {
                 Some(amendment) => Change::Amend(amendment),
                 None => self.what.change(&firm, roster.map())?,
             },
@@ -139,7 +143,7 @@ impl Draft {
         Ok(edit.unsigned())
     }
 
-    fn amendment(&self, in_force: &Charter) -> Result<Option<Amendment>> {
+    fn amendment(&self, network: &Network) -> Result<Option<Amendment>> {
         let amendment = match &self.what {
             What {
                 add_asset: Some(code),
@@ -152,7 +156,11 @@ impl Draft {
             What {
                 charter: Some(settings),
                 ..
-            } => set_charter(in_force, settings),
+            } => set_charter(&network.charter, settings),
+            What {
+                junk: Some(settings),
+                ..
+            } => set_junk_rules(&network.rulebook(), settings),
             _ => return Ok(None),
         };
         amendment.map(Some)

@@ -118,6 +118,15 @@ fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
             .out
             .contains("\"max_firm_bytes\": 16777216")
     });
+
+    firms.follow("Putting a price on junk");
+    let pay = "trellis wallet pay treasury reserve";
+    firms
+        .run(NORTH, &format!("{pay} 0.05 USD"))
+        .says(0, "confirmed");
+    firms
+        .run(NORTH, &format!("{pay} 0.04 USD --timeout 1"))
+        .says(1, "no final answer");
 }
 
 #[test]

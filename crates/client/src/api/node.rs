@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_ledger::trust::SealedRulebook;
-use trellis_ledger::{AssetId, AssetRules, Charter, Hash, Header, KeySet, PublicKey, Rulebook};
+use trellis_ledger::{
+    AssetId, AssetRules, Charter, Hash, Header, JunkRules, KeySet, PublicKey, Rulebook,
+};
 use utoipa::ToSchema;
 
 use super::{Address, Amount};
@@ -18,6 +20,8 @@ pub struct Network {
     pub name: String,
     pub charter: Charter,
     pub assets: Vec<AssetInfo>,
+    #[serde(default, skip_serializing_if = "JunkRules::is_default")]
+    pub junk: JunkRules,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -59,6 +63,7 @@ impl Network {
         Rulebook {
             charter: self.charter.clone(),
             assets: self.assets.iter().map(rules).collect(),
+            junk: self.junk.clone(),
         }
     }
 }

@@ -21,7 +21,13 @@ pub struct Arrival {
     pub complete_after_s: Option<f64>,
 }
 
-pub async fn await_arrival(client: &Client, latecomer: Latecomer, clock: Clock) -> Arrival {
+/// Nobody has the ledgers up to `first_ledger`.
+pub async fn await_arrival(
+    client: &Client,
+    latecomer: Latecomer,
+    first_ledger: u64,
+    clock: Clock,
+) -> Arrival {
     let (mut arrival, mut stale_statements) = (Arrival::default(), 0);
     clock.until(micros(latecomer.starts_s)).await;
     loop {
@@ -33,7 +39,8 @@ pub async fn await_arrival(client: &Client, latecomer: Latecomer, clock: Clock) 
                 stale_statements = status.counters.statements_signed;
             }
             let voting = status.counters.statements_signed > stale_statements;
-            let complete = status.serving && status.missing_pieces == 0 && status.lacks.is_empty();
+            let has_history = status.lacks.iter().all(|run| run.last <= first_ledger);
+            let complete = status.serving && status.missing_pieces == 0 && has_history;
             arrival.voting_after_s = arrival.voting_after_s.or(voting.then_some(after_s));
             arrival.complete_after_s = arrival.complete_after_s.or(complete.then_some(after_s));
         }

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::{RecvTimeoutError, channel, sync_channel};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressIterator;
@@ -21,6 +22,7 @@ use trellis_sim::network::test_key;
 
 /// Ledgers that wait between one stage and the next.
 const IN_BETWEEN: usize = 4;
+const TASKS_EVERY: Duration = Duration::from_millis(20);
 const TYPICAL_PAYMENT_BYTES: usize = 215;
 
 struct Body {
@@ -43,19 +45,7 @@ pub fn make_history(
     genesis: &Genesis,
     folder: Option<&Path>,
 ) -> anyhow::Result<Purses> {
-    let network = &setting.network;
-    let validators = network
-        .validators()
-        .map(|node| test_key(network.name(node)))
-        .collect();
-    let (authors, mut orders) = (
-        &Authors {
-            setting,
-            genesis,
-            validators,
-        },
-        Orders::new(setting),
-    );
+    let (authors, mut orders) = (&Authors::new(setting, genesis), Orders::new(setting));
     std::thread::scope(|scope| {
         let ((decided, to_sign), (signed, to_close)) =
             (sync_channel(IN_BETWEEN), sync_channel(IN_BETWEEN));
@@ -68,6 +58,7 @@ pub fn make_history(
         for sequence in (1..=behind.ledgers).progress_count(behind.ledgers) {
             let count = (behind.payments + sequence - 1) / behind.ledgers;
             let orders = orders.next_ledger(count).context(BadInput)?;
+            let sequence = setting.last_shared_ledger() + sequence;
             if closer.is_some() && decided.send((sequence, orders)).is_err() {
                 break;
             }
@@ -80,10 +71,29 @@ pub fn make_history(
     orders.into_purses().context("the history has no spender")
 }
 
-impl Authors<'_> {
+/// Appends the empty ledgers that follow an aged network's first state to the store in `folder`.
+pub fn make_rest(setting: &Setting, genesis: &Genesis, folder: &Path) -> anyhow::Result<()> {
+    let authors = Authors::new(setting, genesis);
+    let sequences = setting.first_ledger() + 1..=setting.last_shared_ledger();
+    authors.close(folder, sequences.map(|it| authors.sign(it, Vec::new())))
+}
+
+impl<'a> Authors<'a> {
+    fn new(setting: &'a Setting, genesis: &'a Genesis) -> Authors<'a> {
+        let network = &setting.network;
+        let keys = network
+            .validators()
+            .map(|node| test_key(network.name(node)));
+        Authors {
+            setting,
+            genesis,
+            validators: keys.collect(),
+        }
+    }
+
     /// Batches are as large as a busy lane's, and the validators take turns with them.
     fn sign(&self, sequence: u64, orders: Vec<Order>) -> anyhow::Result<Body> {
-        let close_time_ms = self.genesis.close_time_ms + sequence * self.setting.history_step_ms();
+        let close_time_ms = self.setting.prepared_close_time_ms(sequence);
         let (mint, network) = (
             Mint::new(self.setting.wallets.clone(), self.genesis),
             self.genesis.hash(),
@@ -126,7 +136,11 @@ impl Authors<'_> {
         })
     }
 
-    fn close(&self, folder: &Path, bodies: Receiver<anyhow::Result<Body>>) -> anyhow::Result<()> {
+    fn close(
+        &self,
+        folder: &Path,
+        bodies: impl IntoIterator<Item = anyhow::Result<Body>>,
+    ) -> anyhow::Result<()> {
         let Opened {
             mut store,
             recovered,
@@ -138,13 +152,21 @@ impl Authors<'_> {
         )?;
         let mut state = recovered.state;
         std::thread::scope(|scope| {
-            scope.spawn(|| maintenance.run());
-            let outcome = bodies
-                .into_iter()
-                .try_for_each(|body| self.append(&mut store, &mut state, body?));
-            drop(store);
-            outcome
-        })
+            let (_appending, ended) = channel::<()>();
+            // No task is left undone, so that every host ends with the same newest snapshot.
+            scope.spawn(move || {
+                let mut is_appending = true;
+                while is_appending {
+                    is_appending =
+                        ended.recv_timeout(TASKS_EVERY) == Err(RecvTimeoutError::Timeout);
+                    while maintenance.run_one() {}
+                }
+            });
+            let mut bodies = bodies.into_iter();
+            bodies.try_for_each(|body| self.append(&mut store, &mut state, body?))
+        })?;
+        // This fails if a task has.
+        Ok(store.sync_log()?)
     }
 
     fn append(&self, store: &mut Store, state: &mut State, body: Body) -> anyhow::Result<()> {

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use figures::{Arrival, Figures, await_arrival};
-pub use history::make_history;
+pub use history::{make_history, make_rest};
 
 use crate::measure::SLICE_S;
 use crate::workload::{Action, DiskFate, Fault, Selector, Workload};

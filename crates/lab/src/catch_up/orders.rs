@@ -33,7 +33,7 @@ impl Orders {
         Orders {
             spenders: (0..count).map(spender).collect(),
             mix,
-            next_output: wallets.output_count(),
+            next_output: wallets.numbering.end(),
         }
     }
 

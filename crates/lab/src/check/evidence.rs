@@ -27,19 +27,25 @@ const BODIES_AT_ONCE: RangeInclusive<usize> = 8..=64;
 pub struct Evidence {
     /// Of the longest chain that any node has.
     pub replay: Replay,
-    /// By node: all its headers from ledger 1, or why they could not be read.
+    /// By node: all its headers after the first of the replay, or why they could not be read.
     pub headers: BTreeMap<usize, anyhow::Result<Vec<Header>>>,
     /// Each trust map since the genesis, by the sequence of the ledger that first left it.
     pub maps: BTreeMap<u64, TrustMap>,
 }
 
-/// Reads each node as far as its given tip.
+/// Reads each node as far as its given tip, from the ledger after `first`.
 pub async fn gather(
     genesis: &Genesis,
+    first: Header,
     wallets: &Arc<Wallets>,
     nodes: &BTreeMap<usize, (Client, u64)>,
 ) -> anyhow::Result<Evidence> {
-    let headers = join_all(nodes.values().map(|(client, tip)| headers(client, *tip))).await;
+    let headers = join_all(
+        nodes
+            .values()
+            .map(|(client, tip)| headers(client, first.sequence, *tip)),
+    )
+    .await;
     let chain = headers
         .iter()
         .flatten()
@@ -50,7 +56,7 @@ pub async fn gather(
         .zip(&headers)
         .filter(|(_, headers)| headers.is_ok());
     let sources: Vec<&Client> = readable.map(|((client, _), _)| client).collect();
-    let replay = replay(genesis, wallets, chain, &sources).await?;
+    let replay = replay(genesis, first, wallets, chain, &sources).await?;
 
     let mut maps = BTreeMap::new();
     for pair in replay
@@ -87,6 +93,7 @@ pub async fn gather(
 
 async fn replay(
     genesis: &Genesis,
+    first: Header,
     wallets: &Arc<Wallets>,
     chain: &[Header],
     sources: &[&Client],
@@ -117,17 +124,18 @@ async fn replay(
         .fold(1, u32::max);
     let at_once =
         (PAYMENTS_AT_ONCE / largest as usize).clamp(*BODIES_AT_ONCE.start(), *BODIES_AT_ONCE.end());
-    let (mut bodies, mut replay) = (bodies.buffered(at_once), Replay::new(genesis));
+    let mut bodies = bodies.buffered(at_once);
+    let mut replay = Replay::after(genesis, first, wallets.numbering);
     while let Some(examined) = bodies.next().await {
         replay.apply(examined?);
     }
     Ok(replay)
 }
 
-async fn headers(client: &Client, tip: u64) -> anyhow::Result<Vec<Header>> {
+async fn headers(client: &Client, after: u64, tip: u64) -> anyhow::Result<Vec<Header>> {
     let mut headers = Vec::new();
-    while (headers.len() as u64) < tip {
-        let from = headers.len() as u64 + 1;
+    while after + (headers.len() as u64) < tip {
+        let from = after + headers.len() as u64 + 1;
         let page = from_any(&[client], 0, async |client| {
             let page = client.headers(from, MAX_PAGE).await?.headers;
             ensure!(!page.is_empty(), "it no longer has ledger {from}");
@@ -136,7 +144,7 @@ async fn headers(client: &Client, tip: u64) -> anyhow::Result<Vec<Header>> {
         .await;
         headers.extend(page?);
     }
-    headers.truncate(tip as usize);
+    headers.truncate(tip.saturating_sub(after) as usize);
     Ok(headers)
 }
 

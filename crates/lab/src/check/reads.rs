@@ -17,7 +17,7 @@ struct Read {
     sequence: u64,
 }
 
-/// `headers` are all that the node has at the end, from ledger 1. It must have come as far as `confirmed`.
+/// `headers` are all that the node has at the end, from the run's first real ledger. It must have come as far as `confirmed`.
 pub fn check_headers(
     name: &str,
     headers: &[Header],
@@ -25,7 +25,7 @@ pub fn check_headers(
     replay: &Replay,
     findings: &mut Findings,
 ) {
-    if let Some((sequence, _)) = (1..)
+    if let Some((sequence, _)) = (replay.first_sequence() + 1..)
         .zip(headers)
         .find(|(sequence, header)| header.sequence != *sequence)
     {
@@ -45,11 +45,10 @@ pub fn check_headers(
             format!("{name} has a different ledger {}", header.sequence),
         );
     }
-    if (headers.len() as u64) < confirmed {
-        let what = format!(
-            "{name} ends at ledger {}, and payments were confirmed in {confirmed}",
-            headers.len()
-        );
+    let last = replay.first_sequence() + headers.len() as u64;
+    if last < confirmed {
+        let what =
+            format!("{name} ends at ledger {last}, and payments were confirmed in {confirmed}");
         findings.violate(Promise::Durability, what);
     }
 }

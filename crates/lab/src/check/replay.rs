@@ -9,6 +9,7 @@ use trellis_ledger::{
 };
 
 use super::{Examined, Findings, Promise};
+use crate::wallets::Numbering;
 
 /// What the replay keeps of one ledger.
 #[derive(Clone, Debug)]
@@ -23,7 +24,7 @@ pub struct Closed {
 }
 
 pub struct Replay {
-    /// By sequence.
+    /// In order, from the one that the run starts from.
     pub ledgers: Vec<Closed>,
     pub findings: Findings,
     genesis: Genesis,
@@ -31,8 +32,10 @@ pub struct Replay {
     rulebook: Rulebook,
     /// Every motion that a ledger has carried.
     motions: Vec<Amendment>,
-    /// Every output since the genesis.
+    numbering: Numbering,
+    /// Every output after the first ones.
     created: Vec<Output>,
+    /// By place in the numbering.
     spent: Vec<bool>,
     /// For each applied payment: its ledger, and the number of its first output.
     confirmed: HashMap<Hash, (u64, u64)>,
@@ -44,6 +47,11 @@ type Surplus = BTreeMap<AssetId, i128>;
 impl Replay {
     pub fn new(genesis: &Genesis) -> Replay {
         let header = State::at_genesis(genesis).tip().clone();
+        Replay::after(genesis, header, Numbering::new(genesis.output_count, 0))
+    }
+
+    /// For a network that starts from the ledger of `header`.
+    pub fn after(genesis: &Genesis, header: Header, numbering: Numbering) -> Replay {
         Replay {
             ledgers: vec![Closed {
                 hash: header.hash(),
@@ -57,13 +65,27 @@ impl Replay {
             rulebook: genesis.rulebook(),
             motions: Vec::new(),
             created: Vec::new(),
-            spent: vec![false; genesis.output_count as usize],
+            numbering,
+            spent: vec![false; numbering.count as usize],
             confirmed: HashMap::new(),
         }
     }
 
     pub fn ledger(&self, sequence: u64) -> Option<&Closed> {
-        self.ledgers.get(usize::try_from(sequence).ok()?)
+        let place = sequence.checked_sub(self.first_sequence())?;
+        self.ledgers.get(usize::try_from(place).ok()?)
+    }
+
+    pub fn first_sequence(&self) -> u64 {
+        self.ledgers[0].header.sequence
+    }
+
+    fn next_sequence(&self) -> u64 {
+        self.first_sequence() + self.ledgers.len() as u64
+    }
+
+    fn output_count(&self) -> u64 {
+        self.numbering.end() + self.created.len() as u64
     }
 
     /// The ledger that applied the payment, and the number of its first output.
@@ -72,7 +94,8 @@ impl Replay {
     }
 
     pub fn is_spent(&self, output: u64) -> bool {
-        self.spent.get(output as usize) == Some(&true)
+        let place = self.numbering.place_of(output);
+        place.is_none_or(|place| self.spent.get(place as usize) == Some(&true))
     }
 
     pub fn apply(
@@ -83,13 +106,16 @@ impl Replay {
             first_outputs,
         }: Examined,
     ) {
-        let (sequence, made_before) = (self.ledgers.len() as u64, self.created.len());
+        let (sequence, made_before) = (self.next_sequence(), self.created.len());
         let (mut first_outputs, mut surplus) = (first_outputs.into_iter(), Surplus::new());
         let (mut count, mut payment_bytes) = (0, 0);
         for ((payment, applied), (id, signed)) in ledger.payments().zip(payments) {
             // A ledger cannot spend the outputs that it creates.
-            let output = |input: u64| match input.checked_sub(self.genesis.output_count) {
-                None => first_outputs.next(),
+            let output = |input: u64| match input.checked_sub(self.numbering.end()) {
+                None => self
+                    .numbering
+                    .place_of(input)
+                    .and_then(|_| first_outputs.next()),
                 Some(place) => self.created[..made_before].get(place as usize).copied(),
             };
             let inputs: Vec<Option<Output>> = payment.inputs().map(output).collect();
@@ -181,15 +207,17 @@ impl Replay {
     }
 
     fn take(&mut self, payment: PaymentView, id: Hash, sequence: u64) {
-        for input in payment.inputs() {
+        let (numbering, first_output) = (self.numbering, self.output_count());
+        for place in payment
+            .inputs()
+            .filter_map(|input| numbering.place_of(input))
+        {
             self.spent
-                .get_mut(input as usize)
+                .get_mut(place as usize)
                 .into_iter()
                 .for_each(|spent| *spent = true);
         }
-        self.confirmed
-            .entry(id)
-            .or_insert((sequence, self.spent.len() as u64));
+        self.confirmed.entry(id).or_insert((sequence, first_output));
         self.created.extend(payment.outputs());
         self.spent.extend(payment.outputs().map(|_| false));
     }
@@ -227,7 +255,7 @@ impl Replay {
     }
 
     fn check_header(&mut self, header: &Header, applied: u32, made_before: usize) {
-        let sequence = self.ledgers.len() as u64;
+        let sequence = self.next_sequence();
         let parent = self
             .ledgers
             .last()
@@ -243,11 +271,7 @@ impl Replay {
             .iter()
             .flat_map(Output::to_bytes)
             .collect();
-        let found = (
-            applied,
-            self.spent.len() as u64,
-            Genesis::chunk_hash(&created),
-        );
+        let found = (applied, self.output_count(), Genesis::chunk_hash(&created));
         if found != (header.confirmed_count, header.output_count, header.created) {
             let what = format!(
                 "the header of ledger {sequence} is not of the outputs that its payments made"

@@ -27,7 +27,8 @@ impl Examined {
             .collect();
         let first_outputs = views.par_chunks(GROUP).flat_map_iter(|group| {
             let inputs = group.iter().flat_map(|payment| payment.inputs());
-            wallets.first_outputs(inputs.filter(|input| *input < wallets.output_count()))
+            let places = inputs.filter_map(|input| wallets.numbering.place_of(input));
+            wallets.first_outputs(places.filter(|place| *place < wallets.output_count()))
         });
         let first_outputs = first_outputs.collect();
         Examined {

@@ -25,6 +25,15 @@ pub struct Usage {
     /// What its folder took on the disk at the start, and at the end.
     pub first_disk_mb: f64,
     pub last_disk_mb: f64,
+    pub samples: Vec<Sample>,
+}
+
+/// A node's size at one moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub at_s: u32,
+    pub disk_mb: u32,
+    pub anonymous_mb: u32,
 }
 
 #[derive(Default)]
@@ -116,6 +125,14 @@ impl Meter {
                 .peak_sent_bytes_per_s
                 .max((sent - before) / (at_s - before_s));
         }
+    }
+
+    pub fn sample(&mut self, at_s: f64, disk_mb: f64) {
+        self.usage.samples.push(Sample {
+            at_s: at_s as u32,
+            disk_mb: disk_mb as u32,
+            anonymous_mb: self.pid.and_then(anonymous_mb).unwrap_or(0.0) as u32,
+        });
     }
 
     fn note(&mut self, readings: Readings, is_first: bool) {

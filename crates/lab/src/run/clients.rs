@@ -132,6 +132,7 @@ pub async fn carry(
         .map(|(node, tip)| Ok((node, (Client::new(&setting.url(node))?, tip))));
     match check::gather(
         genesis,
+        crate::aged::first_state(setting, genesis).tip().clone(),
         &setting.wallets,
         &readers.collect::<anyhow::Result<_>>()?,
     )
@@ -142,7 +143,9 @@ pub async fn carry(
             .findings
             .miss(format!("the record was not checked: {error:#}")),
     }
+    summary.count_ledgers_from(setting.first_ledger());
     summary.tally.split_waits(&record.errands, |sequence| {
+        let sequence = sequence.checked_sub(setting.first_ledger())?;
         let close_time_ms = summary.ledgers.get(sequence as usize)?.close_time_ms;
         Some(close_time_ms.saturating_sub(clock.start_unix_ms) * 1_000)
     });

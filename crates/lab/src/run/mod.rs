@@ -68,7 +68,15 @@ pub async fn play(
     };
     let arrival = async {
         let latecomer = setting.schedule.latecomer?;
-        Some(await_arrival(supervisor.client(latecomer.node)?, latecomer, clock).await)
+        Some(
+            await_arrival(
+                supervisor.client(latecomer.node)?,
+                latecomer,
+                setting.first_ledger(),
+                clock,
+            )
+            .await,
+        )
     };
     let (troubles, usage, clients, arrival, edits) = tokio::join!(
         supervisor.inject_faults(clock, from_s.unwrap_or(0.0)),
@@ -85,6 +93,13 @@ pub async fn play(
     (summary.clients, record) = clients?.unzip();
     (summary.start_unix_ms, summary.troubles, summary.usage) =
         (clock.start_unix_ms, troubles, usage);
+    for (first, last) in summary
+        .usage
+        .values_mut()
+        .filter_map(|it| it.ledgers.as_mut())
+    {
+        [*first, *last] = [*first, *last].map(|it| it.saturating_sub(setting.first_ledger()));
+    }
     summary.troubles.extend(supervisor.ended());
     Ok(record)
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Charter, Domain, Hash};
 
+use crate::aged::{DAY_MS, OUTPUTS_A_DAY, REST_MS, RESTING_LEDGERS};
 use crate::catch_up::{Behind, CORES};
 use crate::clock::unix_ms;
 use crate::faults::Schedule;
@@ -70,6 +71,18 @@ pub struct Options {
     /// What each node's data folder may take
     #[arg(long, value_name = "MB", requires = "archive")]
     pub disk_budget_mb: Option<std::num::NonZeroU32>,
+    /// How much of that the indexes may take before they forget old ledgers
+    #[arg(long, value_name = "MB")]
+    #[serde(default)]
+    pub index_budget_mb: Option<std::num::NonZeroU32>,
+    /// Starts from the state that this many days at 1,500 payments a second would leave, without their ledgers
+    #[arg(long, default_value_t = 0, value_name = "N", value_parser = clap::value_parser!(u64).range(..=10_000))]
+    #[serde(default)]
+    pub age_days: u64,
+    /// Drops the nodes' files of outputs from the page cache every two seconds
+    #[arg(long)]
+    #[serde(default)]
+    pub uncached_outputs: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,7 +178,9 @@ impl Setting {
         }
         let setting = Setting {
             schedule: Arc::new(Schedule::new(&network, &workload)?.with_latecomer(latecomer)?),
-            wallets: Arc::new(Wallets::new(&workload)),
+            wallets: Arc::new(
+                Wallets::new(&workload).scattered_among(plan.options.age_days * OUTPUTS_A_DAY),
+            ),
             shares: EntryShares::new(&network, &workload)?,
             node_arguments,
             network: Arc::new(network),
@@ -203,12 +218,31 @@ impl Setting {
         }
     }
 
-    /// A prepared history ends when the plan was made.
-    pub fn genesis_time_ms(&self) -> u64 {
-        let ledgers = self.plan.behind.as_ref().map_or(0, |behind| behind.ledgers);
-        self.plan
-            .founded_unix_ms
-            .saturating_sub(ledgers.saturating_mul(self.history_step_ms()))
+    /// The ledger that the nodes start from. It is 0 unless the network is aged.
+    pub fn first_ledger(&self) -> u64 {
+        self.plan.options.age_days * DAY_MS / self.history_step_ms()
+    }
+
+    /// The last ledger that a latecomer's kept disk has.
+    pub fn last_shared_ledger(&self) -> u64 {
+        match self.first_ledger() {
+            0 => 0,
+            first => first + RESTING_LEDGERS,
+        }
+    }
+
+    pub fn last_prepared_ledger(&self) -> u64 {
+        self.last_shared_ledger() + self.plan.behind.as_ref().map_or(0, |behind| behind.ledgers)
+    }
+
+    /// A prepared history ends when the plan was made. This is the time of the genesis too, which is ledger 0.
+    pub fn prepared_close_time_ms(&self, sequence: u64) -> u64 {
+        let steps = self.last_prepared_ledger() - sequence;
+        let rests = (self.last_shared_ledger()).saturating_sub(sequence.max(self.first_ledger()));
+        let ago_ms = steps
+            .saturating_mul(self.history_step_ms())
+            .saturating_add(rests * REST_MS);
+        self.plan.founded_unix_ms.saturating_sub(ago_ms)
     }
 
     pub fn map(&self) -> anyhow::Result<TrustMap> {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! genesis/              written once; every node's store links to it
+//! aged/                 a store with the state that an aged network starts from; likewise
 //! history/              a store with the prepared history, if there is one; likewise
 //! m01-1/node.toml       with the node's key and its data folder beside it
 //! network.toml
@@ -10,6 +11,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,10 +23,10 @@ use trellis_node::{DataFolder, NodeConfig, key_file};
 use trellis_store::{Folder, GenesisWriter, link_genesis, link_history};
 
 use super::Setting;
-use crate::catch_up::make_history;
-use crate::genesis;
+use crate::catch_up::{make_history, make_rest};
 use crate::node::Launch;
 use crate::wallets::Purses;
+use crate::{aged, genesis};
 use trellis_sim::network::test_key;
 
 /// The lab removes this folder freely, so it has a name that nothing else would.
@@ -97,8 +99,16 @@ impl Site {
             .then(|| Folder::new(folder.join("genesis")))
             .transpose()?;
         let writer = disk.map(|disk| GenesisWriter::new(Arc::new(disk)));
-        let founded_ms = setting.genesis_time_ms();
-        let genesis = genesis::make(
+        let (founded_ms, is_aged) = (
+            setting.prepared_close_time_ms(0),
+            setting.first_ledger() > 0,
+        );
+        let make = if is_aged {
+            genesis::make_aged
+        } else {
+            genesis::make
+        };
+        let genesis = make(
             &setting.wallets,
             setting.charter(),
             setting.map()?,
@@ -110,6 +120,11 @@ impl Site {
             genesis,
             purses: Mutex::default(),
         };
+        if is_aged && !nodes.is_empty() {
+            link_genesis(&folder.join("genesis"), &folder.join("aged"))?;
+            aged::install(setting, &site.genesis, &folder.join("aged"))?;
+            make_rest(setting, &site.genesis, &folder.join("aged"))?;
+        }
         let needs_history = nodes
             .iter()
             .any(|node| !setting.schedule.is_latecomer(*node));
@@ -145,10 +160,16 @@ impl Site {
         );
         folder
             .iter()
-            .try_for_each(|folder| link_genesis(&self.folder.join("genesis"), folder))?;
+            .try_for_each(|folder| link_history(&self.first_store(setting), folder))?;
         let purses = make_history(setting, behind, &self.genesis, folder.as_deref())?;
         *self.purses.lock() = has_load.then_some(purses);
         Ok(())
+    }
+
+    /// The store that has what every node starts with, a latecomer too.
+    fn first_store(&self, setting: &Setting) -> PathBuf {
+        let is_aged = setting.first_ledger() > 0;
+        self.folder.join(if is_aged { "aged" } else { "genesis" })
     }
 
     fn found_node(&self, setting: &Setting, node: usize) -> anyhow::Result<()> {
@@ -157,13 +178,15 @@ impl Site {
         let (links, api) = setting.listen_at(node);
         (config.links.listen, config.api.listen) = (Some(links), api);
         config.api.open_test_network = !api.ip().is_loopback();
-        if setting.plan.behind.is_some() {
+        if setting.last_prepared_ledger() > 0 {
             // A node that had lived through the history would have indexed it long ago, and not during the run.
             config.api.indexes = Some(false);
         }
         config.links.seeds = setting.seeds(node);
         config.archive.location = setting.plan.options.archive.clone();
+        config.api.index_budget_mb = setting.plan.options.index_budget_mb;
         config.disk.budget_mb = setting.plan.options.disk_budget_mb;
+        config.disk.fetch_history_from = NonZeroU64::new(setting.first_ledger() + 1);
         fs::create_dir(&home)?;
         key_file::write(&home.join(&config.key_file), &test_key(name))?;
         config.save(&self.config(setting, node))?;
@@ -173,11 +196,11 @@ impl Site {
             test_key(name).public(),
             &self.folder.join("genesis"),
         )?;
+        let store = DataFolder::store_in(&home.join(&config.data));
         if setting.plan.behind.is_some() && !setting.schedule.is_latecomer(node) {
-            link_history(
-                &self.folder.join("history"),
-                &DataFolder::store_in(&home.join(&config.data)),
-            )?;
+            link_history(&self.folder.join("history"), &store)?;
+        } else if setting.first_ledger() > 0 {
+            link_history(&self.first_store(setting), &store)?;
         }
         Ok(sync(&self.config(setting, node))?)
     }

@@ -57,6 +57,21 @@ pub struct ClientSummary {
     pub cpu_s: f64,
 }
 
+impl ClientSummary {
+    /// Makes `first` ledger 0 in all its figures, as it is in `ledgers`.
+    pub fn count_ledgers_from(&mut self, first: u64) {
+        fn renumber<T>(by_ledger: &mut BTreeMap<u64, T>, first: u64) {
+            let entries = std::mem::take(by_ledger).into_iter();
+            by_ledger.extend(entries.map(|(sequence, it)| (sequence.saturating_sub(first), it)));
+        }
+        renumber(&mut self.trusts, first);
+        renumber(&mut self.tally.heard, first);
+        for Sighting(_, sequence) in self.sightings.values_mut().flatten() {
+            *sequence = sequence.saturating_sub(first);
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LedgerDigest {
     /// The first bytes of its header's hash.

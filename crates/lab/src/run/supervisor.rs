@@ -12,14 +12,18 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use trellis_client::Client;
 use trellis_client::api::NodeStatus;
+use trellis_node::DataFolder;
 
 use super::watch::impatient_client;
 use super::{Setting, Site};
 use crate::clock::{Clock, SECOND, micros, seconds};
 use crate::faults::FaultedNode;
 use crate::measure::{Meter, Usage, disk_mb};
+use crate::uncached::forget_outputs;
 
 const READ_EVERY: u64 = 2 * SECOND;
+/// How often the report has the size of each node on the disk and in memory.
+const SAMPLE_EVERY: u64 = 5 * READ_EVERY;
 /// The first ledger may be agreed by a bare quorum, before the other links are up.
 const WARM_LEDGERS: u64 = 2;
 /// Where ledgers are quick, they can be many before the last links are up. A run waits this long for those.
@@ -33,6 +37,7 @@ pub struct Supervisor {
 struct Supervised {
     node: usize,
     folder: PathBuf,
+    has_uncached_outputs: bool,
     client: Client,
     faulted: Arc<Mutex<FaultedNode>>,
 }
@@ -58,6 +63,7 @@ impl Supervisor {
             Ok(Supervised {
                 node,
                 folder: site.folder.join(setting.network.name(node)),
+                has_uncached_outputs: setting.plan.options.uncached_outputs,
                 client: impatient_client(&setting.url(node))?,
                 faulted: Arc::new(Mutex::new(faulted)),
             })
@@ -73,12 +79,7 @@ impl Supervisor {
 
     /// Waits until every node serves ledgers that were agreed, and then a little for their links.
     pub async fn warm_up(&self, setting: &Setting, deadline: Instant) -> anyhow::Result<()> {
-        let warm = WARM_LEDGERS
-            + setting
-                .plan
-                .behind
-                .as_ref()
-                .map_or(0, |behind| behind.ledgers);
+        let warm = WARM_LEDGERS + setting.last_prepared_ledger();
         for supervised in self
             .nodes
             .iter()
@@ -231,6 +232,13 @@ impl Supervised {
             );
             if let Some(pid) = pid {
                 meter.read(pid, &self.client, seconds(now)).await;
+            }
+            if now >= meter.usage.samples.len() as u64 * SAMPLE_EVERY {
+                meter.sample(seconds(now), self.disk_mb().await);
+            }
+            if self.has_uncached_outputs {
+                let store = DataFolder::store_in(&self.folder);
+                _ = spawn_blocking(move || forget_outputs(&store)).await;
             }
             if now >= until {
                 meter.usage.last_disk_mb = self.disk_mb().await;

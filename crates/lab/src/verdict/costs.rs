@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::measure::Usage;
+use crate::measure::{Sample, Usage};
 use crate::run::{LedgerDigest, Summary};
 use trellis_sim::network::Network;
 
@@ -51,6 +51,7 @@ pub struct NodeCosts {
     pub node_mean_s: BTreeMap<String, f64>,
     /// How much each of its Prometheus counters grew, where it did.
     pub counters: BTreeMap<String, f64>,
+    pub samples: Vec<Sample>,
 }
 
 impl Costs {
@@ -142,6 +143,7 @@ impl NodeCosts {
                 .mean_times_s()
                 .map(|(name, mean_s)| (name.into(), mean_s))
                 .collect(),
+            samples: usage.samples.clone(),
             counters: counters
                 .filter_map(|(name, grown)| Some((name.strip_prefix("trellis_")?.into(), *grown)))
                 .collect(),

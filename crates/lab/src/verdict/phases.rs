@@ -26,6 +26,8 @@ pub struct PhaseFigures {
     pub max_s: f64,
     pub worst_firm_p99_s: f64,
     pub worst_30s_p99_s: f64,
+    /// By when the payments were due, in seconds from the start of the phase.
+    pub p99_s_by_time: BTreeMap<u64, f64>,
     /// The two parts of a wait: until the ledger that took the payment was proposed, and from then on.
     pub before_proposal: Quantiles,
     pub after_proposal: Quantiles,
@@ -115,6 +117,9 @@ impl PhaseFigures {
             p999_s: all.quantile_s(0.999),
             max_s: all.quantile_s(1.0),
             worst_firm_p99_s: firms.values().map(|firm| firm.p99_s).fold(0.0, f64::max),
+            p99_s_by_time: (tally.slices.iter())
+                .map(|(slice, waits)| (slice * SLICE_S, waits.quantile_s(0.99)))
+                .collect(),
             worst_30s_p99_s: (0..=slices.saturating_sub(width))
                 .map(|first| window(first).quantile_s(0.99))
                 .fold(0.0, f64::max),

@@ -1,6 +1,7 @@
 //! The test wallets. All that a wallet starts with follows from its number, so thirty million take no memory.
 
 mod keys;
+mod numbering;
 mod purses;
 
 use std::ops::Range;
@@ -8,6 +9,7 @@ use std::ops::Range;
 use trellis_ledger::{AssetId, Output};
 
 pub use keys::WalletKeys;
+pub use numbering::Numbering;
 pub use purses::Purses;
 
 use trellis_sim::network::test_key;
@@ -34,6 +36,7 @@ pub struct Wallets {
     pub keys: WalletKeys,
     /// By [`AssetId`].
     pub asset_codes: Vec<String>,
+    pub numbering: Numbering,
     outputs: u64,
     business_outputs: u64,
     has_operator: bool,
@@ -63,15 +66,34 @@ impl Wallets {
                 .iter()
                 .any(|fault| matches!(fault.action, Action::Command(_))),
             shares_up_to: shares_up_to.collect(),
+            numbering: Numbering::new(0, 0),
             amount: 0,
             seed: workload.seed,
         };
         // As much as supplies allow, because every payment divides its money and none of the parts may be 0.
         wallets.amount = u64::MAX / 2 / wallets.output_count().max(1);
-        wallets
+        wallets.scattered_among(0)
     }
 
-    /// How many outputs the genesis has.
+    /// With their first outputs spread over this many numbers.
+    pub fn scattered_among(self, numbers: u64) -> Wallets {
+        Wallets {
+            numbering: Numbering::new(self.output_count(), numbers),
+            ..self
+        }
+    }
+
+    /// What the wallets start with, by [`AssetId`].
+    pub fn supplies(&self) -> Vec<u64> {
+        let mut supplies = vec![0; self.asset_codes.len()];
+        for wallet in 0..self.count {
+            let outputs = self.first_output(wallet + 1) - self.first_output(wallet);
+            supplies[usize::from(self.asset_of(wallet))] += outputs * self.amount;
+        }
+        supplies
+    }
+
+    /// How many outputs the wallets start with.
     pub fn output_count(&self) -> u64 {
         self.first_output(self.count) + u64::from(self.has_operator)
     }
@@ -83,17 +105,17 @@ impl Wallets {
     }
 
     pub fn first_coins(&self, wallet: Wallet) -> impl Iterator<Item = Coin> + use<> {
-        let (asset, amount) = (self.asset_of(wallet), self.amount);
-        (self.first_output(wallet)..self.first_output(wallet + 1)).map(move |number| Coin {
-            number,
+        let (asset, amount, numbering) = (self.asset_of(wallet), self.amount, self.numbering);
+        (self.first_output(wallet)..self.first_output(wallet + 1)).map(move |place| Coin {
+            number: numbering.number_of(place),
             asset,
             amount,
         })
     }
 
-    /// The outputs of the genesis that have these numbers. Many at once cost far less than one by one.
-    pub fn first_outputs(&self, numbers: impl Iterator<Item = u64>) -> Vec<Output> {
-        let owners: Vec<Wallet> = numbers.map(|number| self.first_owner(number)).collect();
+    /// The first outputs that have these places in the [`Numbering`]. Many at once cost far less than one by one.
+    pub fn first_outputs(&self, places: impl Iterator<Item = u64>) -> Vec<Output> {
+        let owners: Vec<Wallet> = places.map(|place| self.first_owner(place)).collect();
         let runs = || owners.chunk_by(PartialEq::eq);
         let keys = self.keys.public(runs().map(|run| run[0] % self.count));
         let mut outputs = Vec::with_capacity(owners.len());

@@ -48,7 +48,10 @@ impl Edit {
             (Ok(_), Amendment::SetCharter(new)) => {
                 under(new).judge_succession(&rulebook.charter, roster, presence)
             }
-            (Ok(_), Amendment::AddAsset(_) | Amendment::SetIssuer { .. }) => Verdict::Endorse,
+            (
+                Ok(_),
+                Amendment::AddAsset(_) | Amendment::SetIssuer { .. } | Amendment::SetJunkRules(_),
+            ) => Verdict::Endorse,
         }
     }
 }

@@ -7,6 +7,7 @@ mod batch_checks_agree_with_single;
 mod bytes_are_parsed_strictly;
 mod encodings_are_pinned;
 mod joint_outputs_need_enough_keys;
+mod junk_has_a_price;
 mod ledgers_spend_once;
 mod merkle_paths_prove_one_leaf;
 mod overlapping_slots_take_each_batch_once;

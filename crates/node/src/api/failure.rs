@@ -54,6 +54,7 @@ impl From<IndexError> for Failure {
     fn from(error: IndexError) -> Failure {
         match error {
             IndexError::Log(error) => error.into(),
+            IndexError::Forgotten(_) => Failure::new(ErrorCode::NoIndex, error),
             // The cause names files, which are the operator's business.
             IndexError::Unusable(_) => Failure::new(ErrorCode::TryLater, IndexError::Behind),
             IndexError::Behind | IndexError::IndexingGenesis => {

@@ -10,6 +10,7 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{Header, PublicKey};
 use trellis_store::index::{Index, IndexError, Reader};
 
+use crate::api_config::ApiConfig;
 use crate::handle::Handle;
 
 /// How long a read waits for the indexes to reach its ledger.
@@ -29,6 +30,10 @@ impl Indexes {
         matches!(self.index.get(), Some(None))
     }
 
+    pub fn may_forget(&self) -> bool {
+        matches!(self.index.get(), Some(Some(index)) if index.has_budget())
+    }
+
     pub fn status(&self, tip: u64) -> Option<IndexStatus> {
         let indexed = *self.indexed.borrow();
         let serving = indexed.is_some_and(|indexed| indexed + FAR_BEHIND > tip);
@@ -39,13 +44,7 @@ impl Indexes {
     }
 
     /// Keeps the indexes up with the served ledgers, if the node with this `key` is to have any.
-    pub async fn follow(
-        &self,
-        handle: &Handle,
-        key: PublicKey,
-        wanted: Option<bool>,
-        folder: &Path,
-    ) {
+    pub async fn follow(&self, handle: &Handle, key: PublicKey, config: &ApiConfig, folder: &Path) {
         let mut views = handle.view().clone();
         let serving = views.wait_for(|view| view.serving).await;
         let Ok(is_validator) = serving.map(|view| view.roster.validator(&key).is_some()) else {
@@ -53,12 +52,17 @@ impl Indexes {
         };
         let indexed = self.indexed.clone();
         let report = move |last| _ = indexed.send_replace(last);
+        let budget_bytes = config.index_budget_mb.map(|mb| u64::from(mb.get()) << 20);
         let start = || {
-            Index::start(folder, handle.history().clone(), report)
+            Index::start(folder, handle.history().clone(), budget_bytes, report)
                 .inspect_err(|error| tracing::error!(%error, "the indexes cannot be started"))
                 .ok()
         };
-        let started = wanted.unwrap_or(!is_validator).then(start).flatten();
+        let started = config
+            .indexes
+            .unwrap_or(!is_validator)
+            .then(start)
+            .flatten();
         let Some(index) = self.index.get_or_init(|| started) else {
             return;
         };

@@ -80,10 +80,12 @@ pub(crate) fn start(
         }
     });
     let api = Arc::new(Api::new(handle, key, answers));
-    let (indexed, wanted, folder) = (api.clone(), config.indexes, index_folder.to_owned());
+    let (indexed, own_config, folder) = (api.clone(), config.clone(), index_folder.to_owned());
     tokio::spawn(async move {
         let indexes = &indexed.indexes;
-        indexes.follow(&indexed.handle, key, wanted, &folder).await
+        indexes
+            .follow(&indexed.handle, key, &own_config, &folder)
+            .await
     });
     let sampled = api.clone();
     tokio::spawn(async move {

@@ -275,7 +275,7 @@ impl PaymentRequest {
         Some(answers.sequence)
     }
 
-    /// Settles what the replica could not, where the indexes can. Says whether they were searched.
+    /// Settles what the replica could not, where the indexes can. Says whether all history was searched.
     async fn search_indexes(
         &self,
         view: &View,
@@ -290,22 +290,24 @@ impl PaymentRequest {
             return Ok(false);
         }
         let ids = self.ids_of(&unknown);
-        let search =
-            move |_: &Api, reader: &Reader| ids.iter().map(|id| reader.place(id)).collect();
+        let search = move |_: &Api, reader: &Reader| {
+            let places: Result<Vec<Option<Place>>, _> =
+                ids.iter().map(|id| reader.place(id)).collect();
+            Ok((places?, reader.forgotten().is_none()))
+        };
         // Boxed because it is rare and large, and would otherwise be part of every waiting request.
-        let places: Vec<Option<Place>> =
-            Box::pin(self.api.read_index(view.tip.clone(), search)).await?;
+        let (places, knows_all) = Box::pin(self.api.read_index(view.tip.clone(), search)).await?;
         for (indexed, place) in unknown.into_iter().zip(places) {
             indexed.update = StatusUpdate::Answer(match (place, indexed.update) {
                 (Some(place), _) => Answer::Confirmed {
                     ledger: place.ledger,
                     first_output: place.first_output,
                 },
-                (None, StatusUpdate::TooOld { otherwise, .. }) => otherwise,
+                (None, StatusUpdate::TooOld { otherwise, .. }) if knows_all => otherwise,
                 (None, _) => Answer::Unknown,
             });
         }
-        Ok(true)
+        Ok(knows_all)
     }
 
     fn ids_of(&self, updates: &[&mut IndexedUpdate]) -> Vec<Hash> {

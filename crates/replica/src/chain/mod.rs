@@ -263,7 +263,10 @@ impl Chain {
             true => Ok(Ok(())),
             false => payment.view().check_funding(|input| disk.output(input)),
         };
-        let Err(rejection) = self.state.judge_with(payment.view(), soonest_ms, funding)? else {
+        let our_lanes =
+            |()| (self.state).check_growth(&self.key, payment.view(), self.clock.now_ms(now));
+        let judged = self.state.judge_with(payment.view(), soonest_ms, funding)?;
+        let Err(rejection) = judged.and_then(our_lanes) else {
             return Ok(None);
         };
         Ok(Some(match rejection {

@@ -100,6 +100,7 @@ impl Mempool {
         let lane = batch.lane();
         let is_welcome = !cx.state.is_stale(&lane, batch.number())
             && cx.config.restarts.allow_batch(&batch)
+            && cx.state.is_readable_by_all(&batch)
             && (asked_for || self.has_room_for(cx, &batch));
         // From anyone but its author, an unchecked batch could use up that author's budget.
         if !is_welcome || route == Route::Indirect && !batch.is_signed_by_its_author(cx.network) {

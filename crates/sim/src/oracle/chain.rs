@@ -71,6 +71,7 @@ impl ChainModel {
                 named.for_each(|(_, keys)| *keys = issuer.clone());
             }
             Amendment::SetCharter(charter) => self.protocol = charter.protocol,
+            Amendment::SetJunkRules(_) => unreachable!("no simulated firm proposes junk rules"),
         }
     }
 

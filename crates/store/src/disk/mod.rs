@@ -4,6 +4,7 @@
 //! folder holds the names that it held at the last [`Disk::sync_names`], plus any of the changes since, each whole or
 //! not at all. Neither sync implies the other.
 
+mod checked;
 mod folder;
 mod named;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_replica::StorageError;
 
-use super::{Disk, File};
+use super::{Disk, File, checked};
 use crate::{FORMAT_VERSION, Name};
 
 /// A long write is handed to the disk in pieces of this size, so that others' syncs can get in between.
@@ -124,10 +124,8 @@ impl Files {
 
     /// Durably replaces a file by the format's version, `item`, and a checksum of both.
     pub fn save(&self, name: Name, item: &impl BorshSerialize) -> Result<(), StorageError> {
-        let mut bytes = trellis_ledger::encode(&(FORMAT_VERSION, item));
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         let draft = self.draft(name)?;
-        draft.write_through(0, &bytes)?;
+        checked::write(&draft, |writer| (FORMAT_VERSION, item).serialize(writer))?;
         self.publish(&draft)?;
         self.sync_names()
     }
@@ -137,15 +135,17 @@ impl Files {
         let Some(file) = self.open(name)? else {
             return Ok(None);
         };
-        let bytes = file.read_all()?;
-        let sound = bytes
-            .split_last_chunk()
-            .filter(|(body, check)| crc32fast::hash(body).to_le_bytes() == **check);
-        let item = match sound.and_then(|(body, _)| body.split_first()) {
-            Some((&FORMAT_VERSION, body)) => borsh::from_slice(body).ok(),
-            Some((&version, _)) => return Err(crate::other_format(name, version)),
-            None => None,
-        };
+        // The first pass keeps damaged bytes from the decoder.
+        let item =
+            match checked::read(&file, |reader| u8::deserialize_reader(reader).ok())?.flatten() {
+                Some(FORMAT_VERSION) => checked::read(&file, |reader| {
+                    borsh::from_reader::<_, (u8, T)>(reader).ok()
+                })?
+                .flatten()
+                .map(|(_, item)| item),
+                Some(version) => return Err(crate::other_format(name, version)),
+                None => None,
+            };
         if item.is_none() {
             tracing::warn!("{name} is damaged");
         }

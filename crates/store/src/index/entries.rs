@@ -198,6 +198,30 @@ pub(super) fn postings(key: &[u8], value: &[u8]) -> Result<Vec<Posting>, IndexEr
     Ok(postings)
 }
 
+/// The value of an entry whose one posting has these inputs, which are at most 255.
+pub(super) fn of_inputs(inputs: &[u64]) -> Vec<u8> {
+    numbers(
+        [0, inputs.len() as u64]
+            .into_iter()
+            .chain(inputs.iter().copied()),
+    )
+}
+
+/// The value of an entry whose one posting has these outputs, and whose key has this `end`.
+pub(super) fn of_outputs(outputs: &[OwnedOutput], end: u64) -> Vec<u8> {
+    numbers(
+        outputs
+            .iter()
+            .flat_map(|it| [1, end - it.number, it.asset.into(), it.amount]),
+    )
+}
+
+fn numbers(numbers: impl Iterator<Item = u64>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    numbers.for_each(|number| put_number(&mut bytes, number));
+    bytes
+}
+
 pub(super) fn place(value: &[u8]) -> Result<Place, IndexError> {
     let mut fields = Fields(value);
     Ok(Place {

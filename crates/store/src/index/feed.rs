@@ -1,9 +1,9 @@
 //! The thread that keeps the indexes up with the log, and makes them again when they are lost.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -28,6 +28,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub struct Index {
     shared: Arc<Shared>,
     feed: Option<JoinHandle<()>>,
+    has_budget: bool,
 }
 
 struct Shared {
@@ -43,10 +44,13 @@ struct Shared {
 }
 
 impl Index {
+    /// Tables that pass `budget_bytes` forget the older half of their ledgers.
+    ///
     /// `report` is told the last ledger indexed whenever that changes, and `None` when the indexes are thrown away.
     pub fn start(
         folder: &Path,
         history: Arc<dyn History>,
+        budget_bytes: Option<u64>,
         report: impl Fn(Option<u64>) + Send + 'static,
     ) -> io::Result<Index> {
         let shared = Arc::new(Shared {
@@ -61,6 +65,8 @@ impl Index {
         let feed = Feed {
             shared: shared.clone(),
             folder: folder.join("tables"),
+            folded: folder.join("folded-tables"),
+            budget_bytes,
             report,
         };
         let feed = thread::Builder::new()
@@ -69,7 +75,12 @@ impl Index {
         Ok(Index {
             shared,
             feed: Some(feed),
+            has_budget: budget_bytes.is_some(),
         })
+    }
+
+    pub fn has_budget(&self) -> bool {
+        self.has_budget
     }
 
     /// Lets the feed go on to this ledger, which must be durable.
@@ -89,7 +100,7 @@ impl Index {
         let tables = self.shared.tables.try_read().ok_or(IndexError::Behind)?;
         let tables = tables
             .as_ref()
-            .filter(|tables| tables.indexed() >= as_of.sequence)
+            .filter(|tables| (tables.forgotten..=tables.indexed()).contains(&as_of.sequence))
             .ok_or(IndexError::Behind)?;
         let outcome = read(&Reader {
             history: &*self.shared.history,
@@ -119,7 +130,17 @@ impl Drop for Index {
 struct Feed<R> {
     shared: Arc<Shared>,
     folder: PathBuf,
+    /// Where the tables are copied to while they are folded.
+    folded: PathBuf,
+    budget_bytes: Option<u64>,
     report: R,
+}
+
+enum Ending {
+    /// The index was dropped.
+    Stopped,
+    /// A folded copy of the tables is ready to take their place.
+    Folded,
 }
 
 impl<R: Fn(Option<u64>)> Feed<R> {
@@ -148,27 +169,75 @@ impl<R: Fn(Option<u64>)> Feed<R> {
 
     /// Returns once the index is dropped.
     fn open_and_follow(&self) -> Result<(), IndexError> {
-        let opened = Tables::open(&self.folder, &*self.shared.history)?;
-        *self.shared.tables.write() = Some(opened);
-        let tables = self.shared.tables.read();
-        let Some(tables) = &*tables else {
-            return Ok(());
+        loop {
+            // The last run may have ended while it was folding.
+            fs::remove_dir_all(&self.folded).ok();
+            let opened = Tables::open(&self.folder, &*self.shared.history)?;
+            *self.shared.tables.write() = Some(opened);
+            let ending =
+                (self.shared.tables.read().as_ref()).map(|tables| self.follow_and_fold(tables));
+            let Some(Ending::Folded) = ending.transpose()? else {
+                return Ok(());
+            };
+            *self.shared.tables.write() = None;
+            // Were the old tables removed where they are, a crash could leave some of their files to be opened.
+            let old = self.folder.with_extension("old");
+            fs::remove_dir_all(&old).ok();
+            fs::rename(&self.folder, &old)?;
+            fs::rename(&self.folded, &self.folder)?;
+            fs::remove_dir_all(&old)?;
+        }
+    }
+
+    fn follow_and_fold(&self, tables: &Tables) -> Result<Ending, IndexError> {
+        // What owners hold is never forgotten. If that alone fills the budget, folding must not go on without a break.
+        let least = if tables.forgotten > 0 {
+            tables.bytes() * 3 / 2
+        } else {
+            0
         };
+        let limit = self
+            .budget_bytes
+            .map_or(u64::MAX, |budget| budget.max(least));
+        if !self.follow(tables, || tables.bytes() > limit)? {
+            return Ok(Ending::Stopped);
+        }
+        let (folded, history, is_wanted) =
+            (&self.folded, &*self.shared.history, AtomicBool::new(true));
+        thread::scope(|scope| {
+            let folding = scope
+                .spawn(|| tables.fold_into(folded, history, || is_wanted.load(Ordering::Relaxed)));
+            let followed = self.follow(tables, || folding.is_finished());
+            is_wanted.store(false, Ordering::Relaxed);
+            let outcome = folding.join().unwrap_or_else(|panic| resume_unwind(panic));
+            if !followed? {
+                return Ok(Ending::Stopped);
+            }
+            tracing::info!("the indexes were over their budget, and forgot their older half");
+            outcome.map(|()| Ending::Folded)
+        })
+    }
+
+    /// Until `is_done`, which it asks after each ledger. Returns false if the index is dropped first.
+    fn follow(&self, tables: &Tables, is_done: impl Fn() -> bool) -> Result<bool, IndexError> {
         loop {
             (self.report)(Some(tables.indexed()));
+            if is_done() {
+                return Ok(true);
+            }
             let is_condemned = || tables.condemned.load(Ordering::Relaxed);
             let is_idle = |goal: &mut Option<u64>| {
                 goal.is_some_and(|goal| goal <= tables.indexed()) && !is_condemned()
             };
             let mut goal = self.shared.goal.lock();
             self.shared.changed.wait_while(&mut goal, is_idle);
-            let Some(last) = *goal else { return Ok(()) };
+            let Some(last) = *goal else { return Ok(false) };
             drop(goal);
             if is_condemned() {
                 return Err(IndexError::Unusable("a read met damage".into()));
             }
             if !self.add_table(tables, last)? && !self.pause() {
-                return Ok(());
+                return Ok(false);
             }
         }
     }

@@ -77,11 +77,14 @@ impl Reader<'_> {
         limit: usize,
     ) -> Result<(Vec<Entry>, bool), IndexError> {
         let (tag, founding) = (self.tables.salt.of_owner(owner), self.founding(owner)?);
+        if order == Order::OldestFirst {
+            self.check_remembers(after.map_or(0, |cursor| cursor.ledger))?;
+        }
         let resume = after
             .map(|cursor| self.header(cursor.ledger.min(self.as_of.ledger)))
             .transpose()?;
         let resume = resume.as_ref().map(When::from);
-        let founded = (!founding.outputs.is_empty())
+        let founded = (!founding.outputs.is_empty() && self.forgotten().is_none())
             .then(|| Ok(vec![founding.clone()]))
             .into_iter();
         let ledgers: Box<dyn Iterator<Item = Result<Vec<Posting>, IndexError>>> = match order {
@@ -100,7 +103,7 @@ impl Reader<'_> {
             ),
         };
         let (mut entries, mut inputs) = (Vec::new(), 0);
-        for postings in ledgers {
+        'ledgers: for postings in ledgers {
             let mut postings = postings?;
             if order == Order::NewestFirst {
                 postings.retain(|posting| after.is_none_or(|after| posting.cursor() < after));
@@ -109,6 +112,9 @@ impl Reader<'_> {
                 postings.retain(|posting| after.is_none_or(|after| posting.cursor() > after));
             }
             for posting in postings {
+                if self.check_remembers(posting.ledger).is_err() {
+                    break 'ledgers;
+                }
                 if entries.len() >= limit || inputs >= FULL_PAGE_INPUTS {
                     return Ok((entries, true));
                 }
@@ -121,7 +127,12 @@ impl Reader<'_> {
                 entries.push(self.entry(&posting, owned.collect::<Result<_, _>>()?)?);
             }
         }
-        Ok((entries, false))
+        // Going back, there may be more among the forgotten ledgers. The page that would begin there says so.
+        let is_cut_short = order == Order::NewestFirst && self.forgotten().is_some();
+        if is_cut_short && entries.is_empty() {
+            self.check_remembers(0)?;
+        }
+        Ok((entries, is_cut_short))
     }
 
     /// For the ledgers that closed within `period_ms`. `None` if it would have more than `limit` entries.
@@ -133,6 +144,7 @@ impl Reader<'_> {
     ) -> Result<Option<Statement>, IndexError> {
         let ledgers =
             self.first_closed_from(period_ms.start)?..self.first_closed_from(period_ms.end)?;
+        self.check_remembers(ledgers.start)?;
         let totals = |held: &Holdings| {
             held.balances()
                 .into_iter()
@@ -190,6 +202,9 @@ impl Reader<'_> {
         let mut origins = Vec::new();
         for number in numbers {
             if let Some((output, made)) = self.owned(&tag, &founding, *number)? {
+                if *number >= self.history.genesis().output_count {
+                    self.check_remembers(made.ledger)?;
+                }
                 let named = (made.ledger > 0)
                     .then(|| self.tables.id_and_reference(made.ledger, made.index));
                 origins.push(Origin {

@@ -5,6 +5,7 @@
 //! 'o' tag(owner) end ledger       -> what the ledger did to the owner; `end` is its header's output count
 //! 'p' ledger run                  -> the ids and references of up to 64 payments
 //! 't'                             -> the marker: format, salt, and how far the indexes go
+//! 'u'                             -> the last ledger that was forgotten, if any was
 //! ```
 
 use trellis_ledger::{Hash, Header, PublicKey};
@@ -12,6 +13,7 @@ use trellis_ledger::{Hash, Header, PublicKey};
 use super::IndexError;
 
 pub(super) const MARKER: &[u8] = b"t";
+pub(super) const FORGOTTEN: &[u8] = b"u";
 pub(super) const RUN_PAYMENTS: u32 = 64;
 
 /// Stands for an id or an owner. It is 96 bits of a hash under a salt that never leaves the node, so nobody can aim
@@ -59,6 +61,28 @@ impl From<&Header> for When {
             end: header.output_count,
             ledger: header.sequence,
         }
+    }
+}
+
+pub(super) enum Key {
+    Id,
+    Owner(Tag, When),
+    Run { ledger: u64 },
+    Other,
+}
+
+impl Key {
+    pub fn parse(key: &[u8]) -> Result<Key, IndexError> {
+        Ok(match key {
+            [b'i', ..] => Key::Id,
+            [b'o', rest @ ..] => {
+                Key::Owner(*rest.first_chunk().ok_or_else(garbled)?, when_of(key)?)
+            }
+            [b'p', rest @ ..] => Key::Run {
+                ledger: Fields(rest).sortable()?,
+            },
+            _ => Key::Other,
+        })
     }
 }
 

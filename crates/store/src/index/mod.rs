@@ -7,9 +7,12 @@
 //! ([`entries`]), all in one sorted table. What an owner holds is worked out when somebody asks, by reading its entries
 //! in order ([`holdings`]). So every read can be exact for the ledger that its caller names, however far the feed has
 //! gone since. The first outputs, of which there may be tens of millions, have a file of their own ([`founders`]).
+//!
+//! Only indexes with a budget ever forget, by being written anew without their older half ([`fold`]).
 
 mod entries;
 mod feed;
+mod fold;
 mod founders;
 mod history;
 mod holdings;
@@ -36,6 +39,10 @@ pub enum IndexError {
     IndexingGenesis,
     #[error("this node's indexes are unusable ({0}) and are being made again; try another node")]
     Unusable(String),
+    #[error(
+        "this node's indexes no longer reach back to ledger {0}; ask for something later, or ask a node that keeps all history"
+    )]
+    Forgotten(u64),
     #[error(transparent)]
     Log(#[from] StorageError),
 }

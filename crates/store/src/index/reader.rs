@@ -22,7 +22,18 @@ pub struct Reader<'a> {
 pub(super) const BEGINNING: When = When { end: 0, ledger: 0 };
 
 impl Reader<'_> {
-    /// `None` means that no ledger up to this one has taken the payment.
+    /// The last ledger that the indexes have forgotten, if they have forgotten any.
+    pub fn forgotten(&self) -> Option<u64> {
+        Some(self.tables.forgotten).filter(|ledger| *ledger > 0)
+    }
+
+    /// Fails unless the indexes still know all that happened from this ledger on.
+    pub fn check_remembers(&self, ledger: u64) -> Result<(), IndexError> {
+        let forgotten = self.forgotten().filter(|last| ledger <= *last);
+        forgotten.map_or(Ok(()), |last| Err(IndexError::Forgotten(last)))
+    }
+
+    /// `None` means that no ledger up to this one has taken the payment, unless a [forgotten](Reader::forgotten) one has.
     pub fn place(&self, id: &Hash) -> Result<Option<Place>, IndexError> {
         Ok(self
             .tables
@@ -36,14 +47,16 @@ impl Reader<'_> {
         owner: &PublicKey,
         look: impl FnOnce(&Holdings) -> T,
     ) -> Result<T, IndexError> {
-        let (known, mut holdings) = match self.cache.take(owner, self.as_of.ledger) {
-            Some(cached) => cached,
-            None => {
-                let mut holdings = Holdings::default();
-                holdings.apply(&self.founding(owner)?);
-                (BEGINNING, holdings)
-            }
-        };
+        let cached = self.cache.take(owner, self.as_of.ledger);
+        let (known, mut holdings) =
+            match cached.filter(|(known, _)| known.ledger >= self.tables.forgotten) {
+                Some(cached) => cached,
+                None => {
+                    let mut holdings = Holdings::default();
+                    holdings.apply(&self.founding(owner)?);
+                    (BEGINNING, holdings)
+                }
+            };
         let next = When {
             ledger: known.ledger + 1,
             ..known

@@ -13,8 +13,9 @@ use trellis_replica::History;
 
 use super::IndexError;
 use super::entries::{self, Draft, Posting};
+use super::fold::Fold;
 use super::keys::{
-    MARKER, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, run_key,
+    FORGOTTEN, MARKER, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, run_key,
 };
 
 /// Indexes of any other format are made again.
@@ -39,6 +40,8 @@ pub(super) struct Tables {
     pub salt: Salt,
     /// Ahead of the marker by the empty ledgers since.
     indexed: AtomicU64,
+    /// Of the ledgers up to this one, only what they left each owner is known. 0 if none was forgotten.
+    pub forgotten: u64,
     /// Set by a reader that met damage.
     pub condemned: AtomicBool,
 }
@@ -63,7 +66,9 @@ impl Tables {
                 (marker.salt, marker.sequence)
             }
         };
+        let forgotten = entries.get(FORGOTTEN)?;
         Ok(Tables {
+            forgotten: forgotten.map_or(Ok(0), |bytes| u64::try_from_slice(&bytes))?,
             entries,
             _database: database,
             salt,
@@ -93,6 +98,37 @@ impl Tables {
         }
         self.indexed.store(last.sequence, Ordering::Release);
         Ok(())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.entries.disk_space()
+    }
+
+    /// Writes a copy of these tables to an empty `folder`, without the older half of the ledgers that they know.
+    pub fn fold_into(
+        &self,
+        folder: &Path,
+        history: &dyn History,
+        keep_going: impl Fn() -> bool,
+    ) -> Result<(), IndexError> {
+        let marker = self.entries.get(MARKER)?.ok_or(IndexError::Behind)?;
+        let up_to = self
+            .forgotten
+            .midpoint(Marker::try_from_slice(&marker)?.sequence);
+        let copy = Tables::open(folder, history)?;
+        let mut table = copy.entries.start_ingestion()?;
+        let write = |key: &[u8], value: &[u8]| Ok(table.write(key, value)?);
+        let mut fold = Fold::new(up_to, history.genesis().output_count, write);
+        // It sees the tables as they are now, marker and all, whatever the feed adds meanwhile.
+        for entry in self.entries.range(..FORGOTTEN) {
+            if !keep_going() {
+                return Err(IndexError::Behind);
+            }
+            let (key, value) = entry.into_inner()?;
+            fold.take(&key, &value)?;
+        }
+        table.write(FORGOTTEN, encode(&up_to))?;
+        Ok(table.finish()?)
     }
 
     pub fn place(&self, id: &Hash) -> Result<Option<Place>, IndexError> {

@@ -14,10 +14,11 @@ pub(crate) fn read_outputs(
     numbers: &[u64],
 ) -> Result<Vec<Option<Output>>, StorageError> {
     let mut outputs = Vec::with_capacity(numbers.len());
-    for run in numbers.chunk_by(|one, next| layout.segment_of(*one) == layout.segment_of(*next)) {
-        let segment = layout.segment_of(run[0]);
-        outputs
-            .extend(Segment::open(files, segment)?.read_run(layout.numbers(segment).start, run)?);
+    while let rest @ [first, ..] = &numbers[outputs.len()..] {
+        let (span, segment) = Segment::open(files, layout.segment_of(*first))?;
+        let range = layout.numbers_of(span);
+        let run = &rest[..rest.partition_point(|number| *number < range.end)];
+        outputs.extend(segment.read_run(range.start, run)?);
     }
     Ok(outputs)
 }

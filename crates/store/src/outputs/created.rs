@@ -1,7 +1,6 @@
 //! The outputs that ledgers have created, in segments of a fixed range of numbers.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use trellis_ledger::{OUTPUT_BYTES, Output};
@@ -12,6 +11,7 @@ use super::segment::Segment;
 use super::write_back::WriteBack;
 use crate::Name;
 use crate::disk::{Files, Handle};
+use crate::span::{Span, WIDEST};
 
 /// Beyond this many open segments, the oldest is closed.
 const MAX_OPEN_SEGMENTS: usize = 256;
@@ -25,6 +25,10 @@ pub(crate) struct Layout {
 
 impl Layout {
     pub fn new(genesis_outputs: u64, per_segment: u32) -> Layout {
+        assert!(
+            u64::from(per_segment) * WIDEST <= 1 << 32,
+            "positions have 32 bits"
+        );
         Layout {
             first: genesis_outputs,
             per_segment: per_segment.into(),
@@ -36,15 +40,19 @@ impl Layout {
     }
 
     pub fn numbers(self, segment: u64) -> Range<u64> {
-        let start = self.first + segment * self.per_segment;
-        start..start + self.per_segment
+        self.numbers_of(Span::single(segment))
+    }
+
+    pub fn numbers_of(self, span: Span) -> Range<u64> {
+        self.first + span.first * self.per_segment..self.first + span.end() * self.per_segment
     }
 }
 
 pub(crate) struct Created {
     files: Files,
     layout: Layout,
-    open: BTreeMap<u64, Segment>,
+    /// By their first segment. No two overlap.
+    open: BTreeMap<u64, (Span, Segment)>,
     unsynced: BTreeMap<u64, Handle>,
     pub write_back: WriteBack,
     records: Vec<u8>,
@@ -64,9 +72,9 @@ impl Created {
 
     /// `None` if it is damaged or gone.
     pub fn read(&mut self, number: u64) -> Result<Option<Output>, StorageError> {
-        let numbers = self.layout.numbers(self.layout.segment_of(number));
-        self.segment(self.layout.segment_of(number))?
-            .read(numbers.start, number)
+        let layout = self.layout;
+        let (span, segment) = self.segment(layout.segment_of(number))?;
+        segment.read(layout.numbers_of(*span).start, number)
     }
 
     /// `outputs` are laid end to end. Returns the packed segments among theirs, which cannot be written to.
@@ -102,23 +110,31 @@ impl Created {
     }
 
     /// Lets go of a file that was replaced, which frees its room on the disk.
-    pub fn close(&mut self, segment: u64) {
-        self.open.remove(&segment);
+    pub fn close(&mut self, span: Span) {
+        self.open
+            .retain(|first, _| !span.segments().contains(first));
     }
 
-    fn segment(&mut self, segment: u64) -> Result<&mut Segment, StorageError> {
-        if self.open.len() > MAX_OPEN_SEGMENTS {
-            self.open.pop_first();
-        }
-        Ok(match self.open.entry(segment) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Segment::open(&self.files, segment)?),
-        })
+    fn segment(&mut self, segment: u64) -> Result<&mut (Span, Segment), StorageError> {
+        let nearest = self.open.range(..=segment).next_back();
+        let first = match nearest.filter(|(_, (span, _))| segment < span.end()) {
+            Some((first, _)) => *first,
+            None => {
+                if self.open.len() > MAX_OPEN_SEGMENTS {
+                    self.open.pop_first();
+                }
+                let (span, opened) = Segment::open(&self.files, segment)?;
+                self.close(span);
+                self.open.insert(span.first, (span, opened));
+                span.first
+            }
+        };
+        Ok(self.open.get_mut(&first).expect("it is open by now"))
     }
 
     fn writable(&mut self, number: u64) -> Result<Option<Handle>, StorageError> {
         let files = self.files.clone();
-        let segment = self.segment(number)?;
+        let (_, segment) = self.segment(number)?;
         if matches!(segment, Segment::Gone) {
             *segment = Segment::Whole(files.open_or_create(Name::Outputs(number))?);
         }

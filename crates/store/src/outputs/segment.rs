@@ -1,7 +1,8 @@
 //! The two forms of a segment of outputs.
 //!
 //! A whole one is a record for each number. A packed one is a position and a record for each output that was unspent,
-//! in order, and then the first position of each block of those. Only that last list is held in memory.
+//! in order, and then the first position of each block of those. Only that last list is held in memory. A packed
+//! file may hold a whole span of segments.
 
 use trellis_ledger::{OUTPUT_BYTES, Output};
 use trellis_replica::StorageError;
@@ -9,6 +10,7 @@ use trellis_replica::StorageError;
 use super::record::{self, RECORD_BYTES};
 use crate::Name;
 use crate::disk::{Files, Handle};
+use crate::span::Span;
 
 const ENTRY_BYTES: usize = 4 + RECORD_BYTES;
 const BLOCK_ENTRIES: usize = 32;
@@ -72,12 +74,23 @@ pub(crate) fn write_whole(
 }
 
 impl Segment {
-    pub fn open(files: &Files, segment: u64) -> Result<Segment, StorageError> {
-        let Some(file) = files.open(Name::Packed(segment))? else {
-            return Ok(files
-                .open(Name::Outputs(segment))?
-                .map_or(Segment::Gone, Segment::Whole));
-        };
+    /// The file that has this segment, and all the segments that it has. A wider file replaces those within it.
+    pub fn open(files: &Files, segment: u64) -> Result<(Span, Segment), StorageError> {
+        // Compaction may replace the file between two of our tries, so we look twice before we call it gone.
+        for _ in 0..2 {
+            for span in Span::around(segment) {
+                if let Some(file) = files.open(Name::Packed(span))? {
+                    return Ok((span, Segment::packed(file)?));
+                }
+            }
+            if let Some(file) = files.open(Name::Outputs(segment))? {
+                return Ok((Span::single(segment), Segment::Whole(file)));
+            }
+        }
+        Ok((Span::single(segment), Segment::Gone))
+    }
+
+    fn packed(file: Handle) -> Result<Segment, StorageError> {
         let entries = packed_entries(file.size()?) as usize;
         // The list needs no check of its own: a wrong one leads to no record that passes for the one sought.
         let list = file.read_vec(

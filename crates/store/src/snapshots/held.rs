@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Contents, Manifest, PIECE_BYTES, Part, Snapshot, part_hash};
-use trellis_ledger::{Hash, encode};
+use trellis_ledger::{State, encode};
 use trellis_replica::StorageError;
 
 use crate::Name;
@@ -19,8 +19,9 @@ const CONTENTS_OFFSET: u64 = 1 + 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotFile {
-    /// Encoded, so that a piece can be served with one read.
-    pub contents: Vec<u8>,
+    /// The length of the encoded contents. Those are the snapshot's pieces, so each can be served with one read.
+    pub contents_bytes: u32,
+    pub contents: Contents,
     pub manifest: Manifest,
 }
 
@@ -32,18 +33,16 @@ pub(crate) struct HeldSnapshot {
 }
 
 impl HeldSnapshot {
-    /// `None` if the contents do not decode.
-    pub fn decode(file: &SnapshotFile) -> Option<HeldSnapshot> {
-        let contents: Contents = borsh::from_slice(&file.contents).ok()?;
-        Some(HeldSnapshot {
+    fn new(file: SnapshotFile) -> HeldSnapshot {
+        HeldSnapshot {
             snapshot: Snapshot {
-                header: contents.state.tip().clone(),
-                manifest: file.manifest.hash_of(Part::Manifest)?,
+                header: file.contents.state.tip().clone(),
+                manifest: part_hash(&encode(&file.manifest)),
             },
-            manifest: file.manifest.clone(),
-            contents,
-            contents_bytes: file.contents.len(),
-        })
+            manifest: file.manifest,
+            contents: file.contents,
+            contents_bytes: file.contents_bytes as usize,
+        }
     }
 
     pub fn sequence(&self) -> u64 {
@@ -90,13 +89,16 @@ impl HeldSnapshot {
 pub(crate) struct HeldSnapshots(Mutex<Vec<Arc<HeldSnapshot>>>);
 
 impl HeldSnapshots {
-    /// Damaged ones are removed.
-    pub fn load(&self, files: &Files, network: &Hash) -> Result<(), StorageError> {
+    /// Damaged ones are removed. The others share what memory they can with `state`.
+    pub fn load(&self, files: &Files, state: &State) -> Result<(), StorageError> {
         for name in files.list()? {
             if let Name::Snapshot(_) = name {
-                let held = files.load(name)?.as_ref().and_then(HeldSnapshot::decode);
-                match held.filter(|held| held.contents.state.network() == *network) {
-                    Some(held) => self.insert(files, held)?,
+                let file = files.load::<SnapshotFile>(name)?;
+                match file.filter(|file| file.contents.state.network() == state.network()) {
+                    Some(mut file) => {
+                        file.contents.state.share_memory_with(state);
+                        self.insert(files, HeldSnapshot::new(file))?
+                    }
                     None => files.remove(name)?,
                 }
             }
@@ -104,11 +106,9 @@ impl HeldSnapshots {
         Ok(())
     }
 
-    pub fn save(&self, files: &Files, file: &SnapshotFile) -> Result<(), StorageError> {
-        let held = HeldSnapshot::decode(file)
-            .ok_or_else(|| StorageError::Failed("a new snapshot does not decode".into()))?;
-        files.save(Name::Snapshot(held.sequence()), file)?;
-        self.insert(files, held)
+    pub fn save(&self, files: &Files, file: SnapshotFile) -> Result<(), StorageError> {
+        files.save(Name::Snapshot(file.contents.state.tip().sequence), &file)?;
+        self.insert(files, HeldSnapshot::new(file))
     }
 
     fn insert(&self, files: &Files, held: HeldSnapshot) -> Result<(), StorageError> {

@@ -16,19 +16,22 @@ use crate::Name;
 use crate::disk::{Files, Handle};
 use crate::outputs::Layout;
 use crate::outputs::segment::{NumberedOutput, write_packed, write_whole};
+use crate::span::{Span, may_merge};
 
 pub(crate) struct Staging {
     files: Files,
     layout: Layout,
     spent: SpentBits,
     output_count: u64,
+    may_merge: bool,
     /// The chunks that have yet to come.
     wanted: BTreeMap<u32, Chunk>,
-    /// The segments that those are for.
-    segments: BTreeMap<u64, PendingSegment>,
+    /// The files that those are for, by their first segment.
+    pending: BTreeMap<u64, PendingFile>,
 }
 
-struct PendingSegment {
+struct PendingFile {
+    span: Span,
     /// Made when its first outputs come.
     draft: Option<Handle>,
     unspent: u64,
@@ -51,37 +54,60 @@ impl Staging {
         files.remove(Name::StagedTail)?;
         files.save(Name::Staging, &sequence)?;
 
-        let names: BTreeSet<Name> = files.list()?.into_iter().collect();
-        let mut segments = BTreeMap::new();
-        for segment in layout.segment_of(tip.output_count)..=layout.segment_of(output_count) {
-            let numbers = layout.numbers(segment);
-            let unspent =
-                (state.spent()).count_unspent(numbers.start..numbers.end.min(output_count));
-            if unspent > 0 && !names.contains(&Name::Staged(segment)) {
-                let pending = PendingSegment {
-                    draft: None,
-                    unspent,
-                    written: 0,
-                };
-                segments.insert(segment, pending);
-            }
-        }
-        let is_wanted = |(_, chunk): &(u32, Chunk)| {
-            let [first, last] = [chunk.numbers.start, chunk.numbers.end - 1];
-            let spanned = layout.segment_of(first)..=layout.segment_of(last);
-            segments.range(spanned).next().is_some()
-        };
-        Ok(Staging {
-            wanted: (0..)
-                .zip(manifest.chunks.clone())
-                .filter(is_wanted)
-                .collect(),
+        let mut staging = Staging {
             files: files.clone(),
             layout,
             spent: state.spent().clone(),
             output_count,
-            segments,
-        })
+            may_merge: may_merge(state),
+            wanted: BTreeMap::new(),
+            pending: BTreeMap::new(),
+        };
+        let names: BTreeSet<Name> = files.list()?.into_iter().collect();
+        for span in Span::widest_up_to(layout.segment_of(output_count)) {
+            staging.plan(span, layout.segment_of(tip.output_count), &names);
+        }
+        let is_wanted = |(_, chunk): &(u32, Chunk)| {
+            let [first, last] = [chunk.numbers.start, chunk.numbers.end - 1];
+            let nearest = staging
+                .pending
+                .range(..=layout.segment_of(last))
+                .next_back();
+            nearest.is_some_and(|(_, file)| file.span.end() > layout.segment_of(first))
+        };
+        staging.wanted = (0..)
+            .zip(manifest.chunks.clone())
+            .filter(is_wanted)
+            .collect();
+        Ok(staging)
+    }
+
+    /// Divides what we lack of `span` among as few files as compaction would. We have the segments below `from`.
+    fn plan(&mut self, span: Span, from: u64, names: &BTreeSet<Name>) {
+        let numbers = self.layout.numbers_of(span);
+        let unspent = (self.spent).count_unspent(numbers.start..numbers.end.min(self.output_count));
+        if unspent == 0 || span.end() <= from || names.contains(&Name::Staged(span)) {
+            return;
+        }
+        let within = span.within();
+        let is_begun =
+            (names.range(Name::Staged(within.start)..Name::Staged(within.end))).count() > 0;
+        let is_one_file = self.may_merge
+            && span.first >= from
+            && numbers.end <= self.output_count
+            && unspent <= self.layout.per_segment
+            && !is_begun;
+        if is_one_file || span.width == 1 {
+            let file = PendingFile {
+                span,
+                draft: None,
+                unspent,
+                written: 0,
+            };
+            self.pending.insert(span.first, file);
+        } else {
+            span.parts().for_each(|part| self.plan(part, from, names));
+        }
     }
 
     pub fn wanted_chunks(&self) -> Vec<u32> {
@@ -89,7 +115,7 @@ impl Staging {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.segments.is_empty()
+        self.pending.is_empty()
     }
 
     /// `outputs` have the hash that the manifest lists for this chunk.
@@ -101,23 +127,35 @@ impl Staging {
         let numbered: Vec<NumberedOutput> = numbers
             .zip(outputs.as_chunks::<OUTPUT_BYTES>().0.iter().copied())
             .collect();
-        let layout = self.layout;
-        numbered
-            .chunk_by(|one, next| layout.segment_of(one.0) == layout.segment_of(next.0))
-            .try_for_each(|run| self.write_run(layout.segment_of(run[0].0), run))
+        let mut rest = &numbered[..];
+        while let [(number, _), ..] = rest {
+            let segment = self.layout.segment_of(*number);
+            let nearest = self.pending.range(..=segment).next_back();
+            let span = nearest
+                .map(|(_, file)| file.span)
+                .filter(|span| segment < span.end());
+            let end = self
+                .layout
+                .numbers_of(span.unwrap_or(Span::single(segment)))
+                .end;
+            let run;
+            (run, rest) = rest.split_at(rest.partition_point(|(number, _)| *number < end));
+            span.map_or(Ok(()), |span| self.write_run(span, run))?;
+        }
+        Ok(())
     }
 
-    fn write_run(&mut self, segment: u64, run: &[NumberedOutput]) -> Result<(), StorageError> {
-        let Some(pending) = self.segments.get_mut(&segment) else {
+    fn write_run(&mut self, span: Span, run: &[NumberedOutput]) -> Result<(), StorageError> {
+        let Some(pending) = self.pending.get_mut(&span.first) else {
             return Ok(());
         };
-        let numbers = self.layout.numbers(segment);
+        let numbers = self.layout.numbers_of(span);
         // Later ledgers will append to the last segment, so it cannot be packed.
         let is_tail = numbers.end > self.output_count;
         let name = if is_tail {
             Name::StagedTail
         } else {
-            Name::Staged(segment)
+            Name::Staged(span)
         };
         let draft = match &pending.draft {
             Some(draft) => draft,
@@ -132,14 +170,14 @@ impl Staging {
         pending.written += run.len() as u64;
         if pending.written == pending.unspent {
             self.files.publish(draft)?;
-            self.segments.remove(&segment);
+            self.pending.remove(&span.first);
         }
         Ok(())
     }
 
     /// Gives up the segments that are only partly written.
     pub fn abandon(self) -> Result<(), StorageError> {
-        let mut drafts = self.segments.values().filter_map(|it| it.draft.as_ref());
+        let mut drafts = self.pending.values().filter_map(|it| it.draft.as_ref());
         drafts.try_for_each(|draft| self.files.remove_draft(draft))
     }
 }
@@ -167,11 +205,11 @@ pub(crate) fn move_staged_into_place(
     let tail = layout.segment_of(tip.output_count);
     for name in files.list()? {
         match name {
-            // Compaction removes the whole form of a segment that has a packed one.
-            Name::Staged(segment) => files.rename(name, Name::Packed(segment))?,
+            // Compaction removes the files that this one replaces.
+            Name::Staged(span) => files.rename(name, Name::Packed(span))?,
             Name::StagedTail => files.rename(name, Name::Outputs(tail))?,
             // Left from a state that the store had to fall back from. It would hide the tail.
-            Name::Packed(segment) if segment >= tail => files.remove(name)?,
+            Name::Packed(span) if span.first >= tail => files.remove(name)?,
             _ => {}
         }
     }

@@ -18,7 +18,7 @@ use crate::journal::VoteJournal;
 use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, Position, SealsRecord, Writer};
 use crate::outputs::{Created, First, Recreated};
 use crate::shared_store::SharedStore;
-use crate::snapshots::{SnapshotFile, Staging};
+use crate::snapshots::Staging;
 use crate::task_queue::Task;
 
 /// A batch in the log that no ledger has taken.
@@ -80,11 +80,7 @@ impl Store {
             gaps: self.shared.gaps.lock().clone(),
             state: state.clone(),
         }));
-        self.checkpoint_due = Due::after(
-            &self.shared.options,
-            self.tip.sequence,
-            self.log.appended_bytes(),
-        );
+        self.checkpoint_due = Due::after(&self.shared.options, state, self.log.appended_bytes());
     }
 
     fn is_checkpoint_due(&self) -> bool {
@@ -182,8 +178,8 @@ impl Storage for Store {
         {
             self.write_ledger(ledger)?;
         }
-        for segment in self.shared.queue.take_replaced() {
-            self.created.close(segment);
+        for span in self.shared.queue.take_replaced() {
+            self.created.close(span);
             self.shared.readers.close();
         }
         self.created
@@ -324,7 +320,7 @@ impl Storage for Store {
         contents: Vec<u8>,
         manifest: Manifest,
     ) -> Result<(), StorageError> {
-        self.commit_staging(&SnapshotFile { contents, manifest })
+        self.commit_staging(&contents, &manifest)
     }
 }
 

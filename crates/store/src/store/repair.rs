@@ -1,7 +1,7 @@
 //! What a store does about an output that it cannot read, and what it asks its peers for.
 
 use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Hash, Output};
-use trellis_replica::{History, Missing, Storage, StorageError};
+use trellis_replica::{History, Missing, Storage, StorageError, is_read_at_start};
 
 use crate::outputs::recreate;
 use crate::{Name, Store};
@@ -80,14 +80,34 @@ impl Store {
                     .map(|header| Missing::Ledger { sequence, header }),
             );
         }
-        let gaps = self.shared.gaps.lock();
-        let newest = gaps.all().last().filter(|_| missing.len() < limit);
-        missing.extend(newest.map(|gap| Missing::Gap {
-            first: gap.first,
+        if missing.len() < limit {
+            missing.extend(self.gap_to_fill()?);
+        }
+        Ok(missing)
+    }
+
+    /// As much of the newest gap as the node is to have.
+    fn gap_to_fill(&self) -> Result<Option<Missing>, StorageError> {
+        let Some(gap) = self.shared.gaps.lock().all().last().cloned() else {
+            return Ok(None);
+        };
+        let from = self.shared.options.fetch_history_from;
+        let is_wanted =
+            |marker: &Name| matches!(marker, Name::WantedLedger(at) if self.shared.is_in_gap(*at));
+        let first = if gap.last >= from {
+            gap.first.max(from)
+        } else if is_read_at_start(&*self.shared, gap.last + 1)?
+            || self.wanted.iter().any(is_wanted)
+        {
+            gap.first
+        } else {
+            return Ok(None);
+        };
+        Ok(Some(Missing::Gap {
+            first,
             last: gap.last,
             header: gap.last_hash,
-        }));
-        Ok(missing)
+        }))
     }
 
     /// If the next header is lost too, asking for it notes that, and so a run of them is mended from its end.

@@ -8,9 +8,7 @@ use trellis_ledger::{Ledger, State};
 use trellis_replica::{History, Storage, StorageError};
 
 use crate::checkpoint::Checkpoint;
-use crate::snapshots::{
-    HeldSnapshot, SnapshotFile, Staging, discard_staged, move_staged_into_place,
-};
+use crate::snapshots::{SnapshotFile, Staging, discard_staged, move_staged_into_place};
 use crate::{Name, Store};
 
 impl Store {
@@ -40,13 +38,20 @@ impl Store {
         Ok(())
     }
 
-    pub(super) fn commit_staging(&mut self, file: &SnapshotFile) -> Result<(), StorageError> {
+    pub(super) fn commit_staging(
+        &mut self,
+        contents: &[u8],
+        manifest: &Manifest,
+    ) -> Result<(), StorageError> {
         if !self.staging.take().is_some_and(|it| it.is_complete()) {
             return Err(StorageError::Failed("a snapshot lacks some outputs".into()));
         }
         self.sync_log()?;
         self.shared.files.sync_names()?;
-        self.shared.files.save(Name::FetchedSnapshot, file)
+        // These are the bytes of a `SnapshotFile`.
+        self.shared
+            .files
+            .save(Name::FetchedSnapshot, &(contents, manifest))
     }
 
     /// Only for a store that has just been opened. Returns whether it installed one, and must then be opened again.
@@ -57,13 +62,10 @@ impl Store {
             return Ok(false);
         }
         let file: Option<SnapshotFile> = files.load(Name::FetchedSnapshot)?;
-        let held = file.as_ref().and_then(HeldSnapshot::decode);
-        let ahead = file
-            .zip(held)
-            .filter(|(_, held)| held.sequence() > self.tip.sequence);
+        let ahead = file.filter(|file| file.contents.state.tip().sequence > self.tip.sequence);
         let is_ahead = ahead.is_some();
-        if let Some((file, held)) = ahead {
-            let header = &held.snapshot.header;
+        if let Some(file) = ahead {
+            let header = file.contents.state.tip();
             tracing::info!(
                 from = self.tip.sequence,
                 to = header.sequence,
@@ -80,7 +82,7 @@ impl Store {
             let checkpoint = Checkpoint {
                 tail: self.log.end(),
                 gaps,
-                state: held.contents.state,
+                state: file.contents.state,
             };
             checkpoint.save(files, &shared.index, &self.created.take_unsynced())?;
         }

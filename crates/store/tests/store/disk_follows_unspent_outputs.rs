@@ -59,3 +59,13 @@ fn each_payment_is_written_once() {
         );
     }
 }
+
+#[test]
+fn files_of_outputs_are_as_few_as_the_unspent_outputs_need() {
+    let chain = Chain::new(300);
+    let (tape, state) = (finished(&chain), chain.state(chain.tip()));
+    let image = tape.image();
+    let packed = image.keys().filter(|name| name.starts_with("packed"));
+    let segments = state.tip().output_count as usize / 16;
+    assert!(packed.count() < segments / 4, "{:?}", image.keys());
+}

@@ -5,7 +5,16 @@ use crate::node::finished;
 
 #[test]
 fn every_kind_of_file_has_the_bytes_that_it_always_had() {
-    let image = finished(&Chain::new(14)).image();
+    assert_pinned(2, include_str!("pinned_files.txt"));
+}
+
+#[test]
+fn so_has_the_file_of_several_segments_that_version_3_brought_in() {
+    assert_pinned(3, include_str!("pinned_files_3.txt"));
+}
+
+fn assert_pinned(protocol: u16, pinned: &str) {
+    let image = finished(&Chain::with_protocol(10, 14, 1, protocol)).image();
     let found: String = image
         .iter()
         .map(|(name, bytes)| {
@@ -16,9 +25,5 @@ fn every_kind_of_file_has_the_bytes_that_it_always_had() {
             )
         })
         .collect();
-    assert_eq!(
-        found,
-        include_str!("pinned_files.txt"),
-        "the files are now:\n{found}"
-    );
+    assert_eq!(found, pinned, "the files are now:\n{found}");
 }

@@ -227,3 +227,24 @@ fn an_output_that_is_damaged_comes_back_with_the_ledgers_that_were_skipped() {
     ));
     node.assert_whole();
 }
+
+#[test]
+fn skipped_ledgers_are_left_alone_before_the_one_that_the_operator_names_unless_they_are_recent() {
+    for (ledger_ms, oldest_fetched) in [(60_000, 15), (1, 1)] {
+        let chain = Chain::with_pace(10, 79, ledger_ms);
+        let (_, source) = run_to(&chain, 79);
+        let (tape, mut node) = run_to(&chain, 0);
+        fetch(&mut node, &*source.store.history(), 40, usize::MAX);
+        drop(node);
+        let options = Options {
+            fetch_history_from: 15,
+            ..options()
+        };
+        let mut node = Node::open_with(&chain, &tape, options);
+        node.run_to(79).unwrap();
+        node.mend();
+        let history = node.store.history();
+        let held = (1..=79).find(|sequence| history.ledger(*sequence).unwrap().is_some());
+        assert_eq!(held, Some(oldest_fetched));
+    }
+}

@@ -60,6 +60,7 @@ impl Small {
         let governance = Governance::new(
             file.to_map(key, |_| "localhost:1".into()).unwrap(),
             Rulebook {
+                junk: Default::default(),
                 charter: file.charter.clone(),
                 assets: Vec::new(),
             },

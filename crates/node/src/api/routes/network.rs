@@ -35,6 +35,7 @@ pub(super) async fn network(api: Context) -> Result<Json<Network>, Failure> {
         name: api.genesis.name.clone(),
         charter: rulebook.charter.clone(),
         assets: assets.collect(),
+        junk: rulebook.junk.clone(),
     }))
 }
 

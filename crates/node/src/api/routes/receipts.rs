@@ -73,6 +73,9 @@ fn spent_by(
             });
         }
     }
+    if !unknown.is_empty() {
+        reader.check_remembers(0)?;
+    }
     spent.sort_by_key(|spent| {
         inputs
             .iter()
@@ -150,6 +153,10 @@ async fn ledger_of(api: &Context, id: Hash) -> Result<u64, Failure> {
         PaymentStatus::Unknown { .. } if api.indexes.are_off() => Err(Failure::new(
             ErrorCode::NoIndex,
             "this node knows only recent payments, and not that one; ask a watcher",
+        )),
+        PaymentStatus::Unknown { .. } if api.indexes.may_forget() => Err(Failure::new(
+            ErrorCode::NoIndex,
+            "no ledger in this node's indexes took that payment, but they forget old ones; ask a node that keeps all history",
         )),
         _ => Err(Failure::new(
             ErrorCode::NotYet,

@@ -340,8 +340,12 @@ pub struct Running {
 
 impl Running {
     pub fn start(folder: &Path, chain: &Chain) -> Running {
+        Running::with_budget(folder, chain, None)
+    }
+
+    pub fn with_budget(folder: &Path, chain: &Chain, budget_bytes: Option<u64>) -> Running {
         let (report, progress) = mpsc::channel();
-        let index = Index::start(folder, chain.log.clone(), move |indexed| {
+        let index = Index::start(folder, chain.log.clone(), budget_bytes, move |indexed| {
             report.send(indexed).unwrap_or(())
         })
         .unwrap();

@@ -1,5 +1,6 @@
 //! The indexes against a plain model, on ledgers that the real rules closed.
 
+mod a_budget_costs_only_old_history;
 mod chain;
 mod reads_match_the_ledgers;
 mod survive_loss_and_damage;

@@ -78,11 +78,12 @@ const overview = (firms) =>
     ],
   });
 
-function amendment({ add_asset, set_issuer, set_charter }) {
+function amendment({ add_asset, set_issuer, set_charter, set_junk_rules }) {
   const signers = ({ need, keys }) => [`${need} of `, keys.map((key) => [shortCode(key), " "])];
   if (add_asset) return [`to add ${add_asset.code}, issued by `, signers(add_asset.issuer)];
   if (set_issuer) return [`to have ${set_issuer.code} issued by `, signers(set_issuer.issuer)];
-  return `to make the charter: ${list(Object.entries(set_charter).map(([name, value]) => `${name} ${value}`))}`;
+  const fields = (record) => list(Object.entries(record).map(([name, value]) => `${name} ${value}`));
+  return set_junk_rules ? `to make the junk rules: ${fields(set_junk_rules)}` : `to make the charter: ${fields(set_charter)}`;
 }
 
 function change({ trust, put_node, retire_node, rotate_admin, admit, expel, amend, restart }) {

@@ -1,0 +1,84 @@
+//! `--age-days`: a network that starts from the state which a long life would have left.
+//!
+//! The wallets hold what they would in a new network, but their outputs are scattered among all the numbers that so many
+//! payments would have used. That state reaches a store as a fetched snapshot does, so the files are a real node's. The
+//! ledgers before it do not exist, and the genesis has no outputs.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use rayon::prelude::*;
+use trellis_ledger::snapshot::{Chunk, Contents, Manifest, Schedule, part_hash};
+use trellis_ledger::{Genesis, Output, State, encode};
+use trellis_replica::Storage;
+use trellis_sim::network::test_key;
+use trellis_store::{Folder, Options, Store};
+
+use crate::run::Setting;
+
+pub const DAY_MS: u64 = 86_400_000;
+/// At 1,500 payments a second, with the 2.1 outputs each of `peak.toml`.
+pub const OUTPUTS_A_DAY: u64 = 86_400 * 1_500 * 21 / 10;
+/// The invented state is followed by this many empty ledgers, a rest apart. Nodes then hold every ledger that could have
+/// confirmed a payment which is still alive, and so can give final answers.
+pub const RESTING_LEDGERS: u64 = 300;
+pub const REST_MS: u64 = 8_000;
+const CHUNKS_AT_ONCE: usize = 64;
+
+/// The state that the run's first real ledger follows.
+pub fn first_state(setting: &Setting, genesis: &Genesis) -> State {
+    let (sequence, numbering) = (setting.first_ledger(), setting.wallets.numbering);
+    if sequence == 0 {
+        return State::at_genesis(genesis);
+    }
+    let unspent = (0..numbering.count).map(|place| numbering.number_of(place));
+    let close_time_ms = setting.prepared_close_time_ms(sequence);
+    State::invented(genesis, sequence, close_time_ms, numbering.end(), unspent)
+}
+
+/// Takes the store in `folder`, which has the genesis, to [`first_state`].
+pub fn install(setting: &Setting, genesis: &Genesis, folder: &Path) -> anyhow::Result<()> {
+    let (state, wallets) = (first_state(setting, genesis), &setting.wallets);
+    let (numbering, size) = (wallets.numbering, Schedule::default().chunk_outputs);
+    let places: Vec<_> = (0..numbering.count)
+        .step_by(size)
+        .map(|first| first..numbering.count.min(first + size as u64))
+        .collect();
+    // The store looks only at the chunks' numbers until the end, so their hashes can follow as they are made.
+    let unhashed = places.iter().map(|places| Chunk {
+        numbers: numbering.number_of(places.start)..numbering.number_of(places.end - 1) + 1,
+        hash: Default::default(),
+    });
+    let mut manifest = Manifest {
+        pieces: Vec::new(),
+        chunks: unhashed.collect(),
+    };
+    let (disk, options) = (
+        Arc::new(Folder::new(folder)?),
+        Options::new(&test_key("aged")),
+    );
+    let mut store = Store::open(disk.clone(), options.clone())?.store;
+    store.begin_snapshot(&state, &manifest)?;
+    let mut chunks = (0..).zip(&mut manifest.chunks);
+    for some in places.chunks(CHUNKS_AT_ONCE) {
+        let made: Vec<Vec<u8>> = (some.par_iter())
+            .map(|places| wallets.first_outputs(places.clone()))
+            .map(|outputs| outputs.iter().flat_map(Output::to_bytes).collect())
+            .collect();
+        for bytes in made {
+            let (index, chunk) = chunks.next().context("the manifest is too short")?;
+            chunk.hash = part_hash(&bytes);
+            store.keep_snapshot_chunk(index, &bytes)?;
+        }
+    }
+    let contents = Contents {
+        state,
+        map_changes: Vec::new(),
+    };
+    manifest.pieces = contents.piece_hashes().0;
+    store.finish_snapshot(encode(&contents), manifest)?;
+    drop(store);
+    Store::open(disk, options)?;
+    Ok(())
+}

@@ -1,0 +1,103 @@
+//! Folding: forgetting what happened up to some ledger, but not what it left each owner.
+//!
+//! The tables are copied, in one pass, beside the ones in use. The ids and references of the old ledgers are left out.
+//! An owner's old entries become *folded* ones, which count as ledger 0. They list its outputs that were still unspent,
+//! and the outputs of the genesis that it had spent.
+
+use super::IndexError;
+use super::entries::{self, OwnedOutput};
+use super::holdings::Holdings;
+use super::keys::{Key, Tag, When, owner_key};
+
+/// A folded entry has no more inputs or outputs than this, so that a search for one output reads few others.
+const FOLDED_ENTRY_NUMBERS: usize = u8::MAX as usize;
+
+pub(super) struct Fold<W> {
+    /// The last ledger to forget.
+    up_to: u64,
+    genesis_outputs: u64,
+    write: W,
+    owner: Option<Folded>,
+}
+
+/// What the old entries of one owner come to.
+struct Folded {
+    tag: Tag,
+    holdings: Holdings,
+    spent_first_outputs: Vec<u64>,
+}
+
+impl<W: FnMut(&[u8], &[u8]) -> Result<(), IndexError>> Fold<W> {
+    pub fn new(up_to: u64, genesis_outputs: u64, write: W) -> Fold<W> {
+        Fold {
+            up_to,
+            genesis_outputs,
+            write,
+            owner: None,
+        }
+    }
+
+    /// Takes every entry, by rising key. The last must be one that is kept, as the marker is.
+    pub fn take(&mut self, key: &[u8], value: &[u8]) -> Result<(), IndexError> {
+        let is_kept = match Key::parse(key)? {
+            Key::Id => entries::place(value)?.ledger > self.up_to,
+            Key::Owner(tag, when) if when.ledger <= self.up_to => {
+                return self.fold(tag, key, value);
+            }
+            Key::Run { ledger } => ledger > self.up_to,
+            Key::Owner(..) | Key::Other => true,
+        };
+        if is_kept {
+            self.write_owner()?;
+            (self.write)(key, value)?;
+        }
+        Ok(())
+    }
+
+    fn fold(&mut self, tag: Tag, key: &[u8], value: &[u8]) -> Result<(), IndexError> {
+        if self.owner.as_ref().is_some_and(|owner| owner.tag != tag) {
+            self.write_owner()?;
+        }
+        let owner = self.owner.get_or_insert_with(|| Folded {
+            tag,
+            holdings: Holdings::default(),
+            spent_first_outputs: Vec::new(),
+        });
+        for posting in entries::postings(key, value)? {
+            owner.holdings.apply(&posting);
+            let first = posting
+                .inputs
+                .iter()
+                .filter(|it| **it < self.genesis_outputs);
+            owner.spent_first_outputs.extend(first);
+        }
+        Ok(())
+    }
+
+    /// Each entry's key ends just above its last number. So they are in order, and before the owner's later entries.
+    fn write_owner(&mut self) -> Result<(), IndexError> {
+        let Some(mut owner) = self.owner.take() else {
+            return Ok(());
+        };
+        let key = |last: u64| {
+            owner_key(
+                &owner.tag,
+                When {
+                    end: last + 1,
+                    ledger: 0,
+                },
+            )
+        };
+        owner.spent_first_outputs.sort_unstable();
+        owner.spent_first_outputs.dedup();
+        for inputs in owner.spent_first_outputs.chunks(FOLDED_ENTRY_NUMBERS) {
+            (self.write)(&key(inputs[inputs.len() - 1]), &entries::of_inputs(inputs))?;
+        }
+        let outputs: Vec<OwnedOutput> = owner.holdings.from(0).collect();
+        for outputs in outputs.chunks(FOLDED_ENTRY_NUMBERS) {
+            let last = outputs[outputs.len() - 1].number;
+            (self.write)(&key(last), &entries::of_outputs(outputs, last + 1))?;
+        }
+        Ok(())
+    }
+}
