@@ -120,7 +120,7 @@ fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
     });
 
     firms.follow("Putting a price on junk");
-    let pay = "trellis wallet pay treasury reserve";
+    let pay = "trellis wallet pay treasury mint";
     firms
         .run(NORTH, &format!("{pay} 0.05 USD"))
         .says(0, "confirmed");
