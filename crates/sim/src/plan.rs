@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use trellis_ledger::Charter;
 use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::trust::{EditSafety, Roster, TrustMap, Verdict};
+use trellis_ledger::{Charter, NEWEST_PROTOCOL};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Tuning;
 use trellis_scp::Timing;
@@ -187,6 +187,9 @@ impl Plan {
         });
         // A turn for each message tries more orders of events, but is too dear in a large network.
         plan.ticks = graph.is_some() || rng.percent(75);
+        // New networks run the newest version. One that amends its rules may begin at any, and move to the next.
+        let (oldest, newest) = (plan.charter.protocol.into(), NEWEST_PROTOCOL.into());
+        plan.charter.protocol = rng.within(oldest..=newest) as u16;
         plan
     }
 
@@ -411,7 +414,8 @@ impl fmt::Display for Plan {
         let (ledger_ms, window) = (self.charter.ledger_ms, self.charter.window());
         writeln!(
             f,
-            "a ledger every {ledger_ms} ms, {window} at a time, {timing:?}"
+            "version {}, a ledger every {ledger_ms} ms, {window} at a time, {timing:?}",
+            self.charter.protocol
         )?;
         writeln!(
             f,

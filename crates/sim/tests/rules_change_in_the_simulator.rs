@@ -142,7 +142,7 @@ fn a_blackout_at_any_point_of_an_upgrade_loses_nothing() {
     }
 }
 
-/// The campaign's runs begin on version 1 and end on 2. These are the same with their faults and liars, one version on.
+/// The campaign's runs with amendments, with their faults and liars, but all begun on version 2 or 3.
 /// `AMENDMENT_SEEDS=1000..9000` tries others.
 #[test]
 fn drawn_amendments_keep_every_promise_on_the_way_to_version_three_and_after() {
