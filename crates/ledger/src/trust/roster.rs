@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hashbrown::HashMap;
 use trellis_quorum::analysis::Parties;
 use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
 
@@ -16,7 +17,9 @@ pub struct Roster {
     hash: Hash,
     /// Each node's firm, and its place in that firm.
     places: Vec<(usize, usize)>,
-    ids: BTreeMap<PublicKey, NodeId>,
+    /// Every message is looked up here, often more than once.
+    ids: HashMap<PublicKey, NodeId>,
+    keys: Vec<PublicKey>,
     validators: NodeSet,
     fbas: Arc<Fbas>,
 }
@@ -28,7 +31,7 @@ impl Roster {
             .flat_map(|(index, firm)| (0..firm.nodes.len()).map(move |place| (index, place)))
             .collect();
         let (mut ids, mut validators, mut named) =
-            (BTreeMap::new(), NodeSet::EMPTY, BTreeMap::new());
+            (HashMap::new(), NodeSet::EMPTY, BTreeMap::new());
         for (id, &(firm, place)) in (0..).map(NodeId).zip(&places) {
             let (firm, node) = (&map.firms[firm], &map.firms[firm].nodes[place]);
             ids.insert(node.key, id);
@@ -55,6 +58,9 @@ impl Roster {
         ));
         Roster {
             hash: map.hash(),
+            keys: (map.firms.iter().flat_map(|firm| &firm.nodes))
+                .map(|node| node.key)
+                .collect(),
             map,
             places,
             ids,
@@ -124,6 +130,10 @@ impl Roster {
 
     pub fn validator(&self, key: &PublicKey) -> Option<NodeId> {
         self.id(key).filter(|id| self.validators.contains(*id))
+    }
+
+    pub fn key(&self, id: NodeId) -> PublicKey {
+        self.keys[id.index()]
     }
 
     pub fn node(&self, id: NodeId) -> &Node {

@@ -1,7 +1,6 @@
 //! A token bucket for each linked peer, so that none can make us spend more than a few percent of a core on it.
 
-use std::collections::BTreeMap;
-
+use hashbrown::HashMap;
 use trellis_ledger::PublicKey;
 
 use super::limits::{
@@ -81,7 +80,7 @@ impl Cost {
 }
 
 #[derive(Default)]
-pub(super) struct RateLimits(BTreeMap<PublicKey, TokenBucket>);
+pub(super) struct RateLimits(HashMap<PublicKey, TokenBucket>);
 
 impl RateLimits {
     pub fn link_up(&mut self, now: Now, peer: PublicKey) {

@@ -71,7 +71,7 @@ impl<'a> View<'a> {
     }
 
     pub fn key_of(&self, node: NodeId) -> PublicKey {
-        self.roster().node(node).key
+        self.roster().key(node)
     }
 
     /// Whether a proposal with this value is not too far ahead of our clock to vote for.
