@@ -4,7 +4,7 @@
 //! of the network's size. An outline names each batch by four bytes instead. The value has the hash of the true
 //! manifest, so a wrong guess at what those stand for is always noticed, and costs only a request for the proposal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{BatchRef, Hash, Proposal, Value};
@@ -53,30 +53,56 @@ impl Outline {
         }
     }
 
-    /// Fills in the manifest from `known` batches, each a hash and a way to its entry. If some are not among them,
-    /// returns those. The proposal may still turn out not to be whole.
+    /// As `Draft::fill_in`, in one try.
     pub fn fill_in<F: FnOnce() -> Option<BatchRef>>(
         &self,
         known: impl Iterator<Item = (Hash, F)>,
     ) -> Result<Proposal, ShortIds> {
-        let salt = first_u64(&self.value.manifest);
-        let mut entries: BTreeMap<_, _> = self.batches.iter().map(|id| (*id, None)).collect();
-        for (hash, refer) in known {
-            if let Some(entry @ None) = entries.get_mut(&short_id(salt, &hash)) {
-                *entry = refer();
+        Draft::new(self.clone()).fill_in(known)
+    }
+}
+
+/// An outline that is being filled in. It keeps what it has found, since a slow node tries again in every turn.
+pub(crate) struct Draft {
+    pub outline: Outline,
+    found: BTreeMap<ShortId, BatchRef>,
+    lacking: BTreeSet<ShortId>,
+}
+
+impl Draft {
+    pub fn new(outline: Outline) -> Draft {
+        Draft {
+            found: BTreeMap::new(),
+            lacking: outline.batches.iter().copied().collect(),
+            outline,
+        }
+    }
+
+    /// Fills in more of the manifest from `known` batches, each a hash and a way to its entry. If some are still
+    /// lacking, returns those. The proposal may still turn out not to be whole.
+    pub fn fill_in<F: FnOnce() -> Option<BatchRef>>(
+        &mut self,
+        mut known: impl Iterator<Item = (Hash, F)>,
+    ) -> Result<Proposal, ShortIds> {
+        let Outline { value, batches } = &self.outline;
+        let salt = first_u64(&value.manifest);
+        while !self.lacking.is_empty() {
+            let Some((hash, refer)) = known.next() else {
+                let ids = self.lacking.iter().copied().collect();
+                return Err(ShortIds { salt, ids });
+            };
+            let id = short_id(salt, &hash);
+            if self.lacking.contains(&id)
+                && let Some(entry) = refer()
+            {
+                self.lacking.remove(&id);
+                self.found.insert(id, entry);
             }
         }
-        match self.batches.iter().map(|id| entries[id]).collect() {
-            Some(manifest) => Ok(Proposal {
-                value: self.value.clone(),
-                manifest,
-            }),
-            None => {
-                entries.retain(|_, entry| entry.is_none());
-                let ids = entries.into_keys().collect();
-                Err(ShortIds { salt, ids })
-            }
-        }
+        Ok(Proposal {
+            value: value.clone(),
+            manifest: batches.iter().map(|id| self.found[id]).collect(),
+        })
     }
 }
 
@@ -122,6 +148,14 @@ mod tests {
         assert_eq!(fill_in(&outline, &[1, 2, 3, 4]), Ok(proposal()));
         let lacking = fill_in(&outline, &[1, 3, 4]).unwrap_err();
         assert!(lacking.count() == 1 && lacking.contains(&entry(2).hash));
+    }
+
+    #[test]
+    fn a_draft_keeps_what_it_has_found() {
+        let mut draft = Draft::new(Outline::of(&proposal()));
+        let known = |number| (entry(number).hash, move || Some(entry(number)));
+        assert!(draft.fill_in([1, 3].map(known).into_iter()).is_err());
+        assert_eq!(draft.fill_in([2].map(known).into_iter()), Ok(proposal()));
     }
 
     #[test]

@@ -8,6 +8,7 @@ use super::Consensus;
 use super::limits::OUTLINE_WINDOWS;
 use crate::context::{Context, View};
 use crate::message::MAX_WANTED_BATCHES;
+use crate::outline::Draft;
 use crate::pool::Pool;
 use crate::{Outline, ShortIds};
 
@@ -17,8 +18,11 @@ use crate::{Outline, ShortIds};
 pub(super) struct Outlines(BTreeMap<(u64, PublicKey), Option<Unfilled>>);
 
 struct Unfilled {
-    outline: Outline,
+    draft: Draft,
     value: Hash,
+    /// The tip and the trust map when it was last tried.
+    tried_at: u64,
+    tried_under: Hash,
     /// The batches that it lacks, if SCP is waiting for it. They get past every budget, so there may be only a few.
     /// For more, we ask for the proposal, which says whose they are.
     missing: Option<ShortIds>,
@@ -34,7 +38,7 @@ impl Outlines {
 
     pub fn proposer_of(&self, value: &Hash) -> Option<PublicKey> {
         let unfilled = self.0.values().flatten().find(|it| it.value == *value)?;
-        Some(unfilled.outline.value.proposer)
+        Some(unfilled.draft.outline.value.proposer)
     }
 
     pub fn is_missing(&self, batch: &Batch) -> bool {
@@ -67,8 +71,9 @@ impl Outlines {
     /// A false manifest counts only from the proposer, or anyone could have us drop an honest outline.
     pub fn finish(&mut self, proposal: &Proposal, is_direct: bool) -> Vec<Hash> {
         let Proposal { value, manifest } = proposal;
-        let is_finished =
-            |it: &mut Unfilled| it.outline.value == *value && (is_direct || proposal.is_whole());
+        let is_finished = |it: &mut Unfilled| {
+            it.draft.outline.value == *value && (is_direct || proposal.is_whole())
+        };
         let held = self.0.get_mut(&(value.sequence, value.proposer));
         let finished = held.and_then(|unfilled| unfilled.take_if(is_finished));
         let Some(late) = finished.and_then(|unfilled| unfilled.hard_to_get) else {
@@ -79,19 +84,41 @@ impl Outlines {
     }
 }
 
-/// A leader may list batches that an earlier slot has taken since, so the last ledgers are searched as well as the pool.
-fn fill_in(view: &View, pool: &Pool, outline: &Outline) -> Result<Proposal, ShortIds> {
-    let since = outline.value.sequence.saturating_sub(view.windows(2));
-    let ledgers = view
-        .chain
-        .last_ledgers()
-        .filter(|it| it.header.sequence >= since);
-    let refer = |batch| move || -> Option<BatchRef> { view.state.refer_to(batch) };
-    let known = |batch| (Batch::hash(batch), refer(batch));
-    outline.fill_in(pool.iter().map(known)).or_else(|_| {
-        let taken = ledgers.flat_map(|ledger| &ledger.batches);
-        outline.fill_in(pool.iter().chain(taken).map(known))
-    })
+impl Unfilled {
+    fn new(view: &View, outline: Outline) -> Unfilled {
+        Unfilled {
+            value: outline.value.hash(),
+            draft: Draft::new(outline),
+            tried_at: 0,
+            tried_under: view.roster().hash(),
+            missing: None,
+            hard_to_get: None,
+        }
+    }
+
+    /// A leader may list batches that an earlier slot has taken since, so each of the last ledgers is searched once, as
+    /// well as the pool.
+    fn fill_in(&mut self, view: &View, pool: &Pool) -> Result<Proposal, ShortIds> {
+        // Entries name lanes by their numbers in the map.
+        if std::mem::replace(&mut self.tried_under, view.roster().hash()) != view.roster().hash() {
+            (self.draft, self.tried_at) = (Draft::new(self.draft.outline.clone()), 0);
+        }
+        let slot = self.draft.outline.value.sequence;
+        let since = slot
+            .saturating_sub(view.windows(2))
+            .max(std::mem::replace(&mut self.tried_at, view.tip()) + 1);
+        let ledgers = view
+            .chain
+            .last_ledgers()
+            .take_while(|it| it.header.sequence >= since);
+        let taken = ledgers
+            .flat_map(|ledger| &ledger.batches)
+            .map(|batch| (batch.hash(), batch));
+        let refer = |batch| move || -> Option<BatchRef> { view.state.refer_to(batch) };
+        let known = pool.by_hash().chain(taken);
+        self.draft
+            .fill_in(known.map(|(hash, batch)| (hash, refer(batch))))
+    }
 }
 
 impl Consensus {
@@ -110,19 +137,14 @@ impl Consensus {
         {
             return;
         }
-        if let Ok(proposal) = fill_in(cx, pool, &outline) {
+        let mut unfilled = Unfilled::new(cx, outline);
+        if let Ok(proposal) = unfilled.fill_in(cx, pool) {
             self.on_proposal(cx, from, proposal);
         } else if (cx.tip() + 1..=cx.tip() + cx.windows(OUTLINE_WINDOWS)).contains(&slot) {
             self.pacer.want(cx, slot);
             if let Some(open) = self.find_mut(slot) {
                 open.is_outlined |= cx.key_of(open.leaders[0]) == *from;
             }
-            let unfilled = Unfilled {
-                value: outline.value.hash(),
-                outline,
-                missing: None,
-                hard_to_get: None,
-            };
             (self.outlines.0.entry((slot, *from))).or_insert(Some(unfilled));
         }
     }
@@ -132,7 +154,7 @@ impl Consensus {
         let Some(unfilled) = self.outlines.find(slot, value) else {
             return;
         };
-        match fill_in(cx, pool, &unfilled.outline) {
+        match unfilled.fill_in(cx, pool) {
             Ok(proposal) => self.on_proposal(cx, &proposal.value.proposer.clone(), proposal),
             Err(missing) => {
                 unfilled.missing = (missing.count() <= MAX_WANTED_BATCHES).then_some(missing)

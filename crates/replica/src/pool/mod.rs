@@ -111,6 +111,11 @@ impl Pool {
         self.held.values().map(|held| &held.batch)
     }
 
+    /// The same with their hashes, which are at hand here without reading each batch.
+    pub fn by_hash(&self) -> impl Iterator<Item = (Hash, &Batch)> {
+        self.held.iter().map(|(hash, held)| (*hash, &held.batch))
+    }
+
     pub fn look_up(&self, state: &State, manifest: &[BatchRef]) -> Lookup {
         let (mut held, mut missing) = (Vec::new(), Vec::new());
         for hash in fresh(state, manifest) {
