@@ -1,5 +1,7 @@
 # How often a node's threads wake
 
+Votes have since lost their thread: see [`votes-on-the-replicas-thread.md`](votes-on-the-replicas-thread.md).
+
 ## The problem
 
 With 137 nodes on 32 cores at 6,000 payments a second, a node has about 60 ms of CPU a second for all but wallet
