@@ -36,7 +36,12 @@ pub(crate) enum Command {
         reply: oneshot::Sender<u64>,
     },
     // The rest are carried out only while the replica is serving.
-    Payments(Vec<Hash>, Reply<Vec<Answer>>),
+    /// For each payment, its confirmation if a ledger after `sequence` has taken it.
+    ConfirmedAfter {
+        ids: Vec<Hash>,
+        sequence: u64,
+        reply: Reply<Vec<Option<Answer>>>,
+    },
     Output(u64, Reply<OutputState>),
     Supplies(Reply<Vec<u64>>),
     /// The seals at hand on a ledger.
@@ -130,8 +135,15 @@ impl Command {
                 );
                 _ = reply.send(replica.state().tip().sequence);
             }
-            Command::Payments(ids, reply) => if_serving(replica, reply, |replica| {
-                Ok(ids.iter().map(|id| replica.payment(id)).collect())
+            Command::ConfirmedAfter {
+                ids,
+                sequence,
+                reply,
+            } => if_serving(replica, reply, |replica| {
+                Ok(ids
+                    .iter()
+                    .map(|id| replica.confirmed_after(id, sequence))
+                    .collect())
             })?,
             Command::Output(number, reply) => {
                 if_serving(replica, reply, |replica| replica.output(number))?

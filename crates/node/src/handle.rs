@@ -176,8 +176,17 @@ impl Handle {
         }
     }
 
-    pub async fn payments(&self, ids: Vec<Hash>) -> Served<Vec<Answer>> {
-        self.query(|reply| Command::Payments(ids, reply)).await
+    pub async fn confirmed_after(
+        &self,
+        ids: Vec<Hash>,
+        sequence: u64,
+    ) -> Served<Vec<Option<Answer>>> {
+        self.query(|reply| Command::ConfirmedAfter {
+            ids,
+            sequence,
+            reply,
+        })
+        .await
     }
 
     pub async fn output(&self, number: u64) -> Served<OutputState> {

@@ -174,6 +174,10 @@ impl PaymentRequest {
         match received {
             Err(_) if self.cutoff.take().is_some() => {
                 let is_overloaded = self.api.handle.view().borrow().overloaded;
+                let is_unseen = |payment: &Tracked| payment.progress == Progress::NoStatus;
+                if is_overloaded && self.payments.iter().any(is_unseen) {
+                    self.known_at = 0;
+                }
                 let update = StatusUpdate::try_later(TryLater::Overloaded);
                 self.for_each_payment(|progress| is_overloaded && is_unreplied(progress), update)
             }
@@ -264,11 +268,15 @@ impl PaymentRequest {
                 .filter(|indexed| indexed.update.can_go_stale()),
         );
         // Boxed because it is rare, and would otherwise be part of every waiting request.
-        let answers = Box::pin(self.api.handle.payments(self.ids_of(&stale)))
-            .await
-            .ok()?;
+        let answers = Box::pin(
+            self.api
+                .handle
+                .confirmed_after(self.ids_of(&stale), self.known_at),
+        )
+        .await
+        .ok()?;
         for (indexed, answer) in stale.into_iter().zip(answers.value) {
-            if matches!(answer, Answer::Confirmed { .. }) {
+            if let Some(answer) = answer {
                 indexed.update = StatusUpdate::Answer(answer);
             }
         }

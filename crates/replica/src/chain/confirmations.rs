@@ -169,15 +169,18 @@ impl RecentConfirmations {
         })
     }
 
-    pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
-        let tip = self.pages.front()?.sequence;
-        let with_tip = self
+    pub fn confirmed_after(&self, id: &Hash, sequence: u64) -> Option<Answer> {
+        let later = self
             .indexes
             .iter()
-            .take_while(|index| index.last_sequence == tip);
-        with_tip
+            .take_while(|index| index.last_sequence > sequence);
+        later
             .filter_map(|index| self.find(index, id))
-            .find(|answer| matches!(answer, Answer::Confirmed { ledger, .. } if *ledger == tip))
+            .find(|answer| matches!(answer, Answer::Confirmed { ledger, .. } if *ledger > sequence))
+    }
+
+    pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
+        self.confirmed_after(id, self.pages.front()?.sequence.checked_sub(1)?)
     }
 
     fn is_stale(&self, close_time_ms: u64, charter: &Charter) -> bool {

@@ -234,6 +234,10 @@ impl Chain {
         self.confirmations.look_up(id)
     }
 
+    pub fn confirmed_after(&self, id: &Hash, sequence: u64) -> Option<Answer> {
+        self.confirmations.confirmed_after(id, sequence)
+    }
+
     pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
         self.confirmations.confirmed_by_tip(id)
     }

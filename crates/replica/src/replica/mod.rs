@@ -202,6 +202,12 @@ impl Replica {
             .unwrap_or(Answer::Unknown)
     }
 
+    /// `Confirmed`, if a ledger after `sequence` has taken the payment. It searches only those, where
+    /// [`Replica::payment`] goes through all recent ones.
+    pub fn confirmed_after(&self, id: &Hash, sequence: u64) -> Option<Answer> {
+        self.shared.chain().confirmed_after(id, sequence)
+    }
+
     pub fn output(&mut self, number: u64) -> Result<OutputState, Halt> {
         let cx = &mut self.shared.context();
         Ok(cx.chain.output(&mut cx.disk, number)?)
