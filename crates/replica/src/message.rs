@@ -174,14 +174,13 @@ pub struct Place {
     pub from_slot: u64,
 }
 
-/// The sender has just detected an overload, or is refusing more than it takes on.
+/// The sender's queues show an overload, or it has lately refused payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OverloadReport {
-    /// Its estimate of the bytes of all lanes that the network gets through in a period of admission control.
+    /// The bytes a second that it thinks all lanes together should take on.
     pub capacity: u64,
-    /// The bytes that it has refused in about the last period.
+    /// This and the next are no longer read. They go when [`WIRE_VERSION`] is next raised.
     pub refused: u64,
-    /// Whether first tries alone are more than its quota.
     pub is_swamped: bool,
 }
 

@@ -1,30 +1,28 @@
 //! Admission control: whether this node should take a payment on now, or send its client away to try again.
 //!
-//! It refuses while no payment would get from here into a ledger soon, and sheds load in an overload. Three terms:
-//!
-//! - the *period* is the time that load is measured over: one ledger, or three seconds if ledgers are shorter;
-//! - *capacity* is the bytes of all lanes that the network gets through in a period;
-//! - our *quota* is the share of that capacity that may be pending here.
+//! It refuses while no payment would get from here into a ledger soon, and sheds load in an overload. For that it has one
+//! controller, after the Rate Control Protocol (RCP). From the delay in a queue it works out the *capacity*, the rate that
+//! brings that delay to a target. It divides that among firms by max-min fairness, and our part is our *quota*.
 
-mod capacity;
-mod detector;
+mod controller;
 mod limits;
-mod meters;
-mod overload;
+mod meter;
+mod queues;
 mod quota;
 mod reports;
 mod shares;
 #[cfg(test)]
 mod tests;
 
-use self::detector::OverloadDetector;
-use self::limits::{TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
-use self::overload::{Finishing, Overload};
-use self::reports::Reports;
-use self::shares::period_ms;
-use crate::TryLater;
-use crate::context::View;
-use crate::progress::SlotProgress;
+use std::collections::BTreeMap;
+
+use trellis_ledger::PublicKey;
+
+use self::controller::{Controller, Sample};
+use self::limits::{FULL_PERCENT, SAMPLE_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
+use self::quota::Quota;
+use crate::context::{Context, View};
+use crate::{OverloadReport, TryLater};
 
 /// What a client says of a payment that it sends. It matters only in an overload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +44,6 @@ pub(crate) enum Submitter {
 #[derive(Clone, Copy)]
 pub(crate) struct Health {
     pub is_serving: bool,
-    pub slot: SlotProgress,
     pub is_stalled: bool,
     /// Leaders leave our lane out of their proposals.
     pub is_left_out: bool,
@@ -57,70 +54,39 @@ pub(crate) struct Health {
 
 #[derive(Default)]
 pub(crate) struct Admission {
-    detector: OverloadDetector,
-    reports: Reports,
-    overload: Option<Overload>,
-
-    /// Since when the open slot has needed nothing from the network.
-    decided_ms: Option<u64>,
-    /// When the last ledger closed here.
-    closed_ms: u64,
-    /// Until the last ledger is finished.
-    finishing: Option<Finishing>,
-    /// How long the last ledger took to finish.
-    last_finish_ms: u64,
-
-    /// Bytes of first tries since the last sample, taken on or not.
-    first_tries: u64,
-    /// The same in a second.
-    first_try_rate: u64,
-    /// Bytes of first tries that were taken on since the last ledger closed.
-    first_tries_taken: u64,
-    /// Bytes that were taken on since the open slot was decided.
-    taken_early: u64,
-    /// What was refused within the current period.
-    refused: Tally,
-    /// What was refused since peers could last have been told.
-    unreported: Tally,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Tally {
-    bytes: u64,
-    since_ms: u64,
+    controller: Controller,
+    /// There is one only in an overload.
+    quota: Option<Quota>,
+    sampled_ms: u64,
+    /// Since the last sample: the bytes that we took on from clients, and whether the quota made us refuse any.
+    taken: u64,
+    has_refused: bool,
 }
 
 impl Admission {
     pub fn is_overloaded(&self) -> bool {
-        self.overload.is_some()
+        self.quota.is_some()
     }
 
     /// Why a payment would be turned away now.
     pub fn refusal(&self, view: &View, health: &Health, submitter: Submitter) -> Option<TryLater> {
-        let room = || match submitter {
-            Submitter::Client(which) => self.room_for(view, health, which),
-            Submitter::Watcher => view
-                .charter()
-                .max_firm_bytes
-                .saturating_sub(health.pending_bytes),
-        };
+        let is_full = || self.room_for(view, health, submitter) == 0;
         health
             .unfitness(view, submitter)
-            .or_else(|| (room() == 0).then_some(TryLater::Overloaded))
+            .or_else(|| is_full().then_some(TryLater::Overloaded))
     }
 
     /// Counts a payment that was taken on, or refused for this reason.
-    pub fn record(
-        &mut self,
-        view: &View,
-        submitter: Submitter,
-        bytes: u64,
-        refusal: Option<TryLater>,
-    ) {
+    pub fn record(&mut self, submitter: Submitter, bytes: u64, refusal: Option<TryLater>) {
         match (submitter, refusal) {
-            (Submitter::Client(which), None) => self.count_taken(which, bytes),
-            (Submitter::Client(which), Some(TryLater::Overloaded)) => {
-                self.count_refused(view, which, bytes)
+            (Submitter::Client(_), None) => {
+                self.taken += bytes;
+                if let Some(quota) = &mut self.quota {
+                    quota.take(bytes);
+                }
+            }
+            (Submitter::Client(_), Some(TryLater::Overloaded)) => {
+                self.has_refused |= self.is_overloaded()
             }
             _ => {}
         }
@@ -133,13 +99,13 @@ impl Admission {
         health: Health,
     ) -> impl FnMut(Try, u64) -> Option<TryLater> {
         let unfit = health.unfitness(&view, Submitter::Client(Try::First));
-        let [first, again] =
-            [Try::First, Try::Again].map(|which| self.room_for(&view, &health, which));
+        let [first, again] = [Try::First, Try::Again]
+            .map(|which| self.room_for(&view, &health, Submitter::Client(which)));
         let mut let_through = 0;
         move |which, bytes| {
             let room = if which == Try::First { first } else { again };
             if unfit.is_none() && let_through >= room {
-                self.count_refused(&view, which, bytes);
+                self.record(Submitter::Client(which), bytes, Some(TryLater::Overloaded));
                 return Some(TryLater::Overloaded);
             }
             let_through += bytes;
@@ -147,31 +113,55 @@ impl Admission {
         }
     }
 
-    fn count_taken(&mut self, which: Try, bytes: u64) {
-        self.taken_early += bytes;
-        if which == Try::First {
-            self.first_tries += bytes;
-            self.first_tries_taken += bytes;
-        }
+    pub fn on_report(&mut self, view: &View, from: PublicKey, report: OverloadReport) {
+        self.controller.on_report(view, from, report.capacity);
     }
 
-    fn count_refused(&mut self, view: &View, which: Try, bytes: u64) {
-        let now_ms = view.now.steady_ms;
-        if which == Try::First {
-            self.first_tries += bytes;
+    pub fn is_sample_due(&self, cx: &mut Context) -> bool {
+        let at_ms = self.sampled_ms + SAMPLE_MS;
+        // An idle node does not wake for it.
+        if self.is_overloaded() || self.controller.has_reports() {
+            cx.wake_at(at_ms.max(cx.now.steady_ms + 1));
         }
-        if now_ms >= self.refused.since_ms + period_ms(view.charter()) {
-            self.refused = Tally {
-                bytes: 0,
-                since_ms: now_ms,
-            };
-        }
-        self.refused.bytes += bytes;
-        self.unreported.bytes += bytes;
-        if let Some(overload) = &mut self.overload
-            && self.refused.bytes > overload.quota
-        {
-            overload.refused_ms = now_ms;
+        cx.now.steady_ms >= at_ms
+    }
+
+    /// `checked` are the bytes of each lane that were checked since the last sample, and `unchecked` those that wait.
+    pub fn sample(&mut self, cx: &mut Context, checked: BTreeMap<PublicKey, u64>, unchecked: u64) {
+        let now_ms = cx.now.steady_ms;
+        let sample = Sample {
+            over_ms: now_ms - std::mem::replace(&mut self.sampled_ms, now_ms),
+            checked,
+            unchecked,
+            taken: std::mem::take(&mut self.taken),
+            has_refused: std::mem::take(&mut self.has_refused),
+        };
+        self.quota = match (self.quota, self.controller.step(cx, sample)) {
+            (Some(quota), Some(rate)) => Some(quota.with_rate(now_ms, rate)),
+            (None, Some(rate)) => {
+                tracing::warn!(
+                    "overloaded: more payments are coming than ledgers can take, so some will be refused"
+                );
+                Some(Quota::new(now_ms, rate))
+            }
+            (Some(_), None) => {
+                tracing::info!("the overload is over");
+                None
+            }
+            (None, None) => None,
+        };
+    }
+
+    /// The bytes that may still be taken on.
+    fn room_for(&self, view: &View, health: &Health, submitter: Submitter) -> u64 {
+        // Peers hold two ledgers' worth of a firm's batches.
+        let most = 2 * view.charter().max_firm_bytes * FULL_PERCENT / 100;
+        let room = most.saturating_sub(health.pending_bytes);
+        match (submitter, &self.quota) {
+            (Submitter::Client(which), Some(quota)) => {
+                room.min(quota.room(view.now.steady_ms, which))
+            }
+            _ => room,
         }
     }
 }

@@ -1,98 +1,57 @@
-//! When a quota is let in, and who goes first.
+//! Keeping to a quota: a token bucket, whose lower half is kept for first tries.
 //!
-//! First tries go ahead of retries, so that once an overload is over, new payments do not queue behind its backlog.
+//! So retries get just the room that first tries leave, and after an overload new payments do not queue behind its backlog.
 
-use super::limits::{EARLY_ENTRY_MS, EARLY_PERCENT, LAST_ENTRY_MS, LAST_KEPT_MS, MIN_ENTRY_MS};
-use super::overload::Overload;
-use super::shares::{least_share, period_ms, room, scaled};
-use super::{Admission, Health, Try};
-use crate::context::View;
+use super::Try;
+use super::limits::INTERVAL_MS;
+use super::shares::scaled;
 
-/// What may still be taken on for one proposal.
-struct Opening {
-    bytes: u64,
-    /// When that proposal is due.
-    due_ms: u64,
+#[derive(Clone, Copy)]
+pub(super) struct Quota {
+    /// In bytes a second.
+    rate: u64,
+    /// As of `filled_ms`. A payment is taken on whole, so it can leave a debt.
+    bytes: i64,
+    filled_ms: u64,
 }
 
-impl Admission {
-    /// The bytes that may still be taken on.
-    pub(super) fn room_for(&self, view: &View, health: &Health, which: Try) -> u64 {
-        let charter = view.charter();
-        let Some(overload) = &self.overload else {
-            return room(charter, charter.max_firm_bytes).saturating_sub(health.pending_bytes);
-        };
-        let quota = match which {
-            // Shares follow use, so a lane that clients have shunned has next to none when they come back.
-            Try::First => overload.quota.max(least_share(view, overload.capacity)),
-            Try::Again => overload.quota,
-        };
-        let Opening {
-            bytes: left,
-            due_ms,
-        } = if overload.is_cpu_bound {
-            self.timed_opening(view, health, overload, quota)
-        } else {
-            Opening {
-                bytes: quota.saturating_sub(health.pending_bytes),
-                due_ms: health.slot.due_ms,
-            }
-        };
-        let first_tries_in = |ms| scaled(self.first_try_rate, ms, 1_000);
-        let first_tries_fit = first_tries_in(period_ms(charter)) < quota;
-        match which {
-            Try::Again => {
-                // Room is kept only for first tries that will be let in.
-                let too_late_ms = if overload.is_cpu_bound && !first_tries_fit {
-                    LAST_KEPT_MS
-                } else {
-                    0
-                };
-                let kept_for_ms = due_ms.saturating_sub(view.now.steady_ms + too_late_ms);
-                left.saturating_sub(first_tries_in(kept_for_ms))
-            }
-            // While first tries alone fit, it is retries that make way for them, in this ledger or the next.
-            Try::First if first_tries_fit => left.max(quota.saturating_sub(self.first_tries_taken)),
-            Try::First => left,
+impl Quota {
+    pub fn new(now_ms: u64, rate: u64) -> Quota {
+        Quota {
+            rate,
+            bytes: depth(rate) / 2,
+            filled_ms: now_ms,
         }
     }
 
-    /// Where processors are the limit: how much of `quota` is open at this point between two proposals.
-    fn timed_opening(
-        &self,
-        view: &View,
-        health: &Health,
-        overload: &Overload,
-        quota: u64,
-    ) -> Opening {
-        let (now_ms, due_ms) = (view.now.steady_ms, health.slot.due_ms);
-        let early = |decided_ms| {
-            if now_ms < decided_ms + EARLY_ENTRY_MS {
-                0
-            } else {
-                quota * EARLY_PERCENT / 100
-            }
-        };
-        if let Some(decided_ms) = self.decided_ms {
-            return Opening {
-                bytes: early(decided_ms).saturating_sub(self.taken_early),
-                due_ms: due_ms + view.charter().ledger_ms,
-            };
-        }
-        let opened_ms = overload
-            .set_ms
-            .saturating_sub(self.last_finish_ms.saturating_sub(EARLY_ENTRY_MS));
-        let closes_ms = due_ms
-            .saturating_sub(LAST_ENTRY_MS)
-            .max(opened_ms + MIN_ENTRY_MS);
-        let most = match &self.finishing {
-            Some(finishing) => early(finishing.decided_ms),
-            None if now_ms > closes_ms => 0,
-            None => quota,
-        };
-        Opening {
-            bytes: most.saturating_sub(health.pending_bytes),
-            due_ms,
+    /// What was left stays, and so does who could use it.
+    pub fn with_rate(self, now_ms: u64, rate: u64) -> Quota {
+        Quota {
+            rate,
+            bytes: self.bytes_at(now_ms) + (depth(rate) - depth(self.rate)) / 2,
+            filled_ms: now_ms,
         }
     }
+
+    pub fn room(&self, now_ms: u64, which: Try) -> u64 {
+        let kept = match which {
+            Try::First => 0,
+            Try::Again => depth(self.rate) / 2,
+        };
+        (self.bytes_at(now_ms) - kept).max(0) as u64
+    }
+
+    pub fn take(&mut self, bytes: u64) {
+        self.bytes = self.bytes.saturating_sub_unsigned(bytes);
+    }
+
+    fn bytes_at(&self, now_ms: u64) -> i64 {
+        let added = scaled(self.rate, now_ms.saturating_sub(self.filled_ms), 1_000);
+        let bytes = self.bytes.saturating_add_unsigned(added);
+        bytes.min(depth(self.rate))
+    }
+}
+
+fn depth(rate: u64) -> i64 {
+    i64::try_from(scaled(rate, INTERVAL_MS, 1_000)).unwrap_or(i64::MAX)
 }

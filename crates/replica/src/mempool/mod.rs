@@ -169,9 +169,9 @@ impl Mempool {
             || self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
     }
 
-    /// The bytes that have come from each lane since the last call.
-    pub fn take_arrivals(&mut self) -> BTreeMap<PublicKey, u64> {
-        self.pool.take_arrivals()
+    /// The bytes that were checked of each lane since the last call.
+    pub fn take_checked_bytes(&mut self) -> BTreeMap<PublicKey, u64> {
+        self.pool.take_checked_bytes()
     }
 
     /// Updates the lanes' reputations after a ledger that we saw agreed. `listed` are the batches that held up its

@@ -95,8 +95,8 @@ pub(crate) struct Pool {
     /// The weight of each lane's batches, and of all.
     lane_bytes: BTreeMap<PublicKey, u64>,
     bytes: u64,
-    /// The bytes that have come from each lane since they were last asked for.
-    arrivals: BTreeMap<PublicKey, u64>,
+    /// The bytes that were checked of each lane since they were last asked for.
+    checked_bytes: BTreeMap<PublicKey, u64>,
     reputation: LaneReputation,
 }
 
@@ -207,11 +207,9 @@ impl Pool {
     }
 
     pub fn insert(&mut self, held: Held) {
-        *self.arrivals.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
-        self.hold(held);
-    }
-
-    fn hold(&mut self, held: Held) {
+        if held.checked.is_some() {
+            *self.checked_bytes.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
+        }
         let (lane, size) = (held.batch.lane(), weight(&held.batch));
         if self.held.insert(held.batch.hash(), held).is_none() {
             *self.lane_bytes.entry(lane).or_default() += size;
@@ -230,6 +228,7 @@ impl Pool {
         if checked.iter().any(|payment| !payment.signed) {
             self.reputation.found_bad_signature(held.batch.lane());
         }
+        *self.checked_bytes.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
         held.checked = Some(checked);
     }
 
@@ -269,8 +268,8 @@ impl Pool {
         })
     }
 
-    pub fn take_arrivals(&mut self) -> BTreeMap<PublicKey, u64> {
-        std::mem::take(&mut self.arrivals)
+    pub fn take_checked_bytes(&mut self) -> BTreeMap<PublicKey, u64> {
+        std::mem::take(&mut self.checked_bytes)
     }
 
     /// Drops the batches that the tip's ledger has made stale, and what has waited longer than the log would remember it.

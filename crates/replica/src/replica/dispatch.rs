@@ -117,7 +117,7 @@ impl Replica {
                     self.admit(payment, id, false, Submitter::Watcher)?;
                 }
             }
-            Message::Overload(report) => self.admission.on_report(cx, mempool.pool(), from, report),
+            Message::Overload(report) => self.admission.on_report(cx, from, report),
             Message::Edit(signed) => {
                 if cx.membership.packs_for(&from) {
                     // The watcher sends it again if it is lost here.

@@ -119,7 +119,7 @@ impl Replica {
             .refusal(cx, &health, submitter)
             .or_else(|| self.mempool.conflict(&payment));
         self.admission
-            .record(cx, submitter, payment.bytes().len() as u64, refusal);
+            .record(submitter, payment.bytes().len() as u64, refusal);
         if let Some(why) = refusal {
             return Ok(Answer::TryLater(why));
         }
@@ -150,7 +150,6 @@ impl Replica {
     fn health(&self, view: &View) -> Health {
         Health {
             is_serving: self.recovery.is_serving(view),
-            slot: self.slot_progress(),
             is_stalled: self.liveness.is_stalled(),
             is_left_out: self.mempool.is_left_out(view),
             lacks_packer: self.mempool.lacks_packer(view),

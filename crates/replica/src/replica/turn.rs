@@ -322,7 +322,8 @@ impl Replica {
             self.consensus.on_map_change(cx);
             cx.emit(Effect::Roster(cx.membership.roster.clone()));
         }
-        self.admission.on_ledger(cx, &ledger);
+        // Time stands still within a turn, so what applying the ledger took shows only in the next.
+        cx.wake_at(cx.now.steady_ms + 1);
         self.liveness.on_ledger(cx, &ledger);
         self.recovery.on_ledger(&ledger.header);
         let Settlement {
@@ -374,13 +375,12 @@ impl Replica {
     }
 
     fn step_admission(&mut self) {
-        let slot = self.slot_progress();
         let cx = &mut self.shared.context();
         if self.admission.is_sample_due(cx) {
-            let arrivals = self.mempool.take_arrivals();
-            self.admission.sample(cx, self.mempool.pool(), arrivals);
+            let checked = self.mempool.take_checked_bytes();
+            self.admission
+                .sample(cx, checked, self.mempool.pool().unchecked_bytes());
         }
-        self.admission.step(cx, self.mempool.pool(), slot);
     }
 
     fn step_liveness(&mut self) -> Result<(), Halt> {

@@ -5,7 +5,7 @@ use trellis_ledger::{Batch, Output, Payment, PaymentBuilder};
 use trellis_replica::{Answer, Message, OverloadReport, TryLater};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
-use trellis_sim::{Broken, Graph, Plan, World};
+use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
 use crate::stage::{Scene, play, with_liars};
 
@@ -140,6 +140,59 @@ fn the_heap_that_a_stall_leaves_is_not_refused() {
             clients.send(world, 1, 77, 0)? + clients.send(world, 50, 7, 0)?,
             0
         );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_dead_leader_and_then_no_quorum_get_nothing_refused() {
+    play(plan(), |world| {
+        let mut clients = Clients {
+            firms: 2,
+            ..Clients::new(world)?
+        };
+        // 30 a second all along.
+        let mut refused = clients.send(world, 40, 6, 0)?;
+        let first = world.begin(Fault::Pause(3));
+        refused += clients.send(world, 80, 6, 0)?;
+        let second = world.begin(Fault::Pause(2));
+        refused += clients.send(world, 15, 6, 0)?;
+        world.end(first);
+        world.end(second);
+        assert_eq!(refused + clients.send(world, 80, 6, 0)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rate_just_over_the_ceiling_is_noticed_before_a_ledger_s_worth_is_left_over() {
+    play(plan(), |world| {
+        let mut clients = Clients::new(world)?;
+        assert_eq!(clients.send(world, 50, 7, 0)?, 0);
+        // 45 a second for 24 s is 144 more than eight ledgers take.
+        let refused = clients.send(world, 120, 9, 0)?;
+        assert!((144 - 117..144 + 117).contains(&refused), "{refused}");
+        Ok(())
+    });
+}
+
+#[test]
+fn one_liar_s_reports_ration_nobody() {
+    play(plan(), |world| {
+        let mut clients = Clients {
+            firms: 3,
+            ..Clients::new(world)?
+        };
+        let report = Message::Overload(OverloadReport {
+            capacity: 0,
+            refused: u64::MAX,
+            is_swamped: true,
+        });
+        for _ in 0..20 {
+            world.forge(3, &[0, 1, 2], report.clone());
+            assert_eq!(clients.send(world, 5, 6, 0)?, 0);
+            assert!(!world.replica(0).unwrap().is_overloaded());
+        }
         Ok(())
     });
 }

@@ -1,3 +1,3 @@
 mod a_stall_is_no_overload;
 mod quotas_are_fair_and_fit;
-mod the_estimate_finds_what_processors_can_do;
+mod the_rate_settles_at_what_processors_can_do;

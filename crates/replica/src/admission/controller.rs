@@ -1,0 +1,133 @@
+//! From the queues to this node's quota, once in each sample.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::{Charter, PublicKey};
+
+use super::limits::{FULL_PERCENT, INTERVAL_MS, MEMORY_MS, MIN_GAIN_PERCENT, MIN_RATE};
+use super::meter::Meter;
+use super::queues::{CeilingQueue, CheckQueue};
+use super::reports::Reports;
+use super::shares::{fair_rate, node_rate, scaled};
+use crate::context::{Context, View};
+
+/// What has happened since the last sample, in bytes.
+pub(super) struct Sample {
+    pub over_ms: u64,
+    /// What was checked of each lane, ours included.
+    pub checked: BTreeMap<PublicKey, u64>,
+    /// What waits to be checked now.
+    pub unchecked: u64,
+    /// What we took on from our own clients.
+    pub taken: u64,
+    /// Whether our quota made us refuse any.
+    pub has_refused: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Controller {
+    /// By the firm's index in the map.
+    firms: Meter<usize>,
+    own_clients: Meter<()>,
+    checks: CheckQueue,
+    ledgers: CeilingQueue,
+    own_firm: CeilingQueue,
+    reports: Reports,
+    /// We are overloaded by our own evidence until then.
+    until_ms: u64,
+}
+
+impl Controller {
+    pub fn on_report(&mut self, view: &View, from: PublicKey, capacity: u64) {
+        self.reports.keep(view, from, capacity);
+    }
+
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
+    /// Returns our quota in bytes a second, if there is an overload.
+    pub fn step(&mut self, cx: &mut Context, sample: Sample) -> Option<u64> {
+        let our_firm = cx.roster().firm_index(cx.membership.me?);
+        self.measure(cx, our_firm, &sample);
+        let own = self.own_capacity(cx, sample.has_refused);
+        if let Some(own) = own {
+            self.reports.send_if_due(cx, own);
+        }
+        let capacity = match (self.reports.common_capacity(cx), own) {
+            // A node that cannot keep up with the others takes on less than they do.
+            (Some(common), Some(own)) if self.checks.is_congested() => common.min(own),
+            (common, own) => common.or(own)?,
+        };
+        let capacity =
+            capacity.max(scaled(MIN_RATE, MIN_GAIN_PERCENT, 100).min(self.ledgers.capacity()));
+        let uses = (0..cx.roster().map().firms.len()).map(|firm| self.firms.rate_of(&firm));
+        let firm_rate = fair_rate(capacity, uses.collect()).min(self.own_firm.capacity());
+        let quota = node_rate(
+            firm_rate,
+            self.firms.rate_of(&our_firm),
+            self.own_clients.total_rate(),
+            cx.membership.colleagues.len() as u64,
+        );
+        tracing::debug!(
+            checked = self.firms.total_rate(),
+            checks_ms = self.checks.delay_ms(self.firms.total_rate()),
+            capacity,
+            firm_rate,
+            quota,
+            "set the admission quota, in bytes a second"
+        );
+        Some(quota)
+    }
+
+    fn measure(&mut self, view: &View, our_firm: usize, sample: &Sample) {
+        let (roster, charter, over_ms) = (view.roster(), view.charter(), sample.over_ms);
+        let mut by_firm = BTreeMap::new();
+        for (lane, bytes) in &sample.checked {
+            if let Some(node) = roster.id(lane) {
+                *by_firm.entry(roster.firm_index(node)).or_default() += bytes;
+            }
+        }
+        let all = by_firm.values().sum();
+        let ours = by_firm.get(&our_firm).copied().unwrap_or(0);
+        self.firms.sample(by_firm, over_ms);
+        self.own_clients
+            .sample([((), sample.taken)].into(), over_ms);
+        self.checks.sample(all, sample.unchecked, over_ms);
+        self.ledgers.sample(
+            all,
+            over_ms,
+            ceiling_rate(charter, charter.max_ledger_bytes),
+        );
+        self.own_firm
+            .sample(ours, over_ms, ceiling_rate(charter, charter.max_firm_bytes));
+    }
+
+    /// What our own queues say, from when one is congested until nothing has been refused here for a while.
+    fn own_capacity(&mut self, view: &View, has_refused: bool) -> Option<u64> {
+        let now_ms = view.now.steady_ms;
+        let is_congested = self.checks.is_congested()
+            || self.ledgers.is_congested()
+            || self.own_firm.is_congested();
+        if is_congested || has_refused {
+            if now_ms >= self.until_ms {
+                // Until just now checks had time to spare, so their rate said nothing of how fast they can go.
+                self.firms.keep_only(INTERVAL_MS);
+            }
+            self.until_ms = now_ms + MEMORY_MS;
+        }
+        let capacity = || {
+            self.checks
+                .capacity(self.firms.total_rate())
+                .min(self.ledgers.capacity())
+        };
+        (now_ms < self.until_ms).then(capacity)
+    }
+}
+
+/// The bytes a second that ledgers are sure to take, under a ceiling for each. Even back to back and under load, one
+/// closes in each interval.
+fn ceiling_rate(charter: &Charter, ceiling: u64) -> u64 {
+    let ledger_ms = charter.ledger_ms.max(INTERVAL_MS);
+    scaled(ceiling, FULL_PERCENT * 10, ledger_ms).max(1)
+}
