@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::{Charter, PublicKey};
 
-use super::limits::{FULL_PERCENT, INTERVAL_MS, MEMORY_MS, MIN_GAIN_PERCENT, MIN_RATE};
+use super::limits::{
+    FULL_PERCENT, INTERVAL_MS, LEAST_TARGET_MS, MEMORY_MS, MIN_GAIN_PERCENT, MIN_RATE, SETTLING_MS,
+    TARGET_MS,
+};
 use super::meter::Meter;
 use super::queues::{CeilingQueue, CheckQueue};
 use super::reports::Reports;
@@ -54,10 +57,9 @@ impl Controller {
         if let Some(own) = own {
             self.reports.send_if_due(cx, own);
         }
-        let capacity = match (self.reports.common_capacity(cx), own) {
-            // A node that cannot keep up with the others takes on less than they do.
-            (Some(common), Some(own)) if self.checks.is_congested() => common.min(own),
-            (common, own) => common.or(own)?,
+        let capacity = match self.reports.common_capacity(cx) {
+            Some(common) => self.wait_for_the_slowest(common),
+            None => own?,
         };
         let capacity =
             capacity.max(scaled(MIN_RATE, MIN_GAIN_PERCENT, 100).min(self.ledgers.capacity()));
@@ -78,6 +80,22 @@ impl Controller {
             "set the admission quota, in bytes a second"
         );
         Some(quota)
+    }
+
+    /// While a blocking set's processors never rest, a slower node falls behind for good. So any node may lower the
+    /// capacity, but only as far as keeps a short queue standing here. One that lies then costs next to no work.
+    fn wait_for_the_slowest(&self, common: u64) -> u64 {
+        if self.checks.delay_ms(self.firms.total_rate()) < LEAST_TARGET_MS {
+            return common;
+        }
+        let least = scaled(
+            common,
+            SETTLING_MS + LEAST_TARGET_MS,
+            SETTLING_MS + TARGET_MS,
+        );
+        self.reports
+            .lowest_capacity()
+            .map_or(common, |lowest| lowest.max(least))
     }
 
     fn measure(&mut self, view: &View, our_firm: usize, sample: &Sample) {

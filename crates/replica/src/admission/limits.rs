@@ -19,7 +19,9 @@ pub(super) const INTERVAL_MS: u64 = 1_000;
 pub(super) const RATE_WINDOW_MS: u64 = 3_000;
 /// The queueing delay that the controller holds in an overload: enough that processors never rest.
 pub(super) const TARGET_MS: u64 = 700;
-/// It sets out to close the gap to that target in this long.
+/// For the sake of a slow node, the others make do with a queue as short as this.
+pub(super) const LEAST_TARGET_MS: u64 = 150;
+/// The controller sets out to close the gap to its target in this long.
 pub(super) const SETTLING_MS: u64 = 2_500;
 /// However long the queue, this share of what is being served is still let in.
 pub(super) const MIN_GAIN_PERCENT: u64 = 50;
@@ -32,5 +34,5 @@ pub(super) const MAX_PAUSE_MS: u64 = 3_000;
 /// How far back the usual rate goes, and how long an overload outlasts its last refusal. Clients shun a node as long.
 pub(super) const MEMORY_MS: u64 = 10_000;
 
-const _: () = assert!(SAMPLE_MS < TARGET_MS && TARGET_MS < INTERVAL_MS);
+const _: () = assert!(LEAST_TARGET_MS < TARGET_MS && TARGET_MS < INTERVAL_MS);
 const _: () = assert!(INTERVAL_MS <= RATE_WINDOW_MS);

@@ -45,6 +45,10 @@ impl Reports {
         }
     }
 
+    pub fn lowest_capacity(&self) -> Option<u64> {
+        self.0.values().map(|kept| kept.capacity).min()
+    }
+
     /// The least capacity that a blocking set reports no more than. Liars alone can neither begin it nor lower it.
     pub fn common_capacity(&mut self, view: &View) -> Option<u64> {
         self.0
