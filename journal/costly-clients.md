@@ -9,26 +9,26 @@ Tests from outside found three ways to make a node spend without limit, and one 
 
 ## Measuring
 
-`TMPDIR=/dev/shm cargo bench -p trellis-cli --bench attacks` takes seven minutes. It runs three real nodes with 100 ms ledgers, the
-attacked one with a limit of 1,024 files. The attacker's token has 2,000 a second. Another client pays and reads 330 times a second,
+`cargo bench -p trellis-cli --bench attacks` takes seven minutes. It runs eight real nodes of five firms that each need four, with 100 ms ledgers, on a
+real disk. The attacked one has a limit of 1,024 files, and the attacker's token has 2,000 a second. Another client pays and reads there 330 times a second,
 and the attack is off and on in turn, seven times. `TRELLIS_PROGRAM` runs it on another build with the same folder format.
 
-These are that client's p99 in ms, without and with the attack, as the median of the seven windows. The machine had 32 cores and a
-load of 85 to 145 from other work, so differences of a millisecond or two are noise.
+These are the p99 of all that client's requests in ms, without and with the attack, on twelve cores of their own (`bcc2c49`, one run).
+The goal was at most twice the p99, and under 200 MB.
 
 | Attack | Payment | Balance | Header | New connection | Memory |
 | --- | --- | --- | --- | --- | --- |
-| None | 131, 132 | 1.6, 1.6 | 1.6, 1.1 | 1.6, 1.9 | +22 MB |
-| A stranger's headers | 132, 132 | 2.7, 2.9 | 1.8, 1.7 | 2.0, 2.9 | +35 MB |
-| A client's headers | 130, 131 | 2.1, 2.6 | 1.1, 1.1 | 2.9, 2.1 | +43 MB |
-| The same as trailers | 131, 130 | **2.5, 5.4** | **1.9, 5.8** | **2.1, 5.1** | +22 MB |
-| Idle connections | 133, 132 | 2.3, 2.6 | 2.5, 3.6 | 2.9, 2.5 | +20 MB |
-| Bad signatures | 132, 132 | 2.0, 3.0 | 1.4, 2.4 | 2.0, 2.6 | +35 MB |
-| Statements | 134, 133 | 3.1, 4.8 | 3.0, 4.7 | 2.9, 4.8 | +58 MB |
+| None | 140, 139 | 6.2, 6.2 | 1.5, 1.2 | 2.0, 1.9 | +24 MB |
+| A stranger's headers | 137, 145 | 5.0, 4.8 | 1.1, 1.3 | 1.5, 1.5 | +32 MB |
+| A client's headers | 138, 138 | 4.7, 5.3 | 0.9, 1.0 | 1.2, 1.2 | +37 MB |
+| The same as trailers | 142, 138 | 5.2, 6.5 | 1.0, 1.0 | 1.3, 1.6 | +16 MB |
+| Idle connections | 138, 138 | 7.6, 6.6 | 1.0, 1.0 | 1.4, 1.3 | +33 MB |
+| Bad signatures | 136, 136 | 4.5, 4.3 | 0.9, 0.8 | 1.1, 1.1 | +27 MB |
+| Statements | 138, 138 | 4.3, 4.7 | 1.0, 1.1 | 1.3, 1.4 | +43 MB |
 
-The goal was at most twice the p99. Trailers miss it for reads, by 3 to 4 ms; three earlier runs had up to 1.2 to 2 times. The node closes
-each such connection at once, so that attack amounts to a burst of 128 new connections each second, all accepted on the API's
-thread. Statements also missed it in one earlier run, for headers alone (1.6, 4.4).
+**The worse runs** were of three nodes on cores that other work had filled, at a load of 85 to 145. Payments did not slow there either, but trailers took
+reads from 1.9 to 5.8 ms, and statements once from 1.6 to 4.4. The node closes a connection with trailers at once, so that attack
+amounts to a burst of 128 new connections each second, all accepted on the API's thread.
 
 Before, with an earlier form of the benchmark, on a real disk: a stranger's headers took 2,384 MB and payments from 320 ms to over
 10 s; idle connections killed the node; bad signatures took payments from 171 to 2,165 ms; statements took reads from 60 ms to over 10 s.

@@ -1,29 +1,32 @@
 # What one gateway carries, and 100,000 remittances under random kills
 
-Everything ran on one 32-core machine that was **shared with builds and other tests**, at load averages of 43 to 117. Each of the
-gateway's transactions is a dozen or more round trips, and each of those waited for a processor. So the waits below are upper bounds,
-and have not been repeated on a quiet machine.
-
 ## A million customers
 
 `node gateway/load.js`: PostgreSQL 15 with `fsync` on, four validators on loopback with `ledger_ms = 0`, payments between random
 customers, and two webhooks for each. Beside them, 100 payments a second go straight to the same node. Each row is 30 s.
 
-| Payments a second | Load average | Through the gateway, p50 / p99 | Straight, p50 / p99 | Added to p99 | Gateway and database, cores |
+These are from one eight-core machine that ran all of that and nothing else (`e9bf780`), in this order.
+
+| Payments a second | Through the gateway, p50 / p99 ms | Straight | Added to p99 | Mean signing and posting transaction, ms | Gateway and database, cores |
 | --- | --- | --- | --- | --- | --- |
-| 1,400 | 43 | 95 / 263 ms | 48 / 158 | 105 | 0.9 and 1.0 |
-| 1,400 | 60 | 111 / 275 | 50 / 97 | 178 | 0.7 and 0.9 |
-| 1,400 | 51 | 96 / 172 | 48 / 89 | 83 | 0.8 and 0.9 |
-| 2,800 | 69 | 237 / 376 | 52 / 98 | 278 | 1.0 and 1.0 |
-| 4,200 | 80 | 702 / 1,123 | 50 / 98 | 1,025 | 1.2 and 1.2 |
-| 5,600 | 58 | 1,000 / 1,515 | 44 / 90 | 1,425 | 2.0 and 1.6 |
+| 1,400 | 100 / 152 | 44 / 72 | 80 | 4 and 15 | 0.7 and 0.9 |
+| 1,400 | 108 / 184 | 46 / 82 | **102** | 5 and 16 | 0.8 and 0.9 |
+| 1,400 | 108 / 167 | 46 / 83 | 84 | 5 and 16 | 0.7 and 0.9 |
+| 1,400 | 101 / 148 | 45 / 73 | 75 | 4 and 15 | 0.7 and 0.9 |
+| 1,400 | 103 / 157 | 45 / 75 | 82 | 4 and 15 | 0.7 and 0.9 |
+| 2,800 | 165 / 263 | 49 / 95 | 168 | 13 and 37 | 1.0 and 1.0 |
+| 4,200 | 826 / 1,241 | 51 / 105 | 1,136 | 88 and 282 | 1.2 and 1.2 |
+| 5,600 | 6,054 / a third failed | 55 / 110 | | 88 and 214 | 1.3 and 1.2 |
 
-No payment failed. Seven earlier rows at 1,400, at load averages of 64 to 117, added 175 to 495 ms. **So it carries 1,400 a second, but
-the aim of adding at most 100 ms to p99 was met in one row of ten.** The median gained 47 to 61 ms in the three above.
+**So the aim of adding at most 100 ms to p99 was met in four rows of five, and missed by 2 ms in the other.** Other work on the machine spoils it.
+With twelve cores to itself but a shared disk it added 274, 66 and 102 ms (`bcc2c49`), and the straight payments' own p99 rose and fell with that.
+With shared cores too, at load averages of 43 to 117, one row of ten was within the aim, and the worst added 495 ms. At a load average of 215 it could not keep up at all.
 
-**Where it breaks.** One transaction posts at a time, and its length grows with the rate: 20 ms at 1,400, 63 at 2,800, and 200 to 250
-beyond. Webhooks fall behind first, from about 2,800. At a load average of 100, 4,200 a second overflowed the queue of orders, and 5%
-were told `try_later`. Importing the million took 42 s, and crediting each a deposit, with its webhook, 97 s.
+The two transactions are a third of the 60 ms that the median gains. The follower also waits for seals, asks for them every 10 ms, and does not ask while it
+is posting. Overlapping those is the next thing to try.
+
+**Where it breaks.** One transaction posts at a time, and its length grows with the rate. Webhooks fall behind first: 71,000 were waiting after 4,200 a second.
+At 5,600 the machine's processors were full as well. Importing the million took 41 s, and crediting each a deposit, with its webhook, 87 s.
 
 **What this leaves out.** The gateway waits for seals, and a node's own `confirmed` does not. On loopback that is a few milliseconds.
 Between regions it is one more message delay, which by itself may be over 100 ms. And the ledgers held only this firm's payments;
@@ -39,6 +42,7 @@ begins every 1.5 s on average, and they overlap. A tenth of the requests go to b
 | Seed 1, a ledger every 200 ms | 68, 35, 35; 34 | 96,355 | 625 | 3,020 | Every check held |
 | Seed 2, `ledger_ms = 0` | | | | | **Failed:** a request had no final answer after five minutes |
 | The same, after the mend | 74, 37, 37; 38 | 97,013 | 7 | 2,980 | Every check held |
+| Seed 3, `ledger_ms = 0` (`bcc2c49`) | 72, 36, 33; 37 | 96,769 | 207 | 3,024 | Every check held |
 
 One attempt before these ended when the machine's disk filled up.
 
