@@ -73,6 +73,7 @@ It covered overlapping slots, the early vote, the fence, snapshots, motions and 
 | A second plan got the serial of the first, and operators were told to delete the first. A slot that was locked on a batch which carried it could then never close. A second plan now outranks the first, which stays installed. | The same test, and `drawn_restarts_with_a_survivor_to_spare_get_past_a_liar`, keep both plans; the deletion itself has none |
 | A node judged whether an installed restart counts by the margin at its start. One that replayed from before the margin was lowered stopped short of the restart, until its process was started again. | `an_empty_disk_crosses_a_restart_that_followed_a_lowering_of_the_margin` |
 | A leader could send its outline again with other short ids, and each time got 32 more batches past every budget of the pool. It now gets one outline in a slot. | `a_leader_cannot_go_on_adding_batches_to_its_outline`, in `replica` |
+| A poll of the trusted peers that had been answered ran on to its timeout, of up to 3 s, and noticed no cut meanwhile. The outside check saw a wait of 4.5 s at a validator that was unheard twice in a row. Such a poll now ends at once. | `a_cut_that_follows_an_answered_poll_is_found_within_three_seconds`, in `replica` |
 
 ## Alarms that were the simulator's own fault
 

@@ -201,7 +201,12 @@ impl Liveness {
         };
         // Clients need not wait for the end of a poll that has shown a cut to be over.
         let has_healed = matches!(self.reach, Reach::CutOff { .. }) && reach != self.reach;
-        if !has_healed && !is_due(cx, now_ms, poll.began_ms + self.poll_timeout_ms(cx, silent)) {
+        // Nor may an answered poll run on, since it would not notice a new cut. While a slot is overdue the next poll
+        // follows at once, so there the timeout is what spaces them.
+        let is_cleared = reach == Reach::Direct && overdue_ms < OVERDUE_MS;
+        if !(has_healed || is_cleared)
+            && !is_due(cx, now_ms, poll.began_ms + self.poll_timeout_ms(cx, silent))
+        {
             return Vec::new();
         }
         let was_stalled = self.is_stalled();

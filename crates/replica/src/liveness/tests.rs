@@ -1,6 +1,6 @@
 use trellis_quorum::NodeSet;
 
-use super::{Liveness, Signs, Stall};
+use super::{Liveness, Reach, Signs, Stall};
 use crate::Message;
 use crate::test_node::{PEERS, TestNode, key};
 
@@ -107,4 +107,18 @@ fn peers_that_answer_but_close_no_ledger_stall_us_until_one_closes() {
     detector.liveness.on_ledger(&detector.node.view(), &ledger);
     detector.run(30, &PEERS);
     assert!(!detector.liveness.is_stalled());
+}
+
+/// When a cut ends, a ledger may take our batch before any pong comes, as if relays carried us. The late pongs then
+/// make the network look slow, and lengthen the poll that they answer.
+#[test]
+fn a_cut_that_follows_an_answered_poll_is_found_within_three_seconds() {
+    for first_cut_ms in (2_000..3_000).step_by(100) {
+        let mut detector = Detector::new();
+        detector.run(5_000, &PEERS);
+        assert_eq!(detector.run(first_cut_ms, &[]), 1);
+        detector.liveness.reach = Reach::Relayed;
+        detector.run(300, &PEERS);
+        assert_eq!(detector.run(3_000, &[]), 1, "after {first_cut_ms} ms");
+    }
 }
