@@ -1,5 +1,7 @@
 # Spreading batches: one copy to each firm, while a lane is busy
 
+This has since been replaced by [forwarders in each region](forwarders.md).
+
 ## The problem
 
 An author sent each batch to all 136 peers. On Meridian at peak the busiest validator, which also packed all of its
