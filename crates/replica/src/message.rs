@@ -11,7 +11,10 @@ use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, S
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
-pub const WIRE_VERSION: u16 = 9;
+pub const WIRE_VERSION: u16 = 8;
+
+/// The version of the protocol that brought in regions, their forwarders, and outlines.
+pub(crate) const SPREADING_PROTOCOL: u16 = 3;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
 pub(crate) const MAX_WANTED_BATCHES: usize = 32;
@@ -98,11 +101,8 @@ pub enum Message {
     HistoryReply(Box<HistoryReply>),
     /// A trust edit that a watcher took on, for a validator of its firm to pack.
     Edit(Box<SignedEdit>),
-    /// From its author, a batch for the receiver to keep and to forward to these nodes, by their numbers in the trust map.
-    Spread {
-        to: Vec<u16>,
-        batch: Batch,
-    },
+    /// Only older builds send this, for a batch that was to be passed on within a firm. It is taken like any other batch.
+    ForFirm(Batch),
     /// The receiver's batches have not been reaching the sender, which wants them with no forwarder up to this ledger.
     WantDirect {
         until: u64,
@@ -127,6 +127,11 @@ pub enum Message {
     Snapshots(Box<SnapshotOffer>),
     /// The newest version of the protocol that the sender can run.
     CanRun(u16),
+    /// From its author, a batch for the receiver to keep and to forward to these nodes, by their numbers in the trust map.
+    Spread {
+        to: Vec<u16>,
+        batch: Batch,
+    },
     /// Batches that their authors have asked the sender to pass on.
     Forwarded(#[borsh(deserialize_with = "read_forwarded")] Vec<Batch>),
     Region(Region),
@@ -192,6 +197,7 @@ impl Message {
     pub fn channel(&self) -> Channel {
         match self {
             Message::Batch(_)
+            | Message::ForFirm(_)
             | Message::Spread { .. }
             | Message::Forwarded(_)
             | Message::Handoff(_)
@@ -204,7 +210,9 @@ impl Message {
     /// The batches that it carries on the lanes' channel.
     pub fn batches(&self) -> &[Batch] {
         match self {
-            Message::Batch(batch) | Message::Spread { batch, .. } => std::slice::from_ref(batch),
+            Message::Batch(batch) | Message::ForFirm(batch) | Message::Spread { batch, .. } => {
+                std::slice::from_ref(batch)
+            }
             Message::Forwarded(batches) => batches,
             _ => &[],
         }

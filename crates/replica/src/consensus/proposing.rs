@@ -77,7 +77,7 @@ impl Consensus {
         if let Some(value) = open.proposed
             && let Some(body) = open.valid_body(&value)
         {
-            cx.broadcast(match cx.is_large() {
+            cx.broadcast(match cx.spreads() {
                 true => Message::Outline(Outline::of(&body.proposal)),
                 false => Message::Proposal(body.proposal.clone()),
             });

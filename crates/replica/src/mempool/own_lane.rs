@@ -45,7 +45,7 @@ impl Lane {
         let has_slow_ledgers = view.charter().ledger_ms >= LONG_LEDGER_MS;
         let deadlines = forecast.proposals.iter().flat_map(|coming| {
             let way_ms = match view.key_of(coming.leader) {
-                leader if leader == view.key && view.is_large() => NEAR_MS / 2,
+                leader if leader == view.key && view.spreads() => NEAR_MS / 2,
                 leader => view.peers.one_way_ms(&leader),
             };
             let lead_ms = way_ms + tuning.cut_margin_ms;

@@ -5,7 +5,7 @@ use trellis_ledger::{Batch, Hash, PublicKey, check_authors};
 use super::Mempool;
 use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use crate::context::{Cause, Context, Cost, View};
-use crate::message::MAX_WANTED_BATCHES;
+use crate::message::{MAX_WANTED_BATCHES, SPREADING_PROTOCOL};
 use crate::pool::Held;
 use crate::{Effect, Halt, Message, ShortIds};
 
@@ -46,7 +46,7 @@ impl Mempool {
         batch: Batch,
         to: &[u16],
     ) -> Result<(), Halt> {
-        if batch.lane() != *from {
+        if batch.lane() != *from || cx.charter().protocol < SPREADING_PROTOCOL {
             return Ok(());
         }
         self.receive(cx, batch.clone(), Route::Direct, asked_for)?;

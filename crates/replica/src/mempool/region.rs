@@ -40,7 +40,7 @@ impl Survey {
         if cx.now.steady_ms < self.next_ms {
             return;
         }
-        let region = cx.is_large().then(|| Region {
+        let region = cx.spreads().then(|| Region {
             anchor: commonest_label(cx, self.announced.map_or(cx.key, |it| it.anchor)),
             will_forward: !self.is_busy(cx),
         });

@@ -134,7 +134,7 @@ impl Spreading {
         self.last_missed
             .retain(|_, last| *last + cx.windows(MISSES_APART_WINDOWS) >= tip);
         lanes.retain(|lane| cx.peers.is_linked(lane));
-        if cx.is_large() {
+        if cx.spreads() {
             lanes.retain(|lane| self.ask_for_direct(cx, *lane));
         }
         lanes

@@ -259,7 +259,7 @@ impl Replica {
             Some(earlier) => earlier,
             None => {
                 // A batch that left only now, by way of forwarders, would arrive after the proposal and hold up every vote.
-                if !cx.is_large() {
+                if !cx.spreads() {
                     self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
                 }
                 self.mempool.verify_forwarded(cx)?;
