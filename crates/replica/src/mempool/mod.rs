@@ -199,6 +199,13 @@ impl Mempool {
         Ok(())
     }
 
+    /// An announcement of our region may have been lost, and no change may ever bring another.
+    pub fn repeat_region(&self, cx: &mut Context) {
+        if let Some(region) = self.survey.region() {
+            cx.broadcast(Message::Region(region));
+        }
+    }
+
     /// Sends a peer those of our batches that no ledger has taken, since it may have missed them.
     pub fn on_link_up(&self, cx: &mut Context, peer: PublicKey) {
         self.survey.tell(cx, peer);

@@ -33,6 +33,7 @@ impl Replica {
         self.step_reminders();
         if self.clock_monitor.step(&mut self.shared.context()) {
             self.consensus.report_place(&mut self.shared.context());
+            self.mempool.repeat_region(&mut self.shared.context());
         }
         self.seals.save(&mut self.shared.context())?;
         self.sync()?;
