@@ -32,6 +32,8 @@ struct Args {
     /// Payments a second. Firms take them by Zipf's law, as in `peak.toml`.
     #[arg(long, default_value_t = 6_000)]
     rate: u64,
+    #[arg(long, default_value_t = 0)]
+    ledger_ms: u64,
     /// How long the network runs before the load begins, in which nodes start and measure their distances.
     #[arg(long, default_value_t = 6_000)]
     idle_ms: u64,
@@ -93,7 +95,7 @@ fn run_for(world: &mut World, ms: u64) -> anyhow::Result<()> {
 fn start(args: &Args, network: &Network, faulty: &[usize]) -> anyhow::Result<World> {
     let mut plan = Plan::calm(args.seed, Graph::of_network(network)?);
     plan.charter = trellis_ledger::Charter {
-        ledger_ms: 0,
+        ledger_ms: args.ledger_ms,
         ..Default::default()
     };
     plan.tuning = trellis_lab::node::tuned(&args.tune)?;
