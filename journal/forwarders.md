@@ -35,7 +35,19 @@ straight to everyone had a p99 of 842 ms against 841: the hop costs nothing, sin
 Shards do what they promise. With lossy firms, nodes fetched 409 batches against 8,113. But a fetch from next door takes only 60 ms, so that bought no
 time, and it cost half as many bytes again at every node, and three times the messages. **Whole copies won**, and `034fec3` removed the shards.
 
-REAL_RUNS
+**Real processes.** On separate machines in seven regions, at 6,000 a second, the busiest upload was **2.20** times the payments' bytes, and p99 was 0.81 s
+([`performance.md`](../docs/performance.md)). With 60 validators on twelve cores at 3,000 a second (`3e60660`), forwarders gave 2.31 and a p99 of 0.93 s, against 6.82 and 1.02 s straight
+to everyone. The three schemes met only with 137 nodes on those twelve cores, at 1,500 a second, which overloads them. One run each:
+
+| | µs a payment | messages with batches, in the run | p99 s |
+| --- | --- | --- | --- |
+| by firm | 54.9 | 8,653 | 3.5 |
+| shards | 62.5 | 6,762 | 4.6 |
+| whole copies | 59.3 | 4,723 | 6.9 |
+| whole copies, and outlines | 55.5 | 3,723 | 6.3 |
+
+So forwarders were no quicker on full processors, and may be slower. Later pairs, on a host that was busier still, gave 9.8 s with them against 15.3 s straight to everyone, and
+once a run with them that did not finish in 110 s against 5.5 s. That is too noisy to rank.
 
 ## What was kept
 
@@ -43,7 +55,8 @@ REAL_RUNS
   arrive in one message. That is where the saving in messages comes from. Their authors' signatures are checked together, when a proposal needs them.
 - **Groups have at most √N nodes**, so authors and forwarders make about as many copies. A validator whose own lane is busy forwards nothing.
 - **Regions are measured.** The first rule was to name the lowest-numbered node within 20 ms. On a full machine few pings to that one node were quick enough, regions fell
-  apart, and the busiest upload was 6.1 again. A node now takes the commonest label among all that it has ever reached so quickly.
+  apart, and the busiest upload was 6.1 again. A node now takes the commonest label among all that it has ever reached so quickly. It repeats that with each
+  round of pings: at first it did not, and a lane that had missed the announcement sent to it directly for ever.
 - **A leader cuts its own last batch early.** One that was cut with the proposal trailed it by a hop, and added 6 ms to the median.
 - **An outline** names each batch of a proposal by four salted bytes, where the manifest has 42. The value still has the manifest's hash, so nothing rests on those bytes.
 
