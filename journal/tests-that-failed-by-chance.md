@@ -30,3 +30,8 @@ seeds would miss it after one change in ninety. It ran 480 until a liar was draw
 | `1cc87c3`: liars are stopped 30 s into a run that needs an override | Not a weakening, since such runs were excused before. It does leave a gap, which `docs/safety.md` names: while a liar keeps the network going, those nodes stay silent |
 | `f4a3e83`: the model check no longer recovered slots whose leaders say nothing | **Weakened, and restored.** It holds in every state |
 | `55637be`: an equivocator has 20 more ledgers in which to be caught | Right: without them it is caught in 26 runs of 30, and with them in all. The test now runs 12 seeds, not 2 |
+| `a0763e3`: the limit on messages leaves out the liars' own, and grows with a run's length | Right: per ledger it is what it was when it was set. In the 3% of runs that are long it is up to four times looser than the day before |
+| `8fbdf10`: a failed forwarder is judged by the longest wait of all other nodes' clients | Right, and stricter for those. The node that gets no batches at all is not judged |
+| `ef770e2`: two oracles learn of a firm's newer set, and of an expulsion during the healing | Right. The first is the documented rule and still needs a whole quorum; the second starts the demands over |
+| `2b0dfcf`: calm plans stay at version 2 | It keeps each scenario's seed, but it left the campaign with no run of version 3. Drawn runs now draw their version. Most named scenarios still run on 2 alone |
+| `010e1c4`: the unit tests of admission were rewritten with it | As strict but in one point: shares add up to the whole only once they have settled. No scenario changed |
