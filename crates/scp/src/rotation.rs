@@ -32,6 +32,8 @@ pub(crate) struct Rotation {
     proposal: Option<Value>,
     /// The last round in which we led and waited for earlier commit votes to come to light.
     waited_in: u32,
+    /// When we last gave up on a ballot because it was lost.
+    cut_short_ms: Option<u64>,
     pub paths: Paths,
 }
 
@@ -43,6 +45,7 @@ impl Rotation {
             shown: BTreeMap::new(),
             proposal: None,
             waited_in: 0,
+            cut_short_ms: None,
             paths: Paths::default(),
         }
     }
@@ -158,9 +161,12 @@ impl Rotation {
         }
         self.pacemaker.note_vote(now_ms);
         let has_left = balloting.counter() > round && self.requested() > round;
-        let is_over = self.pacemaker.is_hopeful() && (has_left || balloting.is_lost(trust));
+        // Where liars complete our quorum for every round and spoil each, going on at once would never end.
+        let is_lost = || self.cut_short_ms != Some(now_ms) && balloting.is_lost(trust);
+        let is_over = self.pacemaker.is_hopeful() && (has_left || is_lost());
         if is_over {
             if !has_left {
+                self.cut_short_ms = Some(now_ms);
                 self.paths.insert(Path::RoundCutShort);
             }
             self.pacemaker.give_up(trust, now_ms);

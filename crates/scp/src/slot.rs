@@ -328,13 +328,17 @@ impl Slot {
 
     /// Whether the slot seems stuck on a lock on `value`, which we could help to prepare if we found the value valid.
     ///
-    /// A liar can claim any lock. So a blocking set must have nominated the value, which shows that some honest node
-    /// found it valid, and the first leaders must all have failed to decide the slot without it.
+    /// A liar can claim any lock. So some honest node must have nominated the value, which shows that it found it
+    /// valid, and the first leaders must all have failed to decide the slot without it.
     pub fn is_stuck_on(&self, value: Value) -> bool {
+        let includes_an_honest_node = |nodes: NodeSet| {
+            self.trust.is_blocking(&nodes)
+                || !nodes.is_empty() && self.balloting.are_all_that_is_left(&self.trust, nodes)
+        };
         self.round() > self.balloting.led_rounds()
             && !self.balloting.doubts_blocking_sets()
             && self.balloting.awaited().any(|awaited| awaited == value)
-            && self.trust.is_blocking(&self.nominating.voters_for(value))
+            && includes_an_honest_node(self.nominating.voters_for(value))
     }
 
     pub fn accepted_commit(&self) -> Option<Value> {

@@ -68,21 +68,22 @@ impl Balloting {
     /// Whether the word of those who vote to commit `ballot` does for a blocking set's. Their lock may rest on statements
     /// that are lost for good, and the rest of us would then never learn of it.
     fn is_lock_credible(&self, trust: &Trust, ballot: Ballot) -> bool {
-        if ballot.counter >= self.counter() {
+        let is_earlier = ballot.counter < self.counter();
+        if !is_earlier && ballot.counter != INFINITY {
             return false;
         }
         let counters = ballot.counter..=ballot.counter;
         let locked = self
             .tally
             .who(|said| said.votes_commit(ballot.value, &counters));
-        let may_rest_on_us = self.may_have_forgotten && self.lock().is_none();
+        let may_rest_on_us = self.may_have_forgotten && self.lock().is_none() && is_earlier;
         !locked.is_empty()
             && (may_rest_on_us || ballot.counter > 1 && self.are_all_that_is_left(trust, locked))
     }
 
     /// Whether `nodes` make a quorum with those who have dropped out of the slot, while the rest make one of ours. The two
     /// share nobody else. So `nodes` cannot all be lying, or they could fork the network anyway.
-    fn are_all_that_is_left(&self, trust: &Trust, nodes: NodeSet) -> bool {
+    pub fn are_all_that_is_left(&self, trust: &Trust, nodes: NodeSet) -> bool {
         let led_rounds = self.led_rounds();
         if led_rounds == 0 || self.counter() <= led_rounds {
             return false;

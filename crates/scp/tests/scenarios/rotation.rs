@@ -411,3 +411,46 @@ fn a_value_is_backed_by_a_quorum_that_is_not_ours() {
     node.hears(&[2], "EXTERNALIZE 1m h=1").is_quiet();
     assert!(node.slot.is_backed_by_quorum(value('m')));
 }
+
+fn two_of_three(said: &str) -> Node {
+    let timing = led(4).timing;
+    Node::new(Config {
+        timing,
+        ..mesh(2, 3)
+    })
+    .having_said(said)
+}
+
+#[test]
+fn a_lone_survivor_that_has_externalized_releases_our_lock_too() {
+    let mut node = two_of_three("PREPARE 5x p=1x c=1 + ROUND 5");
+    node.hears_at_once(&[1], "EXTERNALIZE ∞y h=∞")
+        .slot
+        .advance(0);
+    assert_eq!(node.slot.externalized(), Some(value('y')));
+}
+
+/// We lack a valid body for `m`, as our clock finds it too early. The other node that nominated it has died unheard.
+#[test]
+fn a_lone_survivors_nomination_vouches_for_the_value_of_its_early_vote() {
+    let mut node = two_of_three("PREPARE 5x + ROUND 5");
+    node.hears_at_once(&[1], "NOMINATE m + PREPARE 5m p=1m c=1 + ROUND 5")
+        .slot
+        .advance(0);
+    assert!(node.slot.is_stuck_on(value('m')));
+}
+
+/// Node 1 completes our quorum, has asked for every round there is, and stands against a ballot that it raised us to.
+#[test]
+fn a_liar_that_spoils_every_round_at_once_cannot_keep_the_rules_running() {
+    let timing = led(4).timing;
+    let mut node = Node::new(Config {
+        timing,
+        ..mesh(2, 2)
+    })
+    .having_said("PREPARE 1000000y");
+    node.hears_at_once(&[1], "PREPARE 1000000x + ROUND ∞")
+        .slot
+        .advance(0);
+    assert!(node.slot.round() < 1_010, "{}", node.slot.round());
+}
