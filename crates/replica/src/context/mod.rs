@@ -93,13 +93,18 @@ impl Context<'_> {
         }
     }
 
-    /// Queues the piggybacked messages that may leave by `by_ms`, ahead of this turn's, which are newer.
+    /// Queues the piggybacked messages that may leave by `by_ms`. They go ahead of this turn's, which are newer, but for a
+    /// statement of a slot that this turn has spoken in: that one was held later, or it would have been replaced.
     fn release_piggybacked(&mut self, by_ms: u64) {
         let (view, released) = (self.view, self.outbox.piggyback.release(by_ms));
-        let sends = released
-            .into_iter()
-            .filter_map(|(nodes, message)| view.addressed(nodes, message));
-        self.outbox.effects.splice(..0, sends);
+        let effects = &mut self.outbox.effects;
+        let (later, earlier): (Vec<_>, Vec<_>) = released.into_iter().partition(|(_, held)| {
+            let is_replaced = |it: &Effect| matches!(it, Effect::Send { message, .. } if piggyback::replaces(held, message));
+            effects.iter().any(is_replaced)
+        });
+        let address = |(nodes, message)| view.addressed(nodes, message);
+        effects.splice(..0, earlier.into_iter().filter_map(address));
+        effects.extend(later.into_iter().filter_map(address));
         if let Some(deadline_ms) = self.outbox.piggyback.next_deadline() {
             self.wake_at(deadline_ms);
         }

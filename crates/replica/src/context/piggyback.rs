@@ -67,8 +67,8 @@ impl Piggyback {
 }
 
 /// A statement says all that its node's earlier ones in the slot did.
-fn replaces(newer: &Message, older: &Message) -> bool {
-    matches!((newer, older), (Message::Statement(newer), Message::Statement(older)) if newer.slot == older.slot)
+pub(super) fn replaces(newer: &Message, older: &Message) -> bool {
+    matches!((newer, older), (Message::Statement(newer), Message::Statement(older)) if (newer.node, newer.slot) == (older.node, older.slot))
 }
 
 #[cfg(test)]
