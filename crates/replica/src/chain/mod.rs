@@ -22,7 +22,7 @@ use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
 use self::limits::MARGIN_WINDOWS;
 use crate::disk::Disk;
-use crate::{Answer, History, Now, StorageError, TryLater};
+use crate::{Answer, History, MapHistory, Now, StorageError, TryLater};
 
 pub use confirmations::is_read_at_start;
 pub(crate) use limits::{LAST_WINDOWS, SHORTEST_LEDGER_MS};
@@ -144,6 +144,10 @@ impl Chain {
 
     pub fn history(&self) -> &dyn History {
         &*self.history
+    }
+
+    pub fn map_history(&self) -> MapHistory {
+        MapHistory::new(self.history.clone())
     }
 
     pub fn state(&self) -> &State {

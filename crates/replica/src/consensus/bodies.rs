@@ -6,7 +6,7 @@
 use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
 
 use super::Consensus;
-use super::limits::MAX_PROPOSALS_PER_PROPOSER;
+use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
 use super::open_slot::OpenSlot;
 use super::pacing::Start;
 use crate::context::{Context, View};
@@ -209,6 +209,7 @@ impl Consensus {
         };
         let (state, proposal) = (cx.state, &body.proposal);
         let is_valid = state.check_proposal(proposal).is_ok()
+            && proposal.value.close_time_ms <= LAST_CLOSE_TIME_MS
             && pool
                 .batches(state, &proposal.manifest)
                 .is_some_and(|batches| {

@@ -12,6 +12,8 @@ use crate::message::MAX_WANTED_BATCHES;
 pub(super) const MAX_PROPOSALS_PER_PROPOSER: usize = 2;
 /// For how many windows past the tip we keep an outline that lists batches which we lack.
 pub(super) const OUTLINE_WINDOWS: u64 = 2;
+/// Liars that block everyone can have any value decided, whatever our clocks say. This leaves later close times room to rise.
+pub(super) const LAST_CLOSE_TIME_MS: u64 = u64::MAX / 2;
 /// A batch that goes by way of a forwarder arrives up to this long after a proposal that lists it. Then neighbours are
 /// asked for it...
 pub(super) const NEARBY_FETCH_DELAY_MS: u64 = 40;

@@ -4,6 +4,7 @@
 //! map needs that proof for ever. Seals are sent once and reach the disk after their ledger, so a crash or a broken link
 //! can leave a node with few, and the keys that could seal it again may be retired by the next few edits.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use crate::{Effect, Halt, Message};
 
 struct Change {
     sequence: u64,
-    /// The map that it was agreed under. A restart loses that, and then we make do with today's validators.
+    /// The map that it was agreed under. If our log cannot tell that after a restart, we make do with today's validators.
     before: Option<Arc<Roster>>,
 }
 
@@ -47,6 +48,11 @@ impl MapChanges {
             }
         }
         lacking.truncate(MAX_GATHERED_CHANGES);
+        let mut maps = LazyCell::new(|| view.chain.map_history());
+        for change in &mut lacking {
+            let before = LazyCell::force_mut(&mut maps).map_after(change.sequence - 1);
+            change.before = before.ok().flatten().map(|map| Arc::new(Roster::new(map)));
+        }
         MapChanges {
             lacking,
             next_request_ms: 0,

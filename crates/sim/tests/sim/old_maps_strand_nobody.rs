@@ -153,3 +153,21 @@ fn a_firm_that_edits_out_a_liar_gets_past_the_value_that_the_liar_made_it_accept
         world.wait_for("its return", |world| world.tip_of(4) > Some(slot + 10))
     });
 }
+
+/// Its seal on the ledger that retired it may be all that its successor lacks, and it needs that ledger's body to seal it.
+#[test]
+fn a_retired_validator_can_fetch_its_last_ledger_from_peers_that_have_restarted() {
+    let mut sets = vec![(1, NamedQuorumSet::of_firms(3, ["f0", "f1", "f2", "f3"])); 4];
+    sets.push((2, sets[0].1.clone()));
+    play(Plan::calm(0, Graph::new("tiers", sets)), |world| {
+        let away = world.begin(crash([5], Aftermath::Synced));
+        let edit = world.sign_edit(4, Change::RetireNode("f4-2".into()), 600_000);
+        assert!(world.submit_edit(0, edit));
+        world.wait_for("the edit", |world| !world.map_changes().is_empty())?;
+        world.close_ledgers(1)?;
+        world.restart(0..5, Aftermath::Synced);
+        world.end(away);
+        let change = world.map_changes()[0];
+        world.wait_for("its last ledger", |world| world.tip_of(5) >= Some(change))
+    });
+}
