@@ -29,7 +29,7 @@ impl Answers {
             } => confirmed == Some((ledger, first_output)) && ledger <= tip,
             Answer::Rejected(_) | Answer::Expired => {
                 // The next close time is at least a millisecond on.
-                let next_ms = chain.tip().close_time_ms + 1;
+                let next_ms = chain.tip().close_time_ms.saturating_add(1);
                 let barred = self.payments.get(id).is_some_and(|payment| match answer {
                     Answer::Expired => payment.view().expiry_ms() < next_ms,
                     _ => chain
