@@ -61,7 +61,11 @@ All but the last four were hidden by cases that it used to write off. These seed
 | A quorum closed a slot under wrong clocks, and neither blocked nor satisfied a node that everyone later needed. That node held the value for too early, for good. | 3200875 at `ef770e2` | `a_value_is_backed_by_a_quorum_that_is_not_ours`, in `scp` |
 | Two restarted laggards needed each other, and a node that had sealed the ledgers they missed and then left. Without its response to their handshakes neither could vote. Its seal now stands in for that, in the slot that it closed. | 3300733 at `e5ac4e4` | `restarted_nodes_that_need_each_other_get_as_far_as_a_departed_node_has_sealed` |
 | A liar made a node accept a made-up value. Its firm edited the liar out, but only the old quorum set could outweigh that acceptance. | 4901883 at `d6dba67` | `a_firm_that_edits_out_a_liar_gets_past_the_value_that_the_liar_made_it_accept` |
-| A statement that was held to share a packet left after a newer one. Peers would have ignored it. | 4904761, and 103 on `meridian.toml`, at `d6dba67`; 3303609 at `e5ac4e4` | `a_held_statement_never_leaves_after_a_newer_one_that_went_to_everyone_at_once`, in `replica` |
+| A liar that completed a node's quorum asked for every round, and spoiled each. The node gave up and entered the next without end, **within one turn**. It now cuts one round short at a time. | 70041719 and 70407936 hung, at `cabd869` | `a_liar_that_spoils_every_round_at_once_cannot_keep_the_rules_running`, in `scp` |
+| Two more stalls of lone survivors: the later lock was an EXTERNALIZE, or the lock was an early vote for a value from under wrong clocks. | 70244276 and 70128670 at `cabd869` | `a_lone_survivor_that_has_externalized_releases_our_lock_too`, `a_lone_survivors_nomination_vouches_for_the_value_of_its_early_vote`, in `scp` |
+| After a restart, peers forgot who had just left the map, and refused a retired key the body of its last ledger. Its successor needed its seal on that. They now read the old map back, which costs a pass over the headers since the last snapshot. | 70363443 at `cabd869` | `a_retired_validator_can_fetch_its_last_ledger_from_peers_that_have_restarted` |
+| Liars that blocked everyone had the largest number decided as a close time, and the next could not rise. No node now takes a body with a time in the upper half of the range. Such liars can still stall the slot, as with any made-up value. | 70486243 at `cabd869` | None of its own |
+| A statement that was held to share a packet left after a newer one, or ahead of an older one of the same turn. Peers ignore the older, so it did no harm. | 4904761, and 103 on `meridian.toml`, at `d6dba67`; 3303609 at `e5ac4e4`; 13 seeds at `cabd869` | `a_held_statement_never_leaves_after_a_newer_one_that_went_to_everyone_at_once`, in `replica` |
 
 ## A second reading, by someone who wrote none of it
 
@@ -106,4 +110,5 @@ It covered overlapping slots, the early vote, the fence, snapshots, motions and 
 - Its limit on messages counted the flooders' own, 60% of all, and had not grown when long runs went from 60 ledgers to 240 (seed 1000362 at `9ba9e5d`). Honest links carried
   20 messages a second. Honest senders now have the limit to themselves, for each 60 planned ledgers.
 - It demanded skipped ledgers of a node that was expelled while it fetched them (seed 4205399 at `d6dba67`). A change of map now starts the healing over there too.
+- It counted on the override of a node's amnesia to get another past an old map, and then did not give it (seed 70321262 at `cabd869`).
 - Its `Quorum` oracle did not know that a firm's newer set proves history (seeds 4900696 and 5001098 at `d6dba67`).
