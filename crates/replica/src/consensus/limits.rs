@@ -46,6 +46,8 @@ pub(super) const REMOTE_FROM_PERCENT: u64 = 115;
 
 /// A proposal that reached us is taken to have been made no longer ago than this, whatever its close time says.
 pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
+/// The interval until a proposal has advised one. Too short a one is slow to mend, as a whole window begins before any advice arrives.
+pub(super) const FIRST_INTERVAL_MS: u64 = 250;
 /// Overlapping slots begin no closer together than this, however quick the links. Nobody would notice the gain.
 pub(super) const MIN_INTERVAL_MS: u64 = 30;
 /// Nor further apart, however slow. The window holds back a network that is slower still.

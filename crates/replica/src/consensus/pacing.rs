@@ -14,10 +14,10 @@ use trellis_ledger::Value;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
-    AVERAGED_TICKS, BALLOT_DELAYS, INTERVAL_WITHIN_TIMEOUTS_MS, LAGGARD_SILENT_MS,
-    LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS, MAX_PROPOSAL_AGE_MS,
-    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, QUICKENING_DIVISOR, SILENT_LEADER_MS,
-    SLOWED_LEDGER_MS, STEP_DIVISOR,
+    AVERAGED_TICKS, BALLOT_DELAYS, FIRST_INTERVAL_MS, INTERVAL_WITHIN_TIMEOUTS_MS,
+    LAGGARD_SILENT_MS, LAGGARD_STUCK_MS, LAGGARD_WINDOWS, LATE_PROPOSAL_MS, MAX_INTERVAL_MS,
+    MAX_PROPOSAL_AGE_MS, MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, QUICKENING_DIVISOR,
+    SILENT_LEADER_MS, SLOWED_LEDGER_MS, STEP_DIVISOR,
 };
 use super::open_slot::OpenSlot;
 use crate::Message;
@@ -244,7 +244,7 @@ impl Pacer {
             {
                 (slot.stage, slot.leaders_untold) = (SlotStage::Planned, true);
             }
-            slot.advice_ms = before.map_or(MIN_INTERVAL_MS, |before| before.advice_ms);
+            slot.advice_ms = before.map_or(FIRST_INTERVAL_MS, |before| before.advice_ms);
             if slot.stage != SlotStage::Begun {
                 // Never in the past, or a leader who proposed early could use up the next leader's time.
                 slot.due_ms = planned_ms.unwrap_or(now_ms).max(now_ms);
