@@ -20,6 +20,11 @@ pub(super) const SHORT_LEDGER_CUT_MS: u64 = 50;
 /// How long payments wait for others to go with them, where there is no proposal to aim for: in a watcher's
 /// handoff, and in the batch that wakes a resting network.
 pub(super) const GATHER_MS: u64 = 5;
+/// TCP paces a batch of more than a few packets over much of a round trip, and it then misses its leader. So while slots
+/// overlap, a lane that holds this much cuts early...
+pub(super) const SMALL_BATCH_BYTES: usize = 3_000;
+/// ...up to this many times in an interval.
+pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
 /// How long before its last cut for a proposal a lane makes an early one.
 pub(super) const EARLY_CUT_MS: u64 = 200;
 

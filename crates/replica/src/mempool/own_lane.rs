@@ -8,7 +8,10 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 use trellis_quorum::NodeSet;
 
 use super::Mempool;
-use super::limits::{EARLY_CUT_MS, GATHER_MS, LONG_LEDGER_MS, NEAR_MS, SHORT_LEDGER_CUT_MS};
+use super::limits::{
+    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, NEAR_MS, SHORT_LEDGER_CUT_MS,
+    SMALL_BATCH_BYTES,
+};
 use super::pending::Location;
 use crate::context::{Context, View};
 use crate::pool::Held;
@@ -57,6 +60,9 @@ impl Lane {
         let longest_ms = match next_ms {
             _ if has_slow_ledgers => tuning.cut_age_ms,
             _ if forecast.is_resting => GATHER_MS,
+            _ if view.window() > 1 && self.bytes >= SMALL_BATCH_BYTES => {
+                forecast.interval_ms / LARGE_CUTS_PER_SLOT
+            }
             Some(_) if view.window() > 1 => tuning.cut_age_ms,
             _ => forecast
                 .interval_ms
