@@ -38,3 +38,5 @@ the halt, and would have for ever. `balance` and `history` now look for a node t
 
 Builds of different wire versions do not link. We did not add negotiation, since each build would then carry two encodings of every message, which is the same work as adding
 a kind of message under a new version of the protocol, and that needs no more machinery. But the rule against raising it was only a sentence, and was broken once.
+A test now holds each build to [recorded messages](../crates/lab/tests/recorded_messages.txt) of 17 kinds. It leaves out the rarer kinds, and the compression of votes.
+An older build also refuses a `node.toml` with a key that it does not know, so going back needs the older file.

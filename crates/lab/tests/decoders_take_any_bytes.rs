@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use trellis_lab::fuzz::{Decoder, plan};
 use trellis_ledger::trust::{Change, MapChange, NamedQuorumSet};
 use trellis_ledger::{Receipt, encode};
-use trellis_replica::{Evidence, HistoryReply, Journal, JournalEntry, Message};
+use trellis_replica::{Evidence, HistoryReply, Journal, JournalEntry, Message, WIRE_VERSION};
 use trellis_sim::mutate;
 use trellis_sim::{Aftermath, Fault, World};
 
@@ -146,6 +146,42 @@ fn every_decoder_has_samples_and_takes_them() {
             )
             .unwrap();
         }
+    }
+}
+
+/// A node drops its link to a peer whose message it cannot decode, so a build that fails this could not be rolled out
+/// node by node. `WRITE_VECTORS=1` records the messages anew, which is right only when kinds have been added.
+#[test]
+fn messages_recorded_from_an_earlier_build_still_decode() {
+    let kind = |message: &Message| {
+        let text = format!("{message:?}");
+        String::from_iter(text.chars().take_while(char::is_ascii_alphabetic))
+    };
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/recorded_messages.txt");
+    if std::env::var_os("WRITE_VECTORS").is_some() {
+        let mut lines = std::collections::BTreeMap::new();
+        for (_, bytes) in SAMPLES
+            .iter()
+            .filter(|(decoder, _)| *decoder == Decoder::Message)
+        {
+            let kind = kind(&Message::decode(bytes).unwrap());
+            let line = format!("{WIRE_VERSION} {kind} {}\n", hex::encode(bytes));
+            lines.entry((kind, bytes.len().ilog2())).or_insert(line);
+        }
+        std::fs::write(path, String::from_iter(lines.into_values())).unwrap();
+    }
+    for line in std::fs::read_to_string(path).unwrap().lines() {
+        let [version, recorded_kind, digits] = Vec::from_iter(line.split(' ')).try_into().unwrap();
+        assert_eq!(
+            version,
+            WIRE_VERSION.to_string(),
+            "older builds would not link"
+        );
+        let decoded = Message::decode(&hex::decode(digits).unwrap());
+        assert_eq!(
+            decoded.as_ref().map(kind).ok().as_deref(),
+            Some(recorded_kind)
+        );
     }
 }
 
