@@ -264,27 +264,30 @@ fn a_peer_whose_headers_cannot_be_proved_is_still_asked_for_the_genesis() {
 /// Its first override ends its amnesia, but no quorum answers it, so it still cannot vote its way to the newest ledger.
 #[test]
 fn a_later_slot_can_be_given_to_a_node_whose_first_override_was_too_early() {
-    play(five_firms(0, [1; 5]), |world| {
-        world.begin(Fault::Deaf {
-            machines: (0..5).collect(),
-            to: Topic::Seals,
+    for seed in SEEDS {
+        play(five_firms(seed, [1; 5]), |world| {
+            let deafness = world.begin(Fault::Deaf {
+                machines: (0..5).collect(),
+                to: Topic::Seals,
+            });
+            world.close_ledgers(5)?;
+            world.begin(crash([2, 3], Aftermath::Synced));
+            let outage = world.begin(crash([0, 1, 4], Aftermath::Synced));
+            world.restart([4], Aftermath::Empty);
+            world.end(deafness);
+            world.end(outage);
+            world.run_for(30_000)?;
+            let (stuck, kept) = (
+                world.tip_of(4).unwrap(),
+                world.tip_of(0).min(world.tip_of(1)).unwrap(),
+            );
+            assert!(stuck < kept);
+            for slot in [stuck + 1, kept + 1] {
+                world.override_amnesia(4, slot);
+                world.restart([4], Aftermath::Kept);
+                world.run_for(5_000)?;
+            }
+            world.wait_for("the ledgers", |world| world.tip_of(4) >= Some(kept))
         });
-        world.close_ledgers(5)?;
-        world.begin(crash([2, 3], Aftermath::Synced));
-        let outage = world.begin(crash([0, 1, 4], Aftermath::Synced));
-        world.restart([4], Aftermath::Empty);
-        world.end(outage);
-        world.run_for(30_000)?;
-        let (stuck, kept) = (
-            world.tip_of(4).unwrap(),
-            world.tip_of(0).min(world.tip_of(1)).unwrap(),
-        );
-        assert!(stuck < kept);
-        for slot in [stuck + 1, kept + 1] {
-            world.override_amnesia(4, slot);
-            world.restart([4], Aftermath::Kept);
-            world.run_for(5_000)?;
-        }
-        world.wait_for("the ledgers", |world| world.tip_of(4) >= Some(kept))
-    });
+    }
 }
