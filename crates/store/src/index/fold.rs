@@ -4,6 +4,8 @@
 //! An owner's old entries become *folded* ones, which count as ledger 0. They list its outputs that were still unspent,
 //! and the outputs of the genesis that it had spent.
 
+use std::ops::Range;
+
 use super::IndexError;
 use super::entries::{self, OwnedOutput};
 use super::holdings::Holdings;
@@ -13,8 +15,8 @@ use super::keys::{Key, Tag, When, owner_key};
 const FOLDED_ENTRY_NUMBERS: usize = u8::MAX as usize;
 
 pub(super) struct Fold<W> {
-    /// The last ledger to forget.
-    up_to: u64,
+    /// The ledgers before these are forgotten. Those after them are left for the feed to add again.
+    kept: Range<u64>,
     genesis_outputs: u64,
     write: W,
     owner: Option<Folded>,
@@ -28,9 +30,9 @@ struct Folded {
 }
 
 impl<W: FnMut(&[u8], &[u8]) -> Result<(), IndexError>> Fold<W> {
-    pub fn new(up_to: u64, genesis_outputs: u64, write: W) -> Fold<W> {
+    pub fn new(kept: Range<u64>, genesis_outputs: u64, write: W) -> Fold<W> {
         Fold {
-            up_to,
+            kept,
             genesis_outputs,
             write,
             owner: None,
@@ -40,12 +42,12 @@ impl<W: FnMut(&[u8], &[u8]) -> Result<(), IndexError>> Fold<W> {
     /// Takes every entry, by rising key. The last must be one that is kept, as the marker is.
     pub fn take(&mut self, key: &[u8], value: &[u8]) -> Result<(), IndexError> {
         let is_kept = match Key::parse(key)? {
-            Key::Id => entries::place(value)?.ledger > self.up_to,
-            Key::Owner(tag, when) if when.ledger <= self.up_to => {
+            Key::Id => self.kept.contains(&entries::place(value)?.ledger),
+            Key::Owner(tag, when) if when.ledger < self.kept.start => {
                 return self.fold(tag, key, value);
             }
-            Key::Run { ledger } => ledger > self.up_to,
-            Key::Owner(..) | Key::Other => true,
+            Key::Owner(_, When { ledger, .. }) | Key::Run { ledger } => self.kept.contains(&ledger),
+            Key::Other => true,
         };
         if is_kept {
             self.write_owner()?;

@@ -24,6 +24,8 @@ const CACHE_BYTES: u64 = 16 << 20;
 const MAX_OPEN_FILES: usize = 128;
 /// How many new tables gather before they are merged. More means less rewriting, and more to search.
 const NEW_TABLES: u8 = 64;
+/// An open iterator keeps on the disk every table that is merged meanwhile, so a fold opens a new one this often.
+const FOLD_ENTRIES_AT_ONCE: usize = if cfg!(test) { 100 } else { 1 << 16 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Marker {
@@ -112,21 +114,25 @@ impl Tables {
         keep_going: impl Fn() -> bool,
     ) -> Result<(), IndexError> {
         let marker = self.entries.get(MARKER)?.ok_or(IndexError::Behind)?;
-        let up_to = self
-            .forgotten
-            .midpoint(Marker::try_from_slice(&marker)?.sequence);
+        let last = Marker::try_from_slice(&marker)?.sequence;
+        let up_to = self.forgotten.midpoint(last);
         let copy = Tables::open(folder, history)?;
         let mut table = copy.entries.start_ingestion()?;
         let write = |key: &[u8], value: &[u8]| Ok(table.write(key, value)?);
-        let mut fold = Fold::new(up_to, history.genesis().output_count, write);
-        // It sees the tables as they are now, marker and all, whatever the feed adds meanwhile.
-        for entry in self.entries.range(..FORGOTTEN) {
+        let mut fold = Fold::new(up_to + 1..last + 1, history.genesis().output_count, write);
+        let mut after = Some(Bound::Unbounded);
+        while let Some(start) = after.take() {
             if !keep_going() {
                 return Err(IndexError::Behind);
             }
-            let (key, value) = entry.into_inner()?;
-            fold.take(&key, &value)?;
+            let rest = self.entries.range((start, Bound::Excluded(MARKER.into())));
+            for entry in rest.take(FOLD_ENTRIES_AT_ONCE) {
+                let (key, value) = entry.into_inner()?;
+                fold.take(&key, &value)?;
+                after = Some(Bound::<fjall::UserKey>::Excluded(key));
+            }
         }
+        fold.take(MARKER, &marker)?;
         table.write(FORGOTTEN, encode(&up_to))?;
         Ok(table.finish()?)
     }
