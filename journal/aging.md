@@ -35,3 +35,23 @@ We first meant to add fields to the charter. But a motion carries the charter, a
 So the rules are a new kind of amendment, which every older program refuses, and which new ones keep out of ledgers until version 3 is in force. They cannot be set in a genesis.
 
 A payment below a least amount is not rejected for good, since a motion may lower that. Exempting change, or payments that add no output, would let anyone make dust in two steps.
+
+## Measured
+
+[`docs/performance.md`](../docs/performance.md#when-the-network-is-old) has the table. On separate machines each node had two cores and 8 GB, and the lab added the link delays. A year cost a validator 423 MB there, against 256.
+
+**The long run** was a tenth of the size that was asked for: 3 million wallets, 7,500 payments a second, a budget of 1 GiB and 200 MiB for the indexes. It kept all 2,000 businesses. Its processors were shared with other work, at a load of 50 to 160 on
+20 cores. The nodes' folders were in memory, because the disk had held up syncs for over 10 s; the archive was on the disk. So its p99 says little. Two earlier tries at 18,000 a second collapsed within two minutes.
+
+- **The log stayed level**, at about 210 MB, and the archive took 4.5 GB.
+- **The folder did not**, and with this workload it cannot. `peak.toml` makes 0.73 more outputs a payment than it spends. At full size those and the genesis are 9.5 GB before any slack, against a budget of 10. At the end a validator had 1,290 MB of created outputs,
+  of which 950 were in segments not yet half spent, and 310 MB of the genesis. A workload with a steady number of unspent outputs was not run.
+- **For eight minutes it closed about 150 ledgers**, with turns of up to 11 s, and 2.7 million payments were given up. It recovered by itself. We did not establish whether other work on the machine was the whole cause.
+- **Memory** rose from 180 to about 250 MB before that, and stayed near 400 MB after it.
+- **The indexes' folder swung between 0.7 and 4 GB.** Our guess is that a fold's one long iterator kept every table that was merged meanwhile, and at 30 ledgers a second tables merge every two seconds.
+  A fold now uses short iterators. Over 1.35 million payments that made no clear difference (at most 286 and 278 MB, under a budget of 60), and the long run was not repeated.
+
+## Left
+
+Headers are not pruned: 316 bytes a ledger is 150 GB a year at 15 ledgers a second. The archive holds no snapshots, so a restore replays from the genesis, at about 7 µs a payment. Indexes cannot start from a snapshot. The outputs of the genesis are kept
+and fetched however many are spent. Each snapshot reads every unspent output. Wallets do not know of least amounts, and neither the simulator, the lab's checker nor the outside check knows the junk rules. The simulator's plans run version 2, so it met merged files only in one campaign of 1,200 seeds.
