@@ -35,8 +35,8 @@ straight to everyone had a p99 of 842 ms against 841: the hop costs nothing, sin
 Shards do what they promise. With lossy firms, nodes fetched 409 batches against 8,113. But a fetch from next door takes only 60 ms, so that bought no
 time, and it cost half as many bytes again at every node, and three times the messages. **Whole copies won**, and `034fec3` removed the shards.
 
-**Real processes.** On separate machines in seven regions, at 6,000 a second, the busiest upload was **2.20** times the payments' bytes, and p99 was 0.81 s
-([`performance.md`](../docs/performance.md)). With 60 validators on twelve cores at 3,000 a second (`3e60660`), forwarders gave 2.31 and a p99 of 0.93 s, against 6.82 and 1.02 s straight
+**Real processes.** On separate machines in seven regions, at 6,000 a second, the busiest upload was **2.20** times the payments' bytes, and p99 was 0.81 s (`bc3bd77`, with
+seals sent to fewer nodes). With 60 validators on twelve cores at 3,000 a second (`3e60660`), forwarders gave 2.31 and a p99 of 0.93 s, against 6.82 and 1.02 s straight
 to everyone. The three schemes met only with 137 nodes on those twelve cores, at 1,500 a second, which overloads them. One run each:
 
 | | µs a payment | messages with batches, in the run | p99 s |
