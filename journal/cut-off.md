@@ -56,3 +56,30 @@ Only the nodes that were cut off said so. `workloads/peak-cuts.toml` has the fir
   eight machines, the p99 was 4.09 s, against 3.86 to 3.90 without.
 - A node that gets through by relays does not notice, by pings, a full cut that follows.
 - The longest waits got longer, from 10 s to between 12 and 21. A client that draws a cut-off node several times running backs off each time, where it used to shun a silent one.
+
+## One detector (`c9732c0`)
+
+Three tests each said `stalled`: the poll above, a slot 2 s overdue with no slice heard, and a slot 6 s overdue. Only the first released waiting clients. It stood down
+in an overload and for a second after any late turn, so a starved node never noticed a cut. It also wanted two thirds silent, and counted only links that were up, so an even
+split, or a cut that closed the connections, released nobody.
+
+Now only a failed poll makes a node stalled: Raft's check quorum, begun by a silent probe as in SWIM, or by an overdue slot. It fails if a blocking set is silent, or if no ledger
+has come for long although they answer. Its timeouts run on a clock in which no gap between turns counts for more than 400 ms, so nothing has to be suspended. Where a third still
+answer, they get twice the time. The first version failed an existing scenario with round trips of 1.8 s, so a poll now outlasts the round trip to the nearest silent peer.
+
+In overloads on two cores it gave one false alarm that we know of, in a run with 3 s ledgers, and none with ledgers back to back.
+
+## Clients drawn to the cut
+
+With Europe cut off from 137 nodes, its clients waited out most of the cut. The nodes were not holding them: on 21 nodes, all ten that were cut off said so within 1.5 s. The cause that
+we could reproduce is in the workloads' rules. A client shuns for 10 s any node that was silent for `retry_s`, which is 1.5 s there, and never one that says "try later". So one slow
+moment in the rest of the network gets every healthy node shunned, and leaves those that refuse at once.
+
+| `small.toml`, Europe cut off for 15 s, one run each | p99 |
+| --- | --- |
+| At 6,000 a second. Europe's part of the tries went from a fifth to nearly half for a second, until its nodes were shunned too | 1.92 s |
+| With six more small firms in Europe, 300 a second, and two other firms paused for 1.2 s during the cut | 12.89 s |
+| The same with `--avoid-stalled` | 3.77 s |
+
+The shipped wallet is not drawn in, since it tries its nodes in turn and stays with the one that answered. The lab's clients keep the rules of the format unless given that flag. Under
+those rules the bar is met only if no payment elsewhere takes 1.5 s when the region goes. That this is what happened on 137 nodes fits their figures, but was not traced there.

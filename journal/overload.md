@@ -194,3 +194,5 @@ starved in different ways, broke no connection.
 - A shortage of processors within seconds of a steep rise in traffic is taken for a rush, for 15 s at least.
 - While ledgers are rationed, a watcher gets half of what a validator of its firm does, or less.
 - No expectation bounds memory. A node remembers every id for 160 s, so minutes on end at 51,000 a second would take some 300 MB more than the first runs did.
+
+This admission has since been replaced: see [`one-rule-for-overload.md`](one-rule-for-overload.md).

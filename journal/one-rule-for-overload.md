@@ -1,0 +1,70 @@
+# One rule for overload
+
+The sequel to [`overload.md`](overload.md), whose code is last in `4739b27`.
+
+## The problem
+
+Admission had some forty constants and five triggers, several of them kept on one or two runs. They were tuned for a ledger every 3 s, and most looked at how long a ledger took to finish.
+A creeping overload was noticed late: in a ramp on two cores, the p99 reached 20 s before anything was refused in earnest.
+
+## Options
+
+| | |
+| --- | --- |
+| A window for each node, raised and halved by delay, as in TCP | Not built. It needs no messages, but shares become equal only after many rounds, and a round can be 3 s |
+| CoDel on a payment's whole wait | Not built. A dead leader or a late firm lengthens that wait too, and refusing does not shorten it |
+| **One explicit rate from the delay in a queue, as in the Rate Control Protocol** | Built. Every node gets every batch, so each can be the router that works out the fair rate |
+
+## The rule
+
+    capacity = what is being served × (1 + (0.7 s − queueing delay) / 2.5 s), and at least half of it
+
+- **The queues** are the batches that wait for their signatures to be checked, and a virtual queue for each ceiling of the charter. None grows while slots stall.
+- **An overload begins** when one holds a second's work more than a pause has just held back. It ends 10 s after the last refusal.
+- **Shares.** Every firm may send the same max-min fair rate. A token bucket keeps a node to its part, and its lower half is for first tries.
+- **Reports.** Nodes go by the least capacity that a blocking set reports, so one liar begins nothing. The rule starts from what is served, with no memory, so junk cannot wind it down.
+
+It has eleven parameters, in `replica/src/admission/limits.rs`, and 700 lines where there were 1,150.
+
+## What went wrong on the way
+
+One or two runs each, so these are leads and not rankings.
+
+- **The busiest node went silent** under the flood of retries. A refusal that names a newer ledger is checked again, and that searched every ledger of the last 160 s. It now searches the new ones (`248ce76`).
+- **Checks at a lower priority** (niceness 7, not 3) kept that node answering, but confirmed 8,000 and 7,300 a second beside 10,300 and 13,400. Dropped.
+- **A slower minority fell behind for good**, by up to 7.5 s, since the rate was what a blocking set could just do. Of ten runs with ledgers back to back, four starved a firm, down to no share at all. Now the slowest node may lower the
+  capacity by a sixth while a queue stands here (`855c1ae`).
+- **A step up from idle** looked like an overload, and its first capacity was a fraction of the truth, because the mean rate still held the idle time.
+
+## Results
+
+`small.toml --ledger-ms 0 --cores 2 --rate 0.275 --wallets 0.05`, under `overload-creeping.toml`, and under `overload.toml` without its last phase and with 5 s before the rush. That offers 28,050 a second, twice the 14,000
+that a ramp held with a p99 within 5 s. Nodes kept their data in memory, since other work stalled the disk. That work also changed the speed of the cores by more than half from minute to minute, so the slower runs were offered
+about three times what they could take. The last column shows it: the load does the same work in every run. The first two runs are of the same admission on a slightly earlier commit.
+
+| `855c1ae`, seed | confirmed a second | of 14,025 | least fair share | p99 from 10 s after | the load's µs a payment |
+| --- | --- | --- | --- | --- | --- |
+| sudden, 1 | 8,720 | 62% | 0.93 | 2.57 s | 209 |
+| sudden, 2 | 9,317 | 66% | 0.94 | 2.33 s | 210 |
+| sudden, 3 | 12,154 | 87% | 0.95 | 2.31 s | 179 |
+| sudden, 4 | 13,289 | 95% | 0.97 | 2.02 s | 152 |
+| sudden, 5 | 10,756 | 77% | 0.95 | 2.65 s | 181 |
+| creeping, 1 | 8,552 | 61% | 0.78 | 2.29 s | 199 |
+| creeping, 2 | 9,122 | 65% | 0.97 | 2.30 s | 211 |
+| creeping, 3 | 12,096 | 86% | 0.96 | 2.22 s | 152 |
+| creeping, 4 | 12,846 | 92% | 0.97 | 1.63 s | 125 |
+
+Of 9 runs (5 sudden, 4 creeping), 2 kept 90% of the rate, 9 starved no firm, and 9 recovered in 10 s; 2 met every expectation. **So the bar of 90% in every run is missed**, and ten seeds of each were not reached.
+
+The old admission (`4739b27`) ran once under each workload in the same minutes, and neither run had ended after 150 s, when it was stopped. In the one that we read, ledgers were on time and took
+ever less, down to 500 payments a second. An earlier commit of it confirmed 13,629 a second of 32,640, with a least share of 0.45, beside 13,700 and 0.49 for the first draft of the new rule.
+
+`stalls.toml` at 9,000 a second refused nothing, in one run. In the simulator, nine scenarios of ceilings, stalls and liars passed on 40 seeds each, for the old rule and for that first draft alike.
+
+## Open
+
+- With a ledger every 3 s on two cores, a sudden rise still gets nodes shunned, since its first ledger takes over 5 s. Least shares were 0.17 to 0.69 in drafts, and 0.32 with the old rule, whose own best runs had over 0.8. The final rule was not run there.
+- The flood of retries takes over a quarter of the two cores.
+- A link that is too thin fills neither kind of queue. Only the bound on pending bytes then refuses.
+- A stall during an overload at a ceiling leaves a backlog that the virtual queue does not see, and that drains by 5% of the rate.
+- The overload report keeps two fields that nobody reads, and its capacity is now for a second. An older node takes that for a third as much.
