@@ -71,7 +71,7 @@ In overloads on two cores it gave one false alarm that we know of, in a run with
 
 ## Clients drawn to the cut
 
-With Europe cut off from 137 nodes, its clients waited out most of the cut. The nodes were not holding them: on 21 nodes, all ten that were cut off said so within 1.5 s. The cause that
+With Europe cut off from 137 nodes, its clients waited out most of the cut. The nodes were not holding them: on 21 nodes, all ten that were cut off said so within 2 s. The cause that
 we could reproduce is in the workloads' rules. A client shuns for 10 s any node that was silent for `retry_s`, which is 1.5 s there, and never one that says "try later". So one slow
 moment in the rest of the network gets every healthy node shunned, and leaves those that refuse at once.
 

@@ -40,7 +40,7 @@ One or two runs each, so these are leads and not rankings.
 
 `small.toml --ledger-ms 0 --cores 2 --rate 0.275 --wallets 0.05`, under `overload-creeping.toml`, and under `overload.toml` without its last phase and with 5 s before the rush. That offers 28,050 a second, twice the 14,000
 that a ramp held with a p99 within 5 s. Nodes kept their data in memory, since other work stalled the disk. That work also changed the speed of the cores by more than half from minute to minute, so the slower runs were offered
-about three times what they could take. The last column shows it: the load does the same work in every run. The first two runs are of the same admission on a slightly earlier commit.
+about three times what they could take. The last column shows it: the load does about the same work in every run. The runs of seed 1 are of the same admission on a slightly earlier commit.
 
 | `855c1ae`, seed | confirmed a second | of 14,025 | least fair share | p99 from 10 s after | the load's µs a payment |
 | --- | --- | --- | --- | --- | --- |
@@ -49,12 +49,14 @@ about three times what they could take. The last column shows it: the load does 
 | sudden, 3 | 12,154 | 87% | 0.95 | 2.31 s | 179 |
 | sudden, 4 | 13,289 | 95% | 0.97 | 2.02 s | 152 |
 | sudden, 5 | 10,756 | 77% | 0.95 | 2.65 s | 181 |
+| sudden, 6 | 11,375 | 81% | 0.94 | 2.41 s | 179 |
 | creeping, 1 | 8,552 | 61% | 0.78 | 2.29 s | 199 |
 | creeping, 2 | 9,122 | 65% | 0.97 | 2.30 s | 211 |
 | creeping, 3 | 12,096 | 86% | 0.96 | 2.22 s | 152 |
 | creeping, 4 | 12,846 | 92% | 0.97 | 1.63 s | 125 |
+| creeping, 5 | 9,949 | 71% | 0.38 | 2.48 s | 166 |
 
-Of 9 runs (5 sudden, 4 creeping), 2 kept 90% of the rate, 9 starved no firm, and 9 recovered in 10 s; 2 met every expectation. **So the bar of 90% in every run is missed**, and ten seeds of each were not reached.
+Of 11 runs (6 sudden, 5 creeping), 2 kept 90% of the rate, 10 starved no firm, and 11 recovered in 10 s; 2 met every expectation. **So the bar of 90% in every run is missed**, and ten seeds of each were not reached.
 
 The old admission (`4739b27`) ran once under each workload in the same minutes, and neither run had ended after 150 s, when it was stopped. In the one that we read, ledgers were on time and took
 ever less, down to 500 payments a second. An earlier commit of it confirmed 13,629 a second of 32,640, with a least share of 0.45, beside 13,700 and 0.49 for the first draft of the new rule.
@@ -63,7 +65,9 @@ ever less, down to 500 payments a second. An earlier commit of it confirmed 13,6
 
 ## Open
 
-- With a ledger every 3 s on two cores, a sudden rise still gets nodes shunned, since its first ledger takes over 5 s. Least shares were 0.17 to 0.69 in drafts, and 0.32 with the old rule, whose own best runs had over 0.8. The final rule was not run there.
+- With a ledger every 3 s on two cores, a sudden rise still gets nodes shunned, since its first ledger takes over 5 s. The least share was 0.42 at `855c1ae`, and 0.32 with the old rule, whose own best runs had over 0.8.
+- **At the ceiling of 3 s ledgers it is less fair than the old rule.** With ledgers of 8 MiB it confirmed 13,135 a second, but the busiest firm got 0.24 of its share, where the old gave 0.97. The likely cause is the
+  standing queue: whatever stands at a ceiling waits a whole ledger more, and its node is shunned.
 - The flood of retries takes over a quarter of the two cores.
 - A link that is too thin fills neither kind of queue. Only the bound on pending bytes then refuses.
 - A stall during an overload at a ceiling leaves a backlog that the virtual queue does not see, and that drains by 5% of the rate.
