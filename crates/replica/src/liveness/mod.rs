@@ -204,9 +204,8 @@ impl Liveness {
         // Nor may an answered poll run on, since it would not notice a new cut. While a slot is overdue the next poll
         // follows at once, so there the timeout is what spaces them.
         let is_cleared = reach == Reach::Direct && overdue_ms < OVERDUE_MS;
-        if !(has_healed || is_cleared)
-            && !is_due(cx, now_ms, poll.began_ms + self.poll_timeout_ms(cx, silent))
-        {
+        let ends_early = has_healed || is_cleared;
+        if !ends_early && !is_due(cx, now_ms, poll.began_ms + self.poll_timeout_ms(cx, silent)) {
             return Vec::new();
         }
         let was_stalled = self.is_stalled();
