@@ -30,7 +30,7 @@ the peers that expose an old disk, and a statement that was still held at a cras
 
 The pace had four rules and five constants, and went by the length of a turn. That includes the sync, so a disk that takes 4 ms would have ended all overlap on an idle machine.
 It now goes by how late the node's ticks are, which is 0.13 to 0.2 ms on a quiet machine, 2 ms on a full one, and 6 ms on one that is falling behind. The interval is at least a factor times that.
-On one machine without AVX-512, for 24 s each, at `a73c262`, leaving out two rounds in which its host starved it (4.1 s before, 5.5 to 8.4 s after):
+On one machine without AVX-512, for 24 s each, at `7531b3a`, leaving out two rounds in which its host starved it (4.1 s before, 5.5 to 8.4 s after):
 
 | factor | p99 s | ledgers | first ballots |
 | --- | --- | --- | --- |
@@ -44,6 +44,14 @@ was why a share of 29% was unsteady. Advice is now bounded by the advice before 
 27% then gave 0.80 s and 34% gave 0.81, for 1.65 and 1.56 times the payments' bytes (three fifths of the traffic was recorded). A faster pace buys so little that we chose 40%.
 
 A review found that one firm that always advised a second could nearly treble the interval, since honest leaders won back only an eighth at a time. They now take whole steps until they are within half of their aim.
+
+**The first seconds.** On one machine p99 was then still 2.89, 3.21 and 4.46 s, against 2.45, 2.25 and 2.16 for one slot at a time, though the median had fallen from 1.6 s to 1.0. All the slow ledgers were in the first six seconds. A new
+network began at 30 ms, and a whole window begins before any slower advice can arrive. It now begins at 250 ms.
+
+## Ordinary packets
+
+Most of our runs have 60,000-byte packets. With 1,500 bytes and no loss, p99 was 1.20 s, and the busiest firm's median was 0.95 against 0.69. Its links had windows of about 13 packets, and some were paced at 2 Mbit/s,
+so a 20 KB batch that was cut just in time came too late. Cutting at 4 KB gave 1.02 s. That would be far too many batches at 100,000 a second, so a lane with 3 KB cuts at most six times in an interval.
 
 ## Failed leaders
 
@@ -71,3 +79,5 @@ that had been cut off had missed some penalties. Each such slot then gave the tw
 | Each proposal names the leaders that failed, as in Aptos | All agree, but a liar can frame whom it likes. Not built. |
 | Nodes tell a leader that they pass it over, and on a blocking set's word it stands down | Converges, but needs a new message. Not built. |
 | **A leader that made no proposal at all is let off once** | Such slots fall on leaders at random, so seldom twice on one. A silent liar wastes one more turn. |
+
+The next run had 0.90 s in that calm, and passed every phase.
