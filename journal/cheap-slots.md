@@ -46,7 +46,7 @@ was why a share of 29% was unsteady. Advice is now bounded by the advice before 
 A review found that one firm that always advised a second could nearly treble the interval, since honest leaders won back only an eighth at a time. They now take whole steps until they are within half of their aim.
 
 **The first seconds.** On one machine p99 was then still 2.89, 3.21 and 4.46 s, against 2.45, 2.25 and 2.16 for one slot at a time, though the median had fallen from 1.6 s to 1.0. All the slow ledgers were in the first six seconds. A new
-network began at 30 ms, and a whole window begins before any slower advice can arrive. It now begins at 250 ms.
+network began at 30 ms, and a whole window begins before any slower advice can arrive. It now begins at 250 ms, and the same comparison gave 1.96, 1.30 and 1.31 s against 2.22, 2.24 and 2.08.
 
 ## Ordinary packets
 

@@ -26,3 +26,8 @@ The full-size run was not timed against the commit before, so the cost of the ch
 
 **What keeps it so.** `crates/replica/tests/components_stay_apart.rs` fails if a fourth file names `Replica`, a component shows a field or uses another, or anything but
 the router syncs. Components are tested alone on `crates/replica/src/test_node`, which gives one a view and a context over a store in memory.
+
+## Timed against the commit before
+
+`3ef5150` and `826308e` took turns on one 32-core machine, with 3 s ledgers and `peak.toml --time 0.1`. The p99 was 3.82, 3.85 and 3.84 s against 3.85, 3.83 and 3.82, so it is no slower. But
+a payment cost the median validator 19.6, 20.5 and 20.1 µs against 19.0, 19.9 and 19.1, which is **3 to 5% dearer**. The host held the machine up for longer in two of its three runs, which may be part of that.
