@@ -46,10 +46,40 @@ A payment below a least amount is not rejected for good, since a motion may lowe
 - **The log stayed level**, at about 210 MB, and the archive took 4.5 GB.
 - **The folder did not**, and with this workload it cannot. `peak.toml` makes 0.73 more outputs a payment than it spends. At full size those and the genesis are 9.5 GB before any slack, against a budget of 10. At the end a validator had 1,290 MB of created outputs,
   of which 950 were in segments not yet half spent, and 310 MB of the genesis. A workload with a steady number of unspent outputs was not run.
-- **For eight minutes it closed about 150 ledgers**, with turns of up to 11 s, and 2.7 million payments were given up. It recovered by itself. We did not establish whether other work on the machine was the whole cause.
+- **For eight minutes it closed about 150 ledgers**, with turns of up to 39 s, and 2.7 million payments were given up. It recovered by itself. See [below](#the-standstill).
 - **Memory** rose from 180 to about 250 MB before that, and stayed near 400 MB after it.
 - **The indexes' folder swung between 0.7 and 4 GB.** Our guess is that a fold's one long iterator kept every table that was merged meanwhile, and at 30 ledgers a second tables merge every two seconds.
   A fold now uses short iterators. Over 1.35 million payments that made no clear difference (at most 286 and 278 MB, under a budget of 60), and the long run was not repeated.
+
+**A kept disk at full size** (`6ccf12e`; 30 million wallets, 20 million payments behind, 15 nodes on 12 cores of a busy machine) voted 22.9 s after its start, against a goal of 15. It took 13.0 s to fetch the snapshot, 0.7 s to reopen,
+and 9.2 s to replay the 1,243 ledgers after it. It fell behind once more for 2 s, and voted steadily from 26.3 s. These times are from its log: a time limit ended the run after the load and before the check, so there is no p99, no time for the
+whole history and no verdict.
+
+## The standstill
+
+The likeliest cause is that the lab's own clients starved the nodes of processors, on a machine that had none to spare. The run kept no scheduler figures, so this rests on its report and on a reproduction.
+
+- **The replicas were waiting, not computing.** In those minutes one validator's slow turns added up to 300 s. Its replica thread used 205 s of CPU in the whole run, about what the healthy part alone takes. All five nodes slowed together.
+- **Nothing points to the store.** The last snapshot was done on every node 20 s before the standstill began, and the disk keeper went on with its rounds throughout. The catalog and the kept seals are not locked
+  while they are saved or synced. A second network on other cores of the same machine had no slow turn in its first five minutes.
+- **The clients' work grew with the stall.** Each unanswered payment is sent again every 5 s for 120 s, so 7,500 new payments a second became 57 million retries, and up to 330,000 refusals a second. The load ran at niceness -10, and the nodes at 5 and above:
+  28 times the weight or more. Even the load was 2.2 s late at p99.
+
+To reproduce it, at `6ccf12e` with no archive and no budget, the five nodes were stopped for 40 s under the same load. They shared five cores with it and with other work. Each column is one run.
+
+| the load's priority | as usual, above the nodes | the nodes' own |
+| --- | --- | --- |
+| Cores after the pause: the load; the five replicas together | 1.2 to 1.8; 0.04 to 0.11 | 0.5 to 0.7; 0.34 to 0.55 |
+| Confirmed a second | 2,600 at best, **falling to about 300 until the load ended**, 156 s later | 13,000 to 17,000, and **7,500 again after 30 s** |
+| Never confirmed, of 1.62 million | 1.33 million | 0.08 million |
+
+In the first minute of the left column, the replicas spent about 70% of their time ready to run and waiting for a processor. With more to spare, three runs of `fdb5db9` recovered from that pause within 10 to 40 s, at either priority.
+
+**What this does not show.** The reproduction's turns took up to 1.2 s, and 5 s in another run on two cores, not 39. A background thread that is starved while it holds a lock could explain the rest, and was not ruled out. The right column is also helped by
+slower retries. After a pause of 80 s, with the load's two threads on other cores than the nodes, one run was back to its usual use of processors in 30 s, and in another ledgers were quick again but the load was still busy with retries when it was ended, after 45 s. On two shared cores neither priority recovered:
+the load spent itself on its own timers. Clients on machines of their own were not tried.
+
+Nothing was changed. Without its priority the load would time payments late in every other run, and fewer retries would make the fault tests easier.
 
 ## Left
 
