@@ -323,7 +323,7 @@ impl Slot {
         let prepared = self.balloting.confirmed_prepared().map(|high| high.value);
         let committed = self.balloting.committed_to(value);
         self.externalized().or(prepared) == Some(value)
-            || !committed.is_empty() && self.trust.holds_any_quorum(&committed)
+            || !committed.is_empty() && !self.trust.greatest_quorum(&committed).is_empty()
     }
 
     /// Whether the slot seems stuck on a lock on `value`, which we could help to prepare if we found the value valid.

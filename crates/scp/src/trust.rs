@@ -58,9 +58,9 @@ impl Trust {
             && self.fbas.has_quorum_for(self.node, nodes, settled)
     }
 
-    /// Whether `nodes` hold a quorum, ours or not.
-    pub fn holds_any_quorum(&self, nodes: &NodeSet) -> bool {
-        !self.fbas.greatest_quorum(nodes, &NodeSet::EMPTY).is_empty()
+    /// The union of the quorums among `nodes`, ours or not.
+    pub fn greatest_quorum(&self, nodes: &NodeSet) -> NodeSet {
+        self.fbas.greatest_quorum(nodes, &NodeSet::EMPTY)
     }
 
     pub fn is_blocking(&self, nodes: &NodeSet) -> bool {

@@ -91,8 +91,9 @@ impl Balloting {
         let active = self
             .tally
             .who(|said| said.ballot().counter >= self.counter());
-        trust.is_quorum(&active, &NodeSet::EMPTY)
-            && trust.holds_any_quorum(&((trust.counted - active) | nodes))
+        // A liar that needs nobody is a quorum by itself, and shows nothing by that.
+        let others_quorum = trust.greatest_quorum(&((trust.counted - active) | nodes));
+        trust.is_quorum(&active, &NodeSet::EMPTY) && !(others_quorum - nodes).is_empty()
     }
 
     pub(super) fn accept_prepared(
