@@ -112,3 +112,8 @@ It covered overlapping slots, the early vote, the fence, snapshots, motions and 
 - It demanded skipped ledgers of a node that was expelled while it fetched them (seed 4205399 at `d6dba67`). A change of map now starts the healing over there too.
 - It counted on the override of a node's amnesia to get another past an old map, and then did not give it (seed 70321262 at `cabd869`).
 - Its `Quorum` oracle did not know that a firm's newer set proves history (seeds 4900696 and 5001098 at `d6dba67`).
+
+## A lone survivor that was a liar
+
+Believing the last survivor of a quorum was itself wrong at first. Any quorum among the dropped-out nodes and the claimants would do, so a liar whose own set needs nobody passed for one, and could
+bind a node to its value for good. The model check of the lopsided pair found it. The quorum must now hold a node that has dropped out.

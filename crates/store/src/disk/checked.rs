@@ -3,15 +3,48 @@
 
 use std::io::{self, BufReader, Read, Write};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_replica::StorageError;
 
-use super::Handle;
+use super::{Files, Handle};
+use crate::{FORMAT_VERSION, Name};
 
 const PIECE_BYTES: usize = 1 << 20;
 const CHECKSUM_BYTES: u64 = 4;
 
+impl Files {
+    /// Durably replaces a file by the format's version, `item`, and a checksum of both.
+    pub fn save(&self, name: Name, item: &impl BorshSerialize) -> Result<(), StorageError> {
+        let draft = self.draft(name)?;
+        write(&draft, |writer| (FORMAT_VERSION, item).serialize(writer))?;
+        self.publish(&draft)?;
+        self.sync_names()
+    }
+
+    /// What [`Files::save`] wrote, unless it is missing or damaged.
+    pub fn load<T: BorshDeserialize>(&self, name: Name) -> Result<Option<T>, StorageError> {
+        let Some(file) = self.open(name)? else {
+            return Ok(None);
+        };
+        // The first pass keeps damaged bytes from the decoder.
+        let item = match read(&file, |reader| u8::deserialize_reader(reader).ok())?.flatten() {
+            Some(FORMAT_VERSION) => read(&file, |reader| {
+                borsh::from_reader::<_, (u8, T)>(reader).ok()
+            })?
+            .flatten()
+            .map(|(_, item)| item),
+            Some(version) => return Err(crate::other_format(name, version)),
+            None => None,
+        };
+        if item.is_none() {
+            tracing::warn!("{name} is damaged");
+        }
+        Ok(item)
+    }
+}
+
 /// Writes what `fill` gives it to an empty file.
-pub(super) fn write(
+fn write(
     file: &Handle,
     fill: impl FnOnce(&mut Writer) -> io::Result<()>,
 ) -> Result<(), StorageError> {
@@ -30,7 +63,7 @@ pub(super) fn write(
 }
 
 /// What `parse` makes of the file's bytes. `None` if those are damaged.
-pub(super) fn read<T>(
+fn read<T>(
     file: &Handle,
     parse: impl FnOnce(&mut BufReader<Reader>) -> T,
 ) -> Result<Option<T>, StorageError> {

@@ -3,11 +3,10 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_replica::StorageError;
 
-use super::{Disk, File, checked};
-use crate::{FORMAT_VERSION, Name};
+use super::{Disk, File};
+use crate::Name;
 
 /// A long write is handed to the disk in pieces of this size, so that others' syncs can get in between.
 const WRITE_BACK_BYTES: usize = 1 << 20;
@@ -120,36 +119,6 @@ impl Files {
         drafts
             .iter()
             .try_for_each(|name| self.0.remove(name).map_err(|error| explain(name, error)))
-    }
-
-    /// Durably replaces a file by the format's version, `item`, and a checksum of both.
-    pub fn save(&self, name: Name, item: &impl BorshSerialize) -> Result<(), StorageError> {
-        let draft = self.draft(name)?;
-        checked::write(&draft, |writer| (FORMAT_VERSION, item).serialize(writer))?;
-        self.publish(&draft)?;
-        self.sync_names()
-    }
-
-    /// What [`Files::save`] wrote, unless it is missing or damaged.
-    pub fn load<T: BorshDeserialize>(&self, name: Name) -> Result<Option<T>, StorageError> {
-        let Some(file) = self.open(name)? else {
-            return Ok(None);
-        };
-        // The first pass keeps damaged bytes from the decoder.
-        let item =
-            match checked::read(&file, |reader| u8::deserialize_reader(reader).ok())?.flatten() {
-                Some(FORMAT_VERSION) => checked::read(&file, |reader| {
-                    borsh::from_reader::<_, (u8, T)>(reader).ok()
-                })?
-                .flatten()
-                .map(|(_, item)| item),
-                Some(version) => return Err(crate::other_format(name, version)),
-                None => None,
-            };
-        if item.is_none() {
-            tracing::warn!("{name} is damaged");
-        }
-        Ok(item)
     }
 }
 
