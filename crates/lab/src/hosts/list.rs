@@ -93,7 +93,7 @@ pub fn place(list: &str, network: &Network, shares: &EntryShares) -> anyhow::Res
         .firms
         .push(firm);
     }
-    // One host can decide about 130,000 payments a second, so a host that is left over helps with the busiest firm.
+    // One host can decide about 100,000 payments a second, so a host that is left over helps with the busiest firm.
     for host in (0..hosts.len()).filter(|host| listed[*host].has_load) {
         if hosts[host].firms.is_empty() {
             let carried = shares.divided(|firm| carriers(&hosts, firm));
