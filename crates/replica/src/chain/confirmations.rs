@@ -1,14 +1,14 @@
 //! The ids of recently confirmed payments, without which a copy could not be told from a double spend.
 //!
-//! Every payment is added, but few are ever looked up here. So ids go into one hash table after another, each small
-//! enough to be filled in the cache, and dropped whole. A look-up tries them in turn.
+//! Ids go into one hash table after another, and each table is dropped whole. A look-up tries them in turn, at a cache
+//! miss each. So a new table is sized by how many ids are remembered, which keeps them few at any rate of payments.
 
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
 use trellis_ledger::{Charter, Confirmation, Hash, Header, State};
 
-use super::limits::{IDS_PER_INDEX, REMEMBERED_MS, REMEMBERED_WINDOWS};
+use super::limits::{IDS_PER_INDEX, INDEX_DIVISOR, REMEMBERED_MS, REMEMBERED_WINDOWS};
 use crate::rng::first_u64;
 use crate::{Answer, History, StorageError, TryLater};
 
@@ -212,8 +212,9 @@ impl RecentConfirmations {
     fn index_with_room(&mut self) -> &mut Index {
         let newest = self.indexes.front();
         if newest.is_none_or(|index| index.places.len() == index.places.capacity()) {
+            let remembered: usize = self.pages.iter().map(|page| page.confirmations.len()).sum();
             self.indexes.push_front(Index {
-                places: HashTable::with_capacity(IDS_PER_INDEX),
+                places: HashTable::with_capacity(IDS_PER_INDEX.max(remembered / INDEX_DIVISOR)),
                 last_sequence: newest.map_or(0, |index| index.last_sequence),
             });
         }

@@ -14,8 +14,10 @@ pub(super) const REMEMBERED_MS: u64 = 20_000;
 /// ...and for how many windows of ledgers after that. These are for the clients of a stalled network, whose next close time
 /// leaps ahead.
 pub(super) const REMEMBERED_WINDOWS: u64 = 8;
-/// What a hash table of 65,536 places holds. At 600 KB it fits a core's cache.
+/// An index of recent ids has room for at least this many, which is what a hash table of 65,536 places holds...
 pub(super) const IDS_PER_INDEX: usize = 57_344;
+/// ...and for at least those that are remembered, divided by this.
+pub(super) const INDEX_DIVISOR: usize = 3;
 
 /// How far a close time may be ahead of our wall clock, if it does not follow from the tip's.
 pub(super) const MAX_CLOSE_TIME_LEAD_MS: u64 = 1_000;
