@@ -7,6 +7,33 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 
 ## The latest runs
 
+At `dfdba71`, with version 3 of the protocol and `ledger_ms = 0`. Each was run once, with a fresh seed, one after the other on 32 cores that other work kept busy too: the load was 50 to 150.
+Whoever ran them had read the nodes' code, and changed no rule of the checker. `small` had `-repeat 2 -hold 2s`, and `meridian` the flags of the check's README.
+
+| network | seed | payments sent | applied | exchanges | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `small` | 557480005 | 128,144 | 117,919 | 589,696 | 1,004 | 199 | **all 30 held** |
+| `meridian` | 893818536 | 121,649 | 71,176 | 897,191 | 590 | 766 | **all 30 held** |
+
+| the longest wait, in ms | `small` | `meridian` |
+| --- | --- | --- |
+| at a validator that is cut off | 1,198 | 1,754 |
+| at a validator that is not heard | 1,217 | 1,484 |
+| at a watcher that is cut off | 899 | 1,437 |
+| at a watcher that is not heard | 1,401 | 1,173 |
+| at a node in a network cut in half, which is not judged | 4,000 | 5,010 |
+| from the end of a cut until the node confirms a new payment | 3,403 | 3,451 |
+
+**`meridian` was slow to come back.** After the third loss of power in a row, with one top firm's disks put back, it took 91 s of the 120 allowed until every node served and voted.
+Other faults took up to 20 s. 137 nodes on one busy machine may explain that, but the cause was not established. Many payments expired in that run, and were told so.
+
+**An earlier run broke `cut-off`:** `quick` at `f0a292a`, seed 1514219398. A validator that was unheard twice in a row took 4.5 s to find out the second time, because
+[an answered poll ran on](bugs-found.md#a-second-reading-by-someone-who-wrote-none-of-it). With that mended, the same seed held all 30.
+
+Still not tried from outside: full disks, rotten files, wrong clocks, motions, restarts and the gateway.
+
+## The third runs with 29 promises
+
 The two findings of the [runs before](#the-second-runs-with-29-promises) were fixed in `88669e3`. These runs are on its nodes, once each, with fresh seeds and the checker
 unchanged, by someone who read none of the nodes' code. They ran at the same time on 22 cores, and the load averaged 45 on 32.
 
