@@ -131,8 +131,10 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `d6dba67` | about 75,000 from 4200000, and 26 on `meridian.toml` | 9: four stalls, two statements out of order and three false alarms; since fixed | |
 | `cabd869` | 188,800 from 70040000, in runs of 100: 5.8 million ledgers, 4.8 million faults | 12: two hangs, three stalls, five statements out of order, a close time that could not rise and a false alarm; since fixed | 103 s |
 | `cabd869` | 200 from 70000000 on `meridian.toml`: 5,958 ledgers, 3,702 faults | 8, all statements out of order; since fixed | 19 s |
+| `d66b67e` | **204** from 80000000 on `meridian.toml`: 6,515 ledgers, 4,159 faults | **none** | 27 s |
+| `d66b67e` | 36,400 from 80040000 | none | |
 
-None of those from `9ba9e5d` on forked, lost data or gave a wrong answer. But each campaign found new stalls, so a clean one with overlapping slots is still owed.
+None of those from `9ba9e5d` on forked, lost data or gave a wrong answer. But each large campaign found new stalls, so 200,000 clean seeds with overlapping slots are still owed.
 A seed now takes 0.33 core-seconds, and about 75 on `meridian.toml`.
 
 Between `4006d7d` and `99cc234` the replica changed once, for keys that leave the map, which drawn runs did not have then. The first 20,000 of those seeds gave the same digest
