@@ -117,3 +117,7 @@ It covered overlapping slots, the early vote, the fence, snapshots, motions and 
 
 Believing the last survivor of a quorum was itself wrong at first. Any quorum among the dropped-out nodes and the claimants would do, so a liar whose own set needs nobody passed for one, and could
 bind a node to its value for good. The model check of the lopsided pair found it. The quorum must now hold a node that has dropped out.
+
+## Still open
+
+In seed 91119265 at `435d607`, node 0 does not serve ledger 9 long after the healing. It was the one failure in 158,600 fresh seeds there, and has not been looked into.

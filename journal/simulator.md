@@ -132,7 +132,8 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `cabd869` | 188,800 from 70040000, in runs of 100: 5.8 million ledgers, 4.8 million faults | 12: two hangs, three stalls, five statements out of order, a close time that could not rise and a false alarm; since fixed | 103 s |
 | `cabd869` | 200 from 70000000 on `meridian.toml`: 5,958 ledgers, 3,702 faults | 8, all statements out of order; since fixed | 19 s |
 | `d66b67e` | **204** from 80000000 on `meridian.toml`: 6,515 ledgers, 4,159 faults | **none** | 27 s |
-| `d66b67e` | 36,400 from 80040000 | none | |
+| `d66b67e` | 42,000 from 80040000 | none | |
+| `435d607` | 131,100 from 91000000, 12,600 from 92040000 and 14,900 from 92080000 | **1: 91119265**, a node that did not serve again after the healing. It is not diagnosed | |
 
 None of those from `9ba9e5d` on forked, lost data or gave a wrong answer. But each large campaign found new stalls, so 200,000 clean seeds with overlapping slots are still owed.
 A seed now takes 0.33 core-seconds, and about 75 on `meridian.toml`.
