@@ -120,4 +120,4 @@ bind a node to its value for good. The model check of the lopsided pair found it
 
 ## Still open
 
-In seed 91119265 at `435d607`, node 0 does not serve ledger 9 long after the healing. It was the one failure in 158,600 fresh seeds there, and has not been looked into.
+In seed 91119265 at `435d607`, the network closes no ledger after the healing: four nodes of five are up and voting, and slot 8 is still being prepared in round 34. It was the one failure in 158,600 fresh seeds there, and has not been looked into.

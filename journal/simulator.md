@@ -133,7 +133,7 @@ Each fix changes what a seed does, so a campaign speaks only for its commit.
 | `cabd869` | 200 from 70000000 on `meridian.toml`: 5,958 ledgers, 3,702 faults | 8, all statements out of order; since fixed | 19 s |
 | `d66b67e` | **204** from 80000000 on `meridian.toml`: 6,515 ledgers, 4,159 faults | **none** | 27 s |
 | `d66b67e` | 42,000 from 80040000 | none | |
-| `435d607` | 131,100 from 91000000, 12,600 from 92040000 and 14,900 from 92080000 | **1: 91119265**, a node that did not serve again after the healing. It is not diagnosed | |
+| `435d607` | 131,100 from 91000000, 12,600 from 92040000 and 14,900 from 92080000 | **1: 91119265**, a stall of the whole network after the healing. It is not diagnosed | |
 
 None of those from `9ba9e5d` on forked, lost data or gave a wrong answer. But each large campaign found new stalls, so 200,000 clean seeds with overlapping slots are still owed.
 A seed now takes 0.33 core-seconds, and about 75 on `meridian.toml`.
