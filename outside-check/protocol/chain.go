@@ -116,9 +116,7 @@ func (c *Chain) Append(raw []byte) error {
 	if err := c.apply(payments, ledger.Results.Applied, closeTime); err != nil {
 		return err
 	}
-	if c.Rulebooks[parent.Sequence].Charter.Protocol >= 3 {
-		c.mergePages()
-	}
+	c.mergePages()
 	at := moment{ledger.Value.Sequence, closeTime}
 	next := c.Edits.advance(c.Network, inForce{c.Maps[parent.Sequence], c.Rulebooks[parent.Sequence]}, ledger.Batches, at)
 	c.Maps, c.Rulebooks = append(c.Maps, next.TrustMap), append(c.Rulebooks, next.rules)

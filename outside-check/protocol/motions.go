@@ -107,6 +107,9 @@ func (e *Edits) advance(network Hash, m inForce, batches []Batch, at moment) inF
 	chosen := e.Motions.firstReady(m.TrustMap, at.closeTime)
 	if chosen != nil && e.changesAt == 0 {
 		e.changesAt = at.sequence + m.rules.Charter.Window() - 1
+		if a := chosen.Edit.Change.Amend; a != nil && a.SetCharter == nil {
+			e.changesAt = at.sequence
+		}
 	}
 	if e.changesAt != at.sequence {
 		return m

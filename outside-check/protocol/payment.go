@@ -24,27 +24,27 @@ type Payment struct {
 	Signers    []Key
 	Reference  []byte
 	Signatures []Signature
-	// Nil in version 1.
+	// Nil in format 1.
 	Later *Later
 }
 
-// Later is what a payment has from version 2 on.
+// Later is what a payment has from format 2 on.
 type Later struct {
-	Version   byte
+	Format    byte
 	Extension []byte
 }
 
-func (p *Payment) version() byte {
+func (p *Payment) format() byte {
 	if p.Later == nil {
 		return 1
 	}
-	return p.Later.Version
+	return p.Later.Format
 }
 
 // speaksFor says whether the owner is a signer, or a joint address of which enough keys are.
 func (p *Payment) speaksFor(owner Key) bool {
 	var sets []KeySet
-	if p.version() != 2 || Decode(p.Later.Extension, &sets) != nil {
+	if p.format() != 2 || Decode(p.Later.Extension, &sets) != nil {
 		sets = nil
 	}
 	return slices.Contains(p.Signers, owner) || slices.ContainsFunc(sets, func(set KeySet) bool {
@@ -58,7 +58,7 @@ var errMalformed = errors.New("malformed payment")
 func EndToEnd[T any](items []T) []byte { return Encode(items)[4:] }
 
 func (p *Payment) body() []byte {
-	counts := []byte{p.version(), byte(len(p.Inputs)), byte(len(p.Outputs)), byte(len(p.Changes)), byte(len(p.Signers)), byte(len(p.Reference))}
+	counts := []byte{p.format(), byte(len(p.Inputs)), byte(len(p.Outputs)), byte(len(p.Changes)), byte(len(p.Signers)), byte(len(p.Reference))}
 	var extension []byte
 	if p.Later != nil {
 		extension = append(Encode(uint16(len(p.Later.Extension))), p.Later.Extension...)

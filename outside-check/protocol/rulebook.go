@@ -9,6 +9,13 @@ import (
 type Rulebook struct {
 	Charter Charter
 	Assets  []AssetRules
+	Junk    JunkRules
+}
+
+// JunkRules are hashed, but no run here amends them, so the replay does not apply them.
+type JunkRules struct {
+	GrowthPerS, GrowthBurst uint32
+	MinAmounts              []uint64
 }
 
 type AssetRules struct {
@@ -87,7 +94,7 @@ var codePattern = regexp.MustCompile(`^[A-Z0-9]{1,12}$`)
 
 // amended is the rulebook that an amendment leaves, or nil if the amendment lapses.
 func (r *Rulebook) amended(a *Amendment) *Rulebook {
-	next := &Rulebook{r.Charter, slices.Clone(r.Assets)}
+	next := &Rulebook{r.Charter, slices.Clone(r.Assets), r.Junk}
 	switch {
 	case a.AddAsset != nil:
 		added := *a.AddAsset

@@ -15,7 +15,7 @@ type Rejection struct {
 
 // Lasting says whether no later ledger can apply the payment either.
 func (r Rejection) Lasting() bool {
-	return !slices.Contains([]string{"too_early", "unknown_input", "supply_overflow", "unknown_asset", "missing_issuer", "newer_version"}, r.Reason)
+	return !slices.Contains([]string{"too_early", "unknown_input", "supply_overflow", "unknown_asset", "missing_issuer", "newer_format"}, r.Reason)
 }
 
 // Faults lists every rule but that of signatures which a payment breaks in the ledger after `parent`, closing at `closeTime`.
@@ -27,8 +27,8 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 	} else if p.Expiry-closeTime > c.Genesis.Charter.MaxLifetime {
 		faults = append(faults, Rejection{Reason: "too_early"})
 	}
-	if uint16(p.version()) > min(c.Rulebooks[parent].Charter.Protocol, 2) {
-		return append(faults, Rejection{Reason: "newer_version"})
+	if p.format() > 2 {
+		return append(faults, Rejection{Reason: "newer_format"})
 	}
 	faults = append(faultsOfForm(p, c.Rulebooks[parent].Assets), faults...)
 	var inputs []Output

@@ -39,7 +39,7 @@ export interface Payment {
   /** Addresses. */
   signers: string[];
   reference: Uint8Array;
-  /** Those of the joint addresses that it spends from. With this field it needs version 2 of the protocol. */
+  /** Those of the joint addresses that it spends from. */
   keySets?: KeySet[];
   /** One for each signer. */
   signatures: Hex[];
@@ -49,12 +49,12 @@ export interface Payment {
 export const MAX_PARTS = 255;
 export const MAX_REFERENCE_BYTES = 64;
 
-const [FIRST_VERSION, JOINT_VERSION] = [1, 2];
+const [PLAIN_FORMAT, JOINT_FORMAT] = [1, 2];
 const UNSIGNED = "00".repeat(64);
 const address = adapt(hex32, addressOf, keyOf);
 const output = struct({ owner: address, asset: u16, amount });
 const supplyChange = struct({ asset: u16, issued: amount, redeemed: amount });
-const head = struct({ version: u8, inputs: u8, outputs: u8, changes: u8, signers: u8, reference: u8 });
+const head = struct({ format: u8, inputs: u8, outputs: u8, changes: u8, signers: u8, reference: u8 });
 
 const extension: Codec<KeySet[]> = {
   write(sets, out) {
@@ -66,8 +66,8 @@ const extension: Codec<KeySet[]> = {
 };
 
 function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
-  const isKnown = counts.version === FIRST_VERSION || counts.version === JOINT_VERSION;
-  check(isKnown, "malformed", `the payment has version ${counts.version}, which this SDK cannot read`);
+  const isKnown = counts.format === PLAIN_FORMAT || counts.format === JOINT_FORMAT;
+  check(isKnown, "malformed", `the payment has format ${counts.format}, which this SDK cannot read`);
   const isInRange = counts.changes <= 4 && counts.signers <= 16 && counts.reference <= MAX_REFERENCE_BYTES;
   check(isInRange, "malformed", "a payment has at most 4 supply changes, 16 signers and 64 bytes of reference");
   const body = {
@@ -79,7 +79,7 @@ function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
     reference: raw(counts.reference),
   };
   const signatures = repeat(hex64, counts.signers);
-  return counts.version === JOINT_VERSION
+  return counts.format === JOINT_FORMAT
     ? (struct({ ...body, keySets: extension, signatures }) as Codec<Payment>)
     : struct({ ...body, signatures });
 }
@@ -87,7 +87,7 @@ function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
 const whole: Codec<Payment> = {
   write(payment, out) {
     const counts = {
-      version: payment.keySets ? JOINT_VERSION : FIRST_VERSION,
+      format: payment.keySets ? JOINT_FORMAT : PLAIN_FORMAT,
       inputs: payment.inputs.length,
       outputs: payment.outputs.length,
       changes: payment.supplyChanges.length,

@@ -13,21 +13,19 @@ export const charter = struct({
   protocol: u16,
 });
 export const keySet = struct({ need: u8, keys: list(hex32) });
-const rulebook = struct({ charter, assets: list(struct({ code: text, decimals: u8, issuer: keySet })) });
+const assetRules = struct({ code: text, decimals: u8, issuer: keySet });
 const junkRules = struct({ growth_per_s: u32, growth_burst: u32, min_amounts: list(u64) });
+const rulebook = struct({ charter, assets: list(assetRules), junk: junkRules });
 
 /** `need` of the `keys` must sign. They are in hexadecimal, and in rising order. */
 export type KeySet = Value<typeof keySet>;
-/** It has `junk` only once the firms have set a bound on growth, or a least amount. */
-export type Rulebook = Value<typeof rulebook> & { junk?: Value<typeof junkRules> };
+export type Rulebook = Value<typeof rulebook>;
 
 export function rulebookHash(rules: Rulebook): Hex {
-  const junk = rules.junk ? encode(junkRules, rules.junk) : [];
-  return hash("rulebook", Uint8Array.from([...encode(rulebook, rules), ...junk]));
+  return hash("rulebook", encode(rulebook, rules));
 }
 
 /** A copy with nothing in it that the hash leaves out. */
 export function canonical(rules: Rulebook): Rulebook {
-  const junk = rules.junk && { junk: decode(junkRules, encode(junkRules, rules.junk)) };
-  return { ...decode(rulebook, encode(rulebook, rules)), ...junk };
+  return decode(rulebook, encode(rulebook, rules));
 }

@@ -14,7 +14,6 @@ pub fn smoke_with(phases: &str) -> String {
 /// The workload on `small.toml`, all on one host.
 pub fn setting(workload: &str) -> Setting {
     let options = Options {
-        protocol: None,
         old_program: None,
         network: "small.toml".into(),
         workload: "test.toml".into(),

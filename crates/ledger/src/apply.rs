@@ -1,6 +1,5 @@
 //! Turning an agreed proposal into the next ledger.
 
-use crate::charter::AGING_VERSION;
 use crate::genesis::OUTPUTS;
 use crate::junk::Buckets;
 use crate::state::bounds_growth;
@@ -170,8 +169,6 @@ impl State {
     ) {
         let (sequence, close_time_ms) =
             (self.tip.sequence + 1, self.close_time_of(&proposal.value));
-        // The version that the ledger was agreed under. Older programs still apply the one that brings in the next.
-        let protocol = self.rulebook().charter.protocol;
         self.books.buckets = self.filled_buckets(close_time_ms, batches, results);
         let books = &mut self.books;
         for batch in batches {
@@ -188,9 +185,7 @@ impl State {
         let asset_count = books.governance.rulebook().assets.len();
         books.supply.resize(asset_count, 0);
         let output_count = self.tip.output_count + applied.output_count();
-        if protocol >= AGING_VERSION {
-            books.spent.merge_thin_pages(output_count);
-        }
+        books.spent.merge_thin_pages(output_count);
         self.tip = Header {
             sequence,
             parent: self.tip.hash(),

@@ -7,10 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::MAX_BATCH_BYTES;
 
-/// This build can run every version of the protocol up to this one. `docs/protocol.md` says what each adds.
-pub const NEWEST_PROTOCOL: u16 = 3;
-/// The version that keeps a network's costs from growing with its age.
-pub const AGING_VERSION: u16 = 3;
+/// This build can run every version of the protocol up to this one.
+pub const NEWEST_PROTOCOL: u16 = 1;
 
 /// No charter can allow a larger ledger, so that messages and buffers have a bound that is known beforehand.
 const LARGEST_LEDGER_BYTES: u64 = 48 << 20;

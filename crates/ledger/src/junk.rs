@@ -37,10 +37,6 @@ pub struct JunkRules {
 }
 
 impl JunkRules {
-    pub fn is_default(&self) -> bool {
-        *self == JunkRules::default()
-    }
-
     pub fn min_amount(&self, asset: AssetId) -> u64 {
         let listed = self.min_amounts.get(usize::from(asset));
         listed.copied().unwrap_or(0)

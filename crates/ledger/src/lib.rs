@@ -38,7 +38,7 @@ mod verifier;
 pub use address::AddressError;
 pub use apply::{Applied, Confirmation};
 pub use batch::{Batch, BatchError, MAX_BATCH_BYTES, MAX_NOTICES};
-pub use charter::{AGING_VERSION, Charter, MAX_WINDOW, NEWEST_PROTOCOL};
+pub use charter::{Charter, MAX_WINDOW, NEWEST_PROTOCOL};
 pub use genesis::{Asset, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
 pub use hash::{Domain, Hash};
 pub use header::{Header, Seal};
@@ -49,7 +49,7 @@ pub use keys::{PublicKey, SecretKey, Signature};
 pub use ledger::{Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
 pub use payment::{
-    JOINT_VERSION, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment,
+    JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment,
     PaymentView, SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;

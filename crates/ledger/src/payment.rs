@@ -1,13 +1,13 @@
 //! A payment, read in place from the bytes that its wallet signed.
 //!
 //! ```text
-//! version, then five counts (one byte each): inputs, outputs, supply changes, signers, reference bytes
+//! format, then five counts (one byte each): inputs, outputs, supply changes, signers, reference bytes
 //! expiry | inputs | outputs | supply changes | signers | reference
-//! from version 2 on: the extension's length (two bytes), then the extension      <- all of this is the body
+//! from format 2 on: the extension's length (two bytes), then the extension      <- all of this is the body
 //! one signature for each signer
 //! ```
 //! The counts come first so that every field's place is known at once, and nothing is ever copied out. Whatever a
-//! later version adds goes in the extension. So a node can read past a payment of any version, and a batch that holds
+//! later format adds goes in the extension. So a node can read past a payment of any format, and a batch that holds
 //! one is as valid to an old node as to a new one.
 
 use base64::Engine;
@@ -17,9 +17,10 @@ use bytes::Bytes;
 use crate::output::array_at;
 use crate::{AssetId, Domain, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Signature};
 
-pub(crate) const FIRST_VERSION: u8 = 1;
+/// It has no extension.
+pub(crate) const PLAIN_FORMAT: u8 = 1;
 /// Its extension is a list of key sets, by which it can spend from joint addresses.
-pub const JOINT_VERSION: u8 = 2;
+pub const JOINT_FORMAT: u8 = 2;
 pub const MAX_SIGNERS: usize = 16;
 pub const MAX_REFERENCE_BYTES: usize = 64;
 pub(crate) const MAX_SUPPLY_CHANGES: usize = 4;
@@ -42,8 +43,8 @@ pub enum Malformed {
     Truncated,
     #[error("the payment has bytes after its last signature; remove them")]
     TrailingBytes,
-    #[error("the payment begins with version 0, which does not exist; check how it was encoded")]
-    Version,
+    #[error("the payment begins with format 0, which does not exist; check how it was encoded")]
+    Format,
     #[error("the payment has too many {0}; split it into smaller ones")]
     TooMany(&'static str),
 }
@@ -64,11 +65,11 @@ pub struct PaymentView<'a> {
 impl<'a> PaymentView<'a> {
     /// Takes one payment off the front of `bytes`, and returns it with what follows.
     pub fn split_first(bytes: &'a [u8]) -> Result<(PaymentView<'a>, &'a [u8]), Malformed> {
-        let &[version, _, _, changes, signers, reference, ..] = bytes else {
+        let &[format, _, _, changes, signers, reference, ..] = bytes else {
             return Err(Malformed::Truncated);
         };
-        if version < FIRST_VERSION {
-            return Err(Malformed::Version);
+        if format < PLAIN_FORMAT {
+            return Err(Malformed::Format);
         }
         for (count, most, what) in [
             (changes, MAX_SUPPLY_CHANGES, "supply changes"),
@@ -80,7 +81,7 @@ impl<'a> PaymentView<'a> {
             }
         }
         let mut length = PaymentView { bytes }.reference_end();
-        if version > FIRST_VERSION {
+        if format > PLAIN_FORMAT {
             let field = bytes.get(length..).and_then(<[u8]>::first_chunk);
             let extension = usize::from(u16::from_le_bytes(*field.ok_or(Malformed::Truncated)?));
             if extension > MAX_EXTENSION_BYTES {
@@ -97,8 +98,8 @@ impl<'a> PaymentView<'a> {
         self.bytes
     }
 
-    /// The first version of the protocol under which a ledger can take it.
-    pub fn version(self) -> u8 {
+    /// What its extension holds. A format above [`JOINT_FORMAT`] needs a later version of the protocol.
+    pub fn format(self) -> u8 {
         self.bytes[0]
     }
 
@@ -164,7 +165,7 @@ impl<'a> PaymentView<'a> {
 
     /// The key sets behind the joint addresses that it spends from. An extension that is no such list has none.
     pub fn key_sets(self) -> Vec<KeySet> {
-        if self.version() != JOINT_VERSION {
+        if self.format() != JOINT_FORMAT {
             return Vec::new();
         }
         let extension = &self.bytes[self.reference_end() + 2..self.signatures_at()];

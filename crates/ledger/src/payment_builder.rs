@@ -1,6 +1,6 @@
 //! Writing a payment. It checks only that the fields fit; whether a ledger would take it is the rules' business.
 
-use crate::payment::{FIRST_VERSION, ID, JOINT_VERSION, MAX_EXTENSION_BYTES};
+use crate::payment::{ID, JOINT_FORMAT, MAX_EXTENSION_BYTES, PLAIN_FORMAT};
 use crate::{
     Hash, KeySet, Malformed, Output, Payment, PublicKey, SecretKey, Signature, SupplyChange, encode,
 };
@@ -13,7 +13,7 @@ pub struct PaymentBuilder {
     pub supply_changes: Vec<SupplyChange>,
     pub signers: Vec<PublicKey>,
     pub reference: Vec<u8>,
-    /// Those of the joint addresses that it spends from. With any, it needs version 2 of the protocol.
+    /// Those of the joint addresses that it spends from.
     pub key_sets: Vec<KeySet>,
 }
 
@@ -40,11 +40,7 @@ impl PaymentBuilder {
     fn body(&self) -> Result<Vec<u8>, Malformed> {
         let mut body = Vec::with_capacity(256);
         let is_joint = !self.key_sets.is_empty();
-        body.push(if is_joint {
-            JOINT_VERSION
-        } else {
-            FIRST_VERSION
-        });
+        body.push(if is_joint { JOINT_FORMAT } else { PLAIN_FORMAT });
         for (count, what) in [
             (self.inputs.len(), "inputs"),
             (self.outputs.len(), "outputs"),

@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::NodeId;
 
-use crate::trust::Notice;
 use crate::{Batch, Domain, Hash, Header, PublicKey, SecretKey, Signature, State};
 
 pub const MAX_MANIFEST_BATCHES: usize = 8192;
@@ -167,8 +166,6 @@ pub enum InvalidProposal {
     WrongBatches,
     #[error("it is over the ceiling for a ledger or for one firm")]
     TooLarge,
-    #[error("a batch has a notice of a later version of the protocol")]
-    NewerVersion,
 }
 
 impl State {
@@ -260,18 +257,7 @@ impl State {
         if !fresh.eq(batches.iter().map(|batch| self.refer_to(batch))) {
             return Err(InvalidProposal::WrongBatches);
         }
-        if !batches.iter().all(|batch| self.is_readable_by_all(batch)) {
-            return Err(InvalidProposal::NewerVersion);
-        }
         self.check_ceilings(batches)
-    }
-
-    /// Whether every program that can run the protocol in force can decode the batch. No ledger may take any other.
-    pub fn is_readable_by_all(&self, batch: &Batch) -> bool {
-        batch.notices().iter().all(|notice| match notice {
-            Notice::Edit(signed) => signed.edit.version() <= self.rulebook().charter.protocol,
-            Notice::Endorsement { .. } => true,
-        })
     }
 
     pub fn check_ceilings(&self, batches: &[Batch]) -> Result<(), InvalidProposal> {

@@ -4,25 +4,24 @@
 //! checked, endorsed and enacted as those are, and no slot ever runs under two rulebooks.
 
 use std::collections::BTreeSet;
-use std::{fmt, io};
+use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AGING_VERSION, AssetId, Charter, Domain, Hash, JunkRules, KeySet, KeySetError};
+use crate::{AssetId, Charter, Domain, Hash, JunkRules, KeySet, KeySetError};
 
 /// Every ledger hashes each asset's supply.
 pub const MAX_ASSETS: usize = 1_024;
 
 const RULEBOOK: Domain = Domain::new("trellis/rulebook");
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Rulebook {
     pub charter: Charter,
     /// An asset's id is its position here. None is ever removed, or given another code or other decimals.
     pub assets: Vec<AssetRules>,
-    #[serde(default, skip_serializing_if = "JunkRules::is_default")]
     pub junk: JunkRules,
 }
 
@@ -49,16 +48,6 @@ pub enum Amendment {
     },
     SetCharter(Charter),
     SetJunkRules(JunkRules),
-}
-
-impl Amendment {
-    /// The first version of the protocol whose programs can decode it.
-    pub fn version(&self) -> u16 {
-        match self {
-            Amendment::SetJunkRules(_) => AGING_VERSION,
-            _ => 1,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,15 +86,7 @@ pub enum RulebookError {
 
 impl Rulebook {
     pub fn hash(&self) -> Hash {
-        match self.set_junk_rules() {
-            None => RULEBOOK.hash_of(&(&self.charter, &self.assets)),
-            Some(junk) => RULEBOOK.hash_of(&(&self.charter, &self.assets, junk)),
-        }
-    }
-
-    /// `None` while they are the default. The hash and the encoding are then as they were before there were any.
-    fn set_junk_rules(&self) -> Option<&JunkRules> {
-        Some(&self.junk).filter(|junk| !junk.is_default())
+        RULEBOOK.hash_of(self)
     }
 
     pub fn asset(&self, id: AssetId) -> Option<&AssetRules> {
@@ -161,36 +142,6 @@ impl Rulebook {
         }
         amended.check()?;
         Ok(amended)
-    }
-}
-
-/// This encoding is only for checkpoints and snapshots. The top bit of the number of assets says that junk rules follow.
-const HAS_JUNK_RULES: u32 = 1 << 31;
-
-impl BorshSerialize for Rulebook {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let junk = self.set_junk_rules();
-        let count = self.assets.len() as u32 | junk.map_or(0, |_| HAS_JUNK_RULES);
-        BorshSerialize::serialize(&(&self.charter, count), writer)?;
-        (self.assets.iter()).try_for_each(|asset| BorshSerialize::serialize(asset, writer))?;
-        junk.map_or(Ok(()), |junk| BorshSerialize::serialize(junk, writer))
-    }
-}
-
-impl BorshDeserialize for Rulebook {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Rulebook> {
-        let (charter, count) = <(Charter, u32)>::deserialize_reader(reader)?;
-        let assets = (0..count & !HAS_JUNK_RULES).map(|_| AssetRules::deserialize_reader(reader));
-        let assets = assets.collect::<io::Result<_>>()?;
-        let junk = match count & HAS_JUNK_RULES {
-            0 => JunkRules::default(),
-            _ => JunkRules::deserialize_reader(reader)?,
-        };
-        Ok(Rulebook {
-            charter,
-            assets,
-            junk,
-        })
     }
 }
 

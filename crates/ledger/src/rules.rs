@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AssetId, JOINT_VERSION, KeySet, Output, PaymentView, PublicKey, State};
+use crate::{AssetId, JOINT_FORMAT, KeySet, Output, PaymentView, PublicKey, State};
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -41,8 +41,8 @@ pub enum Rejection {
     Unbalanced { asset: AssetId },
     #[error("issuing this would take the supply of asset {asset} past 2^64; redeem some first")]
     SupplyOverflow { asset: AssetId },
-    #[error("the payment needs protocol version {version}, which the network has not moved to")]
-    NewerVersion { version: u8 },
+    #[error("the payment has format {format}, which needs a later version of the protocol")]
+    NewerFormat { format: u8 },
     #[error(
         "the payment creates an output below the least amount for asset {asset}; pay more, or leave more change or none"
     )]
@@ -63,7 +63,7 @@ impl Rejection {
                 | Rejection::SupplyOverflow { .. }
                 | Rejection::UnknownAsset { .. }
                 | Rejection::MissingIssuer { .. }
-                | Rejection::NewerVersion { .. }
+                | Rejection::NewerFormat { .. }
                 | Rejection::BelowMinimum { .. }
                 | Rejection::TooMuchGrowth
         )
@@ -90,11 +90,11 @@ impl State {
         close_time_ms: u64,
         funding: impl FnOnce() -> Result<Result<(), Rejection>, E>,
     ) -> Result<Result<(), Rejection>, E> {
-        let version = payment.version();
-        if version > JOINT_VERSION || u16::from(version) > self.rulebook().charter.protocol {
-            // The rules for it may be unknown to this build. Only its expiry means the same in every version.
+        let format = payment.format();
+        if format > JOINT_FORMAT {
+            // The rules for it are unknown to this build. Only its expiry means the same in every format.
             let in_time = self.check_time(payment, close_time_ms);
-            return Ok(in_time.and(Err(Rejection::NewerVersion { version })));
+            return Ok(in_time.and(Err(Rejection::NewerFormat { format })));
         }
         let before_reading = check_shape(payment)
             .and_then(|()| self.check_time(payment, close_time_ms))

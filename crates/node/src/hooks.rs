@@ -15,6 +15,9 @@ pub struct Hooks {
     pub interceptor: Option<Arc<dyn Interceptor>>,
     /// Caps what the node sends to all its peers together.
     pub upload_mbit_s: Option<f64>,
+    /// Makes the node stand in for a later release, which can also run the next version of the protocol. That version
+    /// has the same rules, and exists only so that upgrades can be tested.
+    pub runs_next_protocol: bool,
 }
 
 /// Takes a message and its receivers, and sends it as it is.

@@ -265,7 +265,7 @@ impl Node {
             newest_protocol: config
                 .newest_protocol
                 .unwrap_or(u16::MAX)
-                .min(NEWEST_PROTOCOL),
+                .min(NEWEST_PROTOCOL + u16::from(hooks.runs_next_protocol)),
             restarts: config.restarts()?,
             tuning: hooks.tuning,
         };

@@ -11,10 +11,7 @@ use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, S
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
-pub const WIRE_VERSION: u16 = 8;
-
-/// The version of the protocol that brought in regions, their forwarders, and outlines.
-pub(crate) const SPREADING_PROTOCOL: u16 = 3;
+pub const WIRE_VERSION: u16 = 9;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
 pub(crate) const MAX_WANTED_BATCHES: usize = 32;
@@ -101,8 +98,6 @@ pub enum Message {
     HistoryReply(Box<HistoryReply>),
     /// A trust edit that a watcher took on, for a validator of its firm to pack.
     Edit(Box<SignedEdit>),
-    /// Only older builds send this, for a batch that was to be passed on within a firm. It is taken like any other batch.
-    ForFirm(Batch),
     /// The receiver's batches have not been reaching the sender, which wants them with no forwarder up to this ledger.
     WantDirect {
         until: u64,
@@ -184,9 +179,6 @@ pub struct Place {
 pub struct OverloadReport {
     /// The bytes a second that it thinks all lanes together should take on.
     pub capacity: u64,
-    /// This and the next are no longer read. They go when [`WIRE_VERSION`] is next raised.
-    pub refused: u64,
-    pub is_swamped: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -197,7 +189,6 @@ impl Message {
     pub fn channel(&self) -> Channel {
         match self {
             Message::Batch(_)
-            | Message::ForFirm(_)
             | Message::Spread { .. }
             | Message::Forwarded(_)
             | Message::Handoff(_)
@@ -210,9 +201,7 @@ impl Message {
     /// The batches that it carries on the lanes' channel.
     pub fn batches(&self) -> &[Batch] {
         match self {
-            Message::Batch(batch) | Message::ForFirm(batch) | Message::Spread { batch, .. } => {
-                std::slice::from_ref(batch)
-            }
+            Message::Batch(batch) | Message::Spread { batch, .. } => std::slice::from_ref(batch),
             Message::Forwarded(batches) => batches,
             _ => &[],
         }

@@ -2,9 +2,9 @@
 
 use std::fmt;
 
+use trellis_ledger::Charter;
 use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::trust::{EditSafety, Roster, TrustMap, Verdict};
-use trellis_ledger::{Charter, NEWEST_PROTOCOL};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Tuning;
 use trellis_scp::Timing;
@@ -83,8 +83,6 @@ impl Plan {
             charter: Charter {
                 ledger_ms: 500,
                 max_open_slots: 1,
-                // Fixed, since the genesis' hash orders the leaders, and a seed should play the same after a new version.
-                protocol: 2,
                 ..Charter::default()
             },
             tuning: Tuning {
@@ -187,9 +185,6 @@ impl Plan {
         });
         // A turn for each message tries more orders of events, but is too dear in a large network.
         plan.ticks = graph.is_some() || rng.percent(75);
-        // New networks run the newest version. One that amends its rules may begin at any, and move to the next.
-        let (oldest, newest) = (plan.charter.protocol.into(), NEWEST_PROTOCOL.into());
-        plan.charter.protocol = rng.within(oldest..=newest) as u16;
         plan
     }
 
@@ -246,7 +241,6 @@ impl Plan {
 
     fn draw_amendments(&mut self, rng: &mut SeededRng) {
         self.amendment_gap_ms = Some(self.pace_ms() * rng.spread(3..=20) / 10);
-        self.charter.protocol = 1;
         let nodes = (0..self.graph.node_count() as u16).map(NodeId);
         let share = rng.one_of([0, 20, 60]);
         self.outdated = nodes.filter(|_| rng.percent(share)).collect();
@@ -414,8 +408,7 @@ impl fmt::Display for Plan {
         let (ledger_ms, window) = (self.charter.ledger_ms, self.charter.window());
         writeln!(
             f,
-            "version {}, a ledger every {ledger_ms} ms, {window} at a time, {timing:?}",
-            self.charter.protocol
+            "a ledger every {ledger_ms} ms, {window} at a time, {timing:?}"
         )?;
         writeln!(
             f,

@@ -13,7 +13,6 @@ fn started(window: u32, outdated: &[u16]) -> World {
         ledger_ms: 0,
         max_open_slots: window,
         safety_margin: 1,
-        protocol: 1,
         ..plan.charter
     };
     plan.outdated = outdated.iter().copied().map(NodeId).collect();
@@ -142,16 +141,15 @@ fn a_blackout_at_any_point_of_an_upgrade_loses_nothing() {
     }
 }
 
-/// The campaign's runs with amendments, with their faults and liars, but all begun on version 2 or 3.
+/// The campaign's runs with amendments, with their faults and liars.
 /// `AMENDMENT_SEEDS=1000..9000` tries others.
 #[test]
-fn drawn_amendments_keep_every_promise_on_the_way_to_version_three_and_after() {
+fn drawn_amendments_keep_every_promise() {
     let seeds = std::env::var("AMENDMENT_SEEDS").unwrap_or("0..160".into());
     let (from, to) = seeds.split_once("..").unwrap();
     let plans = (from.parse().unwrap()..to.parse().unwrap()).map(|seed| Plan::draw(seed, None));
-    for mut plan in plans.filter(|plan| plan.amendment_gap_ms.is_some()) {
+    for plan in plans.filter(|plan| plan.amendment_gap_ms.is_some()) {
         let seed = plan.seed;
-        plan.charter.protocol = 2 + (seed % 2) as u16;
         let mut world = World::new(plan);
         if let Err(broken) = world.run() {
             panic!("{}seed {seed}: {broken}", world.account());

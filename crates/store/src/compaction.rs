@@ -9,7 +9,7 @@ use trellis_replica::StorageError;
 use crate::Name;
 use crate::outputs::{read_or_recreate, segment};
 use crate::shared_store::SharedStore;
-use crate::span::{Span, may_merge};
+use crate::span::Span;
 
 /// A file is packed once no more than one in this many of its outputs is unspent. So it takes at most twice the room
 /// that it needs, and all the packing of its life writes no more than its first size.
@@ -22,7 +22,6 @@ struct Compaction<'a> {
     spent: &'a SpentBits,
     /// The segments below this one get no more outputs.
     finished: u64,
-    may_merge: bool,
     names: BTreeSet<Name>,
 }
 
@@ -32,7 +31,6 @@ pub(crate) fn compact(shared: &SharedStore, state: &State) -> Result<(), Storage
         shared,
         spent: state.spent(),
         finished: shared.layout.segment_of(state.tip().output_count),
-        may_merge: may_merge(state),
         names: shared.files.list()?.into_iter().collect(),
     };
     Span::widest_up_to(compaction.finished).try_for_each(|span| compaction.visit(span))
@@ -49,10 +47,7 @@ impl Compaction<'_> {
         }
         let unspent = self.spent.count_unspent(shared.layout.numbers_of(span));
         let is_finished = span.end() <= self.finished;
-        let is_merged = self.may_merge
-            && is_finished
-            && files.len() > 1
-            && unspent <= shared.layout.per_segment;
+        let is_merged = is_finished && files.len() > 1 && unspent <= shared.layout.per_segment;
         if !(files.contains(&own) || span.width == 1 || is_merged) {
             return span.parts().try_for_each(|part| self.visit(part));
         }

@@ -6,16 +6,9 @@
 
 use std::ops::Range;
 
-use trellis_ledger::{AGING_VERSION, State};
-
 const FAN_OUT: u64 = 4;
 /// A packed file gives each output's position in 32 bits, and a segment has up to 2^20.
 pub(crate) const WIDEST: u64 = FAN_OUT.pow(6);
-
-/// Older programs know only single segments, and a node may go back to one until the network has left its version.
-pub(crate) fn may_merge(state: &State) -> bool {
-    state.rulebook().charter.protocol >= AGING_VERSION
-}
 
 /// `width` segments from `first`, which is a multiple of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use trellis_client::wallet::{Outcome, Paid};
-use trellis_ledger::{Hash, JOINT_VERSION, Payment};
+use trellis_ledger::{Hash, JOINT_FORMAT, Payment};
 
 use super::home::Money;
 use super::pay::describe;
@@ -128,9 +128,9 @@ impl Draft {
     pub fn show(&self, connection: &Connection) -> Result<Reply> {
         let (payment, missing) = (self.payment.view(), self.missing_signers());
         ensure!(
-            payment.version() <= JOINT_VERSION,
-            "the draft needs version {} of the protocol; install a newer program",
-            payment.version()
+            payment.format() <= JOINT_FORMAT,
+            "the draft has format {}, which this program cannot read; install a newer one",
+            payment.format()
         );
         let money = |asset, units: u64| Money::new(&connection.rulebook, asset, units);
         let inputs: Vec<String> = payment.inputs().map(|input| input.to_string()).collect();

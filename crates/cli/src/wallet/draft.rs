@@ -5,9 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use trellis_client::ClientError;
 use trellis_client::api::{Address, ErrorCode, Network, OutputInfo};
-use trellis_ledger::{
-    AssetId, JOINT_VERSION, KeySet, Output, PaymentBuilder, PublicKey, Signature, SupplyChange,
-};
+use trellis_ledger::{AssetId, KeySet, Output, PaymentBuilder, PublicKey, Signature, SupplyChange};
 
 use super::cosign::Draft;
 use super::home::Money;
@@ -86,7 +84,7 @@ impl Holder {
     }
 }
 
-pub async fn name_joint_address(home: &Home, name: &str, keys: &str) -> Result<Address> {
+pub fn name_joint_address(home: &Home, name: &str, keys: &str) -> Result<Address> {
     let keys = key_set::parse(keys, |word| {
         ensure!(
             home.keyring().joint(word)?.is_none(),
@@ -94,14 +92,6 @@ pub async fn name_joint_address(home: &Home, name: &str, keys: &str) -> Result<A
         );
         resolve(home, word)
     })?;
-    let mut connection = home.connection()?;
-    if connection.rulebook.charter.protocol < JOINT_VERSION.into() {
-        connection.update_rulebook().await?;
-    }
-    ensure!(
-        connection.rulebook.charter.protocol >= JOINT_VERSION.into(),
-        "nothing can be spent from a joint address until the network moves to version {JOINT_VERSION} of the protocol"
-    );
     home.keyring().create_joint(name, &keys)?;
     Ok(Address(keys.joint_address()))
 }

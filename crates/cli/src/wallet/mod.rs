@@ -151,7 +151,7 @@ async fn answer(home: &Home, command: Command) -> Result<Reply> {
             Reply::new(address.to_string(), entry(&name, address))
         }
         Command::Joint { name, keys } => {
-            let address = draft::name_joint_address(home, &name, &keys).await?;
+            let address = draft::name_joint_address(home, &name, &keys)?;
             Reply::new(address.to_string(), entry(&name, address))
         }
         Command::List => {

@@ -48,11 +48,6 @@ pub struct Firms {
 
 impl Firms {
     pub fn found() -> Firms {
-        Firms::found_with("")
-    }
-
-    /// `charter` is more lines for that table of the terms.
-    pub fn found_with(charter: &str) -> Firms {
         let mut firms = Firms {
             nodes: Default::default(),
             folders: FIRMS.map(|_| User::new()),
@@ -60,10 +55,7 @@ impl Firms {
             network: String::new(),
             node_script: String::new(),
         };
-        for mut step in steps("Founding a network") {
-            step.script = step
-                .script
-                .replace("[charter]", &format!("[charter]\n{charter}"));
+        for step in steps("Founding a network") {
             firms.take(step);
         }
         firms
@@ -136,6 +128,14 @@ impl Firms {
     pub fn start(&mut self, firm: usize) {
         let mut shell = self.shell(firm, &format!("exec {}", self.node_script));
         self.nodes[firm] = Some(Running(shell.stderr(Stdio::null()).spawn().unwrap()));
+    }
+
+    /// Restarts the firm's node on a program that can run the next version of the protocol.
+    pub fn upgrade(&mut self, firm: usize) {
+        self.stop(firm);
+        let config = format!("{}-1/node.toml", FIRMS[firm]);
+        self.nodes[firm] = Some(crate::next_version::start(&self.folders[firm], &config));
+        self.until_it_serves(firm);
     }
 
     pub fn stop(&mut self, firm: usize) {

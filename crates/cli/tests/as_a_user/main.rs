@@ -9,6 +9,7 @@ mod guide;
 mod harness;
 mod keys_stay_in_hardware;
 mod meridian_restarts;
+mod next_version;
 mod rules_change_by_the_guide;
 mod under_load;
 mod wallet_commands;

@@ -131,13 +131,8 @@ fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
 
 #[test]
 fn a_network_is_upgraded_node_by_node_and_then_keeps_a_treasury_under_two_of_three_keys() {
-    let mut firms = Firms::found_with("protocol = 1");
-    firms
-        .run(
-            NORTH,
-            "trellis wallet joint reserve '1 of (mint, treasury)'",
-        )
-        .says(2, "until the network moves to version 2");
+    let mut firms = Firms::found();
+    (0..WEST).for_each(|firm| firms.upgrade(firm));
     let hold_back = |firms: &mut Firms, is_held: bool| {
         let (from, to) = ("# newest_protocol = 1", "newest_protocol = 1");
         let config = firms.folders[WEST]
@@ -151,9 +146,7 @@ fn a_network_is_upgraded_node_by_node_and_then_keeps_a_treasury_under_two_of_thr
                 config.replace(to, from)
             },
         );
-        firms.stop(WEST);
-        firms.start(WEST);
-        firms.until_it_serves(WEST);
+        firms.upgrade(WEST);
     };
     hold_back(&mut firms, true);
     eventually("north names west as outdated", || {

@@ -14,6 +14,7 @@ use trellis_client::wallet::Outcome;
 use trellis_ledger::trust::NetworkFile;
 
 use crate::harness::*;
+use crate::next_version;
 use crate::wallets::{funded, key, to};
 
 const PAYERS: u32 = 16;
@@ -188,24 +189,19 @@ impl Load {
 #[test]
 fn an_upgrade_and_motions_lose_no_payment() {
     let old = std::env::var("TRELLIS_OLD").unwrap_or(TRELLIS.into());
-    let mut network = Network::found(&old, 5, 4, "safety_margin = 1\nprotocol = 1");
-    let configs = [0, 1, 2, 3, 4].map(|firm| network.user.read(&network.config(firm)));
-    for (firm, config) in configs.iter().enumerate() {
-        let held_back = format!("newest_protocol = 1\n{config}");
-        network.user.write(&network.config(firm), &held_back);
-    }
+    let mut network = Network::found(&old, 5, 4, "safety_margin = 1");
     network.start_all(&old);
     let mut load = Load::start(&network, PAYERS);
     load.end_phase("before");
 
-    for (firm, config) in configs.iter().enumerate() {
+    for firm in 0..5 {
         if firm < 3 {
             network
                 .at(0, "trellis trust plan --firm f0 --charter protocol=2")
                 .says(1, "version 2");
         }
-        network.user.write(&network.config(firm), config);
-        network.start(firm, TRELLIS);
+        network.nodes[firm] = None;
+        network.nodes[firm] = Some(next_version::start(&network.user, &network.config(firm)));
         eventually("the node votes again", || {
             let status = network.at(firm, "trellis status");
             status.code == 0 && status.out.contains("in sync, voting")

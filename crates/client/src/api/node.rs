@@ -20,7 +20,6 @@ pub struct Network {
     pub name: String,
     pub charter: Charter,
     pub assets: Vec<AssetInfo>,
-    #[serde(default, skip_serializing_if = "JunkRules::is_default")]
     pub junk: JunkRules,
 }
 

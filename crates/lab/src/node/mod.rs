@@ -85,6 +85,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         tuning: tuned(&arguments.tune)?,
         interceptor: Some(weather.clone()),
         upload_mbit_s: arguments.upload_mbit_s.map(f64::from),
+        runs_next_protocol: true,
     };
     std::thread::spawn(move || obey_standard_input(&weather));
     trellis_node::run(config, hooks)?;

@@ -36,9 +36,6 @@ pub struct Options {
     /// Replaces the charter's time between ledgers; 0 is back to back
     #[arg(long, value_name = "N")]
     pub ledger_ms: Option<u64>,
-    /// The version of the protocol that the network is founded with, instead of the newest
-    #[arg(long, value_name = "N")]
-    pub protocol: Option<u16>,
     /// An older trellis-lab, which nodes run until their `upgrade`
     #[arg(long, value_name = "FILE")]
     pub old_program: Option<PathBuf>,
@@ -204,7 +201,6 @@ impl Setting {
         let charter = self.network.file.charter.clone();
         Charter {
             ledger_ms: self.plan.options.ledger_ms.unwrap_or(charter.ledger_ms),
-            protocol: self.plan.options.protocol.unwrap_or(charter.protocol),
             ..charter
         }
     }

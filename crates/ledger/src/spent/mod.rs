@@ -1,7 +1,7 @@
 //! Which outputs are spent, in memory that follows how many are not.
 //!
 //! Each new output gets a bit, in pages of 131,072. Only the pages that a ledger touched are hashed again. As a network
-//! ages, its unspent outputs come to lie thinly among a great many numbers. So from version 3 of the protocol, two
+//! ages, its unspent outputs come to lie thinly among a great many numbers. So two
 //! neighbouring pages with few unspent outputs are *merged* into one, which lists those and has bits only for them.
 //! Every node merges the same pages at the same ledger, and the state's hash covers the result.
 

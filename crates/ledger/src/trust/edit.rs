@@ -71,8 +71,6 @@ pub enum EditError {
         "replacing an issuer needs {0} of its present keys, or else the admin keys of a quorum of firms; collect more signatures"
     )]
     NoIssuer(u8),
-    #[error("the edit needs version {0} of the protocol; move the network to that first")]
-    NewerVersion(u16),
     #[error("the restart is for another trust map; plan it again")]
     OtherMap,
     #[error("a restart must leave out at least one firm")]
@@ -91,14 +89,6 @@ impl Edit {
         EDIT.hash_of(self)
     }
 
-    /// The first version of the protocol under which a ledger may carry it.
-    pub fn version(&self) -> u16 {
-        match &self.change {
-            Change::Amend(amendment) => amendment.version(),
-            _ => 1,
-        }
-    }
-
     pub fn unsigned(self) -> SignedEdit {
         SignedEdit {
             edit: self,
@@ -115,9 +105,6 @@ impl Edit {
     ) -> Result<(), EditError> {
         if let Some(restart) = self.restart() {
             return self.check_restart_authority(restart, roster, signers);
-        }
-        if self.version() > rulebook.charter.protocol {
-            return Err(EditError::NewerVersion(self.version()));
         }
         let firm = roster
             .map()

@@ -23,8 +23,6 @@ pub const MAX_LANE_EDITS: usize = 2;
 /// [`CHANGE_INTERVAL_MS`] of close time. Every new node and wallet must go through all changes there have ever been.
 const CHANGE_BURST: u64 = 16;
 const CHANGE_INTERVAL_MS: u64 = 60_000;
-/// From this version on, an amendment of the assets is enacted by the ledger that sees it endorsed.
-const PROMPT_ASSETS_PROTOCOL: u16 = 3;
 
 const MOTIONS: Domain = Domain::new("trellis/trust-motions");
 
@@ -232,8 +230,7 @@ impl Governance {
             && let Some(motion) = self.first_ready(close_time_ms)
         {
             // Agreement never looks at assets, so the slots that are open need not be waited for.
-            let is_prompt = motion.concerns_only_assets()
-                && self.rulebook.charter.protocol >= PROMPT_ASSETS_PROTOCOL;
+            let is_prompt = motion.concerns_only_assets();
             self.changes_at = Some(sequence + if is_prompt { 0 } else { window - 1 });
         }
         if self.changes_at.take_if(|at| *at == sequence).is_some() {

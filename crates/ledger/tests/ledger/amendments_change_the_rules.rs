@@ -118,24 +118,16 @@ fn a_new_asset_is_issued_by_two_of_three_keys_and_a_replaced_key_stops_counting(
 }
 
 #[test]
-fn from_version_three_only_an_amendment_of_the_charter_waits_for_the_open_slots() {
-    for (protocol, is_prompt) in [(2, false), (3, true)] {
-        let charter = Charter {
-            ledger_ms: 0,
-            max_open_slots: 5,
-            protocol,
-            ..Charter::default()
-        };
-        let mut world = World::with_charter(charter.clone());
-        world.endorse(&euro_motion(&world));
-        assert_eq!(world.state.rulebook().asset(EUR).is_some(), is_prompt);
-        assert_eq!(world.state.last_open_slot(), if is_prompt { 6 } else { 5 });
+fn only_an_amendment_of_the_charter_waits_for_the_open_slots() {
+    let mut world = World::with_window(5);
+    world.endorse(&euro_motion(&world));
+    assert!(world.state.rulebook().asset(EUR).is_some());
+    assert_eq!(world.state.last_open_slot(), 6);
 
-        let mut world = World::with_charter(charter);
-        let lower = charter_with(&world, |charter| charter.max_firm_bytes = 1 << 20);
-        world.endorse(&world.motion(lower, &QUORUM));
-        assert_eq!(world.state.governance().changes_at(), Some(5));
-    }
+    let mut world = World::with_window(5);
+    let lower = charter_with(&world, |charter| charter.max_firm_bytes = 1 << 20);
+    world.endorse(&world.motion(lower, &QUORUM));
+    assert_eq!(world.state.governance().changes_at(), Some(5));
 }
 
 #[test]
@@ -164,7 +156,7 @@ fn no_refusal_that_an_amendment_can_overturn_is_final() {
 }
 
 #[test]
-fn a_payment_of_a_later_version_is_read_past_and_waits_for_it_or_expires() {
+fn a_payment_of_a_later_format_is_read_past_and_waits_for_it_or_expires() {
     let mut world = World::new();
     let [rent, exchange, _] = world.three_payments();
     let (body, signature) = rent.bytes().split_at(rent.bytes().len() - 64);
@@ -175,7 +167,7 @@ fn a_payment_of_a_later_version_is_read_past_and_waits_for_it_or_expires() {
     assert_eq!(later.view().reference(), b"rent");
     assert_eq!(
         judge(&world, &later),
-        Err(Rejection::NewerVersion { version: 200 })
+        Err(Rejection::NewerFormat { format: 200 })
     );
     assert_eq!(
         world.judge_at(&later, EXPIRY_MS + 1),
@@ -271,26 +263,19 @@ fn an_edit_that_was_checked_under_the_old_charter_cannot_pass_under_the_new() {
 }
 
 #[test]
-fn an_amendment_waits_for_the_open_slots_and_no_later_one_opens_before_it() {
+fn a_new_charter_waits_for_the_open_slots_and_no_later_one_opens_before_it() {
     let mut world = World::with_window(3);
-    world.endorse(&euro_motion(&world));
+    let lower = charter_with(&world, |charter| charter.max_firm_bytes = 1 << 20);
+    world.endorse(&world.motion(lower, &QUORUM));
+    let standing = |world: &World| {
+        let is_lower = world.state.rulebook().charter.max_firm_bytes == 1 << 20;
+        (world.state.last_open_slot(), is_lower)
+    };
     for _ in 0..2 {
-        assert_eq!(
-            (
-                world.state.last_open_slot(),
-                world.state.rulebook().assets.len()
-            ),
-            (3, 2)
-        );
+        assert_eq!(standing(&world), (3, false));
         world.close(&[]);
     }
-    assert_eq!(
-        (
-            world.state.last_open_slot(),
-            world.state.rulebook().assets.len()
-        ),
-        (6, 3)
-    );
+    assert_eq!(standing(&world), (6, true));
 }
 
 #[test]

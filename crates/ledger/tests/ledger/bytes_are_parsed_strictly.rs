@@ -21,9 +21,9 @@ fn a_payment_has_exactly_one_length() {
 }
 
 #[test]
-fn version_zero_and_counts_out_of_range_are_refused() {
+fn format_zero_and_counts_out_of_range_are_refused() {
     for (head, error) in [
-        ([0, 0, 0, 0, 0, 0], Malformed::Version),
+        ([0, 0, 0, 0, 0, 0], Malformed::Format),
         ([1, 0, 0, 5, 0, 0], Malformed::TooMany("supply changes")),
         ([1, 0, 0, 0, 17, 0], Malformed::TooMany("signers")),
         ([1, 0, 0, 0, 0, 65], Malformed::TooMany("reference bytes")),

@@ -1,4 +1,4 @@
-//! Outputs at a joint address, which version 2 of the protocol brought in.
+//! Outputs at a joint address.
 
 use trellis_ledger::*;
 
@@ -41,37 +41,24 @@ pub fn spend(world: &World, key_sets: &[KeySet], signers: &[&str]) -> Payment {
     )
 }
 
-fn upgrade(world: &mut World) -> Ledger {
-    let charter = Charter {
-        protocol: 2,
-        ..world.state.rulebook().charter.clone()
-    };
-    world.endorse(&world.motion(Amendment::SetCharter(charter), &["north", "east", "south"]))
-}
-
-/// A joint address is paid, cannot be spent from until the upgrade, and then needs two of its keys.
+/// A joint address is paid, and one of its keys tries to spend from it before two do.
 pub fn story(world: &mut World) -> Vec<Ledger> {
     let funding = fund(world, &treasury());
     let [one, two] =
         [&["bob"][..], &["bob", "desk"]].map(|signers| spend(world, &[treasury()], signers));
-    let too_soon = world.close(std::slice::from_ref(&two));
-    vec![funding, too_soon, upgrade(world), world.close(&[one, two])]
+    vec![funding, world.close(&[one, two])]
 }
 
 #[test]
-fn a_joint_output_is_spent_only_after_the_upgrade_and_by_two_of_three_keys() {
+fn a_joint_output_is_spent_only_by_two_of_three_keys() {
     let ledgers = story(&mut World::new());
-    let applied = |ledger: &Ledger| Vec::from_iter(ledger.payments().map(|(_, applied)| applied));
-    assert_eq!(
-        (applied(&ledgers[1]), applied(&ledgers[3])),
-        (vec![false], vec![false, true])
-    );
+    let applied = Vec::from_iter(ledgers[1].payments().map(|(_, applied)| applied));
+    assert_eq!(applied, [false, true]);
 }
 
 #[test]
 fn no_other_set_of_keys_or_signers_can_spend_it() {
     let mut world = World::new();
-    upgrade(&mut world);
     fund(&mut world, &treasury());
     let wrong_owner = Err(Rejection::WrongOwner { input: 5 });
     for (key_sets, signers) in [
@@ -114,7 +101,6 @@ fn an_ill_formed_set_spends_nothing() {
         },
     ] {
         let mut world = World::new();
-        upgrade(&mut world);
         fund(&mut world, &set);
         let verdict = world.judge_at(&spend(&world, &[set], &["bob"]), FOUNDED_MS);
         assert_eq!(verdict, Err(Rejection::WrongOwner { input: 5 }));

@@ -1,6 +1,5 @@
 //! The firms can bound how fast each grows the set of unspent outputs, and how small an output may be.
 
-use trellis_ledger::trust::{EditError, Notice};
 use trellis_ledger::*;
 
 use crate::world::*;
@@ -12,14 +11,6 @@ const GROWTH: JunkRules = JunkRules {
     growth_burst: 300,
     min_amounts: Vec::new(),
 };
-
-fn world_at(protocol: u16) -> World {
-    World::with_charter(Charter {
-        protocol,
-        max_open_slots: 1,
-        ..Charter::default()
-    })
-}
 
 fn enact(world: &mut World, rules: JunkRules) -> Ledger {
     world.endorse(&world.motion(Amendment::SetJunkRules(rules), &QUORUM))
@@ -39,7 +30,7 @@ fn applied(ledger: &Ledger) -> Vec<bool> {
 
 #[test]
 fn junk_in_one_firms_lanes_is_slowed_and_holds_up_no_other_firm_or_plain_payment() {
-    let mut world = world_at(AGING_VERSION);
+    let mut world = World::new();
     let mut replayed = world.state.clone();
     let mut ledgers = vec![enact(&mut world, GROWTH)];
     let [first, second] = [0, 1].map(|input| split(&world, input, "alice", 251));
@@ -71,7 +62,7 @@ fn junk_in_one_firms_lanes_is_slowed_and_holds_up_no_other_firm_or_plain_payment
 
 #[test]
 fn a_plain_payment_fits_when_wide_ones_have_filled_the_bucket_and_merging_empties_it() {
-    let mut world = world_at(AGING_VERSION);
+    let mut world = World::new();
     enact(&mut world, GROWTH);
     let wide = [
         split(&world, 0, "alice", 251),
@@ -89,7 +80,7 @@ fn a_plain_payment_fits_when_wide_ones_have_filled_the_bucket_and_merging_emptie
 
 #[test]
 fn an_output_below_its_assets_least_amount_waits_until_that_is_lifted() {
-    let mut world = world_at(AGING_VERSION);
+    let mut world = World::new();
     let least = JunkRules {
         min_amounts: vec![2],
         ..JunkRules::default()
@@ -108,26 +99,11 @@ fn an_output_below_its_assets_least_amount_waits_until_that_is_lifted() {
 }
 
 #[test]
-fn no_ledger_carries_these_rules_while_older_programs_may_be_reading() {
-    let world = world_at(AGING_VERSION - 1);
-    let signed = world.motion(Amendment::SetJunkRules(GROWTH), &QUORUM);
-    let checked = (world.state.governance()).check_edit(&world.network, FOUNDED_MS, &signed);
-    assert_eq!(checked, Err(EditError::NewerVersion(AGING_VERSION)));
-    let batches = [world.batch("north-1", vec![Notice::Edit(Box::new(signed))], &[])];
-    let proposal = world
-        .state
-        .propose(&key("east-1"), FOUNDED_MS + 1, &batches);
-    let checked = world.state.check_batches(&proposal.manifest, &batches);
-    assert_eq!(checked, Err(InvalidProposal::NewerVersion));
-}
-
-#[test]
 fn rules_that_would_block_the_widest_payment_for_good_are_refused() {
     let rules = JunkRules {
         growth_burst: 200,
         ..GROWTH
     };
-    let amended =
-        (world_at(AGING_VERSION).state.rulebook()).amended(&Amendment::SetJunkRules(rules));
+    let amended = (World::new().state.rulebook()).amended(&Amendment::SetJunkRules(rules));
     assert_eq!(amended, Err(RulebookError::JunkRules));
 }

@@ -120,7 +120,6 @@ impl World {
     pub fn with_window(max_open_slots: u32) -> World {
         World::with_charter(Charter {
             ledger_ms: 0,
-            protocol: 1,
             max_open_slots,
             ..Charter::default()
         })

@@ -29,11 +29,7 @@ impl Reports {
     pub fn send_if_due(&mut self, cx: &mut Context, capacity: u64) {
         let is_recent = |last: &Kept| cx.now.steady_ms < last.at_ms + INTERVAL_MS;
         if cx.membership.is_validator() && !self.0.get(&cx.key).is_some_and(is_recent) {
-            cx.broadcast(Message::Overload(OverloadReport {
-                capacity,
-                refused: 0,
-                is_swamped: false,
-            }));
+            cx.broadcast(Message::Overload(OverloadReport { capacity }));
             self.keep(cx, cx.key, capacity);
         }
     }

@@ -7,7 +7,7 @@ use trellis_ledger::{Batch, BatchRef, Hash, MAX_MANIFEST_BATCHES, Proposal, Publ
 use super::Consensus;
 use super::limits::OUTLINE_WINDOWS;
 use crate::context::{Context, View};
-use crate::message::{MAX_WANTED_BATCHES, SPREADING_PROTOCOL};
+use crate::message::MAX_WANTED_BATCHES;
 use crate::outline::Draft;
 use crate::pool::Pool;
 use crate::{Outline, ShortIds};
@@ -131,8 +131,7 @@ impl Consensus {
         outline: Outline,
     ) {
         let slot = outline.value.sequence;
-        if cx.charter().protocol < SPREADING_PROTOCOL
-            || outline.value.proposer != *from
+        if outline.value.proposer != *from
             || cx.roster().validator(from).is_none()
             || outline.batches.len() > MAX_MANIFEST_BATCHES
         {

@@ -39,7 +39,6 @@ impl Cost {
             | Message::Ping(_)
             | Message::Place(_)
             | Message::HistoryRequest(_)
-            | Message::ForFirm(_)
             | Message::Spread { .. }
             | Message::Region(_)
             | Message::WantDirect { .. }

@@ -8,7 +8,6 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::UNHEARD_MS;
 use crate::chain::{Chain, Membership};
-use crate::message::SPREADING_PROTOCOL;
 use crate::peers::Peers;
 use crate::{Config, Now};
 
@@ -68,8 +67,7 @@ impl<'a> View<'a> {
 
     /// Whether batches go by way of forwarders, and proposals as outlines. A small network would gain nothing by that.
     pub fn spreads(&self) -> bool {
-        self.charter().protocol >= SPREADING_PROTOCOL
-            && self.roster().node_count() >= self.config.tuning.spread_from_nodes
+        self.roster().node_count() >= self.config.tuning.spread_from_nodes
     }
 
     pub fn key_of(&self, node: NodeId) -> PublicKey {

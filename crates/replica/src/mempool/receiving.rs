@@ -5,7 +5,7 @@ use trellis_ledger::{Batch, Hash, PublicKey, check_authors};
 use super::Mempool;
 use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use crate::context::{Cause, Context, Cost, View};
-use crate::message::{MAX_WANTED_BATCHES, SPREADING_PROTOCOL};
+use crate::message::MAX_WANTED_BATCHES;
 use crate::pool::Held;
 use crate::{Effect, Halt, Message, ShortIds};
 
@@ -46,7 +46,7 @@ impl Mempool {
         batch: Batch,
         to: &[u16],
     ) -> Result<(), Halt> {
-        if batch.lane() != *from || cx.charter().protocol < SPREADING_PROTOCOL {
+        if batch.lane() != *from {
             return Ok(());
         }
         self.receive(cx, batch.clone(), Route::Direct, asked_for)?;
@@ -100,7 +100,6 @@ impl Mempool {
         let lane = batch.lane();
         let is_welcome = !cx.state.is_stale(&lane, batch.number())
             && cx.config.restarts.allow_batch(&batch)
-            && cx.state.is_readable_by_all(&batch)
             && (asked_for || self.has_room_for(cx, &batch));
         // From anyone but its author, an unchecked batch could use up that author's budget.
         if !is_welcome || route == Route::Indirect && !batch.is_signed_by_its_author(cx.network) {

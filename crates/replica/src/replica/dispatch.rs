@@ -100,7 +100,7 @@ impl Replica {
             }
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
-            Message::Batch(batch) | Message::ForFirm(batch) => {
+            Message::Batch(batch) => {
                 mempool.on_batch(cx, &from, consensus.is_missing(&batch), batch)?
             }
             Message::Spread { to, batch } => {

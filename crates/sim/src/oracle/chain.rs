@@ -157,7 +157,7 @@ impl ChainModel {
                 .is_some_and(|(_, issuer)| is_met(issuer))
         };
         // An amendment may yet allow these.
-        let is_forbidden = u16::from(payment.version()) > self.protocol.min(2)
+        let is_forbidden = payment.format() > trellis_ledger::JOINT_FORMAT
             || payment
                 .supply_changes()
                 .any(|change| !may_issue(change.asset));

@@ -13,7 +13,6 @@ fn spreading(liars: &[(u16, Lie)]) -> Plan {
     let trusts = NamedQuorumSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
     let mut plan = with_liars(0, Graph::new("firms", vec![(3, trusts); 6]), liars);
     (plan.tuning.spread_from_nodes, plan.payment_gap_ms) = (0, Some(20));
-    plan.charter.protocol = 3;
     plan
 }
 
@@ -162,36 +161,21 @@ fn a_forwarder_that_gets_nothing_through_costs_less_than_a_round() {
 fn a_node_that_lacks_a_batch_of_an_outline_gets_that_batch_and_not_the_whole_proposal() {
     play(in_two_regions(&[]), |world| {
         world.run_for(5_000)?;
-        let machines = vec![4];
-        let deaf = world.begin(Fault::Deaf {
-            machines,
-            to: Topic::Batches,
-        });
-        world.run_for(60)?;
-        world.end(deaf);
         world.overhear();
-        world.close_ledgers(8)?;
+        // Not every moment of deafness costs it a batch.
+        for _ in 0..5 {
+            let deaf = world.begin(Fault::Deaf {
+                machines: vec![4],
+                to: Topic::Batches,
+            });
+            world.run_for(60)?;
+            world.end(deaf);
+            world.close_ledgers(8)?;
+        }
         let said = world.overhear();
         assert!(said.iter().any(|it| matches!(it, Message::WantOutlined(_))));
         assert!(!said.iter().any(|it| matches!(it, Message::Proposal(_))));
         assert!(fetched_by(world, 4..5) > 0);
         Ok(())
     });
-}
-
-#[test]
-fn nothing_that_an_older_program_cannot_read_is_sent_before_its_version_is_in_force() {
-    let mut plan = spreading(&[]);
-    plan.charter.protocol = 2;
-    let mut world = World::new(plan);
-    world.overhear();
-    world.close_ledgers(6).unwrap();
-    // An encoding begins with the number of its kind, and this was the last kind of version 2.
-    let last_kind = Message::CanRun(0).encode()[0];
-    assert!(
-        world
-            .overhear()
-            .iter()
-            .all(|it| it.encode()[0] <= last_kind)
-    );
 }

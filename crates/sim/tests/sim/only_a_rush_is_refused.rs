@@ -183,11 +183,7 @@ fn one_liar_s_reports_ration_nobody() {
             firms: 3,
             ..Clients::new(world)?
         };
-        let report = Message::Overload(OverloadReport {
-            capacity: 0,
-            refused: u64::MAX,
-            is_swamped: true,
-        });
+        let report = Message::Overload(OverloadReport { capacity: 0 });
         for _ in 0..20 {
             world.forge(3, &[0, 1, 2], report.clone());
             assert_eq!(clients.send(world, 5, 6, 0)?, 0);
@@ -280,11 +276,7 @@ fn word_of_a_rush_takes_a_blocking_set_and_does_not_keep_itself_up() {
     let mut plan = with_liars(0, Graph::flat(5, 7), &[]);
     plan.charter.ledger_ms = 3_000;
     play(plan, |world| {
-        let report = Message::Overload(OverloadReport {
-            capacity: 0,
-            refused: u64::MAX,
-            is_swamped: true,
-        });
+        let report = Message::Overload(OverloadReport { capacity: 0 });
         let rationing = |world: &World| {
             (0..7)
                 .filter(|it| world.replica(*it).unwrap().is_overloaded())
@@ -308,11 +300,7 @@ fn a_rush_ends_even_where_short_ledgers_leave_distant_validators_behind() {
     let mut plan = with_liars(0, Graph::flat(5, 7), &[]);
     (plan.graph.one_way_ms[5], plan.graph.one_way_ms[6]) = (vec![700; 7], vec![700; 7]);
     play(plan, |world| {
-        let report = Message::Overload(OverloadReport {
-            capacity: 0,
-            refused: 0,
-            is_swamped: false,
-        });
+        let report = Message::Overload(OverloadReport { capacity: 0 });
         world.close_ledgers(10)?;
         [2, 3, 4]
             .into_iter()

@@ -28,7 +28,7 @@ fn accepted(world: &World, machine: usize, slot: u64) -> Option<Value> {
     vote.statement.accepted_commit()
 }
 
-fn has_voted(world: &World, machine: usize, slot: u64) -> bool {
+pub fn has_voted(world: &World, machine: usize, slot: u64) -> bool {
     world
         .replica(machine)
         .is_some_and(|replica| replica.vote_in(slot).is_some())

@@ -9,6 +9,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
+use crate::overlapping_slots_lose_nothing::has_voted;
 use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play, schedule, with_liars};
 
 /// It runs an honest replica, and the scenario speaks in its name too.
@@ -159,10 +160,11 @@ fn a_batch_that_was_voted_for_is_kept_until_its_slot_is_over() {
                 to: Topic::Decision(slot - 1),
             });
             let value = propose_early(world, slot, world.manifest(0, &[batch]))?;
+            // The slot before must have its value, or a leader that has forgotten the lane's guilt could put the batch there.
             world.wait_for("the stall", |world| {
-                HONEST
-                    .iter()
-                    .all(|machine| world.tip_of(*machine) == Some(slot - 2))
+                HONEST.iter().all(|machine| {
+                    world.tip_of(*machine) == Some(slot - 2) && has_voted(world, *machine, slot - 1)
+                })
             })?;
             if power_cut {
                 world.restart(HONEST, Aftermath::Synced);

@@ -16,14 +16,13 @@ use crate::Name;
 use crate::disk::{Files, Handle};
 use crate::outputs::Layout;
 use crate::outputs::segment::{NumberedOutput, write_packed, write_whole};
-use crate::span::{Span, may_merge};
+use crate::span::Span;
 
 pub(crate) struct Staging {
     files: Files,
     layout: Layout,
     spent: SpentBits,
     output_count: u64,
-    may_merge: bool,
     /// The chunks that have yet to come.
     wanted: BTreeMap<u32, Chunk>,
     /// The files that those are for, by their first segment.
@@ -59,7 +58,6 @@ impl Staging {
             layout,
             spent: state.spent().clone(),
             output_count,
-            may_merge: may_merge(state),
             wanted: BTreeMap::new(),
             pending: BTreeMap::new(),
         };
@@ -92,8 +90,7 @@ impl Staging {
         let within = span.within();
         let is_begun =
             (names.range(Name::Staged(within.start)..Name::Staged(within.end))).count() > 0;
-        let is_one_file = self.may_merge
-            && span.first >= from
+        let is_one_file = span.first >= from
             && numbers.end <= self.output_count
             && unspent <= self.layout.per_segment
             && !is_begun;
