@@ -90,7 +90,18 @@ export async function startNetwork(site, { file = "quick.toml", charter = {}, op
     signal: async (name) => process.kill(Number(await readFile(join(dir, "nodes", node.name, "pid"), "utf8")), name),
     start: () => trellis("devnet", "--dir", dir, "start", node.name),
   });
-  return { dir, hash: network, nodes: nodes.map(control), gateways, wallet, printed };
+  const keys = ["admin/north.key", "admin/east.key", "admin/south.key", "wallet/keys/mint.json"].flatMap((file) => ["--key", join(dir, file)]);
+  const amend = (...words) => trellis("trust", "propose", "--node", nodes[0].api, "--firm", "north", ...words, ...keys);
+  const addAsset = async (code, decimals) =>
+    amend("--add-asset", code, "--decimals", decimals, "--issuer", (await wallet("list")).find(({ name }) => name === "mint").address);
+  /** Issues an asset that was added after the genesis. */
+  const issueAdded = async (address, amount, code) => {
+    const draft = join(await mkdtemp(join(site.folder, "draft-")), "payment.json");
+    await wallet("draft", "issue", address, amount, code, "--signers", "mint", "--out", draft);
+    await wallet("sign", draft, "mint");
+    await wallet("send", draft);
+  };
+  return { dir, hash: network, nodes: nodes.map(control), gateways, wallet, printed, amend, addAsset, issueAdded };
 }
 
 /** One process, with its output in a file. */

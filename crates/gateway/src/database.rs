@@ -1,20 +1,28 @@
 //! One way to run SQL on PostgreSQL and on SQLite.
 //!
-//! Every column is `BIGINT` or `TEXT`, and rows are serde records. Many rows go to the database as one JSON parameter,
-//! which a statement sees as a table called `given`. So a transaction takes the same few round trips for a thousand
-//! payments as for one.
+//! Rows are read into typed records ([`cell`]). Many rows go to the database as one JSON parameter, which a statement
+//! sees as a table called `given`. So a transaction takes the same few round trips for a thousand payments as for one.
 
+mod cell;
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
 use std::time::Duration;
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
-use serde::de::value::MapDeserializer;
-use serde_json::Value;
-use sqlx::any::{AnyPoolOptions, AnyRow};
-use sqlx::pool::PoolConnection;
-use sqlx::{
-    Any, AnyConnection, AnyPool, AssertSqlSafe, Column, Row, Transaction, TypeInfo, ValueRef,
-};
+use serde::de::IgnoredAny;
+use sqlx::migrate::{MigrateError, Migrator};
+use sqlx::pool::{PoolConnection, PoolOptions};
+use sqlx::postgres::{PgConnectOptions, PgRow};
+use sqlx::sqlite::{SqliteConnectOptions, SqliteRow};
+use sqlx::{AssertSqlSafe, Connection, Executor, FromRow, Postgres, Sqlite, Transaction};
+
+pub(crate) use self::cell::read_as;
+pub use self::cell::{Cell, WrongCell};
+
+/// Never change a file that has been released: sqlx refuses books that were made with another text.
+static POSTGRES_MIGRATIONS: Migrator = sqlx::migrate!("migrations/postgres");
+static SQLITE_MIGRATIONS: Migrator = sqlx::migrate!("migrations/sqlite");
 
 /// How long a request waits for a connection.
 const CONNECT_TIME: Duration = Duration::from_secs(5);
@@ -34,8 +42,7 @@ const POSTGRES_SETTINGS: &str = "
     SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_bitmapscan = off;
     SET plan_cache_mode = force_custom_plan; SET jit = off; SET client_min_messages = warning";
 const POSTGRES_REPORT_SETTINGS: &str = "SET default_transaction_isolation = 'repeatable read'";
-const SQLITE_SETTINGS: &str =
-    "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536";
+const SQLITE_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536";
 
 #[derive(Debug, thiserror::Error)]
 pub enum DatabaseError {
@@ -45,6 +52,17 @@ pub enum DatabaseError {
     Silent,
     #[error("the database holds what this version does not expect: {0}")]
     Unexpected(String),
+    #[error("{0} is too large for the database")]
+    TooLarge(u64),
+}
+
+impl From<MigrateError> for DatabaseError {
+    fn from(error: MigrateError) -> DatabaseError {
+        match error {
+            MigrateError::Execute(error) | MigrateError::ExecuteMigration(error, _) => error.into(),
+            other => DatabaseError::Unexpected(other.to_string()),
+        }
+    }
 }
 
 impl From<serde_json::Error> for DatabaseError {
@@ -72,108 +90,136 @@ impl DatabaseError {
 
 pub type Result<T> = std::result::Result<T, DatabaseError>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Dialect {
-    Postgres,
-    Sqlite,
+/// A record that can be read from both databases, as `#[derive(sqlx::FromRow)]` makes it.
+pub trait Row: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin {}
+impl<T: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin> Row for T {}
+
+enum Either<P, S> {
+    Postgres(P),
+    Sqlite(S),
 }
 
+/// The same code for both databases, whose types differ.
+macro_rules! on_either {
+    ($either:expr, $inner:ident => $body:expr) => {
+        match $either {
+            Either::Postgres($inner) => $body,
+            Either::Sqlite($inner) => $body,
+        }
+    };
+}
+
+type Pool = Either<sqlx::Pool<Postgres>, sqlx::Pool<Sqlite>>;
+
 pub struct Database {
-    dialect: Dialect,
     /// For transactions on money, so that they never queue for a connection behind reads.
-    writers: AnyPool,
-    general: AnyPool,
-    reports: AnyPool,
+    writers: Pool,
+    general: Pool,
+    reports: Pool,
 }
 
 impl Database {
     /// `location` is a `postgres://` URL or a file's path. Nothing connects until it is needed.
     pub fn new(location: &str) -> Result<Database> {
-        sqlx::any::install_default_drivers();
-        let (dialect, url) = if location.starts_with("postgres") && location.contains("://") {
-            (Dialect::Postgres, location.to_owned())
-        } else {
-            let escaped = location
-                .replace('%', "%25")
-                .replace('?', "%3F")
-                .replace('#', "%23");
-            (Dialect::Sqlite, format!("sqlite:{escaped}?mode=rwc"))
-        };
-        let (writers, settings, report_settings) = match dialect {
-            // One each for the intake and the follower.
-            Dialect::Postgres => (2, POSTGRES_SETTINGS, POSTGRES_REPORT_SETTINGS),
-            Dialect::Sqlite => (1, SQLITE_SETTINGS, SQLITE_SETTINGS),
-        };
+        if location.starts_with("postgres") && location.contains("://") {
+            let server = PgConnectOptions::from_str(location)?;
+            let open = |size, settings| Either::Postgres(pool(server.clone(), size, settings));
+            return Ok(Database {
+                // One each for the intake and the follower.
+                writers: open(2, POSTGRES_SETTINGS),
+                general: open(GENERAL_CONNECTIONS, POSTGRES_SETTINGS),
+                reports: open(REPORT_CONNECTIONS, POSTGRES_REPORT_SETTINGS),
+            });
+        }
+        let file = SqliteConnectOptions::new()
+            .filename(location)
+            .create_if_missing(true);
+        let open = |size| Either::Sqlite(pool(file.clone(), size, SQLITE_SETTINGS));
         Ok(Database {
-            dialect,
-            writers: pool(&url, writers, settings)?,
-            general: pool(&url, GENERAL_CONNECTIONS, settings)?,
-            reports: pool(&url, REPORT_CONNECTIONS, report_settings)?,
+            writers: open(1),
+            general: open(GENERAL_CONNECTIONS),
+            reports: open(REPORT_CONNECTIONS),
         })
     }
 
     /// For single statements that only read.
     pub async fn read(&self) -> Result<Session> {
-        Ok(self.session(Link::Plain(self.general.acquire().await?), STATEMENT_TIME))
+        Session::open(&self.general, None, STATEMENT_TIME).await
     }
 
     /// For single statements that write, each of which commits by itself.
     pub async fn write(&self) -> Result<Session> {
-        let pool = match self.dialect {
-            Dialect::Postgres => &self.general,
+        let pool = match self.writers {
+            Either::Postgres(_) => &self.general,
             // SQLite has one writer at a time, and a queue here is fairer than its own polling.
-            Dialect::Sqlite => &self.writers,
+            Either::Sqlite(_) => &self.writers,
         };
-        Ok(self.session(Link::Plain(pool.acquire().await?), STATEMENT_TIME))
+        Session::open(pool, None, STATEMENT_TIME).await
     }
 
     /// Rolls back unless it is committed.
     pub async fn transaction(&self) -> Result<Session> {
-        let transaction = match self.dialect {
-            Dialect::Postgres => self.writers.begin().await?,
-            Dialect::Sqlite => self.writers.begin_with("BEGIN IMMEDIATE").await?,
+        let begin = match self.writers {
+            Either::Postgres(_) => "BEGIN",
+            Either::Sqlite(_) => "BEGIN IMMEDIATE",
         };
-        Ok(self.session(Link::Transaction(transaction), STATEMENT_TIME))
+        Session::open(&self.writers, Some(begin), STATEMENT_TIME).await
     }
 
     /// For long reads, all of which see the database as it was at the first.
     pub async fn snapshot(&self) -> Result<Session> {
-        Ok(self.session(Link::Transaction(self.reports.begin().await?), REPORT_TIME))
+        Session::open(&self.reports, Some("BEGIN"), REPORT_TIME).await
+    }
+}
+
+fn pool<D: sqlx::Database>(
+    location: <D::Connection as Connection>::Options,
+    connections: u32,
+    settings: &'static str,
+) -> sqlx::Pool<D>
+where
+    for<'c> &'c mut D::Connection: Executor<'c, Database = D>,
+{
+    PoolOptions::new()
+        .max_connections(connections)
+        .acquire_timeout(CONNECT_TIME)
+        .test_before_acquire(false)
+        .after_connect(move |connection: &mut D::Connection, _| {
+            let done = connection.execute(sqlx::raw_sql(settings));
+            Box::pin(async move { done.await.map(drop) })
+        })
+        .connect_lazy_with(location)
+}
+
+enum Link<D: sqlx::Database> {
+    Plain(PoolConnection<D>),
+    Transaction(Transaction<'static, D>),
+}
+
+impl<D: sqlx::Database> Link<D> {
+    async fn open(pool: &sqlx::Pool<D>, begin: Option<&'static str>) -> Result<Link<D>> {
+        Ok(match begin {
+            Some(begin) => Link::Transaction(pool.begin_with(begin).await?),
+            None => Link::Plain(pool.acquire().await?),
+        })
     }
 
-    fn session(&self, link: Link, time_limit: Duration) -> Session {
-        Session {
-            dialect: self.dialect,
-            link,
-            time_limit,
+    fn connection(&mut self) -> &mut D::Connection {
+        match self {
+            Link::Plain(connection) => connection,
+            Link::Transaction(transaction) => transaction,
         }
     }
 }
 
-fn pool(url: &str, connections: u32, settings: &'static str) -> Result<AnyPool> {
-    let options = AnyPoolOptions::new()
-        .max_connections(connections)
-        .acquire_timeout(CONNECT_TIME)
-        .test_before_acquire(false)
-        .after_connect(move |connection, _| {
-            Box::pin(async move { sqlx::raw_sql(settings).execute(connection).await.map(drop) })
-        });
-    Ok(options.connect_lazy(url)?)
-}
-
-enum Link {
-    Plain(PoolConnection<Any>),
-    Transaction(Transaction<'static, Any>),
-}
-
 pub enum Param {
-    Integer(i64),
+    Integer(u64),
     Text(String),
 }
 
 impl From<u64> for Param {
     fn from(number: u64) -> Param {
-        Param::Integer(number.try_into().unwrap_or(i64::MAX))
+        Param::Integer(number)
     }
 }
 
@@ -184,70 +230,76 @@ impl From<&str> for Param {
 }
 
 pub struct Session {
-    dialect: Dialect,
-    link: Link,
+    link: Either<Link<Postgres>, Link<Sqlite>>,
     time_limit: Duration,
 }
 
 impl Session {
+    async fn open(
+        pool: &Pool,
+        begin: Option<&'static str>,
+        time_limit: Duration,
+    ) -> Result<Session> {
+        let link = match pool {
+            Either::Postgres(pool) => Either::Postgres(Link::open(pool, begin).await?),
+            Either::Sqlite(pool) => Either::Sqlite(Link::open(pool, begin).await?),
+        };
+        Ok(Session { link, time_limit })
+    }
+
     /// Picks the text for this database.
-    pub fn either(&self, postgres: &'static str, sqlite: &'static str) -> &'static str {
-        match self.dialect {
-            Dialect::Postgres => postgres,
-            Dialect::Sqlite => sqlite,
+    pub fn either<T>(&self, postgres: T, sqlite: T) -> T {
+        match self.link {
+            Either::Postgres(_) => postgres,
+            Either::Sqlite(_) => sqlite,
         }
     }
 
-    /// `sql` must be made of this program's own text. Whatever comes from outside goes in `params`.
-    pub async fn query<T: DeserializeOwned>(
-        &mut self,
-        sql: &str,
-        params: Vec<Param>,
-    ) -> Result<Vec<T>> {
-        let query =
-            params.into_iter().fold(
-                sqlx::query(AssertSqlSafe(sql)),
-                |query, param| match param {
-                    Param::Integer(number) => query.bind(number),
-                    Param::Text(text) => query.bind(text),
-                },
-            );
-        let rows = tokio::time::timeout(self.time_limit, query.fetch_all(self.connection())).await;
-        rows.map_err(|_| DatabaseError::Silent)??
-            .iter()
-            .map(decode)
-            .collect()
+    /// SQL for the exact sum of `amount` over the rows that meet `condition`, however large. It is read as an `i128`.
+    pub fn sum(&self, condition: &str) -> String {
+        let sum = |column| format!("COALESCE(SUM({column}) FILTER (WHERE {condition}), 0)");
+        let in_parts = format!("{} || ' billion and ' || {}", sum("billions"), sum("rest"));
+        self.either(sum("amount"), in_parts)
     }
 
-    pub async fn first<T: DeserializeOwned>(
-        &mut self,
-        sql: &str,
-        params: Vec<Param>,
-    ) -> Result<Option<T>> {
+    /// Brings the schema up to date.
+    pub async fn migrate(&mut self) -> Result<()> {
+        let migrations = self.either(&POSTGRES_MIGRATIONS, &SQLITE_MIGRATIONS);
+        Ok(on_either!(&mut self.link, link => migrations.run(link.connection()).await)?)
+    }
+
+    /// `sql` must be made of this program's own text. Whatever comes from outside goes in `params`.
+    pub async fn query<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Vec<T>> {
+        let rows = on_either!(&mut self.link, link => {
+            let mut query = sqlx::query_as(AssertSqlSafe(sql));
+            for param in params {
+                query = match param {
+                    Param::Integer(number) => query.bind(signed(number)?),
+                    Param::Text(text) => query.bind(text),
+                };
+            }
+            tokio::time::timeout(self.time_limit, query.fetch_all(link.connection())).await
+        });
+        Ok(rows.map_err(|_| DatabaseError::Silent)??)
+    }
+
+    pub async fn first<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Option<T>> {
         Ok(self.query(sql, params).await?.into_iter().next())
     }
 
     /// For a row that must be there.
-    pub async fn one<T: DeserializeOwned>(&mut self, sql: &str, params: Vec<Param>) -> Result<T> {
+    pub async fn one<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<T> {
         let row = self.first(sql, params).await?;
         row.ok_or_else(|| DatabaseError::Unexpected(format!("no row for {sql}")))
     }
 
     pub async fn execute(&mut self, sql: &str, params: Vec<Param>) -> Result<()> {
-        self.query::<Value>(sql, params).await.map(drop)
-    }
-
-    /// Several statements, without parameters.
-    pub async fn script(&mut self, sql: &str) -> Result<()> {
-        sqlx::raw_sql(AssertSqlSafe(sql))
-            .execute(self.connection())
-            .await?;
-        Ok(())
+        self.query::<()>(sql, params).await.map(drop)
     }
 
     /// Runs `sql` with `rows` as the table `given`. Their fields are named after columns of `table`, and have those types.
     /// The other `params` are numbered from `$2`.
-    pub async fn query_given<T: DeserializeOwned>(
+    pub async fn query_given<T: Row>(
         &mut self,
         table: &str,
         rows: &[impl Serialize],
@@ -257,14 +309,15 @@ impl Session {
         let Some(first) = rows.first() else {
             return Ok(Vec::new());
         };
-        let given = match self.dialect {
-            Dialect::Postgres => {
+        let given = match self.link {
+            Either::Postgres(_) => {
                 format!("SELECT * FROM json_populate_recordset(NULL::{table}, $1::json)")
             }
-            Dialect::Sqlite => {
+            Either::Sqlite(_) => {
+                // An integer that is too large for SQLite is taken as its digits, which `->>` would round.
                 let columns = field_names(first)?
                     .into_iter()
-                    .map(|name| format!("value->>'{name}' AS {name}"));
+                    .map(|name| format!("iif(typeof(value->>'{name}') = 'real', value->'{name}', value->>'{name}') AS {name}"));
                 format!(
                     "SELECT {} FROM json_each($1)",
                     Vec::from_iter(columns).join(", ")
@@ -285,23 +338,20 @@ impl Session {
         rows: &[impl Serialize],
         sql: &str,
     ) -> Result<()> {
-        self.query_given::<Value>(table, rows, sql, vec![])
+        self.query_given::<()>(table, rows, sql, vec![])
             .await
             .map(drop)
     }
 
     /// Runs `head`, such as `SELECT *`, on the rows of `table` whose `column` is one of `keys`.
-    pub async fn query_by<T: DeserializeOwned>(
+    pub async fn query_by<T: Row>(
         &mut self,
         head: &str,
         Key { table, column }: Key,
         keys: Vec<impl Serialize>,
         tail: &str,
     ) -> Result<Vec<T>> {
-        let rows = Vec::from_iter(
-            keys.into_iter()
-                .map(|key| std::collections::BTreeMap::from([(column, key)])),
-        );
+        let rows = Vec::from_iter(keys.into_iter().map(|key| BTreeMap::from([(column, key)])));
         // As a join, PostgreSQL would read all of a queue for each key, whenever its statistics say that the queue is empty.
         let keys = self.either(
             "= ANY (ARRAY (SELECT * FROM keys))",
@@ -314,27 +364,17 @@ impl Session {
     }
 
     /// The rows with any of `keys`.
-    pub async fn select<T: DeserializeOwned>(
-        &mut self,
-        key: Key,
-        keys: Vec<impl Serialize>,
-    ) -> Result<Vec<T>> {
+    pub async fn select<T: Row>(&mut self, key: Key, keys: Vec<impl Serialize>) -> Result<Vec<T>> {
         self.query_by("SELECT *", key, keys, "").await
     }
 
     /// Deletes the rows with any of `keys`, and returns them.
-    pub async fn take<T: DeserializeOwned>(
-        &mut self,
-        key: Key,
-        keys: Vec<impl Serialize>,
-    ) -> Result<Vec<T>> {
+    pub async fn take<T: Row>(&mut self, key: Key, keys: Vec<impl Serialize>) -> Result<Vec<T>> {
         self.query_by("DELETE", key, keys, "RETURNING *").await
     }
 
     pub async fn delete(&mut self, key: Key, keys: Vec<impl Serialize>) -> Result<()> {
-        self.query_by::<Value>("DELETE", key, keys, "")
-            .await
-            .map(drop)
+        self.query_by::<()>("DELETE", key, keys, "").await.map(drop)
     }
 
     pub async fn insert(&mut self, table: &str, rows: &[impl Serialize]) -> Result<()> {
@@ -361,18 +401,11 @@ impl Session {
 
     /// After an error here, the transaction may or may not have been committed.
     pub async fn commit(self) -> Result<()> {
-        if let Link::Transaction(transaction) = self.link {
+        on_either!(self.link, link => if let Link::Transaction(transaction) = link {
             let committed = tokio::time::timeout(self.time_limit, transaction.commit()).await;
             committed.map_err(|_| DatabaseError::Silent)??;
-        }
+        });
         Ok(())
-    }
-
-    fn connection(&mut self) -> &mut AnyConnection {
-        match &mut self.link {
-            Link::Plain(connection) => connection,
-            Link::Transaction(transaction) => transaction,
-        }
     }
 }
 
@@ -383,26 +416,11 @@ pub struct Key {
     pub column: &'static str,
 }
 
-fn field_names(row: &impl Serialize) -> Result<Vec<String>> {
-    let fields: serde_json::Map<String, Value> =
-        serde_json::from_value(serde_json::to_value(row)?)?;
-    Ok(fields.into_iter().map(|(name, _)| name).collect())
+fn signed(number: u64) -> Result<i64> {
+    i64::try_from(number).map_err(|_| DatabaseError::TooLarge(number))
 }
 
-fn decode<T: DeserializeOwned>(row: &AnyRow) -> Result<T> {
-    let field = |column: &<Any as sqlx::Database>::Column| {
-        let raw = row.try_get_raw(column.ordinal())?;
-        Ok(if raw.is_null() {
-            Value::Null
-        } else if raw.type_info().name() == "TEXT" {
-            row.try_get::<String, _>(column.ordinal())?.into()
-        } else {
-            row.try_get::<i64, _>(column.ordinal())?.into()
-        })
-    };
-    let values: Vec<Value> = row.columns().iter().map(field).collect::<Result<_>>()?;
-    let names = row.columns().iter().map(Column::name);
-    Ok(T::deserialize(
-        MapDeserializer::<_, serde_json::Error>::new(names.zip(values)),
-    )?)
+fn field_names(row: &impl Serialize) -> Result<Vec<String>> {
+    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_str(&serde_json::to_string(row)?)?;
+    Ok(fields.into_keys().collect())
 }

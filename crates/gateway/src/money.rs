@@ -4,11 +4,9 @@ use parking_lot::RwLock;
 use trellis_client::wallet::{format_amount, parse_amount};
 use trellis_ledger::{AssetId, Rulebook};
 
+use crate::database::Cell;
 use crate::error::{ApiError, ErrorCode};
 
-/// The largest output that the books take, in an asset's smallest unit. The ledger's amounts are unsigned and SQL's are
-/// signed, and this leaves room to add up a thousand of them.
-pub const MAX_UNITS: u64 = (1 << 53) - 1;
 /// An exchange rate has at most this many decimals.
 pub const RATE_DECIMALS: u8 = 9;
 
@@ -19,10 +17,12 @@ pub struct Money {
 }
 
 /// What an asset's number means. It never changes.
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, serde::Serialize, sqlx::FromRow)]
 pub struct AssetName {
+    #[sqlx(try_from = "Cell")]
     pub asset: AssetId,
     pub code: String,
+    #[sqlx(try_from = "Cell")]
     pub decimals: u8,
 }
 
@@ -70,13 +70,11 @@ impl Assets {
 
     /// For money that a request or a partner names.
     pub fn check(&self, money: Money) -> Result<Money, ApiError> {
-        if usize::from(money.asset) < self.0.read().len() && (1..=MAX_UNITS).contains(&money.units)
-        {
+        if usize::from(money.asset) < self.0.read().len() && money.units > 0 {
             return Ok(money);
         }
-        Err(ErrorCode::BadRequest.because(format!(
-            "an amount must be from 1 to {MAX_UNITS} of the smallest unit of one of the network's assets"
-        )))
+        Err(ErrorCode::BadRequest
+            .because("an amount must be above zero, and in one of the network's assets"))
     }
 
     pub fn code(&self, asset: AssetId) -> String {
@@ -93,10 +91,18 @@ impl Assets {
 
     /// What `money` buys of asset `to`, rounded down. `rate` is in billionths of a whole `to` for each whole unit paid.
     pub fn convert(&self, money: Money, to: AssetId, rate: u64) -> Option<Money> {
-        let scale = |decimals: u8| 10_u128.pow(decimals.into());
-        let bought = (u128::from(money.units) * u128::from(rate))
-            .checked_mul(scale(self.decimals(to)))?
-            / scale(self.decimals(money.asset) + RATE_DECIMALS);
+        let product = u128::from(money.units) * u128::from(rate);
+        let (up, down) = (
+            self.decimals(to),
+            self.decimals(money.asset) + RATE_DECIMALS,
+        );
+        // The powers of ten cancel first, so that only a result that is too large can overflow.
+        let scale = 10_u128.pow(up.abs_diff(down).into());
+        let bought = if up > down {
+            product.checked_mul(scale)?
+        } else {
+            product / scale
+        };
         self.check(Money {
             asset: to,
             units: bought.try_into().ok()?,

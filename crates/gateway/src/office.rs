@@ -141,13 +141,13 @@ impl Office {
             let expected = found.balances.get(&holding.asset).copied().unwrap_or(0);
             for (what, books) in [
                 ("balance by entries", holding.by_entries),
-                ("balance by outputs", holding.by_outputs),
+                ("balance by outputs", holding.by_outputs()),
             ] {
                 differences.extend(self.books.difference(
                     what,
                     Some(&holder.id),
                     holding.asset,
-                    books.into(),
+                    books,
                     expected,
                 ));
             }

@@ -166,9 +166,10 @@ async fn largest(
     accounts: Vec<&Account>,
     time_ms: u64,
 ) -> Result<HashMap<Account, Vec<OutputRow>>> {
+    let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
     let top = format!(
         "FROM outputs WHERE customer = given.customer AND asset = given.asset AND held_until_ms <= $2
-         ORDER BY amount DESC LIMIT {MAX_INPUTS}"
+         ORDER BY {order} LIMIT {MAX_INPUTS}"
     );
     let sql = session.either(
         "SELECT chosen.* FROM given, LATERAL (SELECT * {top}) AS chosen",

@@ -1,6 +1,5 @@
 //! Customers, their balances and their history, and the other small things that need no lock.
 
-use serde::Deserialize;
 use trellis_client::api::Address;
 use trellis_ledger::AssetId;
 
@@ -8,7 +7,7 @@ use super::Books;
 use super::rows::{
     ANNOUNCEMENT_REFERENCE, AnnouncementRow, CustomerRow, EntryRow, PaymentRow, RateRow,
 };
-use crate::database::{Param, Result};
+use crate::database::{Cell, Param, Result};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{
     Balance, CustomerDetails, EntryKind, HistoryPage, check_id, check_id_or_phone, is_phone,
@@ -16,11 +15,14 @@ use crate::model::{
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
-#[derive(Deserialize)]
+#[derive(sqlx::FromRow)]
 struct BalanceRow {
-    asset: String,
-    amount: i64,
-    held: i64,
+    #[sqlx(try_from = "Cell")]
+    asset: AssetId,
+    #[sqlx(try_from = "Cell")]
+    amount: i128,
+    #[sqlx(try_from = "Cell")]
+    held: i128,
 }
 
 impl Books {
@@ -71,26 +73,19 @@ impl Books {
     }
 
     pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
-        let sql = "SELECT asset, amount, held FROM balances WHERE customer = $1 ORDER BY asset";
-        let rows: Vec<BalanceRow> = self
-            .database
-            .read()
-            .await?
-            .query(sql, vec![customer.into()])
-            .await?;
-        let show = |row: BalanceRow| {
-            let id = self.assets.id(&row.asset)?;
-            let (amount, held) = (
-                self.assets.format(id, row.amount),
-                self.assets.format(id, row.held),
-            );
-            Ok(Balance {
-                asset: row.asset,
-                amount,
-                held,
-            })
+        let mut session = self.database.read().await?;
+        let (amount, held) = (session.sum("true"), session.sum("held_by IS NOT NULL"));
+        let sql = format!(
+            "SELECT asset, {amount} AS amount, {held} AS held FROM outputs JOIN assets USING (asset)
+             WHERE customer = $1 GROUP BY asset, code ORDER BY code"
+        );
+        let rows: Vec<BalanceRow> = session.query(&sql, vec![customer.into()]).await?;
+        let show = |row: BalanceRow| Balance {
+            asset: self.assets.code(row.asset),
+            amount: self.assets.format(row.asset, row.amount),
+            held: self.assets.format(row.asset, row.held),
         };
-        rows.into_iter().map(show).collect()
+        Ok(rows.into_iter().map(show).collect())
     }
 
     /// Newest first, from the entry before `cursor`.
@@ -103,7 +98,7 @@ impl Books {
         let mut params = vec![customer.into(), (limit as u64 + 1).into()];
         params.extend(
             cursor
-                .map_or(Ok([u64::MAX; 3]), parse_cursor)?
+                .map_or(Ok([i64::MAX as u64; 3]), parse_cursor)?
                 .map(Param::from),
         );
         let sql =
@@ -181,7 +176,8 @@ impl Books {
 }
 
 fn parse_cursor(cursor: &str) -> Reply<[u64; 3]> {
-    let numbers: Option<Vec<u64>> = cursor.split('-').map(|part| part.parse().ok()).collect();
+    let number = |part: &str| part.parse::<i64>().ok()?.try_into().ok();
+    let numbers: Option<Vec<u64>> = cursor.split('-').map(number).collect();
     let numbers = numbers.and_then(|numbers| numbers.try_into().ok());
     numbers.ok_or_else(|| {
         ErrorCode::BadRequest.because("that is no cursor; pass one that a page gave")

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Genesis, Hash, PublicKey, Rulebook};
 
@@ -33,12 +33,9 @@ pub use self::rows::{
     AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, PaymentRow, Progress, RateRow,
 };
 use crate::SetupError;
-use crate::database::{Database, DatabaseError, Result, Session};
+use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
 use crate::money::{AssetName, Assets};
-
-/// Each takes the schema from one version to the next. Never change one that has been released.
-const MIGRATIONS: [&str; 1] = [include_str!("schema.sql")];
 
 /// Well above the few seconds for which a network with nothing to do closes no ledger.
 const MAX_LAG_MS: u64 = 30_000;
@@ -77,23 +74,21 @@ pub struct Trust {
     pub map: TrustMap,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, sqlx::FromRow)]
 struct OwnerRow {
+    #[sqlx(try_from = "Cell")]
     network: Hash,
     firm: String,
+    #[sqlx(try_from = "Cell")]
     gateway_key: PublicKey,
     genesis: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, sqlx::FromRow)]
 struct TrustRow {
+    #[sqlx(try_from = "Cell")]
     ledger: u64,
     map: String,
-}
-
-#[derive(Deserialize)]
-struct Number {
-    number: u64,
 }
 
 impl Books {
@@ -141,14 +136,8 @@ impl Books {
         let all = AssetName::all_of(rulebook);
         let mut session = self.database.transaction().await?;
         lock_for_posting(&mut session).await?;
-        let held: Number = session
-            .one("SELECT COUNT(*) AS number FROM assets", vec![])
-            .await?;
         session
-            .insert(
-                "assets",
-                all.get(held.number as usize..).unwrap_or_default(),
-            )
+            .upsert("assets", &all, "ON CONFLICT DO NOTHING")
             .await?;
         session.commit().await?;
         self.assets.extend_to(all);
@@ -221,7 +210,10 @@ async fn lock_for_posting(session: &mut Session) -> Result<Progress> {
 async fn setup_transaction(database: &Database) -> Result<Session> {
     let mut session = database.transaction().await?;
     session
-        .script(session.either("SELECT 1 FROM pg_advisory_xact_lock(5526092)", "SELECT 1"))
+        .execute(
+            session.either("SELECT 1 FROM pg_advisory_xact_lock(5526092)", "SELECT 1"),
+            vec![],
+        )
         .await?;
     Ok(session)
 }
@@ -229,26 +221,7 @@ async fn setup_transaction(database: &Database) -> Result<Session> {
 /// Brings the schema up to date, and says whose the books are.
 async fn migrate(database: &Database) -> Result<Option<OwnerRow>> {
     let mut session = setup_transaction(database).await?;
-    session
-        .script("CREATE TABLE IF NOT EXISTS migrations (number BIGINT PRIMARY KEY)")
-        .await?;
-    let done: Number = session
-        .one("SELECT COUNT(*) AS number FROM migrations", vec![])
-        .await?;
-    if done.number > MIGRATIONS.len() as u64 {
-        return Err(DatabaseError::Unexpected(
-            "its schema is from a later version".into(),
-        ));
-    }
-    for (number, sql) in (1_u64..).zip(MIGRATIONS).skip(done.number as usize) {
-        // Text sorts by its bytes, whatever the server's language.
-        session
-            .script(&sql.replace(" TEXT", session.either(" TEXT COLLATE \"C\"", " TEXT")))
-            .await?;
-        session
-            .execute("INSERT INTO migrations VALUES ($1)", vec![number.into()])
-            .await?;
-    }
+    session.migrate().await?;
     let owner = session.first("SELECT * FROM owner", vec![]).await?;
     session.commit().await?;
     Ok(owner)

@@ -5,16 +5,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use serde::{Deserialize, Serialize};
-use trellis_client::api::{Address, Amount};
-use trellis_ledger::{AssetId, Hash, Header, Payment, PublicKey};
+use serde::Serialize;
+use trellis_client::api::Address;
+use trellis_ledger::{AssetId, Hash, Header, Output, Payment, PublicKey};
 
 use super::rows::*;
 use super::{Books, Trust, lock_for_posting, save_trust};
 use crate::clock::timestamp;
-use crate::database::{DatabaseError, Result, Session};
+use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::model::{Day, EntryKind, Event, PaymentKind, PaymentStatus};
-use crate::money::MAX_UNITS;
 
 /// A header, with the payments that its ledger applied.
 pub struct AppliedLedger {
@@ -28,11 +27,14 @@ pub struct Applied {
     pub first_output: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, sqlx::FromRow)]
 struct LedgerDay {
+    #[sqlx(try_from = "Cell")]
     day: Day,
+    #[sqlx(try_from = "Cell")]
     asset: AssetId,
-    net: i64,
+    #[sqlx(try_from = "Cell")]
+    amount: i128,
 }
 
 /// What a run of ledgers does to the books.
@@ -54,7 +56,7 @@ struct Posting<'a> {
 struct Movement {
     customer: String,
     asset: AssetId,
-    amount: i64,
+    amount: i128,
 }
 
 impl Books {
@@ -106,8 +108,7 @@ impl<'a> Posting<'a> {
                 .iter()
                 .flat_map(|applied| applied.payment.view().inputs()),
         );
-        let spent: Vec<OutputRow> = session.take(OUTPUT_NUMBER, inputs.clone()).await?;
-        session.delete(OVERSIZED_NUMBER, inputs).await?;
+        let spent: Vec<OutputRow> = session.take(OUTPUT_NUMBER, inputs).await?;
 
         let holders = Vec::from_iter(spent.iter().filter_map(|row| row.held_by.as_ref()));
         let pending: Vec<PaymentRow> = session.select(PAYMENT_ID, holders).await?;
@@ -209,15 +210,14 @@ impl<'a> Posting<'a> {
             .inputs()
             .filter_map(|number| self.spent.get(&number))
             .map(|row| (row, -1));
-        let mut nets = BTreeMap::<(&str, AssetId), i64>::new();
+        let mut nets = BTreeMap::<(&str, AssetId), i128>::new();
         for (row, sign) in created.chain(spent) {
-            // At most 255 outputs of at most `MAX_UNITS` each way, so this cannot overflow.
-            let amount = sign * row.amount as i64;
+            let amount = sign * i128::from(row.amount);
             *nets.entry((&row.customer, row.asset)).or_default() += amount;
             *self
                 .days
                 .entry((Day::of(header.close_time_ms), row.asset))
-                .or_default() += i128::from(amount);
+                .or_default() += amount;
         }
         let changed = nets.into_iter().filter(|(_, amount)| *amount != 0);
         changed
@@ -236,7 +236,7 @@ impl<'a> Posting<'a> {
         };
         let is_as_announced = announced.customer == entry.customer
             && announced.asset == entry.asset
-            && i64::try_from(announced.amount) == Ok(entry.amount)
+            && i128::from(announced.amount) == entry.amount
             && entry.close_time_ms <= announced.expires_ms;
         if is_as_announced && announced.ledger.is_none() {
             announced.ledger = Some(entry.ledger);
@@ -357,7 +357,7 @@ impl<'a> Posting<'a> {
     }
 }
 
-fn entry_kind(own: Option<&PaymentRow>, amount: i64) -> EntryKind {
+fn entry_kind(own: Option<&PaymentRow>, amount: i128) -> EntryKind {
     match own.map(|row| row.kind) {
         Some(PaymentKind::Payment) => EntryKind::Payment,
         Some(PaymentKind::Remittance) => EntryKind::RemittanceSent,
@@ -367,7 +367,7 @@ fn entry_kind(own: Option<&PaymentRow>, amount: i64) -> EntryKind {
     }
 }
 
-/// Inserts the outputs that `payments` give to customers, and returns those that count toward balances.
+/// Inserts the outputs that `payments` give to customers, and returns them.
 async fn create_outputs(session: &mut Session, payments: &[&Applied]) -> Result<Vec<OutputRow>> {
     let outputs = payments
         .iter()
@@ -382,33 +382,18 @@ async fn create_outputs(session: &mut Session, payments: &[&Applied]) -> Result<
         .map(|row| (row.address.0, row.id))
         .collect();
 
-    let (mut created, mut oversized) = (Vec::new(), Vec::new());
-    for (number, output) in outputs {
-        let Some(customer) = holders.get(&output.owner).cloned() else {
-            continue;
-        };
-        let (asset, amount) = (output.asset, output.amount);
-        if amount <= MAX_UNITS {
-            created.push(OutputRow {
-                number,
-                customer,
-                asset,
-                amount,
-                held_by: None,
-                held_until_ms: 0,
-            });
-        } else {
-            tracing::error!(number, customer, amount, "an output is too large to credit");
-            oversized.push(OversizedRow {
-                number,
-                customer,
-                asset,
-                amount: Amount(amount),
-            });
-        }
-    }
+    let to_row = |(number, output): (u64, Output)| {
+        Some(OutputRow {
+            number,
+            customer: holders.get(&output.owner)?.clone(),
+            asset: output.asset,
+            amount: output.amount,
+            held_by: None,
+            held_until_ms: 0,
+        })
+    };
+    let created = Vec::from_iter(outputs.into_iter().filter_map(to_row));
     session.insert("outputs", &created).await?;
-    session.insert("oversized_outputs", &oversized).await?;
     Ok(created)
 }
 
@@ -421,20 +406,18 @@ async fn add_to_days(
         .await?;
     for row in before {
         days.entry((row.day, row.asset))
-            .and_modify(|net| *net += i128::from(row.net));
+            .and_modify(|net| *net += row.amount);
     }
-    // An issuer could flood a customer with more than a BIGINT holds. That spoils a report, and must not stop the books.
-    let clamp = |net: i128| net.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
-    let rows = Vec::from_iter(days.into_iter().map(|((day, asset), net)| LedgerDay {
+    let rows = Vec::from_iter(days.into_iter().map(|((day, asset), amount)| LedgerDay {
         day,
         asset,
-        net: clamp(net),
+        amount,
     }));
     session
         .upsert(
             "ledger_days",
             &rows,
-            "ON CONFLICT (day, asset) DO UPDATE SET net = excluded.net",
+            "ON CONFLICT (day, asset) DO UPDATE SET amount = excluded.amount",
         )
         .await
 }

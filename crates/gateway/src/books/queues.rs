@@ -1,14 +1,14 @@
 //! The two queues in the database: payments to send, and webhooks to deliver. Any gateway may work on either.
 
-use serde::Deserialize;
-
 use super::Books;
 use super::rows::{EVENT_ID, EventRow, OutboxRow};
-use crate::database::Result;
+use crate::database::{Cell, Result};
 
-#[derive(Deserialize)]
+#[derive(sqlx::FromRow)]
 pub struct Backlog {
+    #[sqlx(try_from = "Cell")]
     pub payments: u64,
+    #[sqlx(try_from = "Cell")]
     pub webhooks: u64,
 }
 

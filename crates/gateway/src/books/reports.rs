@@ -1,11 +1,10 @@
-//! The back office's queries. They read the same views that the firm's own tools do.
+//! The back office's queries.
 
-use serde::Deserialize;
 use trellis_ledger::AssetId;
 
 use super::Books;
-use super::rows::{Holder, OversizedRow, Progress};
-use crate::database::{Result, Session};
+use super::rows::{Holder, Progress};
+use crate::database::{Cell, Result, Session};
 use crate::model::{AssetTotals, Day, Difference, Position};
 
 /// What the books say of a day by themselves.
@@ -16,82 +15,106 @@ pub struct DayTotals {
 }
 
 /// A customer's balance of one asset after some ledger, reckoned in two ways that must agree.
-#[derive(Deserialize)]
+#[derive(sqlx::FromRow)]
 pub struct Holding {
+    #[sqlx(try_from = "Cell")]
     pub asset: AssetId,
-    pub by_entries: i64,
-    /// The unspent outputs now, less the entries since.
-    pub by_outputs: i64,
+    #[sqlx(try_from = "Cell")]
+    pub by_entries: i128,
+    #[sqlx(try_from = "Cell")]
+    outputs_now: i128,
+    #[sqlx(try_from = "Cell")]
+    entries_since: i128,
 }
 
-#[derive(Deserialize)]
+impl Holding {
+    pub fn by_outputs(&self) -> i128 {
+        self.outputs_now - self.entries_since
+    }
+}
+
+#[derive(sqlx::FromRow)]
 struct TotalsRow {
+    #[sqlx(try_from = "Cell")]
     asset: AssetId,
-    opening: i64,
-    ledger_closing: i64,
-    credits: i64,
-    debits: i64,
+    #[sqlx(try_from = "Cell")]
+    opening: i128,
+    #[sqlx(try_from = "Cell")]
+    ledger_closing: i128,
+    #[sqlx(try_from = "Cell")]
+    credits: i128,
+    /// Negative.
+    #[sqlx(try_from = "Cell")]
+    debits: i128,
+    #[sqlx(try_from = "Cell")]
     entries: u64,
-    ledger_now: i64,
-    outputs_now: i64,
+    #[sqlx(try_from = "Cell")]
+    ledger_now: i128,
+    #[sqlx(try_from = "Cell")]
+    outputs_now: i128,
 }
 
-#[derive(Deserialize)]
+#[derive(sqlx::FromRow)]
 struct PositionRow {
     firm: String,
+    #[sqlx(try_from = "Cell")]
     asset: AssetId,
-    received: i64,
-    sent: i64,
-    net: i64,
+    #[sqlx(try_from = "Cell")]
+    credits: i128,
+    /// Negative.
+    #[sqlx(try_from = "Cell")]
+    debits: i128,
+    #[sqlx(try_from = "Cell")]
     entries: u64,
 }
 
-const TOTALS: &str = "
-    SELECT assets.asset,
-        CAST(COALESCE((SELECT SUM(net) FROM ledger_totals WHERE asset = code AND day < $1), 0) AS BIGINT) AS opening,
-        CAST(COALESCE((SELECT SUM(net) FROM ledger_totals WHERE asset = code AND day <= $1), 0) AS BIGINT) AS ledger_closing,
-        CAST(COALESCE((SELECT SUM(net) FROM ledger_totals WHERE asset = code), 0) AS BIGINT) AS ledger_now,
-        CAST(COALESCE((SELECT SUM(amount) FROM outputs WHERE outputs.asset = assets.asset), 0) AS BIGINT) AS outputs_now,
-        COALESCE(credits, 0) AS credits, COALESCE(debits, 0) AS debits, COALESCE(totals.entries, 0) AS entries
-    FROM assets LEFT JOIN (SELECT * FROM daily_totals WHERE day = $1) AS totals ON totals.asset = code
-    ORDER BY assets.asset";
+/// The columns `credits`, `debits` and `entries`, over a group of entries.
+fn turnover(session: &Session) -> String {
+    let is_debit = session.either("amount < 0", "amount GLOB '-*'");
+    let (credits, debits) = (
+        session.sum(&format!("NOT {is_debit}")),
+        session.sum(is_debit),
+    );
+    format!("{credits} AS credits, {debits} AS debits, COUNT(amount) AS entries")
+}
 
 impl Books {
     pub async fn day_totals(&self, day: Day) -> Result<DayTotals> {
         let mut session = self.database.snapshot().await?;
         let progress = session.one("SELECT * FROM progress", vec![]).await?;
+        let (sum, turnover) = (session.sum("true"), turnover(&session));
+        let sql = format!(
+            "SELECT assets.asset, {turnover},
+                (SELECT {sum} FROM ledger_days WHERE asset = assets.asset AND day < $1) AS opening,
+                (SELECT {sum} FROM ledger_days WHERE asset = assets.asset AND day <= $1) AS ledger_closing,
+                (SELECT {sum} FROM ledger_days WHERE asset = assets.asset) AS ledger_now,
+                (SELECT {sum} FROM outputs WHERE asset = assets.asset) AS outputs_now
+             FROM assets LEFT JOIN entries ON entries.asset = assets.asset AND day = $1
+             GROUP BY assets.asset ORDER BY assets.asset"
+        );
         let rows: Vec<TotalsRow> = session
-            .query(TOTALS, vec![day.to_string().as_str().into()])
+            .query(&sql, vec![day.to_string().as_str().into()])
             .await?;
         let mut totals = DayTotals {
             progress,
             assets: Vec::new(),
-            differences: self.oversized(&mut session).await?,
+            differences: Vec::new(),
         };
         for row in rows {
-            let closing =
-                i128::from(row.opening) + i128::from(row.credits) - i128::from(row.debits);
+            let closing = row.opening + row.credits + row.debits;
             for (what, books, ledger) in [
                 ("closing balance", closing, row.ledger_closing),
-                (
-                    "unspent outputs now",
-                    row.outputs_now.into(),
-                    row.ledger_now,
-                ),
+                ("unspent outputs now", row.outputs_now, row.ledger_now),
             ] {
-                totals.differences.extend(self.difference(
-                    what,
-                    None,
-                    row.asset,
-                    books,
-                    ledger.into(),
-                ));
+                totals
+                    .differences
+                    .extend(self.difference(what, None, row.asset, books, ledger));
             }
             totals.assets.push(AssetTotals {
                 asset: self.assets.code(row.asset),
                 opening: self.assets.format(row.asset, row.opening),
                 credits: self.assets.format(row.asset, row.credits),
-                debits: self.assets.format(row.asset, row.debits),
+                debits: self.assets.format(row.asset, -row.debits),
                 closing: self.assets.format(row.asset, closing),
                 ledger_closing: self.assets.format(row.asset, row.ledger_closing),
                 entries: row.entries,
@@ -118,23 +141,6 @@ impl Books {
         })
     }
 
-    async fn oversized(&self, session: &mut Session) -> Result<Vec<Difference>> {
-        let rows: Vec<OversizedRow> = session
-            .query("SELECT * FROM oversized_outputs LIMIT 100", vec![])
-            .await?;
-        let show = |row: OversizedRow| {
-            let what = format!("output {} is too large to credit", row.number);
-            self.difference(
-                &what,
-                Some(&row.customer),
-                row.asset,
-                0,
-                row.amount.0.into(),
-            )
-        };
-        Ok(rows.into_iter().filter_map(show).collect())
-    }
-
     /// Customers in the order of their ids, from the one after `after`: those with an entry on `day`, or else all.
     pub async fn holders(
         &self,
@@ -156,33 +162,36 @@ impl Books {
 
     /// The customer's balances after `ledger`, which the books must have reached.
     pub async fn holdings(&self, customer: &str, ledger: u64) -> Result<Vec<Holding>> {
-        let sql = "SELECT asset,
-                CAST(COALESCE((SELECT SUM(amount) FROM entries
-                    WHERE customer = $1 AND entries.asset = assets.asset AND ledger <= $2), 0) AS BIGINT) AS by_entries,
-                CAST(COALESCE((SELECT SUM(amount) FROM outputs WHERE customer = $1 AND outputs.asset = assets.asset), 0)
-                    - COALESCE((SELECT SUM(amount) FROM entries
-                        WHERE customer = $1 AND entries.asset = assets.asset AND ledger > $2), 0) AS BIGINT) AS by_outputs
-            FROM assets";
-        self.database
-            .read()
-            .await?
-            .query(sql, vec![customer.into(), ledger.into()])
+        let mut session = self.database.read().await?;
+        let sum = session.sum("true");
+        let sql = format!(
+            "SELECT asset,
+                (SELECT {sum} FROM entries WHERE customer = $1 AND asset = assets.asset AND ledger <= $2) AS by_entries,
+                (SELECT {sum} FROM entries WHERE customer = $1 AND asset = assets.asset AND ledger > $2) AS entries_since,
+                (SELECT {sum} FROM outputs WHERE customer = $1 AND asset = assets.asset) AS outputs_now
+             FROM assets"
+        );
+        session
+            .query(&sql, vec![customer.into(), ledger.into()])
             .await
     }
 
     pub async fn positions(&self, day: Day) -> Result<Vec<Position>> {
-        let sql = "SELECT firm, assets.asset, received, sent, net, net_positions.entries
-            FROM net_positions JOIN assets ON code = net_positions.asset WHERE day = $1 ORDER BY firm, code";
         let mut session = self.database.snapshot().await?;
+        let sql = format!(
+            "SELECT firm, asset, {} FROM entries JOIN assets USING (asset)
+             WHERE day = $1 AND firm IS NOT NULL GROUP BY firm, asset, code ORDER BY firm, code",
+            turnover(&session)
+        );
         let rows: Vec<PositionRow> = session
-            .query(sql, vec![day.to_string().as_str().into()])
+            .query(&sql, vec![day.to_string().as_str().into()])
             .await?;
         let show = |row: PositionRow| Position {
             firm: row.firm,
             asset: self.assets.code(row.asset),
-            received: self.assets.format(row.asset, row.received),
-            sent: self.assets.format(row.asset, row.sent),
-            net: self.assets.format(row.asset, row.net),
+            received: self.assets.format(row.asset, row.credits),
+            sent: self.assets.format(row.asset, -row.debits),
+            net: self.assets.format(row.asset, row.credits + row.debits),
             entries: row.entries,
         };
         Ok(rows.into_iter().map(show).collect())

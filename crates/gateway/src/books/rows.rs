@@ -1,10 +1,10 @@
-//! The rows of `schema.sql`, and how the API shows them.
+//! The rows of the tables in `migrations/`, and how the API shows them.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header};
 
-use crate::database::Key;
+use crate::database::{Cell, Key, read_as};
 use crate::error::ErrorCode;
 use crate::model::{self, Day, Details, EntryKind, PaymentKind, PaymentStatus};
 use crate::money::{Assets, RATE_DECIMALS};
@@ -23,10 +23,6 @@ pub const CUSTOMER_ADDRESS: Key = Key {
 };
 pub const OUTPUT_NUMBER: Key = Key {
     table: "outputs",
-    column: "number",
-};
-pub const OVERSIZED_NUMBER: Key = Key {
-    table: "oversized_outputs",
     column: "number",
 };
 pub const PAYMENT_ID: Key = Key {
@@ -54,16 +50,22 @@ pub const LEDGER_DAY: Key = Key {
     column: "day",
 };
 
+read_as!(text: Day, EntryKind, ErrorCode, PaymentKind, PaymentStatus);
+
 /// The `held_until_ms` of an output that a signed payment spends.
 pub const FOR_EVER: u64 = i64::MAX as u64;
 
 /// The last ledger that was posted to the books.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, sqlx::FromRow)]
 pub struct Progress {
+    #[sqlx(try_from = "Cell")]
     pub ledger: u64,
     /// Unknown until the first ledger has been posted.
+    #[sqlx(try_from = "Cell")]
     pub hash: Option<Hash>,
+    #[sqlx(try_from = "Cell")]
     pub close_time_ms: u64,
+    #[sqlx(try_from = "Cell")]
     pub output_count: u64,
 }
 
@@ -78,19 +80,22 @@ impl Progress {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct CustomerRow {
     pub id: String,
+    #[sqlx(try_from = "Cell")]
     pub address: Address,
     pub phone: Option<String>,
     pub name: Option<String>,
+    #[sqlx(try_from = "Cell")]
     pub accepts_remittances: u8,
 }
 
 /// A customer, without the details.
-#[derive(Deserialize)]
+#[derive(sqlx::FromRow)]
 pub struct Holder {
     pub id: String,
+    #[sqlx(try_from = "Cell")]
     pub address: Address,
 }
 
@@ -106,41 +111,48 @@ impl From<CustomerRow> for model::Customer {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct OutputRow {
+    #[sqlx(try_from = "Cell")]
     pub number: u64,
     pub customer: String,
+    #[sqlx(try_from = "Cell")]
     pub asset: AssetId,
+    #[sqlx(try_from = "Cell")]
     pub amount: u64,
     pub held_by: Option<String>,
+    #[sqlx(try_from = "Cell")]
     pub held_until_ms: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OversizedRow {
-    pub number: u64,
-    pub customer: String,
-    pub asset: AssetId,
-    pub amount: trellis_client::api::Amount,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct PaymentRow {
     pub id: String,
     pub idempotency_key: Option<String>,
+    #[sqlx(try_from = "Cell")]
     pub request_hash: Hash,
+    #[sqlx(try_from = "Cell")]
     pub kind: PaymentKind,
+    #[sqlx(try_from = "Cell")]
     pub status: PaymentStatus,
     pub customer: String,
+    #[sqlx(try_from = "Cell")]
     pub asset: AssetId,
+    #[sqlx(try_from = "Cell")]
     pub amount: u64,
     pub payee: String,
     pub firm: Option<String>,
+    #[sqlx(try_from = "Cell")]
     pub received_asset: AssetId,
+    #[sqlx(try_from = "Cell")]
     pub received_amount: u64,
+    #[sqlx(try_from = "Cell")]
     pub ledger_payment: Hash,
+    #[sqlx(try_from = "Cell")]
     pub created_ms: u64,
+    #[sqlx(try_from = "Cell")]
     pub expires_ms: u64,
+    #[sqlx(try_from = "Cell")]
     pub ledger: Option<u64>,
 }
 
@@ -166,48 +178,65 @@ impl PaymentRow {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct RefusalRow {
     pub id: String,
+    #[sqlx(try_from = "Cell")]
     pub request_hash: Hash,
+    #[sqlx(try_from = "Cell")]
     pub code: ErrorCode,
     pub message: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct OutboxRow {
     pub id: String,
+    #[sqlx(try_from = "Cell")]
     pub signed: trellis_ledger::Payment,
     pub quote: Option<String>,
+    #[sqlx(try_from = "Cell")]
     pub created_ms: u64,
+    #[sqlx(try_from = "Cell")]
     pub expires_ms: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct AnnouncementRow {
     /// In hexadecimal.
     pub reference: String,
     pub firm: String,
     pub customer: String,
+    #[sqlx(try_from = "Cell")]
     pub asset: AssetId,
+    #[sqlx(try_from = "Cell")]
     pub amount: u64,
     /// In JSON.
     pub details: String,
+    #[sqlx(try_from = "Cell")]
     pub expires_ms: u64,
+    #[sqlx(try_from = "Cell")]
     pub ledger: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct EntryRow {
     pub customer: String,
+    #[sqlx(try_from = "Cell")]
     pub ledger: u64,
     /// The payment's place among those that the ledger applied.
+    #[sqlx(try_from = "Cell")]
     pub place: u64,
+    #[sqlx(try_from = "Cell")]
     pub asset: AssetId,
-    pub amount: i64,
+    #[sqlx(try_from = "Cell")]
+    pub amount: i128,
+    #[sqlx(try_from = "Cell")]
     pub kind: EntryKind,
+    #[sqlx(try_from = "Cell")]
     pub day: Day,
+    #[sqlx(try_from = "Cell")]
     pub close_time_ms: u64,
+    #[sqlx(try_from = "Cell")]
     pub ledger_payment: Hash,
     pub payment: Option<String>,
     pub counterparty: Option<String>,
@@ -242,18 +271,23 @@ impl EntryRow {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct EventRow {
     pub id: String,
     pub body: String,
+    #[sqlx(try_from = "Cell")]
     pub attempts: u32,
+    #[sqlx(try_from = "Cell")]
     pub due_ms: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, sqlx::FromRow)]
 pub struct RateRow {
+    #[sqlx(try_from = "Cell")]
     pub buys: AssetId,
+    #[sqlx(try_from = "Cell")]
     pub sells: AssetId,
+    #[sqlx(try_from = "Cell")]
     pub rate: u64,
 }
 

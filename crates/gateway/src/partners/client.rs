@@ -17,7 +17,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
 use crate::http::MAX_BODY_BYTES;
 use crate::model::Payee;
-use crate::money::{MAX_UNITS, Money};
+use crate::money::Money;
 
 /// Why a URL gave no reply that the firm has signed.
 #[derive(Debug, thiserror::Error)]
@@ -108,7 +108,7 @@ impl Partners {
             .await?;
         let is_as_asked = |quote: &DeskQuote| {
             (quote.desk.as_str(), quote.price, quote.received.asset) == (desk, price, payee_asset)
-                && (1..=MAX_UNITS).contains(&quote.received.units)
+                && quote.received.units > 0
         };
         DeskQuote::decode(&text)
             .ok()

@@ -1,6 +1,6 @@
 //! Deciding a batch of orders in memory, each in the light of those before it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use trellis_client::api::Amount;
@@ -46,7 +46,6 @@ pub struct Batch<'a> {
     coins: Coins,
     /// Those of our outputs that partners have named as inputs.
     named: HashMap<u64, OutputRow>,
-    named_oversized: HashSet<u64>,
     writes: Writes,
 }
 
@@ -79,8 +78,7 @@ impl<'a> Batch<'a> {
         }
         let numbers = orders.iter().flat_map(|order| named_inputs(order));
         let numbers = Vec::from_iter(numbers.filter(|number| *number < progress.output_count));
-        let named: Vec<OutputRow> = session.select(OUTPUT_NUMBER, numbers.clone()).await?;
-        let oversized: Vec<OversizedRow> = session.select(OVERSIZED_NUMBER, numbers).await?;
+        let named: Vec<OutputRow> = session.select(OUTPUT_NUMBER, numbers).await?;
         Ok(Batch {
             books,
             progress,
@@ -89,7 +87,6 @@ impl<'a> Batch<'a> {
             customers,
             coins: Coins::load(session, &wanted, now_ms).await?,
             named: named.into_iter().map(|row| (row.number, row)).collect(),
-            named_oversized: oversized.iter().map(|row| row.number).collect(),
             writes: Writes::default(),
         })
     }
@@ -130,12 +127,12 @@ impl<'a> Batch<'a> {
             outbox,
             refusals,
         } = self.writes;
+        session.insert("payments", &payments).await?;
         let hold = "UPDATE outputs SET held_by = given.held_by, held_until_ms = given.held_until_ms
             FROM given WHERE outputs.number = given.number";
         session
             .execute_given("outputs", &Vec::from_iter(holds.into_values()), hold)
             .await?;
-        session.insert("payments", &payments).await?;
         session.insert("outbox", &outbox).await?;
         session.insert("refusals", &refusals).await?;
         Ok(outbox)
@@ -339,7 +336,6 @@ impl<'a> Batch<'a> {
             self.named
                 .get(number)
                 .is_some_and(|row| row.customer == signer)
-                || self.named_oversized.contains(number)
         };
         if inputs.iter().any(is_own) {
             return Err(ErrorCode::PartnerUnavailable
@@ -461,11 +457,11 @@ async fn load_precedents(
     orders: &[&Order],
 ) -> database::Result<HashMap<String, Precedent>> {
     let ids = Vec::from_iter(orders.iter().map(|order| order.payment_id()));
-    let paid: Vec<Box<PaymentRow>> = session.select(PAYMENT_ID, ids.clone()).await?;
+    let paid: Vec<PaymentRow> = session.select(PAYMENT_ID, ids.clone()).await?;
     let refused: Vec<RefusalRow> = session.select(REFUSAL_ID, ids).await?;
     let paid = paid
         .into_iter()
-        .map(|row| (row.id.clone(), Precedent::Paid(row)));
+        .map(|row| (row.id.clone(), Precedent::Paid(row.into())));
     Ok(paid
         .chain(
             refused

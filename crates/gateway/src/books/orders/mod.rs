@@ -67,7 +67,7 @@ impl Books {
     pub async fn precedent(&self, claim: &Claim) -> Result<Option<Decision>> {
         let mut session = self.database.read().await?;
         let found = match session.select(PAYMENT_ID, vec![&claim.id]).await?.pop() {
-            Some(row) => Some(Precedent::Paid(row)),
+            Some(row) => Some(Precedent::Paid(Box::new(row))),
             None => session
                 .select(REFUSAL_ID, vec![&claim.id])
                 .await?

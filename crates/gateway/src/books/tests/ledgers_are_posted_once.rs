@@ -1,6 +1,5 @@
 use super::*;
 use crate::model::{Day, PaymentStatus};
-use crate::money::MAX_UNITS;
 
 #[tokio::test]
 async fn runs_that_overlap_credit_once_and_a_gap_or_a_fork_is_refused() {
@@ -111,26 +110,6 @@ async fn only_the_announced_amount_is_a_remittance_and_only_once() {
             "Deposit 5",
             "Deposit 5"
         ]
-    );
-}
-
-#[tokio::test]
-async fn an_output_too_large_for_sql_stops_nothing_and_is_reported() {
-    let mut fixture = Fixture::new().await;
-    fixture.deposit("ann", USD, &[u64::MAX, MAX_UNITS]).await;
-    assert_eq!(
-        fixture.history("ann").await,
-        [format!("Deposit {MAX_UNITS}")]
-    );
-    let differences = fixture
-        .books
-        .day_totals(Day::of(0))
-        .await
-        .unwrap()
-        .differences;
-    assert_eq!(
-        Vec::from_iter(differences.into_iter().map(|found| found.ledger)),
-        [u64::MAX.to_string()]
     );
 }
 

@@ -1,6 +1,7 @@
 //! The books on SQLite, with made-up ledgers. `tests/gateway` at the repository's root runs whole gateways, on both
 //! kinds of database.
 
+mod amounts_are_exact;
 mod ledgers_are_posted_once;
 mod signatures_give_nothing_away;
 

@@ -1,0 +1,74 @@
+// What the database refuses by itself, and amounts at the ledger's limits, on both kinds of database.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+
+import { Firm } from "./firms.js";
+import { Site, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+
+const COLUMNS = {
+  SQLite: `SELECT m.name || '.' || c.name AS name FROM sqlite_schema AS m, pragma_table_info(m.name) AS c`,
+  PostgreSQL: `SELECT table_name || '.' || column_name AS name FROM information_schema.columns WHERE table_schema = 'public'`,
+};
+const WRONG_BOOKS = [
+  "UPDATE outputs SET amount = 0",
+  "UPDATE outputs SET amount = -1",
+  "UPDATE outputs SET amount = '18446744073709551616'",
+  "UPDATE outputs SET customer = 'nobody'",
+  "UPDATE outputs SET asset = 99",
+  "UPDATE outputs SET held_by = 'no payment', held_until_ms = 9223372036854775807",
+  "UPDATE outputs SET held_until_ms = 9223372036854775807",
+  "UPDATE payments SET ledger = NULL",
+  "UPDATE payments SET status = 'lost', ledger = NULL",
+  "UPDATE entries SET amount = -1 WHERE kind = 'deposit'",
+  "UPDATE entries SET payment = NULL WHERE kind = 'payment'",
+  "DELETE FROM payments",
+  "DELETE FROM customers",
+  "INSERT INTO outbox (id, signed, created_ms, expires_ms) VALUES ('no payment', '', 0, 0)",
+  "INSERT INTO progress SELECT * FROM progress",
+  "INSERT INTO rates VALUES (0, 0, 1)",
+];
+
+let site, network;
+const firms = {};
+
+before(async () => {
+  site = await Site.open();
+  network = await startNetwork(site, { charter: { ledger_ms: 0 } });
+  firms.SQLite = new Firm(site, network, "north", sqliteFile(site, "north"));
+  firms.PostgreSQL = new Firm(site, network, "east", await startPostgres(site, "east-postgres"));
+  await Promise.all(Object.values(firms).map((firm) => firm.setUp([])));
+});
+after(() => site?.close());
+
+test("both databases have the same tables, views and columns", async () => {
+  const columns = async (kind) => (await firms[kind].database.query(COLUMNS[kind])).map(({ name }) => name).sort();
+  assert.deepEqual(await columns("SQLite"), await columns("PostgreSQL"));
+});
+
+for (const kind of Object.keys(COLUMNS)) {
+  describe(`on ${kind}`, () => {
+    test("the database refuses wrong books", async () => {
+      const firm = firms[kind];
+      await firm.addCustomer("ann", {}, { USD: "10" });
+      await firm.addCustomer("bea");
+      await firm.settle("/v1/payments", { from: "ann", to: "bea", amount: "1", asset: "USD" });
+      const strictly = kind === "SQLite" ? "PRAGMA foreign_keys = ON;" : "";
+      for (const sql of WRONG_BOOKS) await assert.rejects(firm.database.execute(strictly + sql), ({ stderr }) => /constraint/.test(stderr), sql);
+    });
+
+    test("an asset with 18 decimals is exact up to the largest supply, and so are totals beyond it", async () => {
+      const [firm, asset, all] = [firms[kind], kind.toUpperCase(), "18.446744073709551615"];
+      const [cal] = [await firm.addCustomer("cal"), await firm.addCustomer("dee")];
+      await network.addAsset(asset, 18);
+      await network.issueAdded(cal, all, asset);
+      await firm.receiver.expect("deposit.received", ({ amount }) => amount === all);
+      await firm.settle("/v1/payments", { from: "cal", to: "dee", amount: all, asset });
+      await firm.settle("/v1/payments", { from: "dee", to: "cal", amount: "0.000000000000000001", asset });
+      assert.deepEqual(await firm.balances("dee"), { [asset]: "18.446744073709551614" });
+      const { exitCode, assets } = await firm.reconcile();
+      const { credits, closing } = assets.find((line) => line.asset === asset);
+      assert.deepEqual([exitCode, credits, closing], [0, "36.893488147419103231", all]);
+    });
+  });
+}
