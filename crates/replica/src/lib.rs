@@ -16,7 +16,8 @@
 //! | `chain` | the ledger state, the membership, the last few ledgers, recent confirmations, ledger time |
 //! | `consensus` | the open slots, their leaders and pace, the vote journal |
 //! | `seals` | validators' signatures on ledger headers |
-//! | `mempool` | the pool of batches, our own lane, the payments that we have taken on |
+//! | `availability` | proposals and every lane's batches: spreading, fetching and validating them |
+//! | `mempool` | our own lane, the payments that we have taken on |
 //! | `admission` | admission control: whether to take a payment on |
 //! | `liveness` | the partition detector |
 //! | `recovery` | the start-up handshake, catching up by replay or from a snapshot, repairing the store |
@@ -32,6 +33,7 @@ mod replica;
 
 // The components.
 mod admission;
+mod availability;
 mod chain;
 mod clock_monitor;
 mod consensus;
@@ -42,10 +44,10 @@ mod recovery;
 mod seals;
 
 // What components are given.
+mod bodies;
 mod context;
 mod disk;
 mod peers;
-mod pool;
 mod progress;
 mod rng;
 mod seal_book;

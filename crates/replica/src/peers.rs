@@ -8,6 +8,8 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use crate::{Now, Region};
 
+/// Nodes are in one region if a message between them takes no longer than this. It is what a forwarder may add.
+pub(crate) const NEAR_MS: u64 = 20;
 /// The one-way delay to a peer until it is measured.
 const UNMEASURED_DELAY_MS: u64 = 150;
 /// The most that it is believed to be.

@@ -4,8 +4,9 @@ use std::fs;
 use std::path::Path;
 
 /// Each is a folder of `src`, with the struct that holds its state. The chain is apart, since all may read it.
-const COMPONENTS: [(&str, &str); 8] = [
+const COMPONENTS: [(&str, &str); 9] = [
     ("admission", "Admission"),
+    ("availability", "Availability"),
     ("clock_monitor", "ClockMonitor"),
     ("consensus", "Consensus"),
     ("governance", "Governance"),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::{Proposal, PublicKey};
+use trellis_ledger::PublicKey;
 
 use super::limits::HEARD_WINDOWS;
 use crate::Envelope;
@@ -12,8 +12,6 @@ use crate::context::View;
 pub(super) struct Heard {
     /// For each validator, its newest statement in each slot.
     statements: BTreeMap<PublicKey, BTreeMap<u64, Envelope>>,
-    /// For each proposer, its proposals for slots that are not open yet: a window's worth at most.
-    proposals: BTreeMap<PublicKey, BTreeMap<u64, Proposal>>,
 }
 
 /// Whether a statement in `slot` is worth keeping, from a node whose highest is in slot `last`.
@@ -76,22 +74,6 @@ impl Heard {
 
     pub fn forget_retired(&mut self, is_member: impl Fn(&PublicKey) -> bool) {
         self.statements.retain(|key, _| is_member(key));
-        self.proposals.retain(|key, _| is_member(key));
-    }
-
-    pub fn keep_proposal(&mut self, view: &View, proposal: Proposal) {
-        let kept = self.proposals.entry(proposal.value.proposer).or_default();
-        kept.insert(proposal.value.sequence, proposal);
-        if kept.len() as u64 > view.window() {
-            kept.pop_first();
-        }
-    }
-
-    pub fn take_proposals(&mut self, slot: u64) -> Vec<Proposal> {
-        self.proposals
-            .values_mut()
-            .filter_map(|kept| kept.remove(&slot))
-            .collect()
     }
 }
 

@@ -1,37 +1,9 @@
 //! The limits and timers of consensus. Those of SCP's own rounds and ballots are in [`crate::Tuning`].
 
-use trellis_ledger::MAX_MANIFEST_BATCHES;
-
 use crate::chain::LAST_WINDOWS;
 use crate::context::OVERDUE_MS;
-use crate::message::MAX_WANTED_BATCHES;
 
-// Proposals and their bodies.
-
-/// How many proposals of one proposer we keep in a slot. A second is enough to show that it equivocates.
-pub(super) const MAX_PROPOSALS_PER_PROPOSER: usize = 2;
-/// For how many windows past the tip we keep an outline that lists batches which we lack.
-pub(super) const OUTLINE_WINDOWS: u64 = 2;
-/// Liars that block everyone can have any value decided, whatever our clocks say. This leaves later close times room to rise.
-pub(super) const LAST_CLOSE_TIME_MS: u64 = u64::MAX / 2;
-/// A batch that goes by way of a forwarder arrives up to this long after a proposal that lists it. Then neighbours are
-/// asked for it...
-pub(super) const NEARBY_FETCH_DELAY_MS: u64 = 40;
-/// ...this many of them...
-pub(super) const NEIGHBOURS_ASKED: usize = 2;
-/// ...unless more than this many are missing, which is congestion rather than a lost message.
-pub(super) const MAX_NEARBY_BATCHES: usize = MAX_WANTED_BATCHES;
-/// What a body lacks is usually on its way already, so the first request to its voters waits this long.
-pub(super) const FETCH_DELAY_MS: u64 = 120;
-/// The backoff between further requests grows by this much each time...
-pub(super) const FETCH_BACKOFF_MS: u64 = 400;
-/// ...up to this.
-pub(super) const MAX_FETCH_BACKOFF_MS: u64 = 2_000;
-/// A request for no more batches than this goes to two peers at once.
-pub(super) const MAX_HEDGED_BATCHES: usize = 4;
-/// The most batches that a node lists when it tells coming leaders what it holds.
-pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
-/// How many coming leaders it tells. A round that is cut short leaves no time to tell the next, hence two.
+/// How many coming leaders hear that a round has failed. A round that is cut short leaves no time to tell the next, hence two.
 pub(super) const LEADERS_TOLD: usize = 2;
 
 /// How many coming leaders get a batch straight from its author.
@@ -91,8 +63,6 @@ pub(super) const SUSPECT_AFTER_MS: u64 = 300;
 pub(super) const FIRST_PENALTY_WINDOWS: u64 = 64;
 /// ...up to this.
 pub(super) const MAX_PENALTY_WINDOWS: u64 = 4_096;
-/// A batch that we have held this long before a proposal came should have reached its leader too.
-pub(super) const SURELY_ARRIVED_MS: u64 = 1_000;
 /// A slot that is this late has outlasted every led round. It lacked a quorum, so no leader is blamed.
 pub(super) const BLAMELESS_AFTER_MS: u64 = 2 * OVERDUE_MS;
 
@@ -105,8 +75,6 @@ pub(super) const LOCKSTEP_REMINDER_MS: u64 = 25;
 /// How many peers are asked to relay at a time. They are drawn afresh at each reminder.
 pub(super) const RELAYS_ASKED: usize = 2;
 
-const _: () =
-    assert!(FETCH_DELAY_MS < FETCH_BACKOFF_MS && FETCH_BACKOFF_MS <= MAX_FETCH_BACKOFF_MS);
 const _: () = assert!(FIRST_PENALTY_WINDOWS <= MAX_PENALTY_WINDOWS);
 // A laggard that is waiting is heard from before it counts as silent.
 const _: () = assert!(OVERDUE_MS < LAGGARD_SILENT_MS);

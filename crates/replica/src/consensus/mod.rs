@@ -1,26 +1,22 @@
 //! The slots after the tip: who leads, what is proposed, what we say, and when it is decided.
 //!
 //! A slot that goes well runs like this. At its due time the leader sends everyone a proposal. Each node finds that it
-//! already holds the batches, syncs them, and votes. SCP externalizes the proposal's hash, and this component returns
-//! the [`Decided`] body to the router, which has the chain apply it.
+//! already holds the batches, syncs them, and votes. SCP externalizes the proposal's hash, and the router
+//! has the chain apply its body.
 //!
 //! Up to a *window* of slots is open at once. Each is an instance of SCP of its own, and they may be decided in any
 //! order, but they are applied in sequence.
 //!
-//! All that belongs to one slot is in [`OpenSlot`]. Of the mempool, consensus sees only the pool of batches, read-only.
+//! All that belongs to one slot is in [`OpenSlot`]. Of bodies, consensus knows only what [`crate::bodies`] carries.
 
-mod bodies;
 mod closing;
-mod fetching;
 mod heard;
-mod holdings;
 mod leaders;
 mod limits;
 mod open_slot;
-mod outlines;
 mod pacing;
 mod placement;
-mod proposing;
+mod proposals;
 mod reminders;
 mod reputation;
 mod statements;
@@ -31,31 +27,26 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use trellis_ledger::{Hash, Proposal, PublicKey};
+use trellis_ledger::{Hash, PublicKey};
 use trellis_scp::Paths;
 
 use self::heard::Heard;
 use self::open_slot::OpenSlot;
-use self::outlines::Outlines;
 use self::pacing::{Pacer, SlotStage};
 use self::placement::Placement;
 use self::reminders::Reminders;
 use self::reputation::LeaderReputation;
 use crate::context::{Context, View};
-use crate::pool::Pool;
 use crate::progress::{ComingProposal, Forecast, SlotProgress};
 use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
 use crate::{JournalEntry, Message, SlotStatus};
-
-pub(crate) use closing::Decided;
 
 pub(crate) struct Consensus {
     /// In sequence, from the slot after the tip. There is always that one.
     slots: VecDeque<OpenSlot>,
     journal: VoteJournal,
     heard: Heard,
-    outlines: Outlines,
     pacer: Pacer,
     placement: Placement,
     reminders: Reminders,
@@ -69,8 +60,7 @@ pub(crate) struct Consensus {
 }
 
 impl Consensus {
-    /// `proposals` are those that the log holds for slots after the tip.
-    pub fn new(view: &View, journal: VoteJournal, proposals: Vec<Proposal>) -> Consensus {
+    pub fn new(view: &View, journal: VoteJournal) -> Consensus {
         let mut heard = Heard::default();
         for envelope in journal.heard().values() {
             heard.keep_statement(view, envelope.clone());
@@ -79,7 +69,6 @@ impl Consensus {
             slots: VecDeque::new(),
             journal,
             heard,
-            outlines: Outlines::default(),
             pacer: Pacer::new(view),
             placement: Placement::default(),
             reminders: Reminders::default(),
@@ -89,12 +78,6 @@ impl Consensus {
             paths: Paths::default(),
         };
         consensus.fill_window(view);
-        for proposal in proposals {
-            match consensus.find_mut(proposal.value.sequence) {
-                Some(open) => open.admit_proposal(view, proposal),
-                None => consensus.heard.keep_proposal(view, proposal),
-            }
-        }
         consensus
     }
 
@@ -145,7 +128,7 @@ impl Consensus {
     pub fn progress(&self, decided: Option<Hash>) -> SlotProgress {
         SlotProgress {
             due_ms: self.first().due_ms,
-            is_decided: decided.is_some_and(|value| self.first().valid_body(&value).is_some()),
+            is_decided: decided.is_some_and(|value| self.first().valid_proposal(&value).is_some()),
         }
     }
 
@@ -283,28 +266,17 @@ impl Consensus {
         scp.advance(view.now.steady_ms);
     }
 
-    /// Says what we have to say once `slot` can go no further, and returns the body of the `decided` value if
-    /// it can be applied.
-    pub fn finish_step(
-        &mut self,
-        cx: &mut Context,
-        slot: u64,
-        pool: &Pool,
-        decided: Option<Hash>,
-    ) -> Option<Decided> {
-        let open = self.slot_mut(slot);
-        if let Some(deadline) = open.scp.next_deadline() {
+    /// Says what we have to say once `slot` can go no further. `is_closing` is whether its ledger is about to be applied.
+    pub fn finish_step(&mut self, cx: &mut Context, slot: u64, is_closing: bool) {
+        if let Some(deadline) = self.slot(slot).scp.next_deadline() {
             cx.wake_at(deadline);
         }
-        open.tell_holdings(cx, pool);
-        let decided = decided.and_then(|value| open.ready_to_apply(cx, pool, &value));
         // A seal says all that EXTERNALIZE would, so a node that can close soon saves a signature, a sync and a round of
         // messages. Its journal must already hold its acceptance of the commit.
-        let may_close_soon = decided.is_some() || self.has_just_externalized(cx, slot);
+        let may_close_soon = is_closing || self.has_just_externalized(cx, slot);
         if !may_close_soon || self.journal.accepted_commit(slot).is_none() {
             self.send_statement(cx, slot);
         }
-        decided
     }
 
     fn has_just_externalized(&mut self, cx: &mut Context, slot: u64) -> bool {

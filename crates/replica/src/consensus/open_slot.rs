@@ -1,19 +1,16 @@
 //! All the state of one slot.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, Seal};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::{Slot, Statement};
 
-use super::bodies::Body;
-use super::fetching::Fetch;
-use super::holdings::Holdings;
-
 use super::leaders::Candidates;
 use super::pacing::SlotStage;
+use super::proposals::Proposed;
 use crate::context::View;
 use crate::seal_book::SealBook;
 use crate::{Envelope, Vote};
@@ -43,24 +40,15 @@ pub(super) struct OpenSlot {
     /// Whether SCP has yet to hear of `leaders`.
     pub leaders_untold: bool,
 
-    /// The proposals that we hold, by the hash of their value.
-    pub bodies: BTreeMap<Hash, Body>,
-    /// Whether the first leader's proposal has come as an outline that we could not fill in at once.
-    pub is_outlined: bool,
-    /// Our requests for what a value lacks, by its hash.
-    pub fetches: BTreeMap<Hash, Fetch>,
-    /// Batches that some wanted proposal names and that we lack.
-    pub missing: BTreeSet<Hash>,
-    /// Batches that our neighbours could not supply in time, so that they held up our vote.
-    pub hard_to_get: BTreeSet<Hash>,
-    pub holdings: Holdings,
+    /// By the hash of their value.
+    pub proposals: BTreeMap<Hash, Proposed>,
+    /// The last round in which we reported that the one before had failed.
+    pub reported_round: u32,
 
     /// The value of our own proposal.
     pub proposed: Option<Hash>,
     /// Whether everyone has been sent a statement of ours since we proposed.
     pub announced: bool,
-    /// Whether the driver has been told that the decided ledger is waiting for signature checks.
-    pub checks_hurried: bool,
     /// When we must say that we have externalized, if we have yet to seal the ledger by then.
     pub externalize_due_ms: Option<u64>,
 
@@ -89,15 +77,10 @@ impl OpenSlot {
             suspected: NodeSet::EMPTY,
             candidates: None,
             leaders_untold: true,
-            bodies: BTreeMap::new(),
-            is_outlined: false,
-            fetches: BTreeMap::new(),
-            missing: BTreeSet::new(),
-            hard_to_get: BTreeSet::new(),
-            holdings: Holdings::default(),
+            proposals: BTreeMap::new(),
+            reported_round: 0,
             proposed: None,
             announced: false,
-            checks_hurried: false,
             externalize_due_ms: None,
             reminders: 0,
             spoke: NodeSet::EMPTY,
@@ -124,7 +107,7 @@ impl OpenSlot {
         for (header, seal) in seals.on(self.sequence) {
             self.count_seal(view, header, &seal);
         }
-        for (hash, _) in self.bodies.iter().filter(|(_, body)| body.is_valid()) {
+        for (hash, _) in self.proposals.iter().filter(|(_, it)| it.is_valid) {
             self.scp.validated(trellis_scp::Value(hash.0));
         }
     }

@@ -185,7 +185,7 @@ impl Pacer {
         let mut round_ms = timing.first_round_ms;
         // A silent leader holds up every slot behind its own, so it gets only the time that its distance explains. It may
         // learn of the slot from us, hence the whole round trip.
-        let is_silent = slot.bodies.is_empty() && !slot.is_outlined;
+        let is_silent = slot.proposals.is_empty();
         if view.window() > 1
             && is_silent
             && slot.scp.counter() == 0

@@ -7,17 +7,14 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Batch, Ledger, PublicKey, SlotId, Value};
+use trellis_ledger::{Ledger, PublicKey, SlotId, Value};
 use trellis_scp::INFINITY;
 
 use super::Consensus;
 
-use super::limits::{
-    BLAMELESS_AFTER_MS, FIRST_PENALTY_WINDOWS, MAX_PENALTY_WINDOWS, SURELY_ARRIVED_MS,
-};
+use super::limits::{BLAMELESS_AFTER_MS, FIRST_PENALTY_WINDOWS, MAX_PENALTY_WINDOWS};
 use crate::Message;
 use crate::context::{Context, View};
-use crate::pool::Pool;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Offence {
@@ -152,9 +149,9 @@ impl Consensus {
     pub(super) fn judge_leaders(
         &mut self,
         cx: &mut Context,
-        pool: &Pool,
         ledger: &Ledger,
         arrived_ms: u64,
+        has_left_out_much: bool,
     ) {
         let (sequence, winner) = (ledger.header.sequence, ledger.proposal.value.proposer);
         for leader in self.who_missed_their_turn(cx, &winner, arrived_ms) {
@@ -164,7 +161,7 @@ impl Consensus {
                     .penalize(leader, sequence, Offence::MissedTurn);
             }
         }
-        if left_out_too_much(cx, pool, ledger, arrived_ms) {
+        if has_left_out_much {
             self.reputation
                 .penalize(winner, sequence, Offence::LeftOutMuch);
         } else {
@@ -188,7 +185,8 @@ impl Consensus {
         let mut first_of = BTreeMap::new();
         let values = self
             .first()
-            .proposals()
+            .proposals
+            .values()
             .map(|proposal| &proposal.value)
             // One that was made by a wrong clock can split no ballot, and an honest leader replaces it.
             .filter(|value| value.slot() == slot && view.is_timely(value));
@@ -262,36 +260,6 @@ impl Consensus {
             self.reconsider_leaders();
         }
     }
-}
-
-/// The leader's own firm counts for nothing, or it could pad its ledger. Nor do the firms that had most left out,
-/// as many as may be lying, since a liar can send its batches to everyone but the leader.
-fn left_out_too_much(view: &View, pool: &Pool, ledger: &Ledger, arrived_ms: u64) -> bool {
-    let (roster, charter) = (view.roster(), view.charter());
-    let firm_of = |key: &PublicKey| roster.id(key).map(|node| roster.firm_index(node));
-    let leading = firm_of(&ledger.proposal.value.proposer);
-    let by_firm = |batches: &mut dyn Iterator<Item = &Batch>| {
-        let mut bytes = vec![0; roster.map().firms.len()];
-        for batch in batches {
-            if let Some(firm) = firm_of(&batch.lane()).filter(|firm| Some(*firm) != leading) {
-                bytes[firm] += batch.size() as u64;
-            }
-        }
-        bytes
-    };
-    let taken: u64 = by_firm(&mut ledger.batches.iter()).iter().sum();
-    let mut overlooked = by_firm(&mut pool.overlooked(
-        view.state,
-        ledger,
-        arrived_ms.saturating_sub(SURELY_ARRIVED_MS),
-    ));
-    overlooked.sort_unstable();
-    let surely_overlooked: u64 = overlooked
-        .iter()
-        .rev()
-        .skip(charter.safety_margin.max(1) as usize)
-        .sum();
-    surely_overlooked > taken && taken < charter.max_firm_bytes / 2
 }
 
 #[cfg(test)]

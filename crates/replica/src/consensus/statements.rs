@@ -163,9 +163,6 @@ impl Consensus {
             .iter()
             .filter(|open| slots.contains(&open.sequence))
         {
-            if let Some(value) = open.proposed {
-                self.serve_proposal(cx, to, &value);
-            }
             if let Some(vote) = self.journal.vote_in(open.sequence).filter(|_| open.voting) {
                 cx.send(to, Message::Statement(vote.envelope.clone()));
             }

@@ -17,6 +17,8 @@ pub(super) struct Packers {
     handed_bytes: usize,
     /// Validators that lost what we handed them, each with the tip until which they get no more.
     backoff: BTreeMap<PublicKey, u64>,
+    /// Lanes that leaders leave out.
+    pub passed_over: BTreeSet<PublicKey>,
 }
 
 impl Packers {
@@ -39,7 +41,7 @@ impl Mempool {
             .packers
             .backoff
             .keys()
-            .chain(self.pool.passed_over())
+            .chain(&self.packers.passed_over)
             .filter_map(|key| roster.id(key));
         let mut packers = view.present() & colleagues;
         if packers.is_empty() {
@@ -74,7 +76,7 @@ impl Mempool {
 
     /// Whether we lack a packer that only more ledgers would bring back.
     pub(super) fn has_given_up_on_packers(&self, view: &View) -> bool {
-        let mut unfit = self.packers.backoff.keys().chain(self.pool.passed_over());
+        let mut unfit = self.packers.backoff.keys().chain(&self.packers.passed_over);
         unfit.any(|lane| view.membership.is_colleague(lane)) && self.lacks_packer(view)
     }
 

@@ -2,15 +2,6 @@
 
 use crate::LOOSE_BATCH_WINDOWS;
 
-// Other lanes' batches.
-
-/// The pool's size, in full ledgers: one being agreed, one filling, and as much again for a slot that runs late.
-pub(super) const POOL_LEDGERS: u64 = 4;
-/// The most of the pool that one firm may use, in multiples of what a ledger takes from a firm.
-pub(super) const FIRM_POOL_LEDGERS: u64 = 2;
-/// With a blocking set this far ahead we keep no live batches, which would be in history before we needed them.
-pub(super) const FAR_BEHIND_WINDOWS: u64 = 8;
-
 // Cutting our own batches.
 
 /// With ledgers this far apart, a lane can afford more than one batch for each.
@@ -27,36 +18,6 @@ pub(super) const SMALL_BATCH_BYTES: usize = 3_000;
 pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
 /// How long before its last cut for a proposal a lane makes an early one.
 pub(super) const EARLY_CUT_MS: u64 = 200;
-
-// Spreading batches through forwarders.
-
-/// Nodes are in one region if a message between them takes no longer than this. It is what a forwarder may add.
-pub(super) const NEAR_MS: u64 = 20;
-/// A node joins no region whose label is the key of a node further off than this.
-pub(super) const FARTHEST_ANCHOR_MS: u64 = 3 * NEAR_MS;
-/// How often a node reconsiders its region, and whether it will forward.
-pub(super) const SURVEY_MS: u64 = 500;
-/// Lanes' bytes are averaged over about this many surveys.
-pub(super) const AVERAGED_SURVEYS: usize = 4;
-/// A validator forwards nothing while the copies of its own batches come to more than all lanes' bytes over this.
-pub(super) const BUSY_LANE_DIVISOR: usize = 3;
-/// For how long, by the wall clock, the small batches of one region keep their forwarders.
-pub(super) const DUTY_MS: u64 = 200;
-/// Forwarded batches wait for their signatures to be checked together until there are this many...
-pub(super) const MAX_UNVERIFIED_BATCHES: usize = 64;
-/// ...or for this long, unless they are needed sooner.
-pub(super) const MAX_UNVERIFIED_MS: u64 = 100;
-/// A batch of this size has forwarders of its own.
-pub(super) const LARGE_BATCH_BYTES: usize = 4 << 10;
-/// For how many windows a node that asked is sent to directly.
-pub(super) const DIRECT_WINDOWS: u64 = 32;
-/// We ask to be sent to directly after two missed batches this close together. One alone is often an author with a
-/// full uplink, which more copies would only make worse.
-pub(super) const MISSES_APART_WINDOWS: u64 = 4;
-/// Batches that were spread before the author heard our request can turn up in this many more windows.
-pub(super) const SPREAD_IN_FLIGHT_WINDOWS: u64 = 3;
-/// Peers repeat after each ledger that they leave our lane out, so a notice lapses once they have missed one.
-pub(super) const EXCLUSION_NOTICE_WINDOWS: u64 = 2;
 
 // Pending payments.
 
@@ -83,6 +44,3 @@ pub(super) const LAST_PACKER_TRIES: u8 = 3;
 
 // A payment is not packed again later than the pool drops the batch that it is in.
 const _: () = assert!(LOST_CROWDED_WINDOWS <= LOOSE_BATCH_WINDOWS);
-// A lane that ignores our request is blamed before the request lapses.
-const _: () = assert!(SPREAD_IN_FLIGHT_WINDOWS < DIRECT_WINDOWS);
-const _: () = assert!(FIRM_POOL_LEDGERS <= POOL_LEDGERS);

@@ -5,18 +5,24 @@
 
 use trellis_ledger::trust::{Notice, SignedEdit};
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
-use trellis_quorum::NodeSet;
 
 use super::Mempool;
 use super::limits::{
-    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, NEAR_MS, SHORT_LEDGER_CUT_MS,
+    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, SHORT_LEDGER_CUT_MS,
     SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
 use crate::context::{Context, View};
-use crate::pool::Held;
+use crate::peers::NEAR_MS;
 use crate::progress::Forecast;
-use crate::{Halt, Message, Now};
+use crate::{Message, Now};
+
+/// A batch of our own lane, which has yet to be kept and sent.
+pub(crate) struct Cut {
+    pub batch: Batch,
+    /// Each payment's signatures and inputs were checked at admission.
+    pub checked: Vec<Checked>,
+}
 
 #[derive(Default)]
 pub(super) struct Lane {
@@ -113,37 +119,26 @@ impl Mempool {
         groups
     }
 
-    /// Packs all queued payments into batches and sends them out, directly to the coming `leaders`.
-    pub fn cut(&mut self, cx: &mut Context, leaders: NodeSet) -> Result<(), Halt> {
-        for group in self.take_queued() {
-            self.cut_batch(cx, Vec::new(), &group, leaders)?;
-        }
-        Ok(())
+    /// Packs all queued payments into batches.
+    pub fn cut(&mut self, cx: &mut Context) -> Vec<Cut> {
+        let groups = self.take_queued().into_iter();
+        groups
+            .map(|group| self.cut_batch(cx, Vec::new(), &group))
+            .collect()
     }
 
-    /// Sends out a batch with no payments.
-    pub fn cut_notices(
-        &mut self,
-        cx: &mut Context,
-        notices: Vec<Notice>,
-        leaders: NodeSet,
-    ) -> Result<(), Halt> {
-        self.cut_batch(cx, notices, &[], leaders)
+    /// A batch with no payments.
+    pub fn cut_notices(&mut self, cx: &mut Context, notices: Vec<Notice>) -> Cut {
+        self.cut_batch(cx, notices, &[])
     }
 
     /// Puts a trust edit in our lane, or if we are a watcher, sends it to a validator of our firm.
-    pub fn carry_edit(
-        &mut self,
-        cx: &mut Context,
-        signed: SignedEdit,
-        leaders: NodeSet,
-    ) -> Result<(), Halt> {
+    pub fn carry_edit(&mut self, cx: &mut Context, signed: SignedEdit) -> Option<Cut> {
         if cx.membership.is_validator() {
-            self.cut_notices(cx, vec![Notice::Edit(Box::new(signed))], leaders)?;
-        } else if let Some(packer) = self.packer(cx) {
-            cx.send(packer, Message::Edit(Box::new(signed)));
+            return Some(self.cut_notices(cx, vec![Notice::Edit(Box::new(signed))]));
         }
-        Ok(())
+        cx.send(self.packer(cx)?, Message::Edit(Box::new(signed)));
+        None
     }
 
     fn cut_batch(
@@ -151,8 +146,7 @@ impl Mempool {
         cx: &mut Context,
         notices: Vec<Notice>,
         group: &[(Hash, Payment)],
-        leaders: NodeSet,
-    ) -> Result<(), Halt> {
+    ) -> Cut {
         // Numbers come from the clock, so they rise across a restart or a lost disk without a sync for each batch.
         let last = self.lane.last_number.max(cx.state.lane_tip(&cx.key));
         let number = cx.now.wall_ms.max(last.saturating_add(1));
@@ -172,23 +166,15 @@ impl Mempool {
         for (id, _) in group {
             self.pending.move_to(cx, id, Location::Batch(number));
         }
-        cx.disk.keep_batch(&batch)?;
-        self.survey.count(cx, &batch);
-        self.spreading
-            .publish(cx, &batch, self.survey.region(), leaders);
-        // Each payment's signatures and inputs were checked at admission.
         let checked = group.iter().map(|(id, _)| Checked {
             id: *id,
             signed: true,
             funded: true,
         });
-        self.pool.insert(Held {
-            checked: Some(checked.collect()),
-            authentic: Some(true),
-            delivered_ms: Some(cx.now.steady_ms),
-            ..Held::new(batch, cx.tip())
-        });
         cx.counters.batches_cut += 1;
-        Ok(())
+        Cut {
+            batch,
+            checked: checked.collect(),
+        }
     }
 }

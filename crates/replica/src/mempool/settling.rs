@@ -27,9 +27,8 @@ struct Doubtful {
 }
 
 impl Mempool {
-    /// Drops the batches that the new tip has used up, and queues again the payments that it has passed over.
+    /// Finds the payments that the new tip has settled, and queues again those that it has passed over.
     pub fn on_ledger(&mut self, cx: &mut Context, ledger: &Ledger) -> Result<Settlement, Halt> {
-        self.pool.sweep(cx.state);
         self.reconsider_packers(cx, ledger);
 
         let is_crowded = is_crowded(cx, ledger);
@@ -111,6 +110,11 @@ impl Mempool {
             self.last_settled_ms = cx.now.steady_ms;
             cx.emit(Effect::Answers(answers));
         }
+    }
+
+    /// Drops every pending payment. They may still get into a ledger, which is why the answer is not final.
+    pub fn give_up(&mut self, cx: &mut Context, why: TryLater) {
+        self.give_answers(cx, self.pending.answer_all(why));
     }
 
     /// Those who wait are told to try elsewhere. We keep their payments all the same, since some clients did not wait.

@@ -1,10 +1,9 @@
 use trellis_ledger::{Batch, Hash, Rejection};
-use trellis_quorum::NodeSet;
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS};
-use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
-use crate::{Answer, Message, TryLater};
+use crate::test_node::{PEERS, TestNode, WINDOW};
+use crate::{Answer, TryLater};
 
 /// A node that has taken on a payment of output 0.
 struct WithPending {
@@ -22,17 +21,9 @@ impl WithPending {
         WithPending { node, mempool, id }
     }
 
-    /// The batch that goes out, if any payment was queued. Every peer must get it.
+    /// The batch that goes out, if any payment was queued.
     fn cut(&mut self) -> Option<Batch> {
-        self.mempool
-            .cut(&mut self.node.cx(), NodeSet::EMPTY)
-            .unwrap();
-        let sent = self.node.sent().pop()?;
-        let Message::Batch(batch) = sent.message else {
-            panic!("sent {:?}", sent.message);
-        };
-        assert_eq!(sent.to.len(), PEERS.len());
-        Some(batch)
+        Some(self.mempool.cut(&mut self.node.cx()).pop()?.batch)
     }
 
     /// Returns the answers that clients get.
@@ -61,10 +52,7 @@ fn a_payment_holds_its_input_against_rivals_until_a_ledger_confirms_it() {
     };
     assert_eq!(it.close(vec![batch]), [(it.id, confirmed)]);
     assert_eq!(it.mempool.conflict(&rival), None);
-    assert_eq!(
-        (it.mempool.pending_bytes(), it.mempool.pool().bytes()),
-        (0, 0)
-    );
+    assert_eq!(it.mempool.pending_bytes(), 0);
 }
 
 #[test]
@@ -92,64 +80,4 @@ fn a_payment_that_ledgers_keep_leaving_out_is_packed_again_but_not_early() {
         .payments()
         .map(|payment| payment.id(&it.node.network()));
     assert!(ids.eq([it.id]));
-}
-
-#[test]
-fn nobody_can_put_a_batch_in_another_validators_lane() {
-    let (mut node, mut mempool) = (TestNode::new(), Mempool::default());
-    let [author, relay, ..] = PEERS;
-    let genuine = node.batch(author, Vec::new(), &[&node.payment(0, "bob")]);
-    let for_other_network =
-        Batch::sign(&Hash::default(), &secret(author), 1, Vec::new(), Vec::new()).unwrap();
-    for batch in [for_other_network, genuine.clone()] {
-        mempool
-            .on_batch(&mut node.cx(), &key(relay), false, batch)
-            .unwrap();
-    }
-    assert!(mempool.pool().iter().map(Batch::hash).eq([genuine.hash()]));
-}
-
-#[test]
-fn it_takes_a_blocking_set_to_convince_us_that_our_lane_is_left_out() {
-    let mut it = WithPending::new();
-    for peer in [PEERS[0], PEERS[0]] {
-        it.mempool.on_leaving_out(&mut it.node.cx(), &key(peer));
-    }
-    assert!(!it.mempool.is_left_out(&it.node.view()));
-    it.mempool.on_leaving_out(&mut it.node.cx(), &key(PEERS[1]));
-    assert!(it.mempool.is_left_out(&it.node.view()));
-}
-
-#[test]
-fn a_forgery_from_a_forwarder_is_dropped_and_what_came_with_it_is_kept() {
-    let (mut node, mut mempool) = (TestNode::new(), Mempool::default());
-    let genuine = PEERS.map(|author| node.batch(author, Vec::new(), &[]));
-    let forged = Batch::sign(
-        &Hash::default(),
-        &secret(PEERS[0]),
-        7,
-        Vec::new(),
-        Vec::new(),
-    );
-    let bundle = [&genuine[..], &[forged.unwrap()]].concat();
-    mempool.on_forwarded(&mut node.cx(), bundle).unwrap();
-    mempool.verify_forwarded(&mut node.cx()).unwrap();
-    assert_eq!(mempool.pool().iter().len(), genuine.len());
-    assert!(mempool.pool().iter().all(|batch| genuine.contains(batch)));
-}
-
-#[test]
-fn no_author_can_have_more_copies_made_than_a_group_needs() {
-    let (mut node, mut mempool) = (TestNode::new(), Mempool::default());
-    let batch = node.batch(PEERS[0], Vec::new(), &[]);
-    let (author, to) = (key(PEERS[0]), [u16::MAX, 1, 2, 3, 4]);
-    mempool
-        .on_spread(&mut node.cx(), &author, false, batch.clone(), &to)
-        .unwrap();
-    mempool.step_spreading(&mut node.cx()).unwrap();
-    let sent = node.sent().pop().unwrap();
-    assert_eq!(
-        (sent.to.len(), sent.message),
-        (2, Message::Forwarded(vec![batch]))
-    );
 }

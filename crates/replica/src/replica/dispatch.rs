@@ -1,6 +1,6 @@
 //! Routing each input to the components that it concerns, once its sender's rate limit has allowed it.
 
-use trellis_ledger::{Header, Ledger, Proposal, PublicKey, Seal};
+use trellis_ledger::{Header, Proposal, PublicKey, Seal};
 use trellis_quorum::MAX_NODES;
 
 use super::Replica;
@@ -9,6 +9,7 @@ use crate::context::{Cause, Cost};
 use crate::seals::Received;
 use crate::{
     Effect, Envelope, Halt, HistoryReply, HistoryRequest, Input, JournalEntry, Message, Now,
+    TryLater,
 };
 
 impl Replica {
@@ -22,7 +23,7 @@ impl Replica {
             Input::LinkUp(peer) => self.on_link_up(peer),
             Input::LinkDown(peer) => self.on_link_down(&peer),
             Input::SafetyChecked(result) => self.governance.on_result(&self.shared.view(), result),
-            Input::Checked { batch, checked } => self.mempool.on_checked(&batch, checked),
+            Input::Checked { batch, checked } => self.availability.on_checked(&batch, checked),
         }
         Ok(())
     }
@@ -36,10 +37,12 @@ impl Replica {
         cx.send(peer, Message::Ping(cx.now.wall_ms));
         cx.send(peer, Message::CanRun(cx.config.newest_protocol));
         self.recovery.on_link_up(cx, self.consensus.journal(), peer);
+        self.availability
+            .repeat_proposals(cx, peer, self.consensus.open_slots());
         self.consensus
             .repeat_to(cx, peer, self.consensus.open_slots());
         self.consensus.tell_place(cx, peer);
-        self.mempool.on_link_up(cx, peer);
+        self.availability.on_link_up(cx, peer);
     }
 
     fn on_link_down(&mut self, peer: &PublicKey) {
@@ -47,6 +50,7 @@ impl Replica {
         self.liveness.on_link_down(peer);
         self.consensus.reconsider_leaders();
         self.recovery.on_link_down(peer);
+        self.availability.on_link_down(peer);
         self.mempool.on_link_down(&self.shared.view(), peer);
     }
 
@@ -58,14 +62,12 @@ impl Replica {
         }
         let Replica {
             consensus,
+            availability,
             seals,
             mempool,
             recovery,
             ..
         } = self;
-        if let Message::Outline(_) | Message::WantBatches(_) | Message::WantOutlined(_) = message {
-            mempool.verify_forwarded(cx)?;
-        }
         match message {
             Message::WantProposal(_)
             | Message::WantBatches(_)
@@ -75,10 +77,16 @@ impl Replica {
                 if !seals.may_read(cx, &from) => {}
 
             Message::Statement(envelope) => self.on_statement(&from, envelope),
-            Message::Proposal(proposal) => consensus.on_proposal(cx, &from, proposal),
-            Message::Outline(outline) => consensus.on_outline(cx, mempool.pool(), &from, outline),
-            Message::WantProposal(value) => consensus.serve_proposal(cx, from, &value),
-            Message::Holding { slot, batches } => consensus.on_holding(cx, &from, slot, batches),
+            Message::Proposal(_)
+            | Message::Outline(_)
+            | Message::Batch(_)
+            | Message::Spread { .. }
+            | Message::Forwarded(_)
+            | Message::Holding { .. }
+            | Message::WantProposal(_)
+            | Message::WantBatches(_)
+            | Message::WantOutlined(_)
+            | Message::WantDirect { .. } => availability.on_message(cx, from, message)?,
             Message::Equivocated(pair) => consensus.on_equivocated(cx, &pair),
             Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,
 
@@ -100,18 +108,12 @@ impl Replica {
             }
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
-            Message::Batch(batch) => {
-                mempool.on_batch(cx, &from, consensus.is_missing(&batch), batch)?
-            }
-            Message::Spread { to, batch } => {
-                mempool.on_spread(cx, &from, consensus.is_missing(&batch), batch, &to)?
-            }
-            Message::Forwarded(batches) => mempool.on_forwarded(cx, batches)?,
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
-            Message::WantBatches(hashes) => mempool.serve_batches(cx, from, &hashes),
-            Message::WantOutlined(ids) => mempool.serve_outlined(cx, from, &ids),
-            Message::WantDirect { until } => mempool.on_want_direct(cx, from, until),
-            Message::LeavingOut => mempool.on_leaving_out(cx, &from),
+            Message::LeavingOut => {
+                if availability.on_leaving_out(cx, &from) {
+                    mempool.give_up(cx, TryLater::LeftOut);
+                }
+            }
             Message::Handoff(payments) => {
                 for (id, payment) in mempool.check_handoff(cx, &from, payments) {
                     self.admit(payment, id, false, Submitter::Watcher)?;
@@ -182,9 +184,11 @@ impl Replica {
                 response.responder != *from || response.requester != self.shared.key()
             }
             Message::Proposal(Proposal { value, .. }) => {
-                value.proposer != *from && !self.consensus.is_fetching(value)
+                value.proposer != *from && !self.availability.has_asked_for(message)
             }
-            Message::Batch(batch) => batch.lane() != *from && !self.consensus.is_missing(batch),
+            Message::Batch(batch) => {
+                batch.lane() != *from && !self.availability.has_asked_for(message)
+            }
             Message::Forwarded(_)
             | Message::WantSeals(_)
             | Message::WantSeal(_)
@@ -291,6 +295,8 @@ impl Replica {
             .on_waiting(cx, from, slot, self.consensus.leads_from())?;
         self.seals
             .seal_from_journal(cx, self.consensus.journal(), from, slot);
+        self.availability
+            .repeat_proposals(cx, from, cx.window_from(slot));
         self.consensus.repeat_to(cx, from, cx.window_from(slot));
         if self.consensus.relay_unheard(cx, from, slot, unheard) {
             self.seals.relay_unheard(cx, from, slot, unheard)?;
@@ -305,8 +311,8 @@ impl Replica {
             HistoryReply::Ledgers(ledgers) => {
                 if let [ledger] = &ledgers[..] {
                     self.recovery.on_old_ledger(cx, from, ledger)?;
-                    if self.consensus.is_fetching_body_of(ledger) {
-                        self.take_body(&from, ledger)?;
+                    if self.availability.is_fetching_body_of(ledger) {
+                        self.availability.take_body(cx, &from, ledger)?;
                     }
                 }
                 self.recovery.on_ledgers(&self.shared.view(), from, ledgers);
@@ -356,18 +362,6 @@ impl Replica {
                 self.seals.request(cx, earlier);
             }
             self.seals.request(cx, last.sequence);
-        }
-        Ok(())
-    }
-
-    /// Gives an open slot the proposal and batches of a ledger from history. They are checked like any others.
-    pub(super) fn take_body(&mut self, from: &PublicKey, ledger: &Ledger) -> Result<(), Halt> {
-        let cx = &mut self.shared.context();
-        if self.consensus.take_proposal_of(cx, ledger) {
-            for batch in &ledger.batches {
-                self.mempool
-                    .on_batch(cx, from, self.consensus.is_missing(batch), batch.clone())?;
-            }
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ use trellis_ledger::{Genesis, Hash, Payment, PaymentView, Seal, State};
 use trellis_scp::Paths;
 
 use crate::admission::{Admission, Health, Submitter, Try};
+use crate::availability::Availability;
 use crate::chain::OutputState;
 use crate::clock_monitor::ClockMonitor;
 use crate::consensus::Consensus;
@@ -33,6 +34,7 @@ use crate::{
 pub struct Replica {
     shared: Shared,
     consensus: Consensus,
+    availability: Availability,
     seals: Seals,
     mempool: Mempool,
     admission: Admission,
@@ -63,9 +65,10 @@ impl Replica {
         let cx = &mut shared.context();
         cx.emit(Effect::Roster(cx.membership.roster.clone()));
         Ok(Replica {
-            consensus: Consensus::new(cx, VoteJournal::new(journal, cx.window()), proposals),
+            consensus: Consensus::new(cx, VoteJournal::new(journal, cx.window())),
             seals: Seals::new(cx),
-            mempool: Mempool::new(cx, batches),
+            mempool: Mempool::new(cx, batches.iter().map(|(batch, _)| batch)),
+            availability: Availability::new(cx, batches, proposals),
             admission: Admission::default(),
             liveness: Liveness::default(),
             recovery: Recovery::new(cx),
@@ -151,7 +154,7 @@ impl Replica {
         Health {
             is_serving: self.recovery.is_serving(view),
             is_stalled: self.liveness.is_stalled(),
-            is_left_out: self.mempool.is_left_out(view),
+            is_left_out: self.availability.is_left_out(view),
             lacks_packer: self.mempool.lacks_packer(view),
             pending_bytes: self.mempool.pending_bytes(),
         }
@@ -344,7 +347,7 @@ impl Replica {
         let passed_over = self
             .consensus
             .passed_over()
-            .chain(self.mempool.passed_over())
+            .chain(self.availability.passed_over())
             .chain(self.recovery.passed_over(now));
         Status {
             name: membership.me.map(|me| roster.node(me).name.clone()),

@@ -1,12 +1,12 @@
 //! One turn: each component runs in a fixed order, the disk is synced, and only then do the effects leave.
 
-use trellis_ledger::{Applied, Hash, Ledger};
+use trellis_ledger::{Applied, Ledger};
 
 use super::{Replica, check_protocol};
-use crate::consensus::Decided;
+use crate::availability::Decided;
 use crate::context::Context;
 use crate::liveness::{Signs, Stall};
-use crate::mempool::Settlement;
+use crate::mempool::{Cut, Settlement};
 use crate::recovery::{LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted};
 use crate::seals::Seals;
 use crate::{Effect, Halt, Now, TryLater};
@@ -33,7 +33,7 @@ impl Replica {
         self.step_reminders();
         if self.clock_monitor.step(&mut self.shared.context()) {
             self.consensus.report_place(&mut self.shared.context());
-            self.mempool.repeat_region(&mut self.shared.context());
+            self.availability.repeat_region(&mut self.shared.context());
         }
         self.seals.save(&mut self.shared.context())?;
         self.sync()?;
@@ -159,7 +159,8 @@ impl Replica {
 
     /// Takes the open slots as far as they can go, but stops as soon as the first can be applied.
     fn step_slots(&mut self) -> Result<Option<Decided>, Halt> {
-        self.consensus.forget_missing();
+        self.availability.forget_missing(&self.shared.view());
+        self.pass_on_body_events();
         // Once seals have proved a slot's ledger we say no more in it, since that proof may have counted on us.
         if !self.shared.view().can_follow_slots() || self.recovery.is_replaying() {
             return Ok(None);
@@ -170,7 +171,9 @@ impl Replica {
             }
         }
         let cx = &mut self.shared.context();
-        let wants_ledgers = self.mempool.wants_ledgers(cx) || self.governance.wants_ledgers();
+        let wants_ledgers = self.availability.wants_ledgers(cx)
+            || self.mempool.wants_ledgers(cx)
+            || self.governance.wants_ledgers();
         self.consensus.plan(cx, wants_ledgers);
         if let Some(LaterSeals { value, sealers }) =
             self.recovery.later_seals(cx, self.seals.book())
@@ -189,22 +192,19 @@ impl Replica {
     fn step_slot(&mut self, slot: u64) -> Result<Option<Decided>, Halt> {
         loop {
             self.consensus.advance_scp(&self.shared.view(), slot);
-            let prefetched = self.recovery.lockstep_ledger(slot);
-            if let Some(ledger) =
-                prefetched.filter(|it| self.consensus.wanted(slot).contains(&it.header.value))
-            {
-                self.take_body(&self.shared.key(), &ledger.clone())?;
-            }
             if !(self.gather_bodies(slot)? || self.propose(slot)?) {
                 break;
             }
         }
         let is_next = slot == self.consensus.open_slots().start;
-        let decided = is_next.then(|| self.decided_value()).flatten();
+        let value = is_next.then(|| self.decided_value()).flatten();
         let cx = &mut self.shared.context();
-        Ok(self
-            .consensus
-            .finish_step(cx, slot, self.mempool.pool(), decided))
+        if let Some(failed) = self.consensus.take_failed_round(cx, slot) {
+            self.availability.on_failed_round(cx, failed);
+        }
+        let decided = value.and_then(|value| self.availability.decided_body(cx, &value));
+        self.consensus.finish_step(cx, slot, decided.is_some());
+        Ok(decided)
     }
 
     fn restart_scp(&mut self, slot: u64) {
@@ -213,66 +213,55 @@ impl Replica {
             .restart_scp(&mut self.shared.context(), slot, voting, seals);
     }
 
-    /// Works on every body that SCP is waiting for. Returns whether one became valid.
-    fn gather_bodies(&mut self, slot: u64) -> Result<bool, Halt> {
-        let (in_lockstep, mut validated) = (self.recovery.is_in_lockstep(), false);
-        for value in self.consensus.wanted(slot) {
-            let cx = &mut self.shared.context();
-            self.mempool.verify_forwarded(cx)?;
-            if self
-                .consensus
-                .gather_body(cx, self.mempool.pool(), slot, value, in_lockstep)
-            {
-                validated |= self.validate(slot, &value)?;
-            }
+    fn pass_on_body_events(&mut self) {
+        for event in self.availability.take_events() {
+            self.consensus.on_body_event(&self.shared.view(), event);
         }
-        Ok(validated)
     }
 
-    /// Returns whether the body has now been found valid.
-    fn validate(&mut self, slot: u64, value: &Hash) -> Result<bool, Halt> {
-        if !self.consensus.awaits_validation(slot, value) {
-            return Ok(false);
-        }
+    /// Works on every body that consensus is waiting for. Returns whether it can now go on with one.
+    fn gather_bodies(&mut self, slot: u64) -> Result<bool, Halt> {
         let cx = &mut self.shared.context();
-        self.mempool.authenticate(cx);
-        let Some(manifest) = self
+        let wants = self.consensus.wants(cx, slot);
+        if let Some(ledger) = self.recovery.lockstep_ledger(slot)
+            && wants.iter().any(|want| want.value == ledger.header.value)
+        {
+            self.availability.take_body(cx, &cx.key.clone(), ledger)?;
+        }
+        self.availability
+            .gather(cx, &wants, self.recovery.is_in_lockstep())?;
+        self.pass_on_body_events();
+        Ok(self
             .consensus
-            .validate(cx, self.mempool.pool(), slot, value)?
-        else {
-            return Ok(false);
-        };
-        self.mempool.on_listed(cx, slot, manifest)?;
-        Ok(true)
+            .accept_timely_values(&mut self.shared.context(), slot))
     }
 
     /// Returns whether we proposed.
     fn propose(&mut self, slot: u64) -> Result<bool, Halt> {
         let cx = &mut self.shared.context();
-        self.consensus.withdraw_untimely_proposal(cx, slot);
-        if !self.consensus.is_time_to_propose(cx, slot) {
+        let Some(request) = self.consensus.proposal_request(cx, slot) else {
             return Ok(false);
-        }
-        let proposal = match self
-            .consensus
-            .earlier_proposal(cx, slot, self.mempool.pool())
-        {
-            Some(earlier) => earlier,
-            None => {
-                // A batch that left only now, by way of forwarders, would arrive after the proposal and hold up every vote.
-                if !cx.spreads() {
-                    self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
-                }
-                self.mempool.verify_forwarded(cx)?;
-                self.mempool.authenticate(cx);
-                self.consensus.sign_proposal(cx, slot, self.mempool.pool())
-            }
         };
-        let value = self.consensus.adopt_own_proposal(cx, proposal);
-        self.validate(slot, &value)?;
-        self.consensus
-            .announce_own_proposal(&mut self.shared.context(), slot);
+        // A batch that left only now, by way of forwarders, would arrive after the proposal and hold up every vote.
+        if !cx.spreads() {
+            let cuts = self.mempool.cut(cx);
+            self.publish(cuts)?;
+        }
+        let value = self
+            .availability
+            .propose(&mut self.shared.context(), request)?;
+        self.pass_on_body_events();
+        self.consensus.on_own_proposal(slot, value);
         Ok(true)
+    }
+
+    fn publish(&mut self, cuts: impl IntoIterator<Item = Cut>) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
+        for Cut { batch, checked } in cuts {
+            let leaders = self.consensus.coming_leaders(cx);
+            self.availability.publish(cx, batch, checked, leaders)?;
+        }
+        Ok(())
     }
 
     /// Turns the first open slot's decision into the next ledger.
@@ -285,10 +274,11 @@ impl Replica {
         } = decided;
         let (ledger, applied) = self.shared.apply_agreed(proposal, batches, &checked)?;
         let cx = &mut self.shared.context();
+        let has_left_out_much = self.availability.review_slot(cx, &ledger, arrived_ms);
         self.consensus
-            .review_slot(cx, self.mempool.pool(), &ledger, arrived_ms);
-        self.mempool
-            .judge_lanes(cx, self.consensus.hard_to_get_batches());
+            .review_slot(cx, &ledger, arrived_ms, has_left_out_much);
+        let passed_over = self.availability.passed_over().map(|(lane, _)| *lane);
+        self.mempool.avoid_lanes(passed_over.collect());
         self.append(ledger, applied, Some(arrived_ms))?;
         let piggyback_ms = self.consensus.piggyback_ms(&self.shared.view());
         self.announce_tip(|seals, cx, leads_from| {
@@ -300,7 +290,7 @@ impl Replica {
         if self.recovery.is_serving(cx) {
             self.consensus.forget_forgeries(cx);
         }
-        self.mempool.tell_lanes_left_out(cx);
+        self.availability.tell_lanes_left_out(cx);
 
         Ok(())
     }
@@ -327,6 +317,7 @@ impl Replica {
         cx.wake_at(cx.now.steady_ms + 1);
         self.liveness.on_ledger(cx, &ledger);
         self.recovery.on_ledger(&ledger.header);
+        self.availability.on_ledger(cx);
         let Settlement {
             answers,
             wants_relays,
@@ -337,6 +328,7 @@ impl Replica {
         self.mempool.give_answers(cx, answers);
         let opened = self.consensus.on_ledger(cx, &ledger);
         cx.emit(Effect::Closed(ledger));
+        self.pass_on_body_events();
         opened.for_each(|slot| self.restart_scp(slot));
         Ok(())
     }
@@ -361,7 +353,10 @@ impl Replica {
     fn end_rest_if_needed(&mut self) {
         let cx = &mut self.shared.context();
         let is_following = cx.can_follow_slots() && !self.recovery.is_replaying();
-        if is_following && self.consensus.is_resting() && self.mempool.wants_ledgers(cx) {
+        if is_following
+            && self.consensus.is_resting()
+            && (self.availability.wants_ledgers(cx) || self.mempool.wants_ledgers(cx))
+        {
             self.consensus.plan(cx, true);
             cx.wake_at(cx.now.steady_ms);
         }
@@ -378,9 +373,8 @@ impl Replica {
     fn step_admission(&mut self) {
         let cx = &mut self.shared.context();
         if self.admission.is_sample_due(cx) {
-            let checked = self.mempool.take_checked_bytes();
-            self.admission
-                .sample(cx, checked, self.mempool.pool().unchecked_bytes());
+            let (checked, unchecked) = self.availability.take_check_load();
+            self.admission.sample(cx, checked, unchecked);
         }
     }
 
@@ -395,14 +389,14 @@ impl Replica {
         if !self.recovery.is_serving(view) {
             return Ok(());
         }
-        let cx = &mut self.shared.context();
-        for event in self.liveness.step(cx, signs) {
+        for event in self.liveness.step(&mut self.shared.context(), signs) {
+            let cx = &mut self.shared.context();
             match event {
                 Stall::Found => self.mempool.release_clients(cx, TryLater::Stalled),
                 Stall::SeekWayAround => {
                     self.consensus.ask_for_relays(cx);
-                    self.mempool
-                        .cut_notices(cx, Vec::new(), self.consensus.coming_leaders(cx))?;
+                    let cut = self.mempool.cut_notices(cx, Vec::new());
+                    self.publish([cut])?;
                 }
             }
         }
@@ -411,7 +405,7 @@ impl Replica {
 
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
-        self.mempool.step_spreading(cx)?;
+        self.availability.step(cx)?;
         if !self
             .mempool
             .is_cut_due(cx, |view| self.consensus.forecast(view))
@@ -419,7 +413,8 @@ impl Replica {
             return Ok(());
         }
         if cx.membership.is_validator() {
-            self.mempool.cut(cx, self.consensus.coming_leaders(cx))?;
+            let cuts = self.mempool.cut(cx);
+            self.publish(cuts)?;
         } else {
             self.mempool.hand_off(cx, self.liveness.is_stalled());
         }
@@ -431,15 +426,12 @@ impl Replica {
         if !self.recovery.is_serving(cx) {
             return Ok(());
         }
-        for signed in self.governance.edits_to_send(cx) {
-            self.mempool
-                .carry_edit(cx, signed, self.consensus.coming_leaders(cx))?;
-        }
+        let edits = self.governance.edits_to_send(cx).into_iter();
+        let mut cuts = Vec::from_iter(edits.filter_map(|it| self.mempool.carry_edit(cx, it)));
         let endorsements = self.governance.review_pending(cx);
         if !endorsements.is_empty() {
-            self.mempool
-                .cut_notices(cx, endorsements, self.consensus.coming_leaders(cx))?;
+            cuts.push(self.mempool.cut_notices(cx, endorsements));
         }
-        Ok(())
+        self.publish(cuts)
     }
 }

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use trellis_ledger::{Batch, BatchRef, Charter, MAX_MANIFEST_BATCHES, PublicKey, State};
 
-use super::{Pool, weight};
+use super::{Authenticated, Pool, weight};
 
-impl Pool {
+impl Authenticated<'_> {
     /// For `slot`, leaving out what earlier slots have listed. A lane in `stops` is
     /// taken only below that number. `tie_break` is random, so that no firm always goes last.
     pub fn choose(
@@ -19,7 +19,7 @@ impl Pool {
         stops: &BTreeMap<PublicKey, u64>,
         tie_break: u64,
     ) -> Vec<BatchRef> {
-        let mut queues = self.queues_by_firm(state, slot);
+        let mut queues = self.0.queues_by_firm(state, slot);
         for queue in &mut queues {
             queue.retain(|batch| {
                 stops
@@ -50,7 +50,9 @@ impl Pool {
         }
         manifest
     }
+}
 
+impl Pool {
     /// For each firm, its batches with the oldest last.
     fn queues_by_firm(&self, state: &State, slot: u64) -> Vec<Vec<&Batch>> {
         let roster = state.roster();

@@ -1,15 +1,17 @@
 //! Turning leaders' [`Outline`]s back into proposals, and keeping those whose batches have yet to arrive.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
-use trellis_ledger::{Batch, BatchRef, Hash, MAX_MANIFEST_BATCHES, Proposal, PublicKey};
+use trellis_ledger::{Batch, BatchRef, Hash, MAX_MANIFEST_BATCHES, Proposal, PublicKey, Value};
 
-use super::Consensus;
+use super::Availability;
 use super::limits::OUTLINE_WINDOWS;
+use super::pool::Pool;
+use crate::bodies::BodyEvent;
 use crate::context::{Context, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::outline::Draft;
-use crate::pool::Pool;
 use crate::{Outline, ShortIds};
 
 /// By slot and proposer. Each gets one, and `None` marks one that is done with. With more, a leader could go on getting
@@ -39,6 +41,11 @@ impl Outlines {
     pub fn proposer_of(&self, value: &Hash) -> Option<PublicKey> {
         let unfilled = self.0.values().flatten().find(|it| it.value == *value)?;
         Some(unfilled.draft.outline.value.proposer)
+    }
+
+    pub fn values_in(&self, slot: u64) -> impl Iterator<Item = &Value> {
+        let values = self.0.values().flatten().map(|it| &it.draft.outline.value);
+        values.filter(move |value| value.sequence == slot)
     }
 
     pub fn is_missing(&self, batch: &Batch) -> bool {
@@ -121,15 +128,9 @@ impl Unfilled {
     }
 }
 
-impl Consensus {
-    /// Only its proposer sends an outline, so the link vouches for it until it is filled in and its signature checked.
-    pub fn on_outline(
-        &mut self,
-        cx: &mut Context,
-        pool: &Pool,
-        from: &PublicKey,
-        outline: Outline,
-    ) {
+impl Availability {
+    /// Only its proposer sends an outline, so the link vouches for it until it is filled in.
+    pub(super) fn on_outline(&mut self, cx: &mut Context, from: &PublicKey, outline: Outline) {
         let slot = outline.value.sequence;
         if outline.value.proposer != *from
             || cx.roster().validator(from).is_none()
@@ -138,23 +139,26 @@ impl Consensus {
             return;
         }
         let mut unfilled = Unfilled::new(cx, outline);
-        if let Ok(proposal) = unfilled.fill_in(cx, pool) {
+        if let Ok(proposal) = unfilled.fill_in(cx, &self.pool) {
             self.on_proposal(cx, from, proposal);
-        } else if (cx.tip() + 1..=cx.tip() + cx.windows(OUTLINE_WINDOWS)).contains(&slot) {
-            self.pacer.want(cx, slot);
-            if let Some(open) = self.find_mut(slot) {
-                open.is_outlined |= cx.key_of(open.leaders[0]) == *from;
+        } else if (cx.tip() + 1..=cx.tip() + cx.windows(OUTLINE_WINDOWS)).contains(&slot)
+            && let Entry::Vacant(place) = self.outlines.0.entry((slot, *from))
+            && unfilled.draft.outline.value.is_signed()
+        {
+            if self.slots.contains_key(&slot) {
+                let (value, arrived_ms) = (unfilled.draft.outline.value.clone(), cx.now.steady_ms);
+                self.events.push(BodyEvent::Proposed { value, arrived_ms });
             }
-            (self.outlines.0.entry((slot, *from))).or_insert(Some(unfilled));
+            place.insert(Some(unfilled));
         }
     }
 
     /// Tries again to fill in the outline of a value that SCP is waiting for, if we have one.
-    pub(super) fn retry_outline(&mut self, cx: &mut Context, pool: &Pool, slot: u64, value: &Hash) {
+    pub(super) fn retry_outline(&mut self, cx: &mut Context, slot: u64, value: &Hash) {
         let Some(unfilled) = self.outlines.find(slot, value) else {
             return;
         };
-        match unfilled.fill_in(cx, pool) {
+        match unfilled.fill_in(cx, &self.pool) {
             Ok(proposal) => self.on_proposal(cx, &proposal.value.proposer.clone(), proposal),
             Err(missing) => {
                 unfilled.missing = (missing.count() <= MAX_WANTED_BATCHES).then_some(missing)

@@ -12,10 +12,10 @@ use trellis_ledger::{Batch, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{
-    DIRECT_WINDOWS, DUTY_MS, LARGE_BATCH_BYTES, MISSES_APART_WINDOWS, NEAR_MS,
-    SPREAD_IN_FLIGHT_WINDOWS,
+    DIRECT_WINDOWS, DUTY_MS, LARGE_BATCH_BYTES, MISSES_APART_WINDOWS, SPREAD_IN_FLIGHT_WINDOWS,
 };
 use crate::context::{Context, View};
+use crate::peers::NEAR_MS;
 use crate::rng::{first_u64, mix};
 use crate::{Message, Region};
 

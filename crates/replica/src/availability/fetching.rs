@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::Consensus;
+use super::Availability;
 use super::limits::{
     FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS, MAX_HEDGED_BATCHES, MAX_NEARBY_BATCHES,
     NEARBY_FETCH_DELAY_MS, NEIGHBOURS_ASKED,
 };
+use crate::bodies::Want;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Context, View};
 use crate::message::MAX_WANTED_BATCHES;
@@ -78,9 +79,10 @@ fn ask_holders(cx: &mut Context, holders: &[PublicKey], requests: Vec<Message>, 
     }
 }
 
-impl Consensus {
-    pub fn is_fetching(&self, value: &Value) -> bool {
-        self.find(value.sequence)
+impl Availability {
+    pub(super) fn is_fetching(&self, value: &Value) -> bool {
+        self.slots
+            .get(&value.sequence)
             .is_some_and(|open| open.fetches.contains_key(&value.hash()))
     }
 
@@ -90,30 +92,35 @@ impl Consensus {
     }
 
     /// Whether a wanted proposal lists this batch and we lack it. Such a batch gets past every budget of the pool.
-    pub fn is_missing(&self, batch: &Batch) -> bool {
+    pub(super) fn is_missing(&self, batch: &Batch) -> bool {
         self.slots
-            .iter()
+            .values()
             .any(|open| open.missing.contains(&batch.hash()))
             || self.outlines.is_missing(batch)
     }
 
     /// Because missing batches get past every budget, each turn lists them afresh.
-    pub fn forget_missing(&mut self) {
-        self.slots.iter_mut().for_each(|open| open.missing.clear());
-        self.outlines.forget_missing(self.first().sequence);
+    pub fn forget_missing(&mut self, view: &View) {
+        self.slots
+            .values_mut()
+            .for_each(|open| open.missing.clear());
+        self.outlines.forget_missing(view.tip() + 1);
     }
 
-    /// Asks for the `missing` batches of `value`, or if there are none, for its proposal.
+    /// Asks for the `missing` batches of a value, or if there are none, for its proposal.
     pub(super) fn fetch(
         &mut self,
         cx: &mut Context,
-        slot: u64,
-        value: Hash,
+        want: &Want,
         missing: Vec<Hash>,
         in_lockstep: bool,
     ) {
-        // Those who are this far ahead have the body in their history alone, and are not about to send it.
-        let is_past = self.reminders.has_missed(slot) || cx.is_behind_by(LAST_WINDOWS);
+        let Want {
+            slot,
+            value,
+            is_past,
+            ..
+        } = *want;
         let delay_ms = if is_past && !in_lockstep {
             0
         } else {
@@ -126,7 +133,9 @@ impl Consensus {
             attempts: 0,
             lacking: missing.len(),
         };
-        let open = self.slot_mut(slot);
+        let Some(open) = self.slots.get_mut(&slot) else {
+            return;
+        };
         let fetch = open.fetches.entry(value).or_insert(first);
         let (is_due, attempt) = (fetch.take_attempt(cx.now, missing.len()), fetch.attempts);
         cx.wake_at(fetch.next_ms);
@@ -152,7 +161,7 @@ impl Consensus {
         }
         if is_due {
             self.ask_history(cx, slot, attempt);
-            let holders = self.holders(cx, slot, &value, attempt);
+            let holders = self.holders(cx, want, attempt);
             ask_holders(cx, &holders, requests, missing.len());
         }
     }
@@ -177,20 +186,15 @@ impl Consensus {
 
     /// Peers that should hold the body: those who voted for it, or have applied it. In case they all withhold it or
     /// are out of reach, every third attempt goes to anyone that we hear.
-    fn holders(&self, view: &View, sequence: u64, value: &Hash, attempt: u64) -> Vec<PublicKey> {
-        let roster = view.roster();
-        let voters = self
-            .heard
-            .statements(sequence)
-            .filter(|envelope| view.peers.is_linked(&envelope.node))
-            .filter(|envelope| envelope.statement.values().any(|named| named.0 == value.0));
-        let mut holders: Vec<PublicKey> = voters
-            .map(|envelope| envelope.node)
+    fn holders(&self, view: &View, want: &Want, attempt: u64) -> Vec<PublicKey> {
+        let (roster, sequence, value) = (view.roster(), want.slot, &want.value);
+        let mut holders: Vec<PublicKey> = (want.holders & view.peers.linked())
+            .iter()
+            .map(|node| view.key_of(node))
             .chain(view.peers.keys_at_least(sequence))
             .collect();
         // While few have voted, they may all be liars but the proposer.
-        let proposer = self
-            .slot(sequence)
+        let proposer = self.slots[&sequence]
             .bodies
             .get(value)
             .map(|body| body.proposal.value.proposer)

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
-use super::Mempool;
+use super::Availability;
 use super::limits::EXCLUSION_NOTICE_WINDOWS;
 use crate::context::{Context, View};
-use crate::{Effect, Message, TryLater};
+use crate::{Effect, Message};
 
 #[derive(Default)]
 pub(super) struct Exclusion {
@@ -26,7 +26,7 @@ impl Exclusion {
     }
 }
 
-impl Mempool {
+impl Availability {
     pub fn tell_lanes_left_out(&self, cx: &mut Context) {
         let to: Vec<PublicKey> = self.pool.passed_over().copied().collect();
         if cx.membership.is_validator() && !to.is_empty() {
@@ -37,30 +37,31 @@ impl Mempool {
         }
     }
 
-    /// It takes a blocking set, so liars alone cannot make us turn clients away.
-    pub fn on_leaving_out(&mut self, cx: &mut Context, from: &PublicKey) {
-        let until = cx.tip() + cx.windows(EXCLUSION_NOTICE_WINDOWS);
-        if cx.peers.is_linked(from) {
+    /// Returns whether our lane is left out. It takes a blocking set, so liars alone cannot make us turn clients away.
+    pub fn on_leaving_out(&mut self, view: &View, from: &PublicKey) -> bool {
+        let until = view.tip() + view.windows(EXCLUSION_NOTICE_WINDOWS);
+        if view.peers.is_linked(from) {
             self.exclusion.notices.insert(*from, until);
         }
         let current = self
             .exclusion
             .notices
             .iter()
-            .filter(|(_, until)| **until > cx.tip());
+            .filter(|(_, until)| **until > view.tip());
         let leaving_out: NodeSet = current
-            .filter_map(|(peer, _)| cx.roster().id(peer))
+            .filter_map(|(peer, _)| view.roster().id(peer))
             .collect();
-        if cx.membership.is_validator() && cx.membership.is_blocking(&leaving_out) {
-            if !self.is_left_out(cx) {
+        let is_left_out =
+            view.membership.is_validator() && view.membership.is_blocking(&leaving_out);
+        if is_left_out {
+            if !self.is_left_out(view) {
                 tracing::warn!(
                     "leaders are leaving our lane out, so new payments are refused until they stop"
                 );
             }
             self.exclusion.left_out_until = until;
-            // They may still get into a ledger, which is why the answer is not final.
-            self.give_answers(cx, self.pending.answer_all(TryLater::LeftOut));
         }
+        is_left_out
     }
 
     pub fn is_left_out(&self, view: &View) -> bool {

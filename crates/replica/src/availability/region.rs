@@ -9,9 +9,10 @@ use std::cmp::Reverse;
 use trellis_ledger::{Batch, PublicKey};
 use trellis_quorum::NodeSet;
 
-use super::limits::{AVERAGED_SURVEYS, BUSY_LANE_DIVISOR, FARTHEST_ANCHOR_MS, NEAR_MS, SURVEY_MS};
+use super::limits::{AVERAGED_SURVEYS, BUSY_LANE_DIVISOR, FARTHEST_ANCHOR_MS, SURVEY_MS};
 use super::spreading::largest_group;
 use crate::context::{Context, View};
+use crate::peers::NEAR_MS;
 use crate::{Message, Region};
 
 #[derive(Default)]

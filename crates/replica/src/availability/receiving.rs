@@ -2,11 +2,11 @@
 
 use trellis_ledger::{Batch, Hash, PublicKey, check_authors};
 
-use super::Mempool;
+use super::Availability;
 use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
+use super::pool::Held;
 use crate::context::{Cause, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
-use crate::pool::Held;
 use crate::{Effect, Halt, Message, ShortIds};
 
 /// How a batch came to us.
@@ -20,9 +20,9 @@ enum Route {
     Indirect,
 }
 
-impl Mempool {
-    /// `asked_for` says that a proposal which consensus is waiting for lists it.
-    pub fn on_batch(
+impl Availability {
+    /// `asked_for` says that a body which consensus is waiting for lists it.
+    pub(super) fn on_batch(
         &mut self,
         cx: &mut Context,
         from: &PublicKey,
@@ -38,18 +38,17 @@ impl Mempool {
     }
 
     /// A batch that its author wants us to pass on to the nodes `to`.
-    pub fn on_spread(
+    pub(super) fn on_spread(
         &mut self,
         cx: &mut Context,
         from: &PublicKey,
-        asked_for: bool,
         batch: Batch,
         to: &[u16],
     ) -> Result<(), Halt> {
         if batch.lane() != *from {
             return Ok(());
         }
-        self.receive(cx, batch.clone(), Route::Direct, asked_for)?;
+        self.receive(cx, batch.clone(), Route::Direct, self.is_missing(&batch))?;
         // Only what the pool took goes further, so an author's budget bounds this too.
         if let Some(held) = self.pool.held_mut(&batch.hash())
             && !std::mem::replace(&mut held.forwarded, true)
@@ -59,8 +58,12 @@ impl Mempool {
         Ok(())
     }
 
-    /// Batches from a forwarder. They stay out of the pool until [`Mempool::verify_forwarded`].
-    pub fn on_forwarded(&mut self, cx: &mut Context, batches: Vec<Batch>) -> Result<(), Halt> {
+    /// Batches from a forwarder. They stay out of the pool until [`Availability::verify_forwarded`].
+    pub(super) fn on_forwarded(
+        &mut self,
+        cx: &mut Context,
+        batches: Vec<Batch>,
+    ) -> Result<(), Halt> {
         if self.unverified.is_empty() {
             self.unverified_since_ms = cx.now.steady_ms;
         }
@@ -73,7 +76,7 @@ impl Mempool {
 
     /// Checks the authors' signatures on all forwarded batches together, which costs a third of checking each message's
     /// alone, and takes the good ones in. Call it before anything that needs the pool to be complete.
-    pub fn verify_forwarded(&mut self, cx: &mut Context) -> Result<(), Halt> {
+    pub(super) fn verify_forwarded(&mut self, cx: &mut Context) -> Result<(), Halt> {
         let batches = std::mem::take(&mut self.unverified);
         let verdicts = check_authors(cx.network, &batches);
         for (batch, is_signed) in batches.into_iter().zip(verdicts) {
@@ -145,7 +148,7 @@ impl Mempool {
             && !view.is_behind_by(FAR_BEHIND_WINDOWS)
     }
 
-    pub fn serve_batches(&self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {
+    pub(super) fn serve_batches(&self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {
         for hash in hashes.iter().take(MAX_WANTED_BATCHES) {
             let mut closed = cx.chain.last_ledgers().flat_map(|ledger| &ledger.batches);
             if let Some(batch) = self
@@ -159,16 +162,12 @@ impl Mempool {
         }
     }
 
-    pub fn serve_outlined(&self, cx: &mut Context, to: PublicKey, ids: &ShortIds) {
+    pub(super) fn serve_outlined(&self, cx: &mut Context, to: PublicKey, ids: &ShortIds) {
         if ids.count() <= MAX_WANTED_BATCHES {
             let closed = cx.chain.last_ledgers().flat_map(|ledger| &ledger.batches);
             let known = self.pool.iter().chain(closed).map(Batch::hash);
             let wanted = known.filter(|hash| ids.contains(hash)).take(ids.count());
             self.serve_batches(cx, to, &wanted.collect::<Vec<_>>());
         }
-    }
-
-    pub fn on_want_direct(&mut self, view: &View, from: PublicKey, until: u64) {
-        self.spreading.send_directly_to(view, from, until);
     }
 }

@@ -1,7 +1,5 @@
 //! The batches that are in our log, and in no ledger yet. One that we have voted for stays until it is stale, or
 //! that slot is over.
-//!
-//! The mempool owns the pool and alone changes it. Consensus and admission control are lent it to read.
 
 mod fair_share;
 mod limits;
@@ -29,7 +27,7 @@ fn fresh<'a>(state: &State, manifest: &'a [BatchRef]) -> impl Iterator<Item = &'
 }
 
 /// A batch in the pool, and what we know about it.
-pub(crate) struct Held {
+pub(super) struct Held {
     pub batch: Batch,
     /// The checks of its payments, once they are done.
     pub checked: Option<Vec<Checked>>,
@@ -75,13 +73,13 @@ impl Held {
 }
 
 /// A manifest's fresh batches.
-pub(crate) struct Lookup {
+pub(super) struct Lookup {
     pub held: Vec<Batch>,
     pub missing: Vec<Hash>,
 }
 
 /// A batch that we are about to vote for.
-pub(crate) struct Listed<'a> {
+pub(super) struct Listed<'a> {
     pub batch: &'a Batch,
     /// The log would forget it before its slot is over, so it must be appended again.
     pub needs_keeping: bool,
@@ -89,8 +87,27 @@ pub(crate) struct Listed<'a> {
     pub needs_checking: bool,
 }
 
+/// The pool, while every author's signature in it has been checked. A manifest that we propose or vote for must hold no
+/// batch that others could refuse, so only this can choose or validate one.
+pub(super) struct Authenticated<'a>(&'a Pool);
+
+impl Authenticated<'_> {
+    /// `manifest`'s fresh batches, if we hold them all and their authors did sign them.
+    pub fn batches(&self, state: &State, manifest: &[BatchRef]) -> Option<Vec<Batch>> {
+        let authentic = |hash| {
+            self.0
+                .held
+                .get(hash)
+                .filter(|held| held.authentic == Some(true))
+        };
+        fresh(state, manifest)
+            .map(|hash| authentic(hash).map(|held| held.batch.clone()))
+            .collect()
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct Pool {
+pub(super) struct Pool {
     held: BTreeMap<Hash, Held>,
     /// The weight of each lane's batches, and of all.
     lane_bytes: BTreeMap<PublicKey, u64>,
@@ -100,7 +117,6 @@ pub(crate) struct Pool {
     reputation: LaneReputation,
 }
 
-/// What consensus reads, together with [`Pool::choose`].
 impl Pool {
     pub fn get(&self, hash: &Hash) -> Option<&Batch> {
         self.held.get(hash).map(|held| &held.batch)
@@ -127,19 +143,7 @@ impl Pool {
         Lookup { held, missing }
     }
 
-    /// `manifest`'s fresh batches, if we hold them all and have found them authentic.
-    pub fn batches(&self, state: &State, manifest: &[BatchRef]) -> Option<Vec<Batch>> {
-        let authentic = |hash| {
-            self.held
-                .get(hash)
-                .filter(|held| held.authentic == Some(true))
-        };
-        fresh(state, manifest)
-            .map(|hash| authentic(hash).map(|held| held.batch.clone()))
-            .collect()
-    }
-
-    /// The checks of all of their payments in order, once they are all done.
+    /// The checks of all of `manifest`'s payments in order, once they are all done.
     pub fn checks(&self, state: &State, manifest: &[BatchRef]) -> Option<Vec<Checked>> {
         let lists: Option<Vec<&[Checked]>> = fresh(state, manifest)
             .map(|hash| self.held.get(hash)?.checked.as_deref())
@@ -182,10 +186,7 @@ impl Pool {
             && state.roster().validator(&lane).is_some()
             && held.is_current(state)
     }
-}
 
-/// What admission control reads.
-impl Pool {
     pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
         self.lane_bytes.get(lane).copied().unwrap_or(0)
     }
@@ -198,10 +199,7 @@ impl Pool {
             .filter(|held| held.checked.is_none() && !held.check_deferred);
         unchecked.map(|held| held.batch.size() as u64).sum()
     }
-}
 
-/// For the mempool.
-impl Pool {
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
@@ -233,7 +231,7 @@ impl Pool {
     }
 
     /// Checks the authors' signatures that were put off, all together, which costs a tenth of checking each on arrival.
-    pub fn authenticate(&mut self, network: &Hash) {
+    pub fn authenticate(&mut self, network: &Hash) -> Authenticated<'_> {
         let unsure: Vec<&mut Held> = self
             .held
             .values_mut()
@@ -246,6 +244,7 @@ impl Pool {
                 self.reputation.found_bad_signature(held.batch.lane());
             }
         }
+        Authenticated(self)
     }
 
     /// Whether checking this batch can wait until a valid proposal lists it.

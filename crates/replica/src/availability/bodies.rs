@@ -1,0 +1,326 @@
+//! The bodies behind the hashes that SCP votes on. A body is a proposal and the batches that it lists.
+//!
+//! We nominate a value, or vote to commit it, only when its whole body is in our log, and synced. So whatever a quorum
+//! decides, some honest node can still supply after any power cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
+
+use super::Availability;
+use super::fetching::Fetch;
+use super::holdings::Holdings;
+use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
+use super::pool::{Lookup, Pool};
+use crate::bodies::{BodyEvent, ProposalRequest, Want};
+use crate::context::{Context, View};
+use crate::{Effect, Halt, Message, Outline};
+
+pub(super) struct Body {
+    pub proposal: Proposal,
+    pub arrived_ms: u64,
+    /// `None` until we hold all of it. A failure holds only until the next ledger, which may make the batch at fault stale.
+    pub valid: Option<bool>,
+}
+
+/// What we hold and lack for one open slot.
+#[derive(Default)]
+pub(super) struct SlotBodies {
+    /// By the hash of their value.
+    pub bodies: BTreeMap<Hash, Body>,
+    /// The value of our own proposal.
+    pub proposed: Option<Hash>,
+    /// Our requests for what a value lacks, by its hash.
+    pub fetches: BTreeMap<Hash, Fetch>,
+    /// Batches that some wanted proposal names and that we lack.
+    pub missing: BTreeSet<Hash>,
+    /// Batches that our neighbours could not supply in time, so that they held up our vote.
+    pub hard_to_get: BTreeSet<Hash>,
+    pub holdings: Holdings,
+    /// Whether the driver has been told that the decided ledger is waiting for signature checks.
+    pub checks_hurried: bool,
+}
+
+impl SlotBodies {
+    fn count_by(&self, proposer: &PublicKey) -> usize {
+        let values = self.bodies.values().map(|body| &body.proposal.value);
+        values.filter(|value| value.proposer == *proposer).count()
+    }
+}
+
+impl Availability {
+    pub(super) fn body(&self, slot: u64, value: &Hash) -> Option<&Body> {
+        self.slots.get(&slot)?.bodies.get(value)
+    }
+
+    /// Opens the slots that the tip allows, with what has arrived for them already.
+    pub(super) fn fill_window(&mut self, view: &View) {
+        for slot in view.tip() + 1 + self.slots.len() as u64..=view.state.last_open_slot() {
+            self.slots.insert(slot, SlotBodies::default());
+            let early = self
+                .early
+                .values_mut()
+                .filter_map(|kept| kept.remove(&slot));
+            for proposal in Vec::from_iter(early) {
+                self.admit(view, proposal);
+            }
+            let arrived_ms = view.now.steady_ms;
+            let outlined = self.outlines.values_in(slot).cloned();
+            self.events
+                .extend(outlined.map(|value| BodyEvent::Proposed { value, arrived_ms }));
+        }
+    }
+
+    /// Takes a proposal into its slot if that is open, and otherwise keeps it until then.
+    pub(super) fn admit(&mut self, view: &View, proposal: Proposal) {
+        let (slot, hash) = (proposal.value.sequence, proposal.value.hash());
+        let Some(open) = self.slots.get_mut(&slot) else {
+            let kept = self.early.entry(proposal.value.proposer).or_default();
+            kept.insert(slot, proposal);
+            if kept.len() as u64 > view.window() {
+                kept.pop_first();
+            }
+            return;
+        };
+        // A wrong manifest says nothing about the value, which someone else may still supply whole.
+        if open.bodies.contains_key(&hash) || !proposal.is_whole() || !proposal.value.is_signed() {
+            return;
+        }
+        let valid = view
+            .state
+            .check_proposal(&proposal)
+            .is_err()
+            .then_some(false);
+        let (value, arrived_ms) = (proposal.value.clone(), view.now.steady_ms);
+        self.events.push(BodyEvent::Proposed { value, arrived_ms });
+        open.fetches.remove(&hash);
+        open.bodies.insert(
+            hash,
+            Body {
+                proposal,
+                arrived_ms,
+                valid,
+            },
+        );
+    }
+
+    pub(super) fn on_proposal(&mut self, cx: &mut Context, from: &PublicKey, proposal: Proposal) {
+        let (slot, proposer) = (proposal.value.sequence, proposal.value.proposer);
+        let held = self
+            .slots
+            .get(&slot)
+            .map_or(0, |open| open.count_by(&proposer));
+        let has_room = cx.roster().validator(&proposer).is_some()
+            && slot > cx.tip()
+            && held < MAX_PROPOSALS_PER_PROPOSER;
+        let is_direct = proposer == *from;
+        if is_direct && has_room {
+            let bytes = size_of_val(&proposal.manifest[..]);
+            cx.relay(from, from, bytes, || Message::Proposal(proposal.clone()));
+        }
+        let is_wanted = has_room || self.is_fetching(&proposal.value);
+        let hard_to_get = self.outlines.finish(&proposal, is_direct);
+        match self.slots.get_mut(&slot) {
+            Some(open) if is_wanted => {
+                open.hard_to_get.extend(hard_to_get);
+                self.admit(cx, proposal)
+            }
+            None if has_room && is_direct => self.admit(cx, proposal),
+            _ => {}
+        }
+    }
+
+    /// Gives an open slot the proposal and batches of a ledger from history. They are checked like any others.
+    pub fn take_body(
+        &mut self,
+        cx: &mut Context,
+        from: &PublicKey,
+        ledger: &Ledger,
+    ) -> Result<(), Halt> {
+        let (slot, manifest) = (ledger.proposal.value.sequence, &ledger.proposal.manifest);
+        if self.slots.contains_key(&slot) {
+            self.admit(cx, ledger.proposal.clone());
+        }
+        if self.body(slot, &ledger.header.value).is_some() {
+            let listed: BTreeSet<Hash> = manifest.iter().map(|entry| entry.hash).collect();
+            for batch in &ledger.batches {
+                self.on_batch(cx, from, listed.contains(&batch.hash()), batch.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Validates each wanted body that is whole, and asks for whatever the others lack.
+    pub fn gather(
+        &mut self,
+        cx: &mut Context,
+        wants: &[Want],
+        in_lockstep: bool,
+    ) -> Result<(), Halt> {
+        for want in wants {
+            self.verify_forwarded(cx)?;
+            self.retry_outline(cx, want.slot, &want.value);
+            let Some(body) = self.body(want.slot, &want.value) else {
+                self.fetch(cx, want, Vec::new(), in_lockstep);
+                continue;
+            };
+            if body.valid.is_some() {
+                continue;
+            }
+            let Lookup { held, missing } = self.pool.look_up(cx.state, &body.proposal.manifest);
+            // A rule that some of the batches break, all of them break. Fetching on would let a leader fill our memory.
+            if !missing.is_empty()
+                && cx.state.check_proposal(&body.proposal).is_ok()
+                && cx.state.check_ceilings(&held).is_ok()
+            {
+                self.fetch(cx, want, missing, in_lockstep);
+            } else {
+                self.validate(cx, want.slot, want.value)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Settles whether a body is valid, once we hold all of it, or enough to see that it is not.
+    fn validate(&mut self, cx: &mut Context, slot: u64, hash: Hash) -> Result<(), Halt> {
+        let body = self
+            .slots
+            .get_mut(&slot)
+            .and_then(|open| open.bodies.get_mut(&hash));
+        let Some(body) = body.filter(|body| body.valid.is_none()) else {
+            return Ok(());
+        };
+        let (state, proposal) = (cx.state, &body.proposal);
+        let batches = self
+            .pool
+            .authenticate(cx.network)
+            .batches(state, &proposal.manifest);
+        let is_valid = state.check_proposal(proposal).is_ok()
+            && proposal.value.close_time_ms <= LAST_CLOSE_TIME_MS
+            && batches.is_some_and(|batches| {
+                state.check_batches(&proposal.manifest, &batches).is_ok()
+                    && batches
+                        .iter()
+                        .all(|batch| cx.config.restarts.allow_batch(batch))
+            });
+        body.valid = Some(is_valid);
+        if is_valid {
+            cx.disk.keep_proposal(proposal)?;
+            if cx.membership.is_validator() {
+                cx.disk.require_sync();
+            }
+            pin_batches(cx, &mut self.pool, slot, &proposal.manifest)?;
+            self.events.push(BodyEvent::Available { slot, hash });
+        }
+        Ok(())
+    }
+
+    /// Makes our proposal for an open slot, validates it like any other, and sends it to everyone. Returns its value.
+    pub fn propose(&mut self, cx: &mut Context, request: ProposalRequest) -> Result<Hash, Halt> {
+        self.verify_forwarded(cx)?;
+        let proposal = match self.earlier_proposal(cx, &request) {
+            Some(earlier) => earlier.clone(),
+            None => self.sign_proposal(cx, &request),
+        };
+        let (slot, hash) = (request.slot, proposal.value.hash());
+        let message = match cx.spreads() {
+            true => Message::Outline(Outline::of(&proposal)),
+            false => Message::Proposal(proposal.clone()),
+        };
+        self.admit(cx, proposal);
+        self.validate(cx, slot, hash)?;
+        if self
+            .body(slot, &hash)
+            .is_some_and(|body| body.valid == Some(true))
+        {
+            self.slots
+                .entry(slot)
+                .and_modify(|open| open.proposed = Some(hash));
+            cx.broadcast(message);
+        }
+        Ok(hash)
+    }
+
+    /// One whose batches did not all reach our disk never left us, and nobody could supply them.
+    fn earlier_proposal(&self, view: &View, request: &ProposalRequest) -> Option<&Proposal> {
+        let bodies = request
+            .earlier
+            .iter()
+            .filter_map(|value| self.body(request.slot, value));
+        bodies.map(|body| &body.proposal).find(|earlier| {
+            earlier.value.slot() == view.state.slot(request.slot)
+                && self
+                    .pool
+                    .look_up(view.state, &earlier.manifest)
+                    .missing
+                    .is_empty()
+        })
+    }
+
+    fn sign_proposal(&mut self, cx: &mut Context, request: &ProposalRequest) -> Proposal {
+        let (slot, tie_break) = (request.slot, cx.rng.next_u64());
+        let stops = self.slots[&slot]
+            .holdings
+            .first_scarce_batches(cx, &self.pool);
+        let pool = self.pool.authenticate(cx.network);
+        Proposal::sign_with_interval(
+            &cx.config.key,
+            cx.state.slot(slot),
+            request.close_time_ms,
+            request.interval_ms,
+            pool.choose(cx.state, cx.charter(), slot, &stops, tie_break),
+        )
+    }
+
+    /// Sends one peer again what we have proposed in those of `slots` that are open.
+    pub fn repeat_proposals(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
+        for value in self
+            .slots
+            .range(slots)
+            .filter_map(|(_, open)| open.proposed)
+        {
+            self.serve_proposal(cx, to, &value);
+        }
+    }
+
+    pub(super) fn serve_proposal(&self, cx: &mut Context, to: PublicKey, value: &Hash) {
+        let open = self
+            .slots
+            .values()
+            .find_map(|open| open.bodies.get(value))
+            .map(|body| &body.proposal);
+        let closed = cx
+            .chain
+            .last_ledgers()
+            .find(|ledger| ledger.header.value == *value);
+        if let Some(proposal) = open.or(closed.map(|ledger| &ledger.proposal)) {
+            cx.send(to, Message::Proposal(proposal.clone()));
+        }
+    }
+}
+
+/// We may be about to vote for `manifest` in `slot`. Its batches must stay until that is over, and their payments are
+/// checked while the votes go round.
+fn pin_batches(
+    cx: &mut Context,
+    pool: &mut Pool,
+    slot: u64,
+    manifest: &[BatchRef],
+) -> Result<(), Halt> {
+    // A stale entry is never checked against its batch, so a liar could put any hash there.
+    let state = cx.state;
+    for entry in manifest.iter().filter(|entry| state.is_fresh(entry)) {
+        let Some(listed) = pool.list(cx.state, slot, &entry.hash) else {
+            continue;
+        };
+        if listed.needs_keeping {
+            cx.disk.keep_batch(listed.batch)?;
+        }
+        if listed.needs_checking {
+            cx.emit(Effect::Check(listed.batch.clone()));
+        }
+    }
+    cx.emit(Effect::HurryChecks);
+    Ok(())
+}

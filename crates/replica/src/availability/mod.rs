@@ -1,0 +1,199 @@
+//! Proposals and batches: how they reach every node, and whether the body behind a value is here, valid and synced.
+//!
+//! A *lane* is the series of signed batches that one validator cuts. Each batch travels to every node ahead of
+//! consensus, and waits in the pool. A proposal then lists batches by hash, so that in a slot that goes well a node
+//! already holds all that it is asked to vote for. Whatever it lacks, it fetches.
+//!
+//! Consensus sees none of this. The two exchange only the values in [`crate::bodies`].
+
+mod bodies;
+mod closing;
+mod exclusion;
+mod fetching;
+mod forwarding;
+mod holdings;
+mod limits;
+mod outlines;
+mod pool;
+mod receiving;
+mod region;
+mod spreading;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::{Batch, Checked, Hash, Proposal, PublicKey};
+use trellis_quorum::NodeSet;
+
+use self::bodies::SlotBodies;
+use self::exclusion::Exclusion;
+use self::forwarding::Forwarding;
+use self::limits::MAX_UNVERIFIED_MS;
+use self::outlines::Outlines;
+use self::pool::{Held, Pool};
+use self::region::Survey;
+use self::spreading::Spreading;
+use crate::bodies::BodyEvent;
+use crate::context::{Context, View};
+use crate::{Effect, Halt, Message};
+
+pub(crate) use closing::Decided;
+
+#[derive(Default)]
+pub(crate) struct Availability {
+    pool: Pool,
+    /// The open slots.
+    slots: BTreeMap<u64, SlotBodies>,
+    /// For each proposer, its proposals for slots that are not open yet: a window's worth at most.
+    early: BTreeMap<PublicKey, BTreeMap<u64, Proposal>>,
+    outlines: Outlines,
+    /// What consensus has yet to be told.
+    events: Vec<BodyEvent>,
+    /// Batches from forwarders, whose signatures have yet to be checked, and when the first came.
+    unverified: Vec<Batch>,
+    unverified_since_ms: u64,
+    spreading: Spreading,
+    forwarding: Forwarding,
+    survey: Survey,
+    exclusion: Exclusion,
+}
+
+impl Availability {
+    /// From the log: the `batches` that no ledger has taken, each with the tip at the time that it was kept, and the
+    /// `proposals` for slots after the tip.
+    pub fn new(
+        cx: &mut Context,
+        batches: Vec<(Batch, u64)>,
+        proposals: Vec<Proposal>,
+    ) -> Availability {
+        let mut availability = Availability::default();
+        for (batch, kept_at) in batches {
+            let held = Held::new(batch, kept_at);
+            if held.is_current(cx.state) && cx.config.restarts.allow_batch(&held.batch) {
+                cx.emit(Effect::Check(held.batch.clone()));
+                availability.pool.insert(held);
+            }
+        }
+        availability.fill_window(cx);
+        for proposal in proposals {
+            availability.admit(cx, proposal);
+        }
+        availability
+    }
+
+    /// Takes a message that carries proposals or batches, asks for them, or says how to send them.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        from: PublicKey,
+        message: Message,
+    ) -> Result<(), Halt> {
+        if let Message::Outline(_) | Message::WantBatches(_) | Message::WantOutlined(_) = message {
+            self.verify_forwarded(cx)?;
+        }
+        match message {
+            Message::Proposal(proposal) => self.on_proposal(cx, &from, proposal),
+            Message::Outline(outline) => self.on_outline(cx, &from, outline),
+            Message::Batch(batch) => self.on_batch(cx, &from, self.is_missing(&batch), batch)?,
+            Message::Spread { to, batch } => self.on_spread(cx, &from, batch, &to)?,
+            Message::Forwarded(batches) => self.on_forwarded(cx, batches)?,
+            Message::Holding { slot, batches } => self.on_holding(cx, &from, slot, batches),
+            Message::WantProposal(value) => self.serve_proposal(cx, from, &value),
+            Message::WantBatches(hashes) => self.serve_batches(cx, from, &hashes),
+            Message::WantOutlined(ids) => self.serve_outlined(cx, from, &ids),
+            Message::WantDirect { until } => self.spreading.send_directly_to(cx, from, until),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether `message` brings a proposal or a batch that we are waiting for.
+    pub fn has_asked_for(&self, message: &Message) -> bool {
+        match message {
+            Message::Proposal(proposal) => self.is_fetching(&proposal.value),
+            Message::Batch(batch) => self.is_missing(batch),
+            _ => false,
+        }
+    }
+
+    pub fn take_events(&mut self) -> Vec<BodyEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Keeps a batch of our own lane and sends it out, directly to the coming `leaders`.
+    pub fn publish(
+        &mut self,
+        cx: &mut Context,
+        batch: Batch,
+        checked: Vec<Checked>,
+        leaders: NodeSet,
+    ) -> Result<(), Halt> {
+        cx.disk.keep_batch(&batch)?;
+        self.survey.count(cx, &batch);
+        self.spreading
+            .publish(cx, &batch, self.survey.region(), leaders);
+        self.pool.insert(Held {
+            checked: Some(checked),
+            authentic: Some(true),
+            delivered_ms: Some(cx.now.steady_ms),
+            ..Held::new(batch, cx.tip())
+        });
+        Ok(())
+    }
+
+    pub fn on_checked(&mut self, batch: &Hash, checked: Vec<Checked>) {
+        self.pool.record_check(batch, checked);
+    }
+
+    /// Whether we have a use for more ledgers: to take waiting batches, or to let our lane back in.
+    pub fn wants_ledgers(&self, view: &View) -> bool {
+        self.pool.has_unlisted(view.state) || self.is_left_out(view)
+    }
+
+    /// The bytes that were checked of each lane since the last call, and those that still wait to be.
+    pub fn take_check_load(&mut self) -> (BTreeMap<PublicKey, u64>, u64) {
+        (self.pool.take_checked_bytes(), self.pool.unchecked_bytes())
+    }
+
+    /// The lanes that we leave out of our proposals, and why.
+    pub fn passed_over(&self) -> impl Iterator<Item = (&PublicKey, &'static str)> {
+        let why = "its lane carries bad signatures, or keeps batches from us";
+        self.pool.passed_over().map(move |lane| (lane, why))
+    }
+
+    /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.
+    pub fn step(&mut self, cx: &mut Context) -> Result<(), Halt> {
+        self.forwarding.flush(cx);
+        self.survey.step(cx);
+        if !self.unverified.is_empty() && cx.is_due(self.unverified_since_ms + MAX_UNVERIFIED_MS) {
+            self.verify_forwarded(cx)?;
+        }
+        Ok(())
+    }
+
+    /// An announcement of our region may have been lost, and no change may ever bring another.
+    pub fn repeat_region(&self, cx: &mut Context) {
+        if let Some(region) = self.survey.region() {
+            cx.broadcast(Message::Region(region));
+        }
+    }
+
+    /// Sends a peer those of our batches that no ledger has taken, since it may have missed them.
+    pub fn on_link_up(&self, cx: &mut Context, peer: PublicKey) {
+        self.survey.tell(cx, peer);
+        let mut ours: Vec<&Batch> = self
+            .pool
+            .iter()
+            .filter(|batch| batch.lane() == cx.key)
+            .collect();
+        ours.sort_by_key(|batch| batch.number());
+        for batch in ours {
+            cx.send(peer, Message::Batch(batch.clone()));
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: &PublicKey) {
+        self.exclusion.forget(peer);
+    }
+}

@@ -1,0 +1,185 @@
+use trellis_ledger::{Batch, Hash, Proposal};
+use trellis_quorum::NodeSet;
+
+use super::Availability;
+use super::limits::FETCH_DELAY_MS;
+use crate::bodies::{BodyEvent, Want};
+use crate::test_node::{PEERS, TestNode, key, secret};
+use crate::{Message, Outline};
+
+/// Availability at the genesis.
+struct Holder {
+    node: TestNode,
+    availability: Availability,
+}
+
+impl Holder {
+    fn new() -> Holder {
+        let mut node = TestNode::new();
+        let availability = Availability::new(&mut node.cx(), Vec::new(), Vec::new());
+        Holder { node, availability }
+    }
+
+    fn batch(&self, input: u64) -> Batch {
+        self.node
+            .batch(PEERS[1], Vec::new(), &[&self.node.payment(input, "bob")])
+    }
+
+    /// The first peer's proposal of `batch` in slot 1.
+    fn proposal(&self, batch: &Batch) -> Proposal {
+        let view = self.node.view();
+        let manifest = view.state.refer_to(batch).into_iter().collect();
+        Proposal::sign(
+            &secret(PEERS[0]),
+            view.state.slot(1),
+            view.now.wall_ms,
+            manifest,
+        )
+    }
+
+    fn hear(&mut self, from: &str, message: Message) {
+        self.availability
+            .on_message(&mut self.node.cx(), key(from), message)
+            .unwrap();
+    }
+
+    /// Takes a turn in which all peers have voted for `value` in slot 1. Returns whether its body became available.
+    fn want(&mut self, value: Hash) -> bool {
+        let cx = &mut self.node.cx();
+        let want = Want {
+            slot: 1,
+            value,
+            holders: cx.peers.linked(),
+            is_past: false,
+        };
+        self.availability.forget_missing(cx);
+        self.availability.gather(cx, &[want], false).unwrap();
+        let events = self.availability.take_events();
+        events
+            .iter()
+            .any(|it| matches!(it, BodyEvent::Available { .. }))
+    }
+}
+
+#[test]
+fn a_missing_batch_is_fetched_and_its_body_is_not_available_until_it_will_be_on_disk() {
+    let mut it = Holder::new();
+    let batch = it.batch(0);
+    let proposal = it.proposal(&batch);
+    let value = proposal.value.hash();
+    it.hear(PEERS[0], Message::Proposal(proposal));
+    assert!(!it.want(value));
+    it.node.wait(FETCH_DELAY_MS);
+    assert!(!it.want(value));
+    let request = Message::WantBatches(vec![batch.hash()]);
+    assert!(it.node.sent().iter().any(|sent| sent.message == request));
+
+    it.hear(PEERS[2], Message::Batch(batch));
+    assert!(it.want(value));
+    assert!(it.node.cx().disk.will_sync());
+}
+
+/// The batches that an outline lacks get past every budget.
+#[test]
+fn a_leader_cannot_go_on_adding_batches_to_its_outline() {
+    let mut it = Holder::new();
+    let value = it.proposal(&it.batch(2)).value;
+    let mut were_missing = Vec::new();
+    for batch in [it.batch(0), it.batch(1)] {
+        let proposal = Proposal {
+            value: value.clone(),
+            ..it.proposal(&batch)
+        };
+        it.hear(PEERS[0], Message::Outline(Outline::of(&proposal)));
+        it.want(value.hash());
+        were_missing.push(it.availability.is_missing(&batch));
+        it.hear(PEERS[1], Message::Batch(batch));
+        it.want(value.hash());
+    }
+    assert_eq!(were_missing, [true, false]);
+}
+
+#[test]
+fn our_own_batch_goes_to_every_peer_and_leaves_the_pool_with_its_ledger() {
+    let mut it = Holder::new();
+    let batch = it.batch(0);
+    let (cx, ours) = (&mut it.node.cx(), batch.clone());
+    it.availability
+        .publish(cx, ours, Vec::new(), NodeSet::EMPTY)
+        .unwrap();
+    assert_eq!(it.node.sent().pop().unwrap().to.len(), PEERS.len());
+    it.node.close(vec![batch]);
+    it.availability.on_ledger(&it.node.view());
+    assert_eq!(it.availability.pool.bytes(), 0);
+}
+
+#[test]
+fn nobody_can_put_a_batch_in_another_validators_lane() {
+    let (mut node, mut availability) = (TestNode::new(), Availability::default());
+    let [author, relay, ..] = PEERS;
+    let genuine = node.batch(author, Vec::new(), &[&node.payment(0, "bob")]);
+    let for_other_network =
+        Batch::sign(&Hash::default(), &secret(author), 1, Vec::new(), Vec::new()).unwrap();
+    for batch in [for_other_network, genuine.clone()] {
+        availability
+            .on_batch(&mut node.cx(), &key(relay), false, batch)
+            .unwrap();
+    }
+    assert!(
+        availability
+            .pool
+            .iter()
+            .map(Batch::hash)
+            .eq([genuine.hash()])
+    );
+}
+
+#[test]
+fn it_takes_a_blocking_set_to_convince_us_that_our_lane_is_left_out() {
+    let (node, mut availability) = (TestNode::new(), Availability::default());
+    for peer in [PEERS[0], PEERS[0]] {
+        availability.on_leaving_out(&node.view(), &key(peer));
+    }
+    assert!(!availability.is_left_out(&node.view()));
+    availability.on_leaving_out(&node.view(), &key(PEERS[1]));
+    assert!(availability.is_left_out(&node.view()));
+}
+
+#[test]
+fn a_forgery_from_a_forwarder_is_dropped_and_what_came_with_it_is_kept() {
+    let (mut node, mut availability) = (TestNode::new(), Availability::default());
+    let genuine = PEERS.map(|author| node.batch(author, Vec::new(), &[]));
+    let forged = Batch::sign(
+        &Hash::default(),
+        &secret(PEERS[0]),
+        7,
+        Vec::new(),
+        Vec::new(),
+    );
+    let bundle = [&genuine[..], &[forged.unwrap()]].concat();
+    availability.on_forwarded(&mut node.cx(), bundle).unwrap();
+    availability.verify_forwarded(&mut node.cx()).unwrap();
+    assert_eq!(availability.pool.iter().len(), genuine.len());
+    assert!(
+        availability
+            .pool
+            .iter()
+            .all(|batch| genuine.contains(batch))
+    );
+}
+
+#[test]
+fn no_author_can_have_more_copies_made_than_a_group_needs() {
+    let (mut node, mut availability) = (TestNode::new(), Availability::default());
+    let batch = node.batch(PEERS[0], Vec::new(), &[]);
+    let (author, to) = (key(PEERS[0]), [u16::MAX, 1, 2, 3, 4]);
+    availability
+        .on_spread(&mut node.cx(), &author, batch.clone(), &to)
+        .unwrap();
+    availability.step(&mut node.cx()).unwrap();
+    let sent = node.sent().pop().unwrap();
+    assert_eq!(
+        (sent.to.len(), sent.message),
+        (2, Message::Forwarded(vec![batch]))
+    );
+}

@@ -1,0 +1,43 @@
+//! What consensus and availability tell each other, by way of the router.
+//!
+//! Consensus agrees on the hash of a [`Value`]. The *body* behind that hash is a proposal and the batches that it
+//! lists. Consensus says which bodies it needs, and availability says which are here.
+
+use trellis_ledger::{Hash, Value};
+use trellis_quorum::NodeSet;
+
+/// Consensus cannot go on with `value` until its body is here. It says so again in every turn.
+pub(crate) struct Want {
+    pub slot: u64,
+    pub value: Hash,
+    /// Those who have voted for it.
+    pub holders: NodeSet,
+    /// Whether our peers are done with the slot, so that nothing of it is still on its way to us.
+    pub is_past: bool,
+}
+
+/// It is our turn to propose. Availability chooses the batches.
+pub(crate) struct ProposalRequest {
+    pub slot: u64,
+    pub close_time_ms: u64,
+    pub interval_ms: u32,
+    /// Values that we signed in this slot before a restart, and can still stand by. One of them is proposed again if
+    /// its body is here, since a second proposal would look like equivocation.
+    pub earlier: Vec<Hash>,
+}
+
+/// A round has ended with nothing to vote for.
+pub(crate) struct FailedRound {
+    pub slot: u64,
+    pub next_leaders: NodeSet,
+}
+
+/// Each concerns an open slot. What arrives for a later slot is reported when that opens.
+pub(crate) enum BodyEvent {
+    /// A value with its proposer's good signature has arrived, perhaps ahead of the rest of its body. The same value
+    /// may be reported more than once.
+    Proposed { value: Value, arrived_ms: u64 },
+    /// The whole body is here, is valid, and will be synced before anything leaves this node. Its close time has not
+    /// been compared with any clock. It always follows the `Proposed` of the same value.
+    Available { slot: u64, hash: Hash },
+}
