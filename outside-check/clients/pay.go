@@ -146,6 +146,10 @@ func (c *Clients) breakARule(p *protocol.Payment) {
 		func() { p.Outputs = append(p.Outputs, half, half) },
 		func() { p.Outputs = append(p.Outputs, protocol.Output{Owner: first.Owner}) },
 		func() { p.Signers = []protocol.Key{c.wallets.issuer} },
+		// The first owner signs, but not for its own input.
+		func() {
+			p.Signers, p.Spans = append(p.Signers, c.wallets.issuer), []protocol.Span{{Start: 1, End: 255}}
+		},
 		func() { c.changeSupply(p); p.Signers = p.Signers[:len(p.Signers)-1] },
 		func() { c.changeSupply(p); p.Changes = append(p.Changes, protocol.SupplyChange{Asset: first.Asset}) },
 		func() { // overflows the supply

@@ -16,12 +16,17 @@ type SupplyChange struct {
 	Issued, Redeemed uint64
 }
 
+// Span is the places of the inputs that a signature is for: from Start, and before End.
+type Span struct{ Start, End uint8 }
+
 type Payment struct {
-	Expiry     uint64
-	Inputs     []uint64
-	Outputs    []Output
-	Changes    []SupplyChange
-	Signers    []Key
+	Expiry  uint64
+	Inputs  []uint64
+	Outputs []Output
+	Changes []SupplyChange
+	Signers []Key
+	// One for each of several signers. Where there are none, each signer is for all the inputs.
+	Spans      []Span
 	Reference  []byte
 	Signatures []Signature
 	// Nil in format 1.
@@ -41,14 +46,35 @@ func (p *Payment) format() byte {
 	return p.Later.Format
 }
 
-// speaksFor says whether the owner is a signer, or a joint address of which enough keys are.
-func (p *Payment) speaksFor(owner Key) bool {
+func (p *Payment) span(signer int) Span {
+	if len(p.Signers) == 1 || signer >= len(p.Spans) {
+		return Span{0, byte(len(p.Inputs))}
+	}
+	return p.Spans[signer]
+}
+
+// spanCount is how many spans are written for so many signers.
+func spanCount(signers byte) byte {
+	if signers == 1 {
+		return 0
+	}
+	return signers
+}
+
+// speaksFor says whether the owner signs for the input at a place, or is a joint address of which enough keys do.
+func (p *Payment) speaksFor(owner Key, place int) bool {
+	signers := slices.Clone(p.Signers)
+	for i, signer := range p.Signers {
+		if span := p.span(i); place < int(span.Start) || place >= int(span.End) {
+			signers = slices.DeleteFunc(signers, func(key Key) bool { return key == signer })
+		}
+	}
 	var sets []KeySet
 	if p.format() != 2 || Decode(p.Later.Extension, &sets) != nil {
 		sets = nil
 	}
-	return slices.Contains(p.Signers, owner) || slices.ContainsFunc(sets, func(set KeySet) bool {
-		return Key(H("joint-address", set)) == owner && set.wellFormed() && set.metBy(p.Signers)
+	return slices.Contains(signers, owner) || slices.ContainsFunc(sets, func(set KeySet) bool {
+		return Key(H("joint-address", set)) == owner && set.wellFormed() && set.metBy(signers)
 	})
 }
 
@@ -59,12 +85,16 @@ func EndToEnd[T any](items []T) []byte { return Encode(items)[4:] }
 
 func (p *Payment) body() []byte {
 	counts := []byte{p.format(), byte(len(p.Inputs)), byte(len(p.Outputs)), byte(len(p.Changes)), byte(len(p.Signers)), byte(len(p.Reference))}
+	spans := make([]Span, spanCount(counts[4]))
+	for i := range spans {
+		spans[i] = p.span(i)
+	}
 	var extension []byte
 	if p.Later != nil {
 		extension = append(Encode(uint16(len(p.Later.Extension))), p.Later.Extension...)
 	}
 	return slices.Concat(counts, Encode(p.Expiry), EndToEnd(p.Inputs), EndToEnd(p.Outputs), EndToEnd(p.Changes),
-		EndToEnd(p.Signers), p.Reference, extension)
+		EndToEnd(p.Signers), EndToEnd(spans), p.Reference, extension)
 }
 
 func (p *Payment) Bytes() []byte { return append(p.body(), EndToEnd(p.Signatures)...) }
@@ -96,7 +126,7 @@ func ParsePayments(bytes []byte) (payments []*Payment, err error) {
 			return nil, errMalformed
 		}
 		p := &Payment{r.number(8), readEach[uint64](r, n[1]), readEach[Output](r, n[2]),
-			readEach[SupplyChange](r, n[3]), readEach[Key](r, n[4]), readEach[byte](r, n[5]), nil, nil}
+			readEach[SupplyChange](r, n[3]), readEach[Key](r, n[4]), readEach[Span](r, spanCount(n[4])), readEach[byte](r, n[5]), nil, nil}
 		if n[0] > 1 {
 			p.Later = &Later{n[0], r.take(int(r.number(2)))}
 		}

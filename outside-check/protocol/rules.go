@@ -32,7 +32,7 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 	}
 	faults = append(faultsOfForm(p, c.Rulebooks[parent].Assets), faults...)
 	var inputs []Output
-	for _, input := range p.Inputs {
+	for place, input := range p.Inputs {
 		if input >= c.Headers[parent].OutputCount {
 			faults = append(faults, Rejection{Reason: "unknown_input", Input: input})
 			continue
@@ -41,7 +41,7 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 		if c.Spent(input, spentBy) {
 			faults = append(faults, Rejection{Reason: "spent_input", Input: input})
 		}
-		if !p.speaksFor(c.Outputs[input].Owner) {
+		if !p.speaksFor(c.Outputs[input].Owner, place) {
 			faults = append(faults, Rejection{Reason: "wrong_owner", Input: input})
 		}
 	}

@@ -1,5 +1,5 @@
-// An exchange is one payment made of two legs, each one party's inputs and what it pays out of them. A signature covers
-// the whole, and lets it spend any of the signer's outputs, so each party must check the other's leg before signing.
+// An exchange is one payment made of two legs, each one party's inputs and what it pays out of them. Each party signs
+// for the inputs of its own leg alone, so the other cannot spend one of its outputs by listing it.
 //
 // Whoever signs first must keep its outputs until the expiry, whatever the other does. A desk serves many, so it signs last.
 
@@ -29,11 +29,17 @@ export function checkSignedByOthers(id: Hex, { signers, signatures }: Payment, o
 export function joinLegs(first: Payment, second: Payment, network: Network): Payment {
   const latestMs = second.expiryMs + network.genesis.charter.max_lifetime_ms / 2;
   check(first.expiryMs <= latestMs, "unfair", "the draft's expiry would tie this wallet's money up for too long");
+  check(first.signers.length === 1, "unfair", "the other party's side must have one signer");
+  const inputs = [...first.inputs, ...second.inputs];
   return {
     ...first,
-    inputs: [...first.inputs, ...second.inputs],
+    inputs,
     outputs: [...first.outputs, ...second.outputs],
     signers: [...first.signers, ...second.signers],
+    spans: [
+      { start: 0, end: first.inputs.length },
+      { start: first.inputs.length, end: inputs.length },
+    ],
     signatures: [],
   };
 }
@@ -45,11 +51,13 @@ export function otherLeg(whole: Payment, own: Payment): Payment {
     inputs: cut(whole.inputs, own.inputs.length),
     outputs: cut(whole.outputs, own.outputs.length),
     signers: cut(whole.signers, own.signers.length),
+    spans: [],
     signatures: [],
   });
   const isKept =
     hex.encode(encodePayment(part((items, length) => items.slice(0, length)))) === hex.encode(encodePayment(own));
-  check(isKept, "unfair", "the other party changed this wallet's side of the payment");
+  const isOwnSpan = whole.spans[0]?.start === 0 && whole.spans[0].end === own.inputs.length;
+  check(isKept && isOwnSpan, "unfair", "the other party changed this wallet's side of the payment");
   return part((items, length) => items.slice(length));
 }
 
@@ -62,7 +70,6 @@ export async function checkLeg(
   wants: Order,
 ): Promise<void> {
   check(leg.supplyChanges.length === 0, "unfair", "the other party's side issues or redeems money");
-  // This wallet's key may be one of a set's, and its signature would then spend from that joint address.
   check(!leg.keySets, "unfair", "the other party's side spends from a joint address");
   const offered = leg.outputs.map(describe);
   for (const wanted of outputsOf(wants).map(describe)) {
@@ -70,7 +77,7 @@ export async function checkLeg(
     offered.splice(offered.indexOf(wanted), 1);
   }
   for (const input of leg.inputs) {
-    // An output that does not exist yet may turn out to be this wallet's.
+    // No ledger would take such a payment, and this wallet's outputs would be tied up until its expiry.
     const reply = await network.output(input);
     const isTheirs =
       reply.status === "unspent" && reply.output.owner !== owner && !accounts.some(({ purse }) => purse.holds(input));

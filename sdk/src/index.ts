@@ -7,7 +7,15 @@ export type { Journal, PaymentRecord } from "./journal.js";
 export { Key, addressOf, keyOf } from "./keys.js";
 export { Network, type NetworkOptions } from "./network.js";
 export type { Order } from "./order.js";
-export { decodePayment, encodePayment, paymentId, signPayment, type Output, type Payment } from "./payment.js";
+export {
+  decodePayment,
+  encodePayment,
+  paymentId,
+  signPayment,
+  type Output,
+  type Payment,
+  type Span,
+} from "./payment.js";
 export { Verifier, verifyReceipt, type MapStore, type Proved, type Receipt, type SealedMap } from "./receipt.js";
 export { decodeGenesis, networkOf, type Genesis } from "./genesis.js";
 export { draftJoint, jointAddress, keySetOf } from "./joint.js";

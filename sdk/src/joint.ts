@@ -54,6 +54,7 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
     outputs: change > 0n ? [...outputs, { owner, asset, amount: change }] : outputs,
     supplyChanges: [],
     signers: signers.map((signer) => addressOf(keyOf(signer))),
+    spans: signers.length === 1 ? [] : signers.map(() => ({ start: 0, end: inputs.length })),
     reference: referenceOf(order),
     keySets: [from],
     signatures: [],

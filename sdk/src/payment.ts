@@ -31,6 +31,12 @@ export interface Output {
   amount: bigint;
 }
 
+/** The inputs that one signature is for, by their places in the list: from `start`, and before `end`. */
+export interface Span {
+  start: number;
+  end: number;
+}
+
 export interface Payment {
   expiryMs: number;
   inputs: number[];
@@ -38,6 +44,8 @@ export interface Payment {
   supplyChanges: { asset: number; issued: bigint; redeemed: bigint }[];
   /** Addresses. */
   signers: string[];
+  /** One for each of several signers. A sole signer has none, and is for all the inputs. */
+  spans: Span[];
   reference: Uint8Array;
   /** Those of the joint addresses that it spends from. */
   keySets?: KeySet[];
@@ -54,6 +62,7 @@ const UNSIGNED = "00".repeat(64);
 const address = adapt(hex32, addressOf, keyOf);
 const output = struct({ owner: address, asset: u16, amount });
 const supplyChange = struct({ asset: u16, issued: amount, redeemed: amount });
+const span = struct({ start: u8, end: u8 });
 const head = struct({ format: u8, inputs: u8, outputs: u8, changes: u8, signers: u8, reference: u8 });
 
 const extension: Codec<KeySet[]> = {
@@ -76,6 +85,7 @@ function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
     outputs: repeat(output, counts.outputs),
     supplyChanges: repeat(supplyChange, counts.changes),
     signers: repeat(address, counts.signers),
+    spans: repeat(span, counts.signers === 1 ? 0 : counts.signers),
     reference: raw(counts.reference),
   };
   const signatures = repeat(hex64, counts.signers);

@@ -209,6 +209,7 @@ export class Wallet {
       outputs: [...paying, ...change.map((amount) => ({ owner: this.address, asset, amount }))],
       supplyChanges: [],
       signers: [this.address],
+      spans: [],
       reference: paying === outputs ? referenceOf(order) : new Uint8Array(),
       signatures: [],
     });

@@ -147,7 +147,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     ];
     await wallet.pay("fund", to({ address: jointAddress(keys) }, 500n));
     const draft = await draftJoint(network, keys, [first.address, third.address], to(second, 200n));
-    const borrowing = encodePayment({ ...draft, signers: [third.address] });
+    const borrowing = encodePayment({ ...draft, signers: [third.address], spans: [] });
     await assert.rejects(wallet.offer("trap", borrowing, to(third, 1n), to(second, 200n)), { kind: "unfair" });
 
     const signed = [first, third].reduce((payment, key) => signPayment(network.id, payment, key), draft);
@@ -237,6 +237,9 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const altered = (bytes: Uint8Array, change: object) => encodePayment({ ...decodePayment(bytes), ...change });
     const thief = (draft: Uint8Array) => asking("b").offer(altered(draft, { inputs: [outputs[0]!.number] }));
     await assert.rejects(sender.exchange("b", dollars, shillings, { ...asking("b"), offer: thief }), unfair);
+    const widening = async (draft: Uint8Array) =>
+      altered(await asking("d").offer(draft), { spans: Array(2).fill({ start: 0, end: 2 }) });
+    await assert.rejects(sender.exchange("d", dollars, shillings, { ...asking("d"), offer: widening }), unfair);
     const emptying = async (draft: Uint8Array) => altered(draft, { outputs: [] });
     await assert.rejects(sender.exchange("c", dollars, shillings, { ...asking("c"), offer: emptying }), unfair);
     await assert.rejects(sender.exchange("d", dollars, shillings, asking("d", to(sender, 8_999n, KES))), unfair);

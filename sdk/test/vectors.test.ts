@@ -53,6 +53,7 @@ test("payments built and signed from their fields are the vectors' bytes", () =>
         redeemed: BigInt(redeemed),
       })),
       signers: vector.signers,
+      spans: vector.signers.length === 1 ? [] : vector.spans,
       reference: hex.decode(vector.reference),
       signatures: [],
     };

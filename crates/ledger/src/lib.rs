@@ -50,7 +50,7 @@ pub use ledger::{Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
 pub use payment::{
     JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment,
-    PaymentView, SupplyChange,
+    PaymentView, Span, SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;
 pub use proposal::{BatchRef, InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, SlotId, Value};

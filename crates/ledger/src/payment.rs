@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! format, then five counts (one byte each): inputs, outputs, supply changes, signers, reference bytes
-//! expiry | inputs | outputs | supply changes | signers | reference
+//! expiry | inputs | outputs | supply changes | signers | their spans, if there are several | reference
 //! from format 2 on: the extension's length (two bytes), then the extension      <- all of this is the body
 //! one signature for each signer
 //! ```
 //! The counts come first so that every field's place is known at once, and nothing is ever copied out. Whatever a
 //! later format adds goes in the extension. So a node can read past a payment of any format, and a batch that holds
 //! one is as valid to an old node as to a new one.
+
+use std::ops::Range;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -30,6 +32,7 @@ pub const MAX_PAYMENT_BYTES: usize = 16 * 1024;
 
 const FIXED_BYTES: usize = 14;
 const SUPPLY_CHANGE_BYTES: usize = 18;
+const SPAN_BYTES: usize = 2;
 pub(crate) const ID: Domain = Domain::new("trellis/payment");
 
 /// The bytes are not a payment at all, so they have no id.
@@ -47,7 +50,15 @@ pub enum Malformed {
     Format,
     #[error("the payment has too many {0}; split it into smaller ones")]
     TooMany(&'static str),
+    #[error("the payment's spans do not match its signers; give one to each of several signers")]
+    Spans,
 }
+
+/// The inputs that one signature is for, by their places in the payment's list. It spends no others.
+///
+/// Inputs are bare numbers, so whoever signs together with a stranger cannot see whether the stranger has listed one of
+/// the signer's own outputs. With a span over only the inputs that it chose itself, it does not need to.
+pub type Span = Range<u8>;
 
 /// Money that the asset's issuer brings into being, or takes out of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize)]
@@ -147,7 +158,7 @@ impl<'a> PaymentView<'a> {
     }
 
     pub fn signers(self) -> impl ExactSizeIterator<Item = PublicKey> + Clone + 'a {
-        self.bytes[self.signers_at()..self.reference_at()]
+        self.bytes[self.signers_at()..self.spans_at()]
             .as_chunks()
             .0
             .iter()
@@ -156,6 +167,30 @@ impl<'a> PaymentView<'a> {
 
     pub fn lists_signer(self, key: &PublicKey) -> bool {
         self.signers().any(|signer| signer == *key)
+    }
+
+    /// One for each signer. A sole signer is for all the inputs, so its span takes no bytes.
+    pub fn spans(self) -> impl Iterator<Item = Span> + Clone + 'a {
+        let sole = (self.bytes[4] == 1).then_some(0..self.bytes[1]);
+        let (written, _) = self.bytes[self.spans_at()..self.reference_at()].as_chunks();
+        let written = written.iter().map(|&[start, end]| start..end);
+        sole.into_iter().chain(written)
+    }
+
+    /// Whether the signature of `key` is for the input at `place`.
+    ///
+    /// Anyone can copy a signature to a second listing of its key. So a key that is listed several times is for only what
+    /// all of its spans cover, and a wallet that has checked one of them is safe.
+    pub fn signs_for(self, key: &PublicKey, place: u8) -> bool {
+        let mut listings = self.signers().zip(self.spans());
+        self.lists_signer(key)
+            && listings.all(|(signer, span)| span.contains(&place) || signer != *key)
+    }
+
+    /// The inputs that the signature of `key` is for.
+    pub fn inputs_of(self, key: PublicKey) -> impl Iterator<Item = u64> + 'a {
+        let placed = self.inputs().zip(0..=u8::MAX);
+        placed.filter_map(move |(input, place)| self.signs_for(&key, place).then_some(input))
     }
 
     /// Means something to the parties, and nothing to the ledger.
@@ -203,8 +238,15 @@ impl<'a> PaymentView<'a> {
         self.changes_at() + SUPPLY_CHANGE_BYTES * usize::from(self.bytes[3])
     }
 
-    fn reference_at(self) -> usize {
+    fn spans_at(self) -> usize {
         self.signers_at() + 32 * usize::from(self.bytes[4])
+    }
+
+    fn reference_at(self) -> usize {
+        match self.bytes[4] {
+            1 => self.spans_at(),
+            signers => self.spans_at() + SPAN_BYTES * usize::from(signers),
+        }
     }
 
     fn reference_end(self) -> usize {

@@ -2,7 +2,8 @@
 
 use crate::payment::{ID, JOINT_FORMAT, MAX_EXTENSION_BYTES, PLAIN_FORMAT};
 use crate::{
-    Hash, KeySet, Malformed, Output, Payment, PublicKey, SecretKey, Signature, SupplyChange, encode,
+    Hash, KeySet, Malformed, Output, Payment, PublicKey, SecretKey, Signature, Span, SupplyChange,
+    encode,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -12,6 +13,9 @@ pub struct PaymentBuilder {
     pub outputs: Vec<Output>,
     pub supply_changes: Vec<SupplyChange>,
     pub signers: Vec<PublicKey>,
+    /// One for each of several signers. With none, every signer is for all the inputs, which is right only if no
+    /// stranger has chosen any of them.
+    pub spans: Vec<Span>,
     pub reference: Vec<u8>,
     /// Those of the joint addresses that it spends from.
     pub key_sets: Vec<KeySet>,
@@ -55,6 +59,15 @@ impl PaymentBuilder {
         body.extend(self.outputs.iter().flat_map(Output::to_bytes));
         body.extend(self.supply_changes.iter().flat_map(encode));
         body.extend(self.signers.iter().flat_map(|signer| signer.0));
+        let all = 0..body[1];
+        match (self.signers.len(), self.spans.len()) {
+            (1, 0) => {}
+            (signers, 0) => body.extend([all.start, all.end].repeat(signers)),
+            (signers @ 2.., spans) if spans == signers => {
+                body.extend(self.spans.iter().flat_map(|span| [span.start, span.end]));
+            }
+            _ => return Err(Malformed::Spans),
+        }
         body.extend(&self.reference);
         if is_joint {
             let extension = encode(&self.key_sets);

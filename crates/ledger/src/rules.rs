@@ -1,5 +1,8 @@
 //! Whether a ledger can take a payment. Admission and apply both ask here, so they cannot disagree.
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{AssetId, JOINT_FORMAT, KeySet, Output, PaymentView, PublicKey, State};
@@ -33,7 +36,7 @@ pub enum Rejection {
     UnknownInput { input: u64 },
     #[error("output {input} is already spent by another payment; choose other inputs")]
     SpentInput { input: u64 },
-    #[error("the owner of output {input} is not among the signers, or too few of its keys are")]
+    #[error("the owner of output {input} has not signed for it, or too few of its keys have")]
     WrongOwner { input: u64 },
     #[error(
         "the inputs and outputs of asset {asset} do not balance; there are no fees, so return the change"
@@ -166,19 +169,18 @@ impl State {
 }
 
 impl PaymentView<'_> {
-    /// Whether the signers own the inputs, and each asset balances. Outputs never change, so neither does the answer.
+    /// Whether each input's owner signs for it, and each asset balances. Outputs never change, so neither does the answer.
     pub fn check_funding<E>(
         self,
         mut read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
-        let (mut balance, mut joint_owners) = (Balance::default(), None);
-        for input in self.inputs() {
+        let (mut balance, joint) = (Balance::default(), LazyCell::new(|| self.joint_sets()));
+        for (input, place) in self.inputs().zip(0..=u8::MAX) {
             let output = read(input)?;
-            if !self.lists_signer(&output.owner)
-                && !joint_owners
-                    .get_or_insert_with(|| self.joint_owners())
-                    .contains(&output.owner)
-            {
+            let signs = |key: &PublicKey| self.signs_for(key, place);
+            let has_signed = signs(&output.owner)
+                || (joint.get(&output.owner)).is_some_and(|set| set.is_met(signs));
+            if !has_signed {
                 return Ok(Err(Rejection::WrongOwner { input }));
             }
             balance.add(output.asset, output.amount.into());
@@ -188,13 +190,16 @@ impl PaymentView<'_> {
 
     /// The joint addresses for which enough keys are among the signers.
     pub fn joint_owners(self) -> Vec<PublicKey> {
-        let is_met =
-            |set: &&KeySet| set.check().is_ok() && set.is_met(|key| self.lists_signer(key));
-        self.key_sets()
-            .iter()
-            .filter(is_met)
-            .map(KeySet::joint_address)
-            .collect()
+        let mut sets = self.joint_sets();
+        sets.retain(|_, set| set.is_met(|key| self.lists_signer(key)));
+        sets.into_keys().collect()
+    }
+
+    /// Its well-formed key sets, by their joint addresses.
+    fn joint_sets(self) -> BTreeMap<PublicKey, KeySet> {
+        let sets = self.key_sets().into_iter();
+        let sound = sets.filter(|set| set.check().is_ok());
+        sound.map(|set| (set.joint_address(), set)).collect()
     }
 }
 

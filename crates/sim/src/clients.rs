@@ -167,6 +167,28 @@ impl Clients {
         payment
     }
 
+    /// The first input's owner signs for that input alone, and another wallet for the rest. It is an exchange if the rest
+    /// are the other's, and an attempt at theft if one of them is the first signer's.
+    fn sign_in_turn(
+        &mut self,
+        rng: &mut SeededRng,
+        chain: &ChainModel,
+        mut draft: PaymentBuilder,
+    ) -> Payment {
+        let key_of = |owner| self.wallets.iter().find(|key| key.public() == owner);
+        let ends = [draft.signers[0], draft.signers[draft.signers.len() - 1]];
+        let [first, mut other] =
+            ends.map(|owner| key_of(owner).expect("the wallets own the inputs"));
+        if ends[0] == ends[1] {
+            other = &self.wallets[rng.count(0..=WALLETS - 1)];
+        }
+        draft.spans = vec![0..1, 1..draft.inputs.len() as u8];
+        let payment = draft.sign(&chain.network, &[first, other]);
+        let payment = payment.expect("a few inputs and outputs fit");
+        self.sent.push(payment.clone());
+        payment
+    }
+
     /// One payment, or two that cannot both be taken.
     pub fn draw(
         &mut self,
@@ -201,6 +223,7 @@ impl Clients {
                     .signers
                     .extend(rng.percent(70).then(|| self.wallets[0].public()));
             }
+            13 | 14 => return vec![self.sign_in_turn(rng, chain, draft)],
             _ => {}
         }
         payments.push(self.sign(chain, draft));

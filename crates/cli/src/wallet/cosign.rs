@@ -159,6 +159,15 @@ impl Draft {
                 output.owner.address()
             );
         }
+        for signer in payment.signers() {
+            let own = Vec::from_iter(payment.inputs_of(signer).map(|input| input.to_string()));
+            let own = if own.is_empty() {
+                "none".into()
+            } else {
+                own.join(", ")
+            };
+            text += &format!("\n{} signs for these outputs: {own}", signer.address());
+        }
         if !payment.reference().is_empty() {
             text += &format!(
                 "\nreference: {}",

@@ -205,9 +205,8 @@ impl Wallet {
             inputs: coins.iter().map(|coin| coin.number).collect(),
             outputs: order.outputs().chain(change).collect(),
             supply_changes: supply.into_iter().collect(),
-            signers: Vec::new(),
-            key_sets: Vec::new(),
             reference: order.reference.clone(),
+            ..PaymentBuilder::default()
         };
         let payment = builder.sign(&self.shared.network, &[&self.key]);
         Record {

@@ -170,6 +170,11 @@ impl Replay {
         let numbers: Vec<u64> = payment.inputs().collect();
         let repeats = |place: usize| numbers[..place].contains(&numbers[place]);
         let signs = |key: PublicKey| payment.signers().any(|signer| signer == key);
+        let owner_signs = |(input, place): (&Output, u8)| {
+            let mut spans = payment.signers().zip(payment.spans());
+            signs(input.owner)
+                && spans.all(|(key, span)| key != input.owner || span.contains(&place))
+        };
         let asset = |asset: AssetId| self.rulebook.asset(asset);
         let is_signed_by = |issuer: &KeySet| {
             issuer.keys.iter().filter(|key| signs(**key)).count() >= issuer.need.into()
@@ -184,7 +189,7 @@ impl Replay {
                 return Some((Promise::SingleSpend, "spends an output a second time"));
             } else if inputs.is_empty() || inputs.contains(&None) {
                 "spends nothing, or an output that does not exist"
-            } else if !signed || !inputs.iter().flatten().all(|input| signs(input.owner)) {
+            } else if !signed || !inputs.iter().flatten().zip(0..=u8::MAX).all(owner_signs) {
                 "lacks a good signature by the owner of each input"
             } else if !lifetime.contains(&payment.expiry_ms()) {
                 "is expired or too early"

@@ -53,9 +53,12 @@ impl Model {
         };
         !spent.is_empty()
             && spent.len() == payment.inputs.len()
-            && spent
-                .iter()
-                .all(|output| payment.signers.contains(&output.owner))
+            && (0..).zip(&payment.inputs).all(|(place, input)| {
+                let mut spans = payment.signers.iter().zip(&payment.spans);
+                spans.any(|(signer, span)| {
+                    *signer == self.unspent[input].owner && span.contains(&place)
+                })
+            })
             && payment
                 .outputs
                 .iter()
@@ -96,6 +99,8 @@ enum Twist {
     Issue(AssetId, u64),
     Redeem,
     LostSigner,
+    /// The payee signs for only these inputs.
+    NarrowSpan(u8, u8),
     DamagedSignature,
     ExpiresAfterClose(i64),
     ExpiresAfterLifetime(i64),
@@ -114,6 +119,7 @@ fn wish() -> impl Strategy<Value = Wish> {
         4 => select(&[NoInputs, RepeatedInput, OldInput, NewInput, LostOutput, OtherAsset, Redeem, LostSigner, DamagedSignature]),
         1 => (0..3u16, 0..2u64).prop_map(|(asset, amount)| ExtraOutput(asset, amount)),
         3 => (0..3u16, select(&[7, u64::MAX / 2, u64::MAX - 12_501, u64::MAX - 12_500])).prop_map(|(asset, amount)| Issue(asset, amount)),
+        2 => (0..2u8, 0..3u8).prop_map(|(start, end)| NarrowSpan(start, end)),
         1 => (-1..2i64).prop_map(ExpiresAfterClose),
         1 => (-1..2i64).prop_map(ExpiresAfterLifetime),
     ];
@@ -162,6 +168,7 @@ fn write(wish: &Wish, world: &World, close_time_ms: u64) -> (PaymentBuilder, Pay
         ..draft(&inputs, &outputs)
     };
     let (mut signers, mut is_signed) = (PEOPLE.to_vec(), true);
+    let mut payees_span = 0..u8::MAX;
     for twist in &wish.twists {
         match *twist {
             Twist::ExtraOutput(asset, amount) => {
@@ -186,6 +193,7 @@ fn write(wish: &Wish, world: &World, close_time_ms: u64) -> (PaymentBuilder, Pay
                 );
             }
             Twist::LostSigner => signers.retain(|signer| *signer != wish.payee),
+            Twist::NarrowSpan(start, end) => payees_span = start..end,
             Twist::DamagedSignature => is_signed = false,
             Twist::ExpiresAfterClose(ms) => payment.expiry_ms = close_time_ms.strict_add_signed(ms),
             Twist::ExpiresAfterLifetime(ms) => {
@@ -196,6 +204,14 @@ fn write(wish: &Wish, world: &World, close_time_ms: u64) -> (PaymentBuilder, Pay
         }
     }
     payment.signers = signers.iter().map(|name| key(name).public()).collect();
+    let span = |name: &&str| {
+        if *name == wish.payee {
+            payees_span.clone()
+        } else {
+            0..u8::MAX
+        }
+    };
+    payment.spans = signers.iter().map(span).collect();
     let signed = world.sign(payment.clone(), &signers);
     (
         payment,

@@ -64,6 +64,7 @@ fn payment_json(world: &World, payment: &Payment) -> Value {
         "outputs": view.outputs().map(output_json).collect::<Vec<_>>(),
         "supply_changes": view.supply_changes().map(change).collect::<Vec<_>>(),
         "signers": view.signers().map(|signer| signer.address()).collect::<Vec<_>>(),
+        "spans": view.spans().collect::<Vec<_>>(),
         "reference": hex::encode(view.reference()),
         "id": world.id(payment),
         "bytes": hex::encode(payment.bytes()),

@@ -59,6 +59,13 @@ pub fn cases(world: &World) -> Vec<(Payment, Rejection)> {
     );
     let with_the_issuer = [
         (
+            PaymentBuilder {
+                spans: vec![0..0, 0..1],
+                ..to_bob(USD, 500)
+            },
+            WrongOwner { input: 1 },
+        ),
+        (
             changing(change(USD, 0, 0).repeat(2)),
             RepeatedSupplyChange { asset: USD },
         ),

@@ -282,7 +282,13 @@ impl World {
                 },
                 &["alice"],
             ),
-            self.sign(exchange, &["bob", "desk"]),
+            self.sign(
+                PaymentBuilder {
+                    spans: vec![0..1, 1..2],
+                    ..exchange
+                },
+                &["bob", "desk"],
+            ),
             self.sign(
                 PaymentBuilder {
                     supply_changes: change(KES, 10_000_000_000_000_000_001, 0),

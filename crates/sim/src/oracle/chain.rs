@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trellis_ledger::snapshot::Snapshot;
 use trellis_ledger::{
-    Amendment, Genesis, Hash, Header, KeySet, Ledger, Output, PaymentView, State,
+    Amendment, Genesis, Hash, Header, KeySet, Ledger, Output, PaymentView, PublicKey, State,
 };
 
 use super::{Broken, Verdict, ensure};
@@ -140,21 +140,31 @@ impl ChainModel {
             .iter()
             .filter_map(|input| self.outputs[..existing].get(*input as usize))
             .collect();
-        let signed_by = |key| payment.signers().any(|signer| signer == key);
-        let is_met = |set: &KeySet| {
-            set.keys.iter().filter(|key| signed_by(**key)).count() >= set.need.into()
+        let signers: BTreeSet<PublicKey> = payment.signers().collect();
+        let is_met = |set: &KeySet, signers: &BTreeSet<PublicKey>| {
+            set.keys.iter().filter(|key| signers.contains(key)).count() >= set.need.into()
         };
         let key_sets = payment.key_sets();
-        let may_spend = |owner| {
-            signed_by(owner)
+        let may_spend = |place: usize, owner| {
+            let mut signers = signers.clone();
+            for (signer, span) in payment.signers().zip(payment.spans()) {
+                if place < span.start.into() || place >= span.end.into() {
+                    signers.remove(&signer);
+                }
+            }
+            signers.contains(&owner)
                 || key_sets
                     .iter()
-                    .any(|set| set.joint_address() == owner && is_met(set))
+                    .any(|set| set.joint_address() == owner && is_met(set, &signers))
         };
+        let steals = payment.inputs().enumerate().any(|(place, input)| {
+            let known = self.outputs[..existing].get(input as usize);
+            known.is_some_and(|(output, _)| !may_spend(place, output.owner))
+        });
         let may_issue = |asset: u16| {
             self.issuers
                 .get(usize::from(asset))
-                .is_some_and(|(_, issuer)| is_met(issuer))
+                .is_some_and(|(_, issuer)| is_met(issuer, &signers))
         };
         // An amendment may yet allow these.
         let is_forbidden = payment.format() > trellis_ledger::JOINT_FORMAT
@@ -178,9 +188,8 @@ impl ChainModel {
         let flawed = inputs.is_empty()
             || inputs.len() < payment.inputs().len()
             || payment.outputs().any(|output| output.amount == 0)
-            || known
-                .iter()
-                .any(|(output, spent)| spent.is_some() || !may_spend(output.owner))
+            || known.iter().any(|(_, spent)| spent.is_some())
+            || steals
             || (known.len() == inputs.len() && balance.values().any(|left| *left != 0));
         let early = payment.expiry_ms()
             > close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);

@@ -146,9 +146,6 @@ impl<'a> Batch<'a> {
         };
         // Only now, so that a key that has been used gets its answer however far behind the books are.
         self.check_in_sync()?;
-        if let Some(leg) = &order.exchange {
-            self.check_are_foreign(&leg.inputs, &payer.id)?;
-        }
         let selection = self.select(&payer.id, order.price)?;
         let draft = draft(order, payer.address.0, payee, &selection, had_to_wait);
         let malformed = |error| ErrorCode::BadRequest.because(error);
@@ -210,8 +207,14 @@ impl<'a> Batch<'a> {
                 .get(number)
                 .is_some_and(|row| row.customer == desk.id)
         };
-        let (own, foreign): (Vec<u64>, Vec<u64>) = payment.inputs().partition(is_own);
-        self.check_are_foreign(&foreign, &desk.id)?;
+        // No ledger could take the payment yet, and it would hold the desk's outputs until its expiry.
+        if payment
+            .inputs()
+            .any(|number| number >= self.progress.output_count)
+        {
+            return Err(Stop::Blocked);
+        }
+        let own = Vec::from_iter(payment.inputs().filter(is_own));
         let is_signed_away = |number: &u64| {
             let hold = self.writes.holds.get(number).map(|hold| hold.held_until_ms);
             hold.unwrap_or(self.named[number].held_until_ms) == FOR_EVER
@@ -322,28 +325,6 @@ impl<'a> Batch<'a> {
         }
         Err(ApiError::not_in_sync())
     }
-
-    /// A signature lets a payment spend any of the signer's outputs that it lists. So each input that a partner chose
-    /// must exist already, and belong to someone else.
-    fn check_are_foreign(&self, inputs: &[u64], signer: &str) -> Result<(), Stop> {
-        if inputs
-            .iter()
-            .any(|number| *number >= self.progress.output_count)
-        {
-            return Err(Stop::Blocked);
-        }
-        let is_own = |number: &u64| {
-            self.named
-                .get(number)
-                .is_some_and(|row| row.customer == signer)
-        };
-        if inputs.iter().any(is_own) {
-            return Err(ErrorCode::PartnerUnavailable
-                .because("the partner listed the signer's own outputs")
-                .into());
-        }
-        Ok(())
-    }
 }
 
 fn draft(
@@ -368,7 +349,11 @@ fn draft(
     match &order.exchange {
         None => draft.outputs.push(output(payee, order.price)),
         Some(leg) => {
+            // The payer signs only for the inputs that were selected here, whatever the desk has listed as its own.
+            // A count that does not fit is refused when the payment is encoded.
+            let chosen = draft.inputs.len() as u8;
             draft.inputs.extend(&leg.inputs);
+            draft.spans = vec![0..chosen, chosen..draft.inputs.len() as u8];
             draft.outputs.extend([
                 output(payee, leg.received),
                 output(leg.address.0, order.price),
@@ -382,6 +367,7 @@ fn draft(
 }
 
 /// Whether the payment changes the desk's balances by exactly what was quoted, and asks nothing else of its signature.
+/// That must be for the outputs in `spent` alone, so that it cannot spend one that the books lack.
 fn check_trade(order: &Countersign, desk: PublicKey, spent: &[&OutputRow]) -> Result<(), ApiError> {
     let payment = order.payment.view();
     let mut surplus = BTreeMap::from([
@@ -396,7 +382,10 @@ fn check_trade(order: &Countersign, desk: PublicKey, spent: &[&OutputRow]) -> Re
     }
     let is_plain = payment.supply_changes().len() == 0
         && payment.key_sets().is_empty()
-        && payment.signers().skip(1).eq([desk]);
+        && payment.signers().skip(1).eq([desk])
+        && payment
+            .inputs_of(desk)
+            .eq(spent.iter().map(|row| row.number));
     if is_plain && surplus.values().all(|units| *units == 0) {
         return Ok(());
     }
@@ -414,10 +403,6 @@ fn spending(order: &Order) -> Option<(&str, Money)> {
 
 fn named_inputs(order: &Order) -> Vec<u64> {
     match order {
-        Order::Pay(Pay {
-            exchange: Some(leg),
-            ..
-        }) => leg.inputs.clone(),
         Order::Countersign(order) => order.payment.view().inputs().collect(),
         _ => Vec::new(),
     }

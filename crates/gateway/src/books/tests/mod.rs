@@ -3,6 +3,7 @@
 
 mod amounts_are_exact;
 mod ledgers_are_posted_once;
+mod partners_cannot_cheat;
 mod signatures_give_nothing_away;
 
 use std::sync::Arc;

@@ -1,4 +1,3 @@
-use trellis_client::api::Address;
 use trellis_ledger::{Signature, SupplyChange};
 
 use super::*;
@@ -27,6 +26,7 @@ async fn desk_and_trade() -> (Fixture, PaymentBuilder) {
             output(desk, KES, 900),
         ],
         signers: vec![sender, desk],
+        spans: vec![0..1, 1..2],
         ..Default::default()
     };
     (fixture, trade)
@@ -53,7 +53,8 @@ async fn countersign(fixture: &mut Fixture, quote: &str, draft: &PaymentBuilder)
 #[tokio::test]
 async fn a_desk_signs_only_the_quoted_trade() {
     let (mut fixture, trade) = desk_and_trade().await;
-    let cheats: [fn(&mut PaymentBuilder); 8] = [
+    let cheats: [fn(&mut PaymentBuilder); 9] = [
+        |draft| draft.spans[1] = 0..2,
         |draft| draft.inputs.push(11),
         |draft| draft.inputs.push(12),
         |draft| draft.outputs[2].amount -= 1,
@@ -82,7 +83,7 @@ async fn a_desk_signs_only_the_quoted_trade() {
         );
         assert_eq!(fixture.signed, None);
     }
-    // An output that does not exist yet may turn out to be the desk's.
+    // An output that does not exist yet would tie up the desk's until the expiry.
     let ahead = PaymentBuilder {
         inputs: vec![13, 10],
         ..trade.clone()
@@ -154,39 +155,6 @@ async fn a_sender_that_vanishes_holds_a_desks_only_output_no_longer_than_the_lea
     assert!(matches!(
         fixture.decide(lease("second")).await,
         Decision::Leased(_)
-    ));
-}
-
-#[tokio::test]
-async fn a_sender_does_not_sign_away_outputs_that_a_desk_lists_as_its_own() {
-    let mut fixture = Fixture::new().await;
-    fixture.deposit("ann", USD, &[10]).await;
-    fixture.deposit("ann", KES, &[5_000]).await;
-    let with_desk_input = |number| {
-        let address = Address(stranger().public());
-        let leg = DeskLeg {
-            quote: String::new(),
-            received: GIVES,
-            address,
-            inputs: vec![number],
-            change: Vec::new(),
-        };
-        Order::Pay(Pay {
-            exchange: Some(leg),
-            ..pay("key", 1)
-        })
-    };
-    assert_eq!(
-        refusal(fixture.decide(with_desk_input(11)).await),
-        ErrorCode::PartnerUnavailable
-    );
-    assert!(matches!(
-        fixture.decide(with_desk_input(12)).await,
-        Decision::Blocked
-    ));
-    assert!(matches!(
-        fixture.decide(with_desk_input(3)).await,
-        Decision::Payment(_)
     ));
 }
 
