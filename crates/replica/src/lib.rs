@@ -44,6 +44,7 @@ mod recovery;
 mod seals;
 
 // What components are given.
+mod backoff;
 mod bodies;
 mod context;
 mod disk;

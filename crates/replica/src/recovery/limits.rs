@@ -2,6 +2,7 @@
 
 use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, OUTPUT_BYTES};
 
+use crate::backoff::Backoff;
 use crate::chain::LAST_WINDOWS;
 use crate::context::OVERDUE_MS;
 
@@ -77,9 +78,13 @@ pub(super) const BYTES_PER_SECOND: u64 = 4 << 20;
 pub(super) const MAX_COUNTED_TIMEOUTS: u64 = 16;
 /// How long a peer that sent something wrong is passed over.
 pub(super) const PASS_OVER_MS: u64 = 30_000;
-/// An honest peer is slow now and then, since it serves history below its live work. So the first timeout costs it only
-/// this long, and each that follows within [`PASS_OVER_MS`] four times as long as the last.
-pub(super) const FIRST_BACKOFF_MS: u64 = 1_000;
+/// How long a peer that timed out is passed over. An honest one is slow now and then, since it serves history below its
+/// live work, so the first time costs it little.
+pub(super) const SLOW_SOURCE_MS: Backoff = Backoff {
+    first: 1_000,
+    factor: 4,
+    most: PASS_OVER_MS,
+};
 /// How long a peer that said it was busy is left alone.
 pub(super) const REST_MS: u64 = 500;
 /// For this long after an answer a peer's connection counts as warm, with its congestion window open.

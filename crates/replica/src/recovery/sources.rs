@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use trellis_ledger::PublicKey;
 
 use super::limits::{
-    BYTES_PER_SECOND, ENOUGH_WARM, FIRST_BACKOFF_MS, MAX_COUNTED_TIMEOUTS, PASS_OVER_MS,
-    QUICK_ENOUGH_MS, REQUEST_TIMEOUT_MS, REST_MS, WARM_MS,
+    BYTES_PER_SECOND, ENOUGH_WARM, MAX_COUNTED_TIMEOUTS, PASS_OVER_MS, QUICK_ENOUGH_MS,
+    REQUEST_TIMEOUT_MS, REST_MS, SLOW_SOURCE_MS, WARM_MS,
 };
 use crate::Now;
+use crate::backoff::Penalties;
 use crate::peers::Peers;
 use crate::rng::SeededRng;
 
@@ -20,14 +21,6 @@ struct Absence {
     until_ms: u64,
     /// `None` if it only said that it was busy.
     why: Option<&'static str>,
-}
-
-#[derive(Clone, Copy)]
-struct Backoff {
-    /// When the peer last timed out.
-    at_ms: u64,
-    /// How long it was passed over for that.
-    for_ms: u64,
 }
 
 struct LastAnswer {
@@ -40,8 +33,8 @@ pub(super) struct Sources {
     /// Each peer's last answer, unless it has disappointed us since.
     warm: BTreeMap<PublicKey, LastAnswer>,
     absent: BTreeMap<PublicKey, Absence>,
-    /// For each peer that timed out lately.
-    slow: BTreeMap<PublicKey, Backoff>,
+    /// Those that timed out lately.
+    slow: Penalties,
     /// Rises with each timeout and falls with each answer, in case the slow link is our own.
     timeouts: u64,
 }
@@ -129,20 +122,7 @@ impl Sources {
 
     pub fn timed_out(&mut self, now: Now, peer: PublicKey) {
         self.timeouts = (self.timeouts + 1).min(MAX_COUNTED_TIMEOUTS);
-        self.slow
-            .retain(|_, last| last.at_ms + last.for_ms + PASS_OVER_MS > now.steady_ms);
-        let for_ms = match self.slow.get(&peer) {
-            None => FIRST_BACKOFF_MS,
-            Some(&Backoff { at_ms, for_ms }) if now.steady_ms < at_ms + for_ms => for_ms,
-            Some(&Backoff { for_ms, .. }) => PASS_OVER_MS.min(4 * for_ms),
-        };
-        self.slow.insert(
-            peer,
-            Backoff {
-                at_ms: now.steady_ms,
-                for_ms,
-            },
-        );
+        let for_ms = self.slow.impose(SLOW_SOURCE_MS, peer, now.steady_ms);
         self.keep_away(
             now,
             peer,
