@@ -8,7 +8,7 @@ import (
 	"reflect"
 )
 
-// A struct with this method is an `A | B`: its fields are pointers, and exactly one is set.
+// A struct with this method is an `A | B`: its fields are pointers, and exactly one is set. Any other pointer is an `Option`.
 type choice interface{ isChoice() }
 
 var errEncoding = errors.New("the bytes do not fit the structure")
@@ -34,6 +34,11 @@ func encode(out []byte, v reflect.Value) []byte {
 		for i := range v.Len() {
 			out = encode(out, v.Index(i))
 		}
+	case reflect.Pointer:
+		if v.IsNil() {
+			return append(out, 0)
+		}
+		return encode(append(out, 1), v.Elem())
 	case reflect.Struct:
 		_, isChoice := v.Interface().(choice)
 		for i := range v.NumField() {
@@ -99,6 +104,13 @@ func (r *reader) decode(v reflect.Value) {
 		for i := 0; i < count && !r.failed; i++ {
 			v.Set(reflect.Append(v, reflect.Zero(v.Type().Elem())))
 			r.decode(v.Index(i))
+		}
+	case reflect.Pointer:
+		if tag := r.number(1); tag == 1 {
+			v.Set(reflect.New(v.Type().Elem()))
+			r.decode(v.Elem())
+		} else if tag > 1 {
+			r.failed = true
 		}
 	case reflect.Struct:
 		if _, isChoice := v.Interface().(choice); !isChoice {

@@ -11,7 +11,7 @@ type Change struct {
 	RetireNode  *string `json:"retire_node"`
 	RotateAdmin *Key    `json:"rotate_admin"`
 	Admit       *Firm
-	Expel       *string
+	Expel       *[]string
 	Amend       *Amendment
 	Restart     *Restart
 }
@@ -58,14 +58,8 @@ func (m *TrustMap) Changed(edit Edit) *TrustMap {
 			return nil
 		}
 		gone[*change.RetireNode], firm.Nodes = true, slices.Delete(firm.Nodes, i, i+1)
-	case next.Firm(*change.Expel) == nil:
+	case !next.expel(*change.Expel):
 		return nil
-	default:
-		gone[*change.Expel] = true
-		for _, node := range next.Firm(*change.Expel).Nodes {
-			gone[node.Name] = true
-		}
-		next.Firms = slices.DeleteFunc(next.Firms, func(f Firm) bool { return gone[f.Name] })
 	}
 	for i := 0; len(gone) > 0 && i < len(next.Firms); i++ {
 		next.Firms[i].Trusts.strike(gone)
@@ -76,13 +70,58 @@ func (m *TrustMap) Changed(edit Edit) *TrustMap {
 	return next
 }
 
+// expel is false unless `firms` are one or more different firms of the map.
+func (m *TrustMap) expel(firms []string) bool {
+	gone := map[string]bool{}
+	for _, name := range firms {
+		if m.Firm(name) == nil {
+			return false
+		}
+		gone[name] = true
+		for _, node := range m.Firm(name).Nodes {
+			gone[node.Name] = true
+		}
+		m.Firms = slices.DeleteFunc(m.Firms, func(f Firm) bool { return f.Name == name })
+	}
+	for i := range m.Firms {
+		if rest := m.Firms[i].Trusts.metWithout(gone); rest != nil {
+			m.Firms[i].Trusts = *rest
+		} else {
+			m.Firms[i].Trusts.strike(gone)
+		}
+	}
+	return len(firms) > 0
+}
+
+// metWithout is nil if the set cannot be met without those names.
+func (set QuorumSet) metWithout(names map[string]bool) *QuorumSet {
+	rest := &QuorumSet{Need: set.Need}
+	for _, member := range set.Members {
+		if member.Group != nil {
+			if group := member.Group.metWithout(names); group != nil {
+				rest.Members = append(rest.Members, Member{Group: group})
+			}
+		} else if !member.isOneOf(names) {
+			rest.Members = append(rest.Members, member)
+		}
+	}
+	if len(rest.Members) < int(rest.Need) {
+		return nil
+	}
+	return rest
+}
+
+func (member Member) isOneOf(names map[string]bool) bool {
+	return member.Firm != nil && names[*member.Firm] || member.Validator != nil && names[*member.Validator]
+}
+
 func (set *QuorumSet) strike(names map[string]bool) {
 	set.Members = slices.DeleteFunc(set.Members, func(member Member) bool {
 		if member.Group != nil {
 			member.Group.strike(names)
 			return len(member.Group.Members) == 0
 		}
-		return member.Firm != nil && names[*member.Firm] || member.Validator != nil && names[*member.Validator]
+		return member.isOneOf(names)
 	})
 	set.Need = min(set.Need, uint32(len(set.Members)))
 }
@@ -93,21 +132,8 @@ func (m *TrustMap) restarted(r *Restart) *TrustMap {
 		survivors.Members = append(survivors.Members, Member{Firm: &name})
 	}
 	next := &TrustMap{}
-	if m.Hash() != r.Map || len(r.Gone) == 0 || Decode(Encode(*m), next) != nil {
+	if m.Hash() != r.Map || Decode(Encode(*m), next) != nil || !next.expel(r.Gone) {
 		return nil
-	}
-	for _, name := range r.Gone {
-		if next.Firm(name) == nil {
-			return nil
-		}
-		gone := map[string]bool{name: true}
-		for _, node := range next.Firm(name).Nodes {
-			gone[node.Name] = true
-		}
-		next.Firms = slices.DeleteFunc(next.Firms, func(f Firm) bool { return f.Name == name })
-		for i := range next.Firms {
-			next.Firms[i].Trusts.strike(gone)
-		}
 	}
 	for _, set := range r.QuorumSets {
 		if next.Firm(set.Firm) == nil {

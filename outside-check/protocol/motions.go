@@ -23,6 +23,7 @@ type Edit struct {
 	Firm    string
 	Serial  uint64
 	Expiry  uint64 `json:"expiry_ms"`
+	Follows *Hash
 	Change  Change
 }
 
@@ -49,9 +50,14 @@ type Motions map[string]*Motion
 
 // Edits is the part of the state that section 9 moves.
 type Edits struct {
-	Motions Motions
-	// The ledger that is to enact a motion, or 0 for none.
-	changesAt uint64
+	Motions      Motions
+	lastDecision *Hash
+	scheduled    *scheduled
+}
+
+type scheduled struct {
+	Ledger uint64
+	Edit   Hash
 }
 
 // inForce is what a ledger leaves for the next.
@@ -78,10 +84,7 @@ func (e *Edits) hash() Hash {
 	for _, firm := range slices.Sorted(maps.Keys(e.Motions)) {
 		encoded = append(encoded, Encode(firm, *e.Motions[firm])...)
 	}
-	if e.changesAt == 0 {
-		return HashBytes("trust-motions", append(encoded, 0))
-	}
-	return HashBytes("trust-motions", append(encoded, Encode(uint8(1), e.changesAt)...))
+	return HashBytes("trust-motions", append(encoded, Encode(e.lastDecision, e.scheduled)...))
 }
 
 // pending gives the oldest first, and among equals that of the firm whose name sorts first.
@@ -102,26 +105,36 @@ func (e *Edits) advance(network Hash, m inForce, batches []Batch, at moment) inF
 			motion.end(lapsed)
 		}
 	}
-	e.Motions.takeEdits(network, m, batches, at)
+	e.takeEdits(network, m, batches, at)
 	e.Motions.takeEndorsements(m.TrustMap, batches)
-	chosen := e.Motions.firstReady(m.TrustMap, at.closeTime)
-	if chosen != nil && e.changesAt == 0 {
-		e.changesAt = at.sequence + m.rules.Charter.Window() - 1
-		if a := chosen.Edit.Change.Amend; a != nil && a.SetCharter == nil {
-			e.changesAt = at.sequence
+	if ready := e.Motions.firstReady(m.TrustMap, at.closeTime); ready != nil && e.scheduled == nil {
+		ready.BucketFull = max(ready.BucketFull, at.closeTime) + 60_000
+		e.scheduled = &scheduled{at.sequence + m.rules.Charter.Window() - 1, ready.ID}
+		if amendment := ready.Edit.Change.Amend; amendment != nil && amendment.SetCharter == nil {
+			e.scheduled.Ledger = at.sequence
 		}
 	}
-	if e.changesAt != at.sequence {
+	if e.scheduled == nil || e.scheduled.Ledger != at.sequence {
 		return m
 	}
-	if e.changesAt = 0; chosen == nil {
+	var chosen *Motion
+	for _, motion := range e.Motions.pending() {
+		if motion.Edit.Change.Restart != nil || chosen == nil && motion.ID == e.scheduled.Edit {
+			chosen = motion
+		}
+	}
+	if e.scheduled = nil; chosen == nil {
 		return m
 	}
-	return e.Motions.enact(chosen, m, at)
+	return e.enact(chosen, m, at)
 }
 
-func (motions Motions) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
-	now, lookedAt := at.closeTime, map[Key]int{}
+func (e *Edits) isSuperseded(edit Edit) bool {
+	return edit.Change.needsMembers() && edit.Change.Restart == nil && !bytes.Equal(Encode(edit.Follows), Encode(e.lastDecision))
+}
+
+func (e *Edits) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
+	motions, now, lookedAt := e.Motions, at.closeTime, map[Key]int{}
 	for _, batch := range batches {
 		for _, notice := range batch.Notices {
 			if notice.Edit == nil {
@@ -131,7 +144,8 @@ func (motions Motions) takeEdits(network Hash, m inForce, batches []Batch, at mo
 			if last := motions[edit.Firm]; last != nil {
 				serial, bucketFull = last.Edit.Serial, last.BucketFull
 			}
-			if edit.Network != network || edit.Serial <= serial || edit.Expiry < now {
+			if edit.Network != network || edit.Serial <= serial || edit.Expiry < now || e.isSuperseded(edit) ||
+				edit.Change.needsMembers() && edit.Serial-serial > 65536 {
 				continue
 			}
 			lookedAt[batch.Lane]++
@@ -179,7 +193,7 @@ func (motions Motions) firstReady(m *TrustMap, now uint64) *Motion {
 	return nil
 }
 
-func (motions Motions) enact(chosen *Motion, m inForce, at moment) inForce {
+func (e *Edits) enact(chosen *Motion, m inForce, at moment) inForce {
 	next := inForce{m.Changed(chosen.Edit), m.rules}
 	if amendment := chosen.Edit.Change.Amend; amendment != nil {
 		next.rules = m.rules.amended(amendment)
@@ -188,17 +202,16 @@ func (motions Motions) enact(chosen *Motion, m inForce, at moment) inForce {
 		chosen.end(lapsed)
 		return m
 	}
+	if change := chosen.Edit.Change; change.Restart != nil || change.needsMembers() && m.adminsHoldAQuorum(chosen.Signers) {
+		e.lastDecision = &chosen.ID
+	}
 	chosen.end(Stage{Enacted: &at.sequence})
 	sameMap := next.Hash() == m.Hash()
-	if sameMap && next.rules.Hash() == m.rules.Hash() {
-		return m
-	}
-	chosen.BucketFull = max(chosen.BucketFull, at.closeTime) + 60_000
-	for _, other := range motions.pending() {
+	for _, other := range e.Motions.pending() {
 		if !sameMap {
 			other.Endorsers = nil
 		}
-		if next.rules.Charter != m.rules.Charter || !next.hasNeededKeys(other.Edit, other.Signers) {
+		if next.rules.Charter != m.rules.Charter || !next.hasNeededKeys(other.Edit, other.Signers) || e.isSuperseded(other.Edit) {
 			other.end(lapsed)
 		}
 	}
@@ -228,21 +241,27 @@ func (c Change) needsMembers() bool {
 func (m inForce) hasNeededKeys(edit Edit, signers []Key) bool {
 	if r := edit.Change.Restart; r != nil {
 		lacking := func(name string) bool { return m.Firm(name) == nil || !slices.Contains(signers, m.Firm(name).Admin) }
-		return edit.Firm == restartSponsor && r.Map == m.Hash() && !slices.ContainsFunc(r.Survivors, lacking)
+		return edit.Firm == restartSponsor && r.Map == m.Hash() && r.SafetyMargin >= m.rules.Charter.SafetyMargin &&
+			!slices.ContainsFunc(r.Survivors, lacking)
 	}
 	if m.Firm(edit.Firm) == nil || slices.ContainsFunc(m.ownKeys(edit), func(k Key) bool { return !slices.Contains(signers, k) }) {
 		return false
 	}
-	if issuer := m.rules.outgoingIssuer(edit.Change); issuer != nil && issuer.metBy(signers) {
-		return true
+	if issuer := edit.Change.outgoingIssuer(); issuer != nil {
+		asset := m.rules.asset(edit.Change.Amend.SetIssuer.Code)
+		return asset != nil && bytes.Equal(Encode(asset.Issuer), Encode(*issuer)) && (issuer.metBy(signers) || m.adminsHoldAQuorum(signers))
 	}
+	return !edit.Change.needsMembers() || m.adminsHoldAQuorum(signers)
+}
+
+func (m *TrustMap) adminsHoldAQuorum(signers []Key) bool {
 	approving := Keys{}
 	for _, firm := range m.Firms {
 		if slices.Contains(signers, firm.Admin) {
 			maps.Copy(approving, firm.ValidatorKeys())
 		}
 	}
-	return !edit.Change.needsMembers() || len(m.LargestQuorum(approving)) > 0
+	return len(m.LargestQuorum(approving)) > 0
 }
 
 // authorizers gives an authorized edit's signers in order, and nil for any other.
@@ -251,7 +270,7 @@ func (m inForce) authorizers(signed *SignedEdit) (signers []Key) {
 	if m.Firm(edit.Firm) == nil && edit.Change.Restart == nil || edit.Change.Amend != nil && len(edit.Change.Amend.incomingKeys()) > 16 {
 		return nil
 	}
-	issuer := m.rules.outgoingIssuer(edit.Change)
+	issuer := edit.Change.outgoingIssuer()
 	for _, approval := range signed.Approvals {
 		member := slices.ContainsFunc(m.Firms, func(f Firm) bool { return f.Admin == approval.Signer })
 		allowed := slices.Contains(m.ownKeys(edit), approval.Signer) || member && edit.Change.needsMembers() ||

@@ -32,8 +32,9 @@ type KeySet struct {
 type Amendment struct {
 	AddAsset  *AssetRules
 	SetIssuer *struct {
-		Code   string
-		Issuer KeySet
+		Code     string
+		Issuer   KeySet
+		Replaces *KeySet
 	}
 	SetCharter *Charter
 }
@@ -72,12 +73,12 @@ func (r *Rulebook) asset(code string) *AssetRules {
 	return nil
 }
 
-// outgoingIssuer is nil unless the change replaces an asset's issuer.
-func (r *Rulebook) outgoingIssuer(c Change) *KeySet {
-	if c.Amend == nil || c.Amend.SetIssuer == nil || r.asset(c.Amend.SetIssuer.Code) == nil {
+// outgoingIssuer is nil unless the change names the issuer that it replaces.
+func (c Change) outgoingIssuer() *KeySet {
+	if c.Amend == nil || c.Amend.SetIssuer == nil {
 		return nil
 	}
-	return &r.asset(c.Amend.SetIssuer.Code).Issuer
+	return c.Amend.SetIssuer.Replaces
 }
 
 func (a *Amendment) incomingKeys() []Key {

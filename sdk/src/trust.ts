@@ -41,7 +41,7 @@ export interface Edit {
     retire_node?: string;
     rotate_admin?: Hex;
     admit?: Firm;
-    expel?: string;
+    expel?: string[];
     restart?: Restart;
   };
 }
@@ -108,10 +108,10 @@ export function convinces(map: TrustMap, names: Set<string>, firm: string): bool
 /** Checks nothing: the caller compares the result's hash with the one in a sealed header. */
 export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap {
   if (change.restart) return restarted(map, change.restart);
-  const expelled = map.firms.find((firm) => firm.name === change.expel);
-  const leavers = [change.retire_node, change.expel, ...(expelled?.nodes.map((node) => node.name) ?? [])];
+  const expelled = map.firms.filter((firm) => change.expel?.includes(firm.name));
+  const leavers = [change.retire_node, ...expelled.flatMap((firm) => [firm, ...firm.nodes]).map(({ name }) => name)];
   const firms = map.firms
-    .filter((firm) => firm !== expelled)
+    .filter((firm) => !expelled.includes(firm))
     .map((firm) => {
       const {
         trust,
@@ -126,7 +126,7 @@ export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap 
       return {
         name: firm.name,
         admin: rotate_admin ?? firm.admin,
-        trusts: trust ?? without(firm.trusts, leavers),
+        trusts: trust ?? (change.expel && metWithout(firm.trusts, leavers)) ?? without(firm.trusts, leavers),
         nodes,
       };
     });
@@ -134,7 +134,7 @@ export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap 
 }
 
 function restarted(map: TrustMap, { gone, quorum_sets }: Restart): TrustMap {
-  const smaller = gone.reduce((map, expel) => edited(map, { firm: "", change: { expel } }), map);
+  const smaller = edited(map, { firm: "", change: { expel: gone } });
   return quorum_sets.reduce((map, { firm, trusts }) => edited(map, { firm, change: { trust: trusts } }), smaller);
 }
 
@@ -142,6 +142,17 @@ function restarted(map: TrustMap, { gone, quorum_sets }: Restart): TrustMap {
 export function hasSurvivors(map: TrustMap, names: Set<string>, restart: Restart): boolean {
   const members = restart.survivors.map((firm) => ({ firm }));
   return restart.map === mapHash(map) && satisfies(map, names, { need: Math.max(1, members.length), members });
+}
+
+/** What is left of `set` if no threshold falls, unless it cannot be met without `leavers`. */
+function metWithout(set: QuorumSet, leavers: (string | undefined)[]): QuorumSet | undefined {
+  const members = set.members.flatMap((member): Member[] => {
+    if (!("group" in member))
+      return leavers.includes("firm" in member ? member.firm : member.validator) ? [] : [member];
+    const group = metWithout(member.group, leavers);
+    return group ? [{ group }] : [];
+  });
+  return members.length >= set.need ? { need: set.need, members } : undefined;
 }
 
 function without(set: QuorumSet, leavers: (string | undefined)[]): QuorumSet {

@@ -26,8 +26,20 @@ pub struct RestartFileError {
     problem: io::Error,
 }
 
-/// The restarts of `network` that are installed in `parent`. They were checked when they were installed.
-pub fn installed(parent: &Path, network: &Hash) -> Result<Restarts, RestartFileError> {
+/// Where to install the restart with this id. Names start with a number, so they sort in the order of installing.
+pub fn next_path(parent: &Path, id: &Hash) -> Result<PathBuf, RestartFileError> {
+    let number = |path: &PathBuf| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
+    let last: u16 = files_in(parent)?
+        .iter()
+        .filter_map(number)
+        .max()
+        .unwrap_or(0);
+    Ok(parent
+        .join(FOLDER)
+        .join(format!("{:05}-{id}.json", last.saturating_add(1))))
+}
+
+fn files_in(parent: &Path) -> Result<Vec<PathBuf>, RestartFileError> {
     let folder = parent.join(FOLDER);
     let paths = match fs::read_dir(&folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
@@ -39,8 +51,13 @@ pub fn installed(parent: &Path, network: &Hash) -> Result<Restarts, RestartFileE
     })?;
     paths.retain(|path| path.extension().is_some_and(|ending| ending == "json"));
     paths.sort();
+    Ok(paths)
+}
+
+/// The restarts of `network` that are installed in `parent`. They were checked when they were installed.
+pub fn installed(parent: &Path, network: &Hash) -> Result<Restarts, RestartFileError> {
     let mut edits = Vec::new();
-    for path in paths {
+    for path in files_in(parent)? {
         let file =
             fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<RestartFile>(&bytes)?));
         let signed = file
@@ -49,4 +66,22 @@ pub fn installed(parent: &Path, network: &Hash) -> Result<Restarts, RestartFileE
         edits.extend((signed.edit.network == *network).then_some(signed));
     }
     Ok(Restarts::new(edits))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restarts_are_read_in_the_order_of_installing_whatever_their_ids() {
+        let home = tempfile::tempdir().unwrap();
+        fs::create_dir(home.path().join(FOLDER)).unwrap();
+        let install = |id| {
+            let path = next_path(home.path(), &Hash([id; 32])).unwrap();
+            fs::write(&path, "").unwrap();
+            path
+        };
+        let installed = [9, 1, 9].map(install);
+        assert_eq!(files_in(home.path()).unwrap(), installed);
+    }
 }

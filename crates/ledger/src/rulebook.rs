@@ -45,6 +45,9 @@ pub enum Amendment {
     SetIssuer {
         code: String,
         issuer: KeySet,
+        /// The present issuer. The amendment is void under any other. The firms leave it out to take an asset from a
+        /// thief, who could otherwise void each rescue by changing keys.
+        replaces: Option<KeySet>,
     },
     SetCharter(Charter),
     SetJunkRules(JunkRules),
@@ -129,7 +132,7 @@ impl Rulebook {
         let mut amended = self.clone();
         match amendment {
             Amendment::AddAsset(asset) => amended.assets.push(asset.clone()),
-            Amendment::SetIssuer { code, issuer } => {
+            Amendment::SetIssuer { code, issuer, .. } => {
                 let unknown = || RulebookError::UnknownAsset(code.clone());
                 let id = self.asset_id(code).ok_or_else(unknown)?;
                 amended.assets[usize::from(id)].issuer = issuer.clone();
@@ -170,7 +173,17 @@ impl fmt::Display for Amendment {
                 "add the asset {}, with {} decimals, to be issued by {}",
                 asset.code, asset.decimals, asset.issuer
             ),
-            Amendment::SetIssuer { code, issuer } => write!(f, "have {code} issued by {issuer}"),
+            Amendment::SetIssuer {
+                code,
+                issuer,
+                replaces,
+            } => {
+                write!(f, "have {code} issued by {issuer}, in place of ")?;
+                match replaces {
+                    Some(replaced) => replaced.fmt(f),
+                    None => f.write_str("whoever issues it by then"),
+                }
+            }
             Amendment::SetCharter(charter) => write!(f, "make the charter: {charter}"),
             Amendment::SetJunkRules(rules) => write!(f, "make the junk rules: {rules}"),
         }

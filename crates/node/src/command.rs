@@ -68,6 +68,7 @@ pub(crate) struct AsOf<T> {
     pub close_time_ms: u64,
     pub roster: Arc<Roster>,
     pub rulebook: Arc<Rulebook>,
+    pub last_decision: Option<Hash>,
     pub value: T,
 }
 
@@ -188,6 +189,7 @@ fn if_serving<T>(
             close_time_ms: state.tip().close_time_ms,
             roster: state.roster().clone(),
             rulebook: state.rulebook().clone(),
+            last_decision: state.governance().last_decision(),
             value: answer(replica)?,
         }),
         false => None,

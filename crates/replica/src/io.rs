@@ -93,6 +93,11 @@ pub enum Halt {
         ours: Hash,
         theirs: Hash,
     },
+    #[error(
+        "this node's peers have gone on with the restart {0}, which is not installed here. If someone you trust confirms \
+         it, get its file, run `trellis recover install`, and start the node on the same data folder"
+    )]
+    RestartNotInstalled(Hash),
     /// This is no failure. The driver opens the store again, and starts a new replica.
     #[error("it has fetched the snapshot of ledger {0}, and goes on from there")]
     SnapshotFetched(u64),

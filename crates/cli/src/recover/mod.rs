@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use trellis_client::restarts::{FOLDER, RestartFile};
+use trellis_client::restarts::{self, FOLDER, RestartFile};
 use trellis_ledger::trust::{Restart, RestartVerdict, Roster};
 use trellis_ledger::{Charter, Hash, Rulebook};
 
@@ -97,7 +97,7 @@ fn install(args: &ProposalArgs, folders: &[PathBuf]) -> Result<bool> {
     if !proposal.may_go_on(args.unproved)? {
         return Ok(false);
     }
-    // No rule of the rulebook bears on who signs a restart.
+    // Only the ledger knows the charter, so the margin is for each node to check.
     let rulebook = Rulebook {
         charter: Charter::default(),
         assets: Vec::new(),
@@ -108,9 +108,8 @@ fn install(args: &ProposalArgs, folders: &[PathBuf]) -> Result<bool> {
         ensure!(parent.is_dir(), "{} is not a folder", parent.display());
     }
     for parent in folders {
-        let folder = parent.join(FOLDER);
-        files::make_folder(&folder)?;
-        let path = folder.join(format!("{}.json", proposal.id()));
+        files::make_folder(&parent.join(FOLDER))?;
+        let path = restarts::next_path(parent, &proposal.id())?;
         files::write_durably(&path, &serde_json::to_string_pretty(&proposal.file)?)?;
         println!("Installed as {}.", path.display());
     }
@@ -138,6 +137,11 @@ impl Proposal {
             .restart()
             .context("the file holds an edit that is no restart")?
             .clone();
+        let edit = &file.signed.edit;
+        ensure!(
+            *edit == restart.clone().into_edit(edit.network, edit.serial),
+            "the restart has a sponsor, an expiry or a decision to follow, which no restart may; plan it again"
+        );
         file.halted_map
             .check()
             .context("the file's trust map is ill-formed")?;
@@ -183,9 +187,12 @@ impl Proposal {
             return Ok(verdict);
         }
         println!(
-            "Restart {} of the network {}, which halted under the trust map {map}.",
+            "Restart {} of the network {}, which halted under the trust map {map}.\n\
+             Its serial is {}, and it is judged for a safety margin of {safety_margin}. Nodes ignore it if the charter's \
+             margin is higher, or if its serial is used or far ahead.",
             self.id(),
-            self.file.signed.edit.network
+            self.file.signed.edit.network,
+            self.file.signed.edit.serial
         );
         println!(
             "It leaves out {}.\nUntil it is in force, ledgers need all of {}.",

@@ -14,6 +14,9 @@ pub struct AssetDetails {
     /// With --add-asset or --set-issuer: one key, or a set as in "2 of (KEY, KEY, KEY)". Each of them must sign
     #[arg(long, value_name = "KEYS")]
     issuer: Option<String>,
+    /// With --set-issuer: take the asset even if its keys change meanwhile, as a thief's would. The firms must sign
+    #[arg(long, requires = "set_issuer")]
+    seize: bool,
 }
 
 impl AssetDetails {
@@ -25,10 +28,11 @@ impl AssetDetails {
         }))
     }
 
-    pub fn set_issuer(&self, code: &str) -> Result<Amendment> {
+    pub fn set_issuer(&self, in_force: &Rulebook, code: &str) -> Result<Amendment> {
         Ok(Amendment::SetIssuer {
             code: code.into(),
             issuer: self.issuer()?,
+            replaces: in_force.issuer_of(code).filter(|_| !self.seize).cloned(),
         })
     }
 

@@ -1,8 +1,8 @@
 //! From the command line to an edit: the part that `plan` and `propose` share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use trellis_client::Client;
 use trellis_client::api::Network;
 use trellis_ledger::trust::{Change, Edit, Node, Presence, Role, Roster, SignedEdit, TrustMap};
@@ -47,8 +47,8 @@ struct What {
     /// Admit the firm whose public file this is. Its admin key must sign, and those of a quorum of firms
     #[arg(long, value_name = "FILE")]
     admit: Option<PathBuf>,
-    /// Expel a firm. The admin keys of a quorum of firms must sign
-    #[arg(long, value_name = "FIRM")]
+    /// Expel one firm or several. The admin keys of a quorum of firms must sign
+    #[arg(long, value_name = "FIRM,..")]
     expel: Option<String>,
     /// Add a currency. The admin keys of a quorum of firms must sign
     #[arg(long, value_name = "CODE")]
@@ -122,22 +122,24 @@ impl Draft {
         }: &Situation,
     ) -> Result<SignedEdit> {
         if let Some(path) = &self.what.edit {
-            return files::read_json(path, "a trust edit");
+            return read_edit(path);
         }
         let firm = self
             .firm
             .clone()
             .context("name the firm that asks, with --firm")?;
+        let change = match self.amendment(network)? {
+            Some(amendment) => Change::Amend(amendment),
+            None => self.what.change(&firm, roster.map())?,
+        };
         let edit = Edit {
             network: network.network,
             serial: node.edits().await?.next_serial(&firm),
             expiry_ms: network
                 .close_time_ms
                 .saturating_add(u64::from(self.valid_hours) * 3_600_000),
-            change: match self.amendment(network)? {
-                Some(amendment) => Change::Amend(amendment),
-                None => self.what.change(&firm, roster.map())?,
-            },
+            follows: network.last_decision.filter(|_| change.needs_the_members()),
+            change,
             firm,
         };
         Ok(edit.unsigned())
@@ -152,7 +154,7 @@ impl Draft {
             What {
                 set_issuer: Some(code),
                 ..
-            } => self.asset.set_issuer(code),
+            } => self.asset.set_issuer(&network.rulebook(), code),
             What {
                 charter: Some(settings),
                 ..
@@ -207,18 +209,48 @@ impl What {
                 admit: Some(path), ..
             } => Change::Admit(files::read_json(path, "a firm's public file")?),
             What { expel, .. } => {
-                Change::Expel(expel.clone().context("say what the edit should change")?)
+                let firms = expel.as_ref().context("say what the edit should change")?;
+                Change::Expel(firms.split(',').map(String::from).collect())
             }
         })
     }
 }
 
-/// One line that says all that a signer agrees to.
+/// A signature on a restart is given only by `trellis recover sign`, which judges it first.
+pub fn read_edit(path: &Path) -> Result<SignedEdit> {
+    let signed: SignedEdit = files::read_json(path, "a trust edit")?;
+    ensure!(
+        signed.edit.restart().is_none(),
+        "{} holds a restart; see `trellis recover`",
+        path.display()
+    );
+    Ok(signed)
+}
+
+/// All that a signer agrees to. It names every field, so that a new one cannot be left out.
 pub fn describe(edit: &Edit) -> String {
+    let Edit {
+        network,
+        firm,
+        serial,
+        expiry_ms,
+        follows,
+        change,
+    } = edit;
+    let until = match i64::try_from(*expiry_ms).map(jiff::Timestamp::from_millisecond) {
+        Ok(Ok(expiry)) => format!("until {expiry:.0}"),
+        _ => "FOR EVER".into(),
+    };
+    let follows = match follows {
+        Some(decision) => {
+            format!("\nIt follows the firms' decision {decision}, and their next makes it void.")
+        }
+        None if change.needs_the_members() => "\nIt must be the firms' first decision.".into(),
+        None => String::new(),
+    };
     format!(
-        "Edit {} of {}: {}.",
-        edit.serial,
-        edit.firm.escape_debug(),
-        edit.change.to_string().escape_debug()
+        "Edit {serial} of {}: {}.\nIt is for the network {network}, and can be sent {until}.{follows}",
+        firm.escape_debug(),
+        change.to_string().escape_debug()
     )
 }

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use trellis_ledger::trust::{Node, Role, SignedEdit};
+use trellis_ledger::trust::{Node, Role};
 use trellis_node::key_file;
 
-use super::draft::describe;
+use super::draft::{describe, read_edit};
 use crate::files;
 use crate::signer::Signer;
 
@@ -40,11 +40,10 @@ pub struct NodeEntryArgs {
 }
 
 pub fn sign(args: &SignArgs) -> Result<ExitCode> {
-    let mut signed: SignedEdit = files::read_json(&args.edit, "a trust edit")?;
+    let mut signed = read_edit(&args.edit)?;
     println!(
-        "{}\nIt is for the network {}, and its id is {}.",
+        "{}\nIts id is {}.",
         describe(&signed.edit),
-        signed.edit.network,
         signed.edit.id()
     );
     if let Some(place) = &args.key {

@@ -5,7 +5,7 @@
 //! genesis.json                 checked against the network's hash whenever it is read
 //! NETWORK.maps.json            the newest trust map that it has verified, and a chain to it from the genesis
 //! NETWORK.rulebook.json        the newest list of assets that it has verified
-//! restarts/ID.json             the restarts of the network that it has opted in to
+//! restarts/N-ID.json           the restarts of the network that it has opted in to
 //! keys/NAME.json
 //! keys/NAME.joint              the public keys of a joint address
 //! payments/NETWORK/ADDRESS/    every payment signed, by its idempotency key

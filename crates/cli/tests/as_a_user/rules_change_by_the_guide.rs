@@ -84,7 +84,17 @@ fn a_currency_is_added_and_issued_by_two_of_three_keys_of_which_one_is_then_repl
 fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
     let mut firms = Firms::found();
     firms.run(EAST, "trellis trust propose --firm east --set-issuer USD --issuer $(trellis key new rescue.key) --key admin.key --key rescue.key").says(2, "or else the admin keys of a quorum");
-    firms.run(EAST, "trellis trust plan --firm east --set-issuer USD --issuer $(trellis key show rescue.key) --out motion.json; trellis trust sign motion.json --key rescue.key").says(0, "");
+    firms.run(EAST, "trellis trust plan --firm east --set-issuer USD --issuer $(trellis key show rescue.key) --seize --out motion.json; trellis trust sign motion.json --key rescue.key").says(0, "in place of whoever");
+    for (expiry_ms, shown) in [
+        (86_400_000, "until 1970-01-02T00:00:00Z"),
+        (u64::MAX, "FOR EVER"),
+    ] {
+        let redated =
+            format!(r#"sed -E 's/("expiry_ms": )[0-9]+/\1{expiry_ms}/' motion.json >redated.json"#);
+        firms
+            .run(EAST, &format!("{redated}; trellis trust sign redated.json"))
+            .says(0, shown);
+    }
     firms.publish(EAST);
     for firm in [EAST, SOUTH, WEST] {
         firms

@@ -21,6 +21,8 @@ pub struct Network {
     pub charter: Charter,
     pub assets: Vec<AssetInfo>,
     pub junk: JunkRules,
+    /// What an edit that admits, expels or amends must give as `follows`.
+    pub last_decision: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -19,7 +19,7 @@ pub struct RecoveryInfo {
     pub applied: u64,
     pub map: TrustMap,
     pub safety_margin: u32,
-    /// The serial of the last restart that a ledger has taken or the node has installed, or 0.
+    /// The serial of the last restart that a ledger has taken, or 0.
     pub last_restart: u64,
 }
 
@@ -53,7 +53,7 @@ pub struct EditInfo {
     pub taken_in: u64,
     /// The close time after which it lapses, unless it is in force by then.
     pub lapses_ms: u64,
-    /// It is pending, and its firm has changed the map so often lately that it must wait, for a minute at most.
+    /// It is pending, and its firm has made so many edits lately that it must wait, for a minute at most.
     pub rate_limited: bool,
     /// The ledger that left the map or the rulebook that it asked for.
     pub enacted_in: Option<u64>,

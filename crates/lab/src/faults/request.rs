@@ -40,6 +40,7 @@ impl TrustRequest {
                     firm: firm.clone(),
                     serial: self.serial,
                     expiry_ms: u64::MAX,
+                    follows: None,
                     change,
                 },
                 test_key(firm),

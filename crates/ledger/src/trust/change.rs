@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Edit, EditError, Firm, Member, NamedQuorumSet, Node, Restart, Role, TrustMap};
-use crate::{Amendment, PublicKey};
+use crate::{Amendment, KeySet, PublicKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -19,7 +19,8 @@ pub enum Change {
     RetireNode(String),
     RotateAdmin(PublicKey),
     Admit(Firm),
-    Expel(String),
+    /// Firms that rely on each other may be unable to go one at a time, so several can go at once.
+    Expel(Vec<String>),
     /// Changes the rulebook, and leaves the map as it is.
     Amend(Amendment),
     /// Replaces the map of a network that has halted.
@@ -35,6 +36,16 @@ impl Change {
             Change::Amend(Amendment::AddAsset(asset)) => &asset.issuer.keys,
             Change::Amend(Amendment::SetIssuer { issuer, .. }) => &issuer.keys,
             _ => &[],
+        }
+    }
+
+    /// The asset and the keys that it takes the power of issuing from, if it names them. Those may sign in the firms' place.
+    pub(super) fn outgoing_issuer(&self) -> Option<(&str, &KeySet)> {
+        match self {
+            Change::Amend(Amendment::SetIssuer { code, replaces, .. }) => {
+                Some((code, replaces.as_ref()?))
+            }
+            _ => None,
         }
     }
 
@@ -74,12 +85,12 @@ impl Edit {
                 edited
                     .firms
                     .iter_mut()
-                    .for_each(|firm| firm.trusts.forget(name));
+                    .for_each(|firm| firm.trusts.forget(&[name]));
             }
             Change::RotateAdmin(key) => firm.admin = *key,
             Change::Amend(_) | Change::Restart(_) => {}
             Change::Admit(newcomer) => edited.firms.push(newcomer.clone()),
-            Change::Expel(name) => edited.expel(name)?,
+            Change::Expel(names) => edited.expel(names)?,
         }
         edited.check_after(map)?;
         Ok(edited)
@@ -92,30 +103,50 @@ impl TrustMap {
         position.ok_or_else(|| EditError::UnknownFirm(firm.into()))
     }
 
-    pub(super) fn expel(&mut self, firm: &str) -> Result<(), EditError> {
-        let expelled = self.firms.remove(self.position(firm)?);
-        for name in expelled
-            .nodes
-            .iter()
-            .map(|node| &node.name)
-            .chain([&expelled.name])
-        {
-            self.firms
-                .iter_mut()
-                .for_each(|firm| firm.trusts.forget(name));
+    pub(super) fn expel(&mut self, firms: &[String]) -> Result<(), EditError> {
+        if firms.is_empty() {
+            return Err(EditError::NobodyGone);
+        }
+        let mut names = Vec::new();
+        for firm in firms {
+            let expelled = self.firms.remove(self.position(firm)?);
+            names.extend(expelled.nodes.into_iter().map(|node| node.name));
+        }
+        let leavers = Vec::from_iter(names.iter().chain(firms));
+        for firm in &mut self.firms {
+            match firm.trusts.met_without(&leavers) {
+                Some(rest) => firm.trusts = rest,
+                None => firm.trusts.forget(&leavers),
+            }
         }
         Ok(())
     }
 }
 
 impl NamedQuorumSet {
-    /// Strikes out a firm or validator that is leaving. Thresholds stay as high as they can, since lowering one would
-    /// count the leaver as agreeing to everything.
-    fn forget(&mut self, leaver: &str) {
+    /// What is left if `leavers` never agree to anything again, or `None` if the set cannot be met without them. No
+    /// threshold falls, so this cannot make a safe map unsafe.
+    fn met_without(&self, leavers: &[&String]) -> Option<NamedQuorumSet> {
+        let kept = |member: &Member| match member {
+            Member::Firm(name) | Member::Validator(name) => {
+                (!leavers.contains(&name)).then(|| member.clone())
+            }
+            Member::Group(group) => group.met_without(leavers).map(Member::Group),
+        };
+        let (need, members) = (
+            self.need,
+            Vec::from_iter(self.members.iter().filter_map(kept)),
+        );
+        (members.len() >= need as usize).then_some(NamedQuorumSet { need, members })
+    }
+
+    /// Strikes out firms or validators that are leaving. Thresholds stay as high as they can, since lowering one
+    /// counts a leaver as agreeing to everything.
+    fn forget(&mut self, leavers: &[&String]) {
         self.members.retain_mut(|member| match member {
-            Member::Firm(name) | Member::Validator(name) => name != leaver,
+            Member::Firm(name) | Member::Validator(name) => !leavers.contains(&&*name),
             Member::Group(group) => {
-                group.forget(leaver);
+                group.forget(leavers);
                 !group.members.is_empty()
             }
         });
@@ -177,7 +208,7 @@ impl fmt::Display for Change {
                     .iter()
                     .try_for_each(|node| write!(f, " and {}", Change::PutNode(node.clone())))
             }
-            Change::Expel(name) => write!(f, "expel {name}"),
+            Change::Expel(names) => write!(f, "expel {}", names.join(", ")),
             Change::Amend(amendment) => amendment.fmt(f),
             Change::Restart(Restart {
                 gone, survivors, ..

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Change, MapError, RESTART_SPONSOR, Restart, Roster};
 use crate::{
-    Amendment, Domain, Hash, KeySet, MAX_SIGNERS, PublicKey, Rulebook, SecretKey, Signature, encode,
+    Charter, Domain, Hash, MAX_SIGNERS, PublicKey, Rulebook, SecretKey, Signature, encode,
 };
 
 /// Room for a quorum set that names every firm of the largest network.
@@ -26,6 +26,10 @@ pub struct Edit {
     pub serial: u64,
     /// It cannot take effect in a ledger that closes later than this.
     pub expiry_ms: u64,
+    /// For a change that [needs the members](Change::needs_the_members): the id of the last decision that the firms
+    /// had made together when it was drafted. Their next decision voids it, so a copy that was kept back undoes no vote.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<Hash>,
     pub change: Change,
 }
 
@@ -59,6 +63,12 @@ pub enum EditError {
     Expired,
     #[error("firm {firm} has already used serial {latest}; make the edit again with a higher one")]
     Serial { firm: String, latest: u64 },
+    #[error("the serial is too far above {latest}, which {firm} used last; make the edit again")]
+    SerialTooHigh { firm: String, latest: u64 },
+    #[error("the edit does not follow the firms' last decision; make it and sign it again")]
+    Superseded,
+    #[error("the edit replaces other keys than those that issue {0} now; make it again")]
+    OtherIssuer(String),
     #[error("{0:?} is not a firm of this network")]
     UnknownFirm(String),
     #[error("firm {firm} has no node called {node:?}")]
@@ -73,7 +83,9 @@ pub enum EditError {
     NoIssuer(u8),
     #[error("the restart is for another trust map; plan it again")]
     OtherMap,
-    #[error("a restart must leave out at least one firm")]
+    #[error("the restart was judged for a safety margin below the charter's {0}; plan it again")]
+    MarginTooLow(u32),
+    #[error("the edit must leave out at least one firm")]
     NobodyGone,
     #[error("key {0} signed twice, or has no say in this edit; remove its signature")]
     StraySigner(PublicKey),
@@ -96,7 +108,11 @@ impl Edit {
         }
     }
 
-    /// Whether `signers` are all the keys that this edit needs.
+    pub(super) fn is_superseded_by(&self, last_decision: Option<Hash>) -> bool {
+        self.change.needs_the_members() && self.follows != last_decision
+    }
+
+    /// Whether `signers` are all the keys that this edit needs, under the map and the rulebook that it was made for.
     pub(super) fn check_authority(
         &self,
         roster: &Roster,
@@ -104,7 +120,12 @@ impl Edit {
         signers: &BTreeSet<PublicKey>,
     ) -> Result<(), EditError> {
         if let Some(restart) = self.restart() {
-            return self.check_restart_authority(restart, roster, signers);
+            return self.check_restart_authority(restart, roster, &rulebook.charter, signers);
+        }
+        if let Some((code, replaced)) = self.change.outgoing_issuer()
+            && rulebook.issuer_of(code) != Some(replaced)
+        {
+            return Err(EditError::OtherIssuer(code.into()));
         }
         let firm = roster
             .map()
@@ -126,9 +147,9 @@ impl Edit {
         if !self.change.needs_the_members() || roster.admins_hold_a_quorum(signers) {
             return Ok(());
         }
-        match self.outgoing_issuer(rulebook) {
-            Some(issuer) if issuer.is_met(|key| signers.contains(key)) => Ok(()),
-            Some(issuer) => Err(EditError::NoIssuer(issuer.need)),
+        match self.change.outgoing_issuer() {
+            Some((_, issuer)) if issuer.is_met(|key| signers.contains(key)) => Ok(()),
+            Some((_, issuer)) => Err(EditError::NoIssuer(issuer.need)),
             None => Err(EditError::NoQuorumOfAdmins),
         }
     }
@@ -137,10 +158,14 @@ impl Edit {
         &self,
         restart: &Restart,
         roster: &Roster,
+        charter: &Charter,
         signers: &BTreeSet<PublicKey>,
     ) -> Result<(), EditError> {
         if self.firm != RESTART_SPONSOR || restart.map != roster.hash() {
             return Err(EditError::OtherMap);
+        }
+        if restart.safety_margin < charter.safety_margin {
+            return Err(EditError::MarginTooLow(charter.safety_margin));
         }
         for name in &restart.survivors {
             let firm = &roster.map().firms[roster.map().position(name)?];
@@ -151,22 +176,13 @@ impl Edit {
         Ok(())
     }
 
-    fn outgoing_issuer<'a>(&self, rulebook: &'a Rulebook) -> Option<&'a KeySet> {
-        match &self.change {
-            Change::Amend(Amendment::SetIssuer { code, .. }) => rulebook.issuer_of(code),
-            _ => None,
-        }
-    }
-
-    fn gives_a_say_to(&self, roster: &Roster, rulebook: &Rulebook, key: PublicKey) -> bool {
+    fn gives_a_say_to(&self, roster: &Roster, key: PublicKey) -> bool {
         let mut with_a_say = roster.map().firms.iter().filter(|firm| {
             firm.name == self.firm || self.change.needs_the_members() || self.restart().is_some()
         });
         self.change.incoming_keys().contains(&key)
             || with_a_say.any(|firm| firm.admin == key)
-            || self
-                .outgoing_issuer(rulebook)
-                .is_some_and(|issuer| issuer.keys.contains(&key))
+            || (self.change.outgoing_issuer()).is_some_and(|(_, issuer)| issuer.keys.contains(&key))
     }
 }
 
@@ -212,7 +228,7 @@ impl SignedEdit {
         )?;
         let (id, mut signers) = (self.edit.id(), BTreeSet::new());
         for Approval { signer, signature } in &self.approvals {
-            if !self.edit.gives_a_say_to(roster, rulebook, *signer) || !signers.insert(*signer) {
+            if !self.edit.gives_a_say_to(roster, *signer) || !signers.insert(*signer) {
                 return Err(EditError::StraySigner(*signer));
             }
             if !signer.verifies(&id, signature) {

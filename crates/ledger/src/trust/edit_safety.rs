@@ -275,9 +275,13 @@ impl EditSafety<'_> {
             owed,
         )?;
 
-        // While a node restarts with its new key or address, with no further failure.
+        // While a node restarts with its new key or address, ledgers must go on. A firm that cannot do without that
+        // node waits for it, as at any reboot. If that were refused, its quorum set would be a veto on new keys.
         let undisturbed =
             carried_over(|old, new| (old.key, &old.address) == (new.key, &new.address));
+        if after.holds_a_quorum(&undisturbed) {
+            return Ok(());
+        }
         self.check_liveness(after, &undisturbed, 0, owed)
     }
 

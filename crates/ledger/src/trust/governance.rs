@@ -3,6 +3,9 @@
 //! A ledger takes a signed edit as *pending*. Each validator runs the safety check on it, off the ledger's path, and endorses
 //! it for the map that it checked. Here endorsements are only counted, so no ledger depends on a solver. The edit
 //! takes effect once its endorsers contain a quorum, and every other endorsement lapses with the old map.
+//!
+//! Signatures outlive the occasion on which they were given, and whoever collects them can keep them back. So the firms'
+//! joint *decisions* form a chain: each names the one before it, and can only take effect directly after that one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -11,7 +14,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::{Approval, Change, Edit, EditError, Roster, SignedEdit, TrustMap};
+use super::{Approval, Change, Edit, EditError, RESTART_SPONSOR, Roster, SignedEdit, TrustMap};
 use crate::{Amendment, Batch, Domain, Hash, PublicKey, Rulebook};
 
 /// An edit that is not endorsed in this time lapses, however far off its expiry. Signatures may take days to gather,
@@ -19,8 +22,11 @@ use crate::{Amendment, Batch, Domain, Hash, PublicKey, Rulebook};
 pub const MAX_PENDING_MS: u64 = 10 * 60 * 1000;
 /// How many edits from one lane a ledger looks at. Their signatures are checked at apply, so a liar's must be few.
 pub const MAX_LANE_EDITS: usize = 2;
-/// Each firm's changes of the map are limited by a token bucket that holds this many, and gains one for each
-/// [`CHANGE_INTERVAL_MS`] of close time. Every new node and wallet must go through all changes there have ever been.
+/// How far an edit that others draft may raise its firm's serial. Without a limit a drafter could use all serials up.
+const MAX_SERIAL_STEP: u64 = 1 << 16;
+/// Each firm's edits are limited by a token bucket that holds this many, and gains one for each
+/// [`CHANGE_INTERVAL_MS`] of close time. Each one drains the window of open slots, and every new node and wallet must
+/// go through all changes of the map there have ever been.
 const CHANGE_BURST: u64 = 16;
 const CHANGE_INTERVAL_MS: u64 = 60_000;
 
@@ -124,14 +130,27 @@ pub struct Governance {
     /// The signatures on each firm's latest edit. These and `chosen_sets` decide nothing here, so no header commits to them.
     approvals: BTreeMap<String, Vec<Approval>>,
     chosen_sets: BTreeMap<String, ChosenSet>,
-    /// The ledger that will enact an edit, once a quorum has endorsed one. The slots up to it were already open by then.
-    changes_at: Option<u64>,
+    /// The id of the last edit that took effect on the word of a quorum of admins, or of a restart's survivors.
+    last_decision: Option<Hash>,
+    scheduled: Option<Scheduled>,
+}
+
+/// An edit that a quorum has endorsed, and the ledger that will enact it. The slots up to that were already open.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Scheduled {
+    ledger: u64,
+    edit: Hash,
 }
 
 impl Governance {
     /// The next ledger that may change the map or the rulebook, if an edit is on its way.
     pub fn changes_at(&self) -> Option<u64> {
-        self.changes_at
+        self.scheduled.map(|scheduled| scheduled.ledger)
+    }
+
+    /// What the firms' next joint edit must give as [`Edit::follows`].
+    pub fn last_decision(&self) -> Option<Hash> {
+        self.last_decision
     }
 
     pub(crate) fn new(map: TrustMap, rulebook: Rulebook) -> Governance {
@@ -142,7 +161,8 @@ impl Governance {
             motions: BTreeMap::new(),
             approvals: BTreeMap::new(),
             chosen_sets: BTreeMap::new(),
-            changes_at: None,
+            last_decision: None,
+            scheduled: None,
         }
     }
 
@@ -178,7 +198,8 @@ impl Governance {
         pending
     }
 
-    /// Whether `edit` is for this network, in time, and newer than its firm's last. This checks no signature.
+    /// Whether `edit` is for this network, in time, and newer than its firm's last edit and the firms' last decision.
+    /// This checks no signature.
     pub fn check_fresh(
         &self,
         network: &Hash,
@@ -189,6 +210,7 @@ impl Governance {
             .motions
             .get(&edit.firm)
             .map_or(0, |motion| motion.edit.serial);
+        let is_joint = edit.change.needs_the_members() || edit.restart().is_some();
         if edit.network != *network {
             Err(EditError::Network)
         } else if edit.serial <= latest {
@@ -196,11 +218,26 @@ impl Governance {
                 firm: edit.firm.clone(),
                 latest,
             })
+        } else if is_joint && edit.serial - latest > MAX_SERIAL_STEP {
+            Err(EditError::SerialTooHigh {
+                firm: edit.firm.clone(),
+                latest,
+            })
         } else if edit.expiry_ms < close_time_ms {
             Err(EditError::Expired)
+        } else if edit.is_superseded_by(self.last_decision) {
+            Err(EditError::Superseded)
         } else {
             Ok(())
         }
+    }
+
+    /// Whether the survivors of `signed` have a restart to bring into force: that one, or an earlier plan which is pending.
+    pub fn can_restart(&self, network: &Hash, signed: &SignedEdit) -> bool {
+        let taken = self.motions.get(RESTART_SPONSOR);
+        let is_pending = taken.is_some_and(|taken| taken.stage == Stage::Pending);
+        (is_pending || self.check_fresh(network, u64::MAX, &signed.edit).is_ok())
+            && signed.verify(&self.roster, &self.rulebook).is_ok()
     }
 
     /// Whether a ledger that closes at `close_time_ms` would take `signed` as pending.
@@ -226,15 +263,11 @@ impl Governance {
         self.lapse(|motion| motion.lapses_ms < close_time_ms && !motion.is_restart());
         self.take_edits(network, sequence, close_time_ms, batches);
         self.count_endorsements(batches);
-        if self.changes_at.is_none()
-            && let Some(motion) = self.first_ready(close_time_ms)
-        {
-            // Agreement never looks at assets, so the slots that are open need not be waited for.
-            let is_prompt = motion.concerns_only_assets();
-            self.changes_at = Some(sequence + if is_prompt { 0 } else { window - 1 });
+        if self.scheduled.is_none() {
+            self.schedule(sequence, close_time_ms, window);
         }
-        if self.changes_at.take_if(|at| *at == sequence).is_some() {
-            self.enact_oldest_endorsed(sequence, close_time_ms);
+        if let Some(scheduled) = self.scheduled.take_if(|it| it.ledger == sequence) {
+            self.enact(scheduled);
         }
     }
 
@@ -305,18 +338,31 @@ impl Governance {
         }
     }
 
-    /// The edit to enact next: a restart, or else the oldest that is endorsed.
-    fn first_ready(&self, close_time_ms: u64) -> Option<&Motion> {
-        let pending = self.pending().into_iter();
-        let ready = pending.filter(|motion| motion.is_ready(&self.roster, close_time_ms));
-        ready.min_by_key(|motion| !motion.is_restart())
+    /// Picks the edit to enact next: a restart, or else the oldest that is endorsed. No slot opens past its ledger from
+    /// now on, so its firm pays a token now, even if the edit is then withdrawn or changes nothing.
+    fn schedule(&mut self, sequence: u64, close_time_ms: u64, window: u64) {
+        let ready = self.motions.values_mut().filter(|motion| {
+            motion.stage == Stage::Pending && motion.is_ready(&self.roster, close_time_ms)
+        });
+        let Some(motion) = ready.min_by_key(|motion| (!motion.is_restart(), motion.taken_in))
+        else {
+            return;
+        };
+        motion.take_token(close_time_ms);
+        // Agreement never looks at assets, so the slots that are open need not be waited for.
+        let is_prompt = motion.concerns_only_assets();
+        self.scheduled = Some(Scheduled {
+            ledger: sequence + if is_prompt { 0 } else { window - 1 },
+            edit: motion.id,
+        });
     }
 
-    fn enact_oldest_endorsed(&mut self, sequence: u64, close_time_ms: u64) {
-        let firm = self
-            .first_ready(close_time_ms)
-            .map(|motion| motion.edit.firm.clone());
-        let Some(motion) = firm.and_then(|firm| self.motions.get_mut(&firm)) else {
+    /// Enacts the scheduled edit if it is still pending, unless a restart has come since.
+    fn enact(&mut self, Scheduled { ledger, edit }: Scheduled) {
+        let due = self.motions.values_mut().filter(|motion| {
+            motion.stage == Stage::Pending && (motion.id == edit || motion.is_restart())
+        });
+        let Some(motion) = due.min_by_key(|motion| !motion.is_restart()) else {
             return;
         };
         let rulebook = match &motion.edit.change {
@@ -326,7 +372,14 @@ impl Governance {
         let (Ok(map), Ok(rulebook)) = (motion.edit.applied_to(self.roster.map()), rulebook) else {
             return motion.end(Stage::Lapsed);
         };
-        motion.end(Stage::Enacted { ledger: sequence });
+        // An issuer that replaces its own keys makes no decision, or it could void every motion that is being signed.
+        if motion.is_restart()
+            || motion.edit.change.needs_the_members()
+                && self.roster.admins_hold_a_quorum(&motion.signers)
+        {
+            self.last_decision = Some(motion.id);
+        }
+        motion.end(Stage::Enacted { ledger });
         if let Change::Trust(_) = motion.edit.change {
             let edit = Edit::clone(&motion.edit);
             let (firm, approvals) = (
@@ -337,18 +390,17 @@ impl Governance {
             self.chosen_sets.insert(
                 firm,
                 ChosenSet {
-                    enacted_in: sequence,
+                    enacted_in: ledger,
                     edit,
                 },
             );
         }
         if map != *self.roster.map() {
-            motion.take_token(close_time_ms);
             self.replace_map(map);
         } else if rulebook != *self.rulebook {
-            motion.take_token(close_time_ms);
             self.replace_rulebook(rulebook);
         }
+        self.lapse_unauthorized();
     }
 
     fn replace_map(&mut self, map: TrustMap) {
@@ -356,7 +408,6 @@ impl Governance {
         self.motions
             .values_mut()
             .for_each(|motion| motion.endorsers.clear());
-        self.lapse_unauthorized();
     }
 
     fn replace_rulebook(&mut self, rulebook: Rulebook) {
@@ -365,22 +416,22 @@ impl Governance {
             self.lapse(|_| true);
         }
         (self.rulebook_hash, self.rulebook) = (rulebook.hash(), Arc::new(rulebook));
-        self.lapse_unauthorized();
     }
 
     fn lapse_unauthorized(&mut self) {
         let (roster, rulebook) = (self.roster.clone(), self.rulebook.clone());
+        let last_decision = self.last_decision;
         self.lapse(|motion| {
             let authority = motion
                 .edit
                 .check_authority(&roster, &rulebook, &motion.signers);
-            authority.is_err()
+            authority.is_err() || motion.edit.is_superseded_by(last_decision)
         });
     }
 
     /// Commits to everything here but the map and the rulebook.
     pub(crate) fn pending_hash(&self) -> Hash {
-        MOTIONS.hash_of(&(&self.motions, self.changes_at))
+        MOTIONS.hash_of(&(&self.motions, self.last_decision, self.scheduled))
     }
 }
 
@@ -398,7 +449,8 @@ impl BorshSerialize for Governance {
             &self.motions,
             &self.approvals,
             &self.chosen_sets,
-            self.changes_at,
+            self.last_decision,
+            self.scheduled,
         )
             .serialize(writer)
     }
@@ -406,14 +458,15 @@ impl BorshSerialize for Governance {
 
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Governance> {
-        let (map, rulebook, motions, approvals, chosen_sets, changes_at) =
-            <(TrustMap, Rulebook, _, _, _, _)>::deserialize_reader(reader)?;
+        let (map, rulebook, motions, approvals, chosen_sets, last_decision, scheduled) =
+            <(TrustMap, Rulebook, _, _, _, _, _)>::deserialize_reader(reader)?;
         map.check().map_err(io::Error::other)?;
         Ok(Governance {
             motions,
             approvals,
             chosen_sets,
-            changes_at,
+            last_decision,
+            scheduled,
             ..Governance::new(map, rulebook)
         })
     }

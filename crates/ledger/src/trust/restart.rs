@@ -35,7 +35,7 @@ pub const RESTART_SPONSOR: &str = "(survivors)";
 pub struct Restart {
     /// The hash of the trust map under which the network halted.
     pub map: Hash,
-    /// The charter's, for which it was judged.
+    /// The margin for which it was judged. No ledger takes it while the charter's is higher.
     pub safety_margin: u32,
     /// The firms that together close ledgers until the new map is in force. The admin of each must sign.
     pub survivors: Vec<String>,
@@ -124,13 +124,14 @@ impl Restart {
         restart
     }
 
-    /// `serial` must be above that of every earlier restart of the network.
+    /// `serial` is one more than that of the last restart that a ledger has taken.
     pub fn into_edit(self, network: Hash, serial: u64) -> Edit {
         Edit {
             network,
             firm: RESTART_SPONSOR.into(),
             serial,
             expiry_ms: u64::MAX,
+            follows: None,
             change: Change::Restart(self),
         }
     }
@@ -195,7 +196,7 @@ impl Restart {
             return Err(EditError::OtherMap);
         }
         let mut map = halted.clone();
-        self.gone.iter().try_for_each(|name| map.expel(name))?;
+        map.expel(&self.gone)?;
         for FirmSet { firm, trusts } in &self.quorum_sets {
             let position = map.position(firm)?;
             map.firms[position].trusts = trusts.clone();
@@ -205,11 +206,7 @@ impl Restart {
         let mut as_a_set = map.clone();
         as_a_set.firms[0].trusts = self.named_quorum_set();
         as_a_set.check_after(halted)?;
-        if self.gone.is_empty() {
-            Err(EditError::NobodyGone)
-        } else {
-            Ok(map)
-        }
+        Ok(map)
     }
 
     fn named_quorum_set(&self) -> NamedQuorumSet {
@@ -243,7 +240,8 @@ impl NamedQuorumSet {
     }
 }
 
-/// The restarts that the operator of a node or a wallet has installed, oldest first. Cheap to clone.
+/// The restarts that the operator of a node or a wallet has installed, in the order of installing. Of two plans for one
+/// map a node acts on the later, so that choice is its operator's and never a drafter's. Cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct Restarts(Arc<[SignedEdit]>);
 
@@ -251,7 +249,6 @@ impl Restarts {
     /// Edits that are no restarts are left out.
     pub fn new(mut edits: Vec<SignedEdit>) -> Restarts {
         edits.retain(|signed| signed.edit.restart().is_some());
-        edits.sort_by_key(|signed| signed.edit.serial);
         Restarts(edits.into())
     }
 
@@ -262,11 +259,6 @@ impl Restarts {
             .iter()
             .filter_map(|signed| Some((signed, signed.edit.restart()?)));
         all.filter(move |(_, restart)| restart.map == map)
-    }
-
-    /// The serial of the newest, or 0.
-    pub fn last_serial(&self) -> u64 {
-        self.0.last().map_or(0, |signed| signed.edit.serial)
     }
 
     /// `roster`, with the survivors of each restart of its map as one more quorum.
@@ -288,9 +280,14 @@ impl Restarts {
     }
 
     pub fn allow_batch(&self, batch: &Batch) -> bool {
-        batch.notices().iter().all(|notice| match notice {
-            Notice::Edit(signed) => self.allow(&signed.edit),
-            Notice::Endorsement { .. } => true,
+        self.lacking_for(batch).is_none()
+    }
+
+    /// A restart that `batch` carries, and that is not one of these.
+    pub fn lacking_for<'a>(&self, batch: &'a Batch) -> Option<&'a Edit> {
+        batch.notices().iter().find_map(|notice| match notice {
+            Notice::Edit(signed) if !self.allow(&signed.edit) => Some(&signed.edit),
+            _ => None,
         })
     }
 }

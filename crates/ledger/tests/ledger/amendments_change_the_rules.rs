@@ -20,10 +20,11 @@ fn add_euro() -> Amendment {
     })
 }
 
-fn set_issuer(code: &str, need: u8, names: &[&str]) -> Amendment {
+fn set_issuer(world: &World, code: &str, need: u8, names: &[&str]) -> Amendment {
     Amendment::SetIssuer {
         code: code.into(),
         issuer: key_set(need, names),
+        replaces: world.state.rulebook().issuer_of(code).cloned(),
     }
 }
 
@@ -87,7 +88,7 @@ pub fn story(world: &mut World) -> Vec<Ledger> {
         issue_euros(world, &["ann"]),
         issue_euros(world, &["ann", "cy"]),
     ]));
-    let replacement = set_issuer("EUR", 2, &["ann", "ben", "dee"]);
+    let replacement = set_issuer(world, "EUR", 2, &["ann", "ben", "dee"]);
     ledgers.push(world.endorse(&world.motion(replacement, &["north", "ann", "ben", "dee"])));
     ledgers.push(world.close(&[
         issue_euros(world, &["ann", "cy"]),
@@ -149,7 +150,7 @@ fn no_refusal_that_an_amendment_can_overturn_is_final() {
     world.endorse(&euro_motion(&world));
     assert!(!judge(&world, &issue).unwrap_err().is_for_good());
     world.endorse(&world.motion(
-        set_issuer("EUR", 1, &["dee"]),
+        set_issuer(&world, "EUR", 1, &["dee"]),
         &["north", "ann", "ben", "dee"],
     ));
     assert_eq!(judge(&world, &issue), Ok(()));
@@ -200,7 +201,7 @@ fn each_amendment_needs_its_own_signers() {
         Err(EditError::StraySigner(_))
     ));
 
-    let to_ann = set_issuer("USD", 1, &["ann"]);
+    let to_ann = set_issuer(&world, "USD", 1, &["ann"]);
     assert_eq!(
         checked(&to_ann, &["north", "ann"]),
         Err(EditError::NoIssuer(1))
@@ -214,7 +215,9 @@ fn a_thiefs_pending_edit_lapses_when_the_firms_replace_the_issuer() {
     let mut world = World::new();
     let theft = Edit {
         firm: "west".into(),
-        ..world.motion(set_issuer("USD", 1, &["thief"]), &[]).edit
+        ..world
+            .motion(set_issuer(&world, "USD", 1, &["thief"]), &[])
+            .edit
     };
     let theft = ["west", "mint", "thief"]
         .iter()
@@ -231,7 +234,7 @@ fn a_thiefs_pending_edit_lapses_when_the_firms_replace_the_issuer() {
         Stage::Pending
     );
     world.endorse(&world.motion(
-        set_issuer("USD", 1, &["ann"]),
+        set_issuer(&world, "USD", 1, &["ann"]),
         &["north", "east", "south", "ann"],
     ));
     world.endorse(&theft);
@@ -321,13 +324,14 @@ fn what_other_promises_rest_on_cannot_be_amended() {
             RulebookError::Asset("USD".into()),
         ),
         (
-            set_issuer("GBP", 1, &["ann"]),
+            set_issuer(&world, "GBP", 1, &["ann"]),
             RulebookError::UnknownAsset("GBP".into()),
         ),
         (
             Amendment::SetIssuer {
                 code: "USD".into(),
                 issuer: unsorted,
+                replaces: None,
             },
             KeySetError.into(),
         ),

@@ -108,6 +108,7 @@ fn ledgers() -> Vec<Value> {
         firm: "west".into(),
         serial: 1,
         expiry_ms: EXPIRY_MS,
+        follows: None,
         change,
     };
     let endorsement = Notice::Endorsement {
@@ -156,6 +157,13 @@ fn edits() -> Vec<Value> {
     };
     let trusts = NamedQuorumSet::of_firms(2, ["north", "south"]);
     let nodes = vec![node("inland", "inland-1", "inland-1")];
+    let pairs = [["south", "inland"], ["north", "east"]];
+    let either_pair = NamedQuorumSet {
+        need: 1,
+        members: pairs
+            .map(|pair| trust::Member::Group(NamedQuorumSet::of_firms(2, pair)))
+            .into(),
+    };
     let changes = [
         ("east", Change::Trust(trusts.clone())),
         ("east", Change::PutNode(node("east", "east-2", "east-2"))),
@@ -174,7 +182,8 @@ fn edits() -> Vec<Value> {
                 nodes,
             }),
         ),
-        ("north", Change::Expel("south".into())),
+        ("north", Change::Trust(either_pair)),
+        ("north", Change::Expel(vec!["south".into(), "west".into()])),
     ];
     let mut map = genesis.map;
     let entry = |(serial, (firm, change)): (u64, (&str, Change))| {
@@ -183,6 +192,7 @@ fn edits() -> Vec<Value> {
             firm: firm.into(),
             serial,
             expiry_ms: EXPIRY_MS,
+            follows: None,
             change,
         };
         map = edit.applied_to(&map).unwrap();

@@ -154,6 +154,7 @@ fn no_slot_opens_past_a_ledger_that_may_change_the_map() {
         firm: "west".into(),
         serial: 1,
         expiry_ms: EXPIRY_MS,
+        follows: None,
         change,
     };
     let (map, id) = (world.state.roster().hash(), edit.id());

@@ -48,6 +48,7 @@ impl History {
             firm: firm.into(),
             serial: sequence,
             expiry_ms: EXPIRY_MS,
+            follows: None,
             change,
         };
         let map = edit.applied_to(&self.map).unwrap();

@@ -221,6 +221,7 @@ impl World {
             firm: "north".into(),
             serial: last.map_or(1, |motion| motion.edit.serial + 1),
             expiry_ms: FOUNDED_MS + 600_000,
+            follows: self.state.governance().last_decision(),
             change: Change::Amend(amendment),
         };
         signers

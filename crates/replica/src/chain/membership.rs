@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{RESTART_SPONSOR, Restart, Restarts, Roster, SignedEdit, Stage};
+use trellis_ledger::trust::{Restart, Restarts, Roster, SignedEdit};
 use trellis_ledger::{PublicKey, State};
 use trellis_quorum::{Fbas, NodeId, NodeSet};
 
@@ -32,15 +32,9 @@ pub(crate) struct Membership {
 impl Membership {
     /// Under the map that `state` has in force. A restart of that map is under way until a ledger has enacted it.
     pub fn of(state: &State, restarts: &Restarts, key: &PublicKey) -> Membership {
-        let (roster, last) = (
-            state.roster(),
-            state.governance().motions().get(RESTART_SPONSOR),
-        );
-        let is_under_way = |(signed, restart): &(&SignedEdit, &Restart)| {
-            let is_past = last.is_some_and(|last| {
-                last.stage != Stage::Pending && last.edit.serial >= signed.edit.serial
-            });
-            !is_past && restart.safety_margin >= state.rulebook().charter.safety_margin
+        let roster = state.roster();
+        let is_under_way = |(signed, _): &(&SignedEdit, &Restart)| {
+            state.governance().can_restart(&state.network(), signed)
         };
         let Some((signed, restart)) = restarts.of_map(roster.hash()).rfind(is_under_way) else {
             return Membership::new(roster.clone(), key);

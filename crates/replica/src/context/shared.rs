@@ -144,6 +144,15 @@ impl Shared {
 
     /// Applies a ledger that seals have proved. [`Shared::append`] must follow.
     pub fn apply_fetched(&mut self, ledger: &Ledger, summary: Summary) -> Result<Applied, Halt> {
+        // A restart's survivors may satisfy our quorum set without being a quorum, so their seals are not enough.
+        let restarts = &self.config.restarts;
+        if let Some(restart) = ledger
+            .batches
+            .iter()
+            .find_map(|it| restarts.lacking_for(it))
+        {
+            return Err(Halt::RestartNotInstalled(restart.id()));
+        }
         let applied = self.chain.apply_fetched(ledger, summary)?;
         self.counters.ledgers_fetched += 1;
         Ok(applied)

@@ -12,6 +12,7 @@ fn edit(node: &TestNode, need: u32, firms: &[&str]) -> Edit {
         firm: "a".into(),
         serial: 1,
         expiry_ms: node.view().now.wall_ms + LIFETIME_MS,
+        follows: None,
         change: Change::Trust(NamedQuorumSet::of_firms(need as _, firms.iter().copied())),
     }
 }

@@ -61,6 +61,11 @@ impl Replica {
             return Err(fork.halt());
         }
         check_protocol(&state, &config)?;
+        // A snapshot can hold a restart that a ledger has taken, and that the next few would enact.
+        let mut pending = state.governance().pending().into_iter();
+        if let Some(restart) = pending.find(|motion| !config.restarts.allow(&motion.edit)) {
+            return Err(Halt::RestartNotInstalled(restart.id));
+        }
         let mut shared = Shared::new(config, storage, state, now)?;
         let cx = &mut shared.context();
         cx.emit(Effect::Roster(cx.membership.roster.clone()));

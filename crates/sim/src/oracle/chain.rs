@@ -66,7 +66,7 @@ impl ChainModel {
             Amendment::AddAsset(asset) => self
                 .issuers
                 .push((asset.code.clone(), asset.issuer.clone())),
-            Amendment::SetIssuer { code, issuer } => {
+            Amendment::SetIssuer { code, issuer, .. } => {
                 let named = self.issuers.iter_mut().filter(|(held, _)| held == code);
                 named.for_each(|(_, keys)| *keys = issuer.clone());
             }

@@ -152,6 +152,11 @@ impl Maps {
 
     fn check_safety(&self, edit: &Edit, new: &Sets) -> Verdict {
         for liars in new.of_few_firms(self.charter.safety_margin) {
+            ensure!(
+                new.standing(liars, 0) == 0,
+                Trust,
+                "after {edit:?}, the nodes {liars:b} hold a quorum"
+            );
             let honest = new.all & !liars;
             let is_side =
                 |side: &usize| side & !honest == 0 && new.satisfied[side | liars] & side == *side;

@@ -87,7 +87,11 @@ impl World {
                 decimals: 2,
                 issuer,
             }),
-            1 => Amendment::SetIssuer { code, issuer },
+            1 => Amendment::SetIssuer {
+                replaces: rulebook.issuer_of(&code).cloned(),
+                code,
+                issuer,
+            },
             2 => Amendment::SetCharter(Charter {
                 safety_margin: charter.safety_margin + rng.within(0..=1) as u32,
                 liveness_margin: rng.within(0..=2) as u32,

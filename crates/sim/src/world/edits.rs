@@ -64,6 +64,12 @@ impl World {
             firm: firm.name.clone(),
             serial,
             expiry_ms,
+            follows: self
+                .maps
+                .state
+                .governance()
+                .last_decision()
+                .filter(|_| change.needs_the_members()),
             change,
         };
         self.maps.signed.insert(edit.id());
@@ -79,10 +85,10 @@ impl World {
             .filter(|firm| restart.survivors.contains(&firm.name));
         let admins: Vec<SecretKey> = firms.map(|firm| admin_keys(firm).0).collect();
         let last = self.maps.state.governance().motions().get(RESTART_SPONSOR);
-        let installed = self.machines.iter().flat_map(|machine| &machine.restarts);
-        let serials = installed.map(|signed| signed.edit.serial);
-        let last = serials.chain(last.map(|last| last.edit.serial)).max();
-        let edit = restart.into_edit(self.chain.network, last.unwrap_or(0) + 1);
+        let edit = restart.into_edit(
+            self.chain.network,
+            last.map_or(0, |last| last.edit.serial) + 1,
+        );
         admins.iter().fold(edit.unsigned(), SignedEdit::signed_by)
     }
 

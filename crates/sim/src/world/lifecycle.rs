@@ -155,6 +155,11 @@ impl World {
                 );
                 self.machines[at].newest_protocol = in_force;
             }
+            Halt::RestartNotInstalled(id) => {
+                let is_lacking = machine.restarts.iter().all(|it| it.edit.id() != id);
+                let is_right = is_lacking && self.maps.installed.contains(&id);
+                ensure!(is_right || misled, Survival, "it stopped: {halt}");
+            }
             _ => ensure!(misled, Agreement, "it stopped: {halt}"),
         }
         self.crash(at, aftermath);

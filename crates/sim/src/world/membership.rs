@@ -58,7 +58,7 @@ impl World {
                         .is_some_and(|at| self.machines[at[0]].fault_state.departed)
                 };
                 let firm = firms.iter().find(has_left).or(rng.pick(firms))?;
-                Some(Change::Expel(firm.name.clone()))
+                Some(Change::Expel(vec![firm.name.clone()]))
             }
             5 => Some(Change::RetireNode(rng.pick(&sponsor.nodes)?.name.clone())),
             _ => {

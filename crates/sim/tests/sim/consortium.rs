@@ -123,7 +123,7 @@ impl Consortium<'_> {
                     }),
                 );
             }
-            Edit::Expel(firm) => self.submit(0, Change::Expel(format!("f{firm}"))),
+            Edit::Expel(firm) => self.submit(0, Change::Expel(vec![format!("f{firm}")])),
         }
         self.world.map_changes().len() + 1
     }

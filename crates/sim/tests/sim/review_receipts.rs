@@ -111,6 +111,7 @@ fn a_forger_cannot_choose_whom_a_later_firm_relies_on() {
         firm: "f7".into(),
         serial: 1,
         expiry_ms: 0,
+        follows: None,
         change: Change::Admit(late),
     };
     let header = Header {

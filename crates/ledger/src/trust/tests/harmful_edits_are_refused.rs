@@ -72,7 +72,7 @@ fn an_edit_may_not_strand_another_firm() {
 fn an_expulsion_may_cost_a_firm_its_margin_but_not_the_quorum_that_it_has() {
     let mut small = Small::new();
     small.enact(&edit("m10", 1, trust(3, &["m01", "m03", "m04", "m09"])));
-    let expel = |absent| small.judge("m01", Change::Expel("m09".into()), absent);
+    let expel = |absent| small.judge("m01", Change::Expel(vec!["m09".into()]), absent);
     assert_eq!(expel(&[]), Verdict::Endorse);
     assert_eq!(stranded(expel(&["m03-1"])), ("m10".into(), Vec::new()));
 }
@@ -81,7 +81,7 @@ fn an_expulsion_may_cost_a_firm_its_margin_but_not_the_quorum_that_it_has() {
 fn no_expulsion_may_cost_safety() {
     let mut small = Small::new();
     small.enact(&edit("m10", 1, trust(2, &["m03", "m09"])));
-    let verdict = small.judge("m01", Change::Expel("m09".into()), &[]);
+    let verdict = small.judge("m01", Change::Expel(vec!["m09".into()]), &[]);
     assert!(
         matches!(verdict, Verdict::Refuse(Refusal::Split { .. })),
         "{verdict:?}"
@@ -257,6 +257,44 @@ fn no_firm_that_might_lie_can_be_a_quorum_alone() {
         Verdict::Refuse(Refusal::Capture {
             firms: vec!["m04".into()]
         })
+    );
+}
+
+/// Everyone needs m04 and m05, who need only each other. Nobody can be split off, but if both lie then two quorums
+/// share no honest node.
+#[test]
+fn no_genesis_edit_or_charter_lets_as_few_firms_as_the_margin_be_a_quorum() {
+    let mut small = Small::new();
+    (small.charter.safety_margin, small.charter.liveness_margin) = (2, 0);
+    let mut map = small.roster().map().clone();
+    for firm in &mut map.firms {
+        firm.trusts = NamedQuorumSet::of_firms(7, TOP);
+    }
+    let pair = ["m04", "m05"];
+    map.firms[3].trusts = NamedQuorumSet::of_firms(2, pair);
+    let (before, last_step) = (Roster::new(map), edit("m05", 1, trust(2, &pair)).edit);
+    let after = Roster::new(last_step.applied_to(before.map()).unwrap());
+    let (safety, present) = (small.safety(), after.validators());
+    let lower = Charter {
+        safety_margin: 1,
+        ..small.charter.clone()
+    };
+    let verdicts = [
+        safety.judge_genesis(&after),
+        safety.judge(&before, &last_step, &present),
+        safety.judge_succession(
+            &lower,
+            &after,
+            &Presence {
+                present,
+                upgraded: present,
+            },
+        ),
+    ];
+    let firms = pair.map(String::from).into();
+    assert_eq!(
+        verdicts.to_vec(),
+        vec![Verdict::from(Refusal::Capture { firms }); 3]
     );
 }
 

@@ -1,7 +1,9 @@
 //! A small network whose governance the tests drive by hand, one ledger at a time.
 
+mod decisions_form_a_chain;
 mod follower_verifies_each_change;
 mod harmful_edits_are_refused;
+mod no_firm_wears_the_others_down;
 mod only_endorsed_edits_take_effect;
 mod restarts_need_enough_survivors;
 
@@ -41,10 +43,21 @@ fn edit(firm: &str, serial: u64, change: Change) -> SignedEdit {
         firm: firm.into(),
         serial,
         expiry_ms: u64::MAX,
+        follows: None,
         change,
     }
     .unsigned()
     .signed_by(&key(firm))
+}
+
+fn approved(signed: SignedEdit, admins: &[&str]) -> SignedEdit {
+    admins
+        .iter()
+        .fold(signed, |signed, admin| signed.signed_by(&key(admin)))
+}
+
+fn expel(firms: &[&str]) -> Change {
+    Change::Expel(firms.iter().map(|firm| firm.to_string()).collect())
 }
 
 struct Small {
@@ -52,6 +65,7 @@ struct Small {
     governance: Governance,
     sequence: u64,
     now_ms: u64,
+    window: u64,
 }
 
 impl Small {
@@ -70,6 +84,7 @@ impl Small {
             governance,
             sequence: 0,
             now_ms: 1000,
+            window: 1,
         }
     }
 
@@ -88,8 +103,17 @@ impl Small {
             self.sequence,
             self.now_ms,
             &notices.into_iter().map(batch).collect::<Vec<_>>(),
-            1,
+            self.window,
         );
+    }
+
+    /// An edit that follows the last decision, signed by its sponsor and all the top firms.
+    fn motion(&self, firm: &str, serial: u64, change: Change) -> SignedEdit {
+        let edit = Edit {
+            follows: self.governance.last_decision(),
+            ..edit(firm, serial, change).edit
+        };
+        approved(edit.unsigned().signed_by(&key(firm)), &TOP)
     }
 
     fn submit(&mut self, signed: &SignedEdit) {

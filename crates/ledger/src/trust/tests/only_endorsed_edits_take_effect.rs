@@ -200,12 +200,6 @@ fn a_new_admin_key_signs_itself_in_and_the_old_one_out() {
     small.enact(&by_old_key.edit.unsigned().signed_by(&key("next")));
 }
 
-fn approved(signed: SignedEdit, admins: &[&str]) -> SignedEdit {
-    admins
-        .iter()
-        .fold(signed, |signed, admin| signed.signed_by(&key(admin)))
-}
-
 #[test]
 fn admitting_and_expelling_need_the_admins_of_a_quorum() {
     let mut small = Small::new();
@@ -220,7 +214,8 @@ fn admitting_and_expelling_need_the_admins_of_a_quorum() {
     small.enact(&approved(admission, &TOP));
     assert!(small.roster().validator(&key("m11-1").public()).is_some());
 
-    let expulsion = edit("m01", 2, Change::Expel("m08".into()));
+    let expulsion = small.motion("m01", 2, expel(&["m08"])).edit;
+    let expulsion = expulsion.unsigned().signed_by(&key("m01"));
     assert_eq!(small.check(&expulsion), Err(EditError::NoQuorumOfAdmins));
     let by_the_expelled = edit("m08", 1, trust(6, &TOP));
     small.submit(&by_the_expelled);

@@ -65,14 +65,12 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
 pub(super) async fn recovery_info(api: Context) -> Result<Response, Failure> {
     let (applied, governance) = api.handle.governance().await?;
     let taken = governance.motions().get(RESTART_SPONSOR);
-    // A second plan must outrank the first, which stays installed.
-    let installed = api.handle.view().borrow().restarts.last_serial();
     let info = RecoveryInfo {
         network: api.network,
         applied,
         map: governance.roster().map().clone(),
         safety_margin: governance.rulebook().charter.safety_margin,
-        last_restart: taken.map_or(0, |motion| motion.edit.serial).max(installed),
+        last_restart: taken.map_or(0, |motion| motion.edit.serial),
     };
     api.download_json(0, &info)
 }

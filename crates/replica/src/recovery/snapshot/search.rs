@@ -173,6 +173,9 @@ impl Search {
         let Some(map) = edit.leading_to(roster.map(), header).filter(|_| is_proved) else {
             return Ok(false);
         };
+        if !cx.config.restarts.allow(edit) {
+            return Err(Halt::RestartNotInstalled(edit.id()));
+        }
         // Whoever comes from an older map after us needs the same proof.
         cx.disk.append_seals(header.sequence, &seals)?;
         self.later_map = Some(LaterMap {

@@ -92,7 +92,7 @@ function change({ trust, put_node, retire_node, rotate_admin, admit, expel, amen
   if (trust) return `to need ${inWords(trust)}`;
   if (put_node) return `to run ${put_node.name} as a ${put_node.role} at ${put_node.address}`;
   if (rotate_admin) return ["to change its admin key to ", shortCode(rotate_admin)];
-  return retire_node ? `to retire ${retire_node}` : admit ? `to admit ${admit.name}` : `to expel ${expel}`;
+  return retire_node ? `to retire ${retire_node}` : admit ? `to admit ${admit.name}` : `to expel ${list(expel)}`;
 }
 
 function edit(it) {
