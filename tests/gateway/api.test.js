@@ -34,9 +34,10 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
     });
     after(() => site?.close());
 
+    // Only a refusal that is recorded under the key (422) may say that the key has not paid. Nor does a bad token end anything.
     const refuses = async (sent, status, code) => {
       const reply = await sent;
-      assert.deepEqual([reply.status, reply.body.code, reply.body.retry], [status, code, false], JSON.stringify(reply.body));
+      assert.deepEqual([reply.status, reply.body.code, reply.body.retry, reply.body.unpaid], [status, code, [401, 403].includes(status), status === 422], JSON.stringify(reply.body));
     };
     const toKes = (from, to, amount, more) => ({ ...usd(from, to, amount), firm: "east", payee_asset: "KES", ...more });
 

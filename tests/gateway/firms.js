@@ -180,9 +180,15 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
     return Object.fromEntries(balances.map(({ asset, amount }) => [asset, amount]));
   }
 
+  /** Looks at the alarms, of which there must be some, and clears them. */
+  async resume() {
+    const { stdout } = await trellis("gateway", "resume", this.config).catch((error) => error);
+    await trellis("gateway", "resume", this.config, "--seen", stdout.match(/--seen (\w+)/)[1]);
+  }
+
   /** What `trellis gateway reconcile` reports, with its exit code. */
-  reconcile(day) {
-    return trellis("gateway", "reconcile", this.config, "--json", ...(day ? ["--day", day] : [])).then(
+  reconcile(day, ...options) {
+    return trellis("gateway", "reconcile", this.config, "--json", ...(day ? ["--day", day] : []), ...options).then(
       (printed) => ({ ...JSON.parse(printed), exitCode: 0 }),
       (error) => (error.stdout ? { ...JSON.parse(error.stdout), exitCode: error.code } : Promise.reject(error)),
     );

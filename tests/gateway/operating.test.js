@@ -36,6 +36,8 @@ test("from an old backup, or from the seed and the ids alone, every balance come
     await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
     assert.deepEqual([await firm.balances("old"), await firm.balances("new")], [{ USD: "6.00" }, { USD: "4.00" }]);
     assert.equal((await firm.receiver.expect("spend.unknown", () => true)).amount, "-4.00");
+    assert.equal((await firm.reconcile()).exitCode, 1);
+    await firm.resume();
     assert.equal((await firm.reconcile()).exitCode, 0);
   }
   assert.deepEqual(firm.receiver.faults, []);

@@ -179,7 +179,12 @@ export async function startPostgres(site, name, settings = []) {
   const start = () => eventually(`${name} is up`, () => (server.isRunning || server.start(), execute("SELECT 1")));
   await start();
   const query = async (sql) => JSON.parse(await execute(`SELECT COALESCE(json_agg(found), '[]') FROM (${sql}) AS found`));
-  return { name, location, execute, query, start, kill: () => server.kill(), server };
+  /** Makes a backup, and returns the function that restores it. */
+  const dump = async () => {
+    await run(join(bin, "pg_dump"), ["-Fc", "-f", `${data}.dump`, location]);
+    return () => run(join(bin, "pg_restore"), ["--clean", "--single-transaction", "-d", location, `${data}.dump`]);
+  };
+  return { name, location, execute, query, dump, start, kill: () => server.kill(), server };
 }
 
 export function sqliteFile(site, name) {

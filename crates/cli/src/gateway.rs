@@ -1,5 +1,7 @@
 //! `trellis gateway`: setting up a firm's gateway, running it, and working on its books.
 
+mod office;
+
 use std::fs::OpenOptions;
 use std::io::{self, IsTerminal, Write};
 use std::net::SocketAddr;
@@ -14,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use trellis_gateway::config::{Config, Scope, Token};
-use trellis_gateway::{Certificate, Coverage, CustomerDetails, Day, Reconciliation};
+use trellis_gateway::{Certificate, CustomerDetails, Day, Office};
 use trellis_ledger::{Hash, PublicKey};
 use trellis_node::key_file;
 
@@ -62,6 +64,29 @@ enum Command {
         day: Option<Day>,
         #[arg(long)]
         json: bool,
+        /// CSV with the column id, from the firm's own records. It finds money of customers that the books lack
+        #[arg(long, value_name = "FILE")]
+        customers: Option<PathBuf>,
+    },
+    /// Read old ledgers again, and credit what was paid to customers while the books lacked them
+    Rescan {
+        config: PathBuf,
+        /// A ledger from before the first payment that was missed. A node must still hold all later ones
+        #[arg(long, value_name = "LEDGER", default_value_t = 0)]
+        after: u64,
+    },
+    /// Show why the books have stopped paying, and then let them go on
+    Resume {
+        config: PathBuf,
+        /// The code that this command printed with the alarms
+        #[arg(long, value_name = "CODE")]
+        seen: Option<String>,
+    },
+    /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
+    Move {
+        config: PathBuf,
+        /// A postgres:// URL
+        to: String,
     },
 }
 
@@ -125,12 +150,29 @@ pub fn run(args: Args) -> Result<ExitCode> {
             scopes,
         }) => add_token(&config, &name, &scopes)?,
         Some(Command::Import { config, file }) => block_on(import(&Config::load(&config)?, &file))?,
-        Some(Command::Reconcile { config, day, json }) => {
-            return block_on(reconcile(
-                &Config::load(&config)?,
-                day.unwrap_or_else(Day::today),
-                json,
-            ));
+        Some(Command::Reconcile {
+            config,
+            day,
+            json,
+            customers,
+        }) => {
+            let day = day.unwrap_or_else(Day::today);
+            return in_office(&config, async |office| {
+                office::reconcile(office, day, json, customers.as_deref()).await
+            });
+        }
+        Some(Command::Rescan { config, after }) => {
+            in_office(&config, async |office| office::rescan(office, after).await)?
+        }
+        Some(Command::Resume { config, seen }) => {
+            return in_office(&config, async |office| office::resume(office, seen).await);
+        }
+        Some(Command::Move { config, to }) => {
+            in_office(&config, async |office| Ok(office.move_books(&to).await?))?;
+            println!(
+                "The books have moved. Set `database` in {} to that URL, and start the gateway.",
+                config.display()
+            );
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -138,6 +180,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Runtime::new()?.block_on(work)
+}
+
+fn in_office<T>(config: &Path, work: impl AsyncFnOnce(&Office) -> Result<T>) -> Result<T> {
+    let config = Config::load(config)?;
+    block_on(async { work(&trellis_gateway::open_office(&config).await?).await })
 }
 
 fn serve(config: &Path, stop_with_stdin: bool) -> Result<()> {
@@ -299,46 +346,4 @@ async fn import(config: &Config, file: &Path) -> Result<()> {
         print!("{}", String::from_iter(printed));
     }
     Ok(())
-}
-
-async fn reconcile(config: &Config, day: Day, json: bool) -> Result<ExitCode> {
-    let report = trellis_gateway::open_office(config)
-        .await?
-        .reconcile(day, Coverage::Everyone)
-        .await?;
-    if json {
-        println!("{}", serde_json::to_string_pretty(&report)?);
-    } else {
-        print_report(&report);
-    }
-    Ok(if report.balanced {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    })
-}
-
-fn print_report(report: &Reconciliation) {
-    for line in &report.assets {
-        println!(
-            "{}: {} + {} - {} = {}",
-            line.asset, line.opening, line.credits, line.debits, line.closing
-        );
-    }
-    for found in &report.differences {
-        let whose = found.customer.as_deref().unwrap_or("all customers");
-        println!(
-            "{whose}, {}: {} {} in the books, {} on the ledger",
-            found.what, found.books, found.asset, found.ledger
-        );
-    }
-    let verdict = if report.balanced {
-        "match"
-    } else {
-        "do NOT match"
-    };
-    println!(
-        "The books of {} {verdict} the ledger, as of ledger {}. Customers checked: {}",
-        report.day, report.ledger, report.customers_checked
-    );
 }

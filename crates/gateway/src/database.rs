@@ -6,8 +6,9 @@
 mod cell;
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde::de::IgnoredAny;
@@ -140,6 +141,32 @@ impl Database {
             general: open(GENERAL_CONNECTIONS),
             reports: open(REPORT_CONNECTIONS),
         })
+    }
+
+    pub fn is_postgres(&self) -> bool {
+        matches!(self.general, Either::Postgres(_))
+    }
+
+    /// Differs for a copy of an SQLite file, and for a `table` that has been restored from a dump. It stays the same
+    /// for a replica, and so also for a backup of a server's own files.
+    pub async fn identity(&self, session: &mut Session, table: &str) -> Result<String> {
+        let Either::Sqlite(pool) = &self.general else {
+            let sql = format!(
+                "SELECT system_identifier || ' ' || '{table}'::regclass::oid FROM pg_control_system()"
+            );
+            return Ok(session.one::<(String,)>(&sql, vec![]).await?.0);
+        };
+        let file =
+            std::fs::metadata(pool.connect_options().get_filename()).map_err(sqlx::Error::Io)?;
+        let born = file
+            .created()
+            .ok()
+            .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(format!(
+            "{} {}",
+            file.ino(),
+            born.unwrap_or_default().as_nanos()
+        ))
     }
 
     /// For single statements that only read.
@@ -400,7 +427,12 @@ impl Session {
     }
 
     /// After an error here, the transaction may or may not have been committed.
-    pub async fn commit(self) -> Result<()> {
+    pub async fn commit(mut self) -> Result<()> {
+        // The commit checks the foreign keys, row by row. Under our other settings each check would be planned anew.
+        if let Either::Postgres(Link::Transaction(_)) = self.link {
+            self.execute("SET LOCAL plan_cache_mode = force_generic_plan", vec![])
+                .await?;
+        }
         on_either!(self.link, link => if let Link::Transaction(transaction) = link {
             let committed = tokio::time::timeout(self.time_limit, transaction.commit()).await;
             committed.map_err(|_| DatabaseError::Silent)??;

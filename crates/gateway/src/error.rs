@@ -13,9 +13,11 @@ const MAX_MESSAGE_CHARS: usize = 400;
 #[error("{message}")]
 pub struct ApiError {
     pub code: ErrorCode,
-    /// If true, the outcome is open: send the same request again, with the same idempotency key. If false, this
-    /// request has moved no money and never will.
+    /// If true, the same request may succeed later: send it again, with the same idempotency key.
     pub retry: bool,
+    /// If true, the refusal is recorded under the idempotency key, which has moved no money and never will. Only then is
+    /// it safe to use a new key. If false, the error says nothing about earlier requests with that key.
+    pub unpaid: bool,
     /// What is wrong and what to do about it, for people.
     pub message: String,
 }
@@ -54,6 +56,8 @@ pub enum ErrorCode {
     PartnerUnavailable,
     /// The database or the ledger is out of reach, or the gateway is overloaded.
     TryLater,
+    /// The books may be out of date, and nothing is paid until an operator has looked.
+    Paused,
 }
 
 impl ErrorCode {
@@ -68,7 +72,7 @@ impl ErrorCode {
             KeyReused | PhoneTaken | FundsInUse => 409,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
             | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
-            PartnerUnavailable | TryLater => 503,
+            PartnerUnavailable | TryLater | Paused => 503,
         }
     }
 
@@ -78,19 +82,19 @@ impl ErrorCode {
         let printable = message.chars().filter(|letter| !letter.is_control());
         ApiError {
             code: self,
+            // A token may have been revoked since the first attempt, whose outcome is then still open.
             retry: matches!(
                 self,
-                Self::FundsInUse | Self::PartnerUnavailable | Self::TryLater
+                Self::FundsInUse
+                    | Self::PartnerUnavailable
+                    | Self::TryLater
+                    | Self::Paused
+                    | Self::Unauthorized
+                    | Self::Forbidden
             ),
+            unpaid: false,
             message: printable.take(MAX_MESSAGE_CHARS).collect(),
         }
-    }
-}
-
-impl ApiError {
-    pub(crate) fn not_in_sync() -> ApiError {
-        ErrorCode::TryLater
-            .because("the gateway has seen no sealed ledger lately; send the same request again")
     }
 }
 

@@ -18,7 +18,7 @@
 //! | `partners` | Asks other firms' gateways, and checks who answers |
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
 //! | `webhooks` | Delivers events |
-//! | `office` | Reconciles the books with the ledger |
+//! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
 //! | `service` | Starts all of the above |
@@ -45,9 +45,10 @@ mod submitter;
 mod webhooks;
 
 pub use api::openapi;
+pub use books::Alarms;
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
-pub use model::{Balance, CustomerDetails, Day, Rate, Reconciliation};
+pub use model::{Balance, CustomerDetails, Day, Entry, Rate, Reconciliation};
 pub use office::{Coverage, Office};
 pub use partners::Certificate;
 pub use service::{open_office, serve};

@@ -18,6 +18,7 @@ pub struct Metrics {
     pub webhooks_taken: Counter,
     pub webhooks_failed: Counter,
     pub database_up: Gauge,
+    pub alarms: Gauge,
     pub ledger: Gauge,
     pub ledger_age_seconds: Gauge,
     pub pending_payments: Gauge,
@@ -86,6 +87,12 @@ impl Metrics {
                 all,
                 "database_up",
                 "Whether the gauges below are fresh",
+                Gauge::default(),
+            ),
+            alarms: add(
+                all,
+                "alarms",
+                "While there are any, nothing is paid",
                 Gauge::default(),
             ),
             ledger: add(

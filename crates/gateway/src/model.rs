@@ -240,8 +240,10 @@ pub struct Status {
     /// The last ledger in the books.
     pub ledger: u64,
     pub close_time_ms: u64,
-    /// Whether that ledger is recent enough for the gateway to take payments.
+    /// Whether the gateway takes payments: that ledger is recent enough, and there is no alarm.
     pub in_sync: bool,
+    /// Signs that the books are out of date. `trellis gateway resume` shows them.
+    pub alarms: u64,
     pub pending_payments: u64,
     pub pending_webhooks: u64,
 }
@@ -323,6 +325,8 @@ pub struct Reconciliation {
     pub complete: bool,
     /// At most 1,000.
     pub differences: Vec<Difference>,
+    /// Signs that the books are out of date, which no operator has cleared yet. At most 1,000.
+    pub alarms: Vec<String>,
 }
 
 /// All customers' money in one asset.

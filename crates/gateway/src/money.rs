@@ -54,6 +54,10 @@ impl Assets {
         known.extend(all.into_iter().skip(count));
     }
 
+    pub fn has(&self, asset: AssetId) -> bool {
+        usize::from(asset) < self.0.read().len()
+    }
+
     pub fn id(&self, code: &str) -> Result<AssetId, ApiError> {
         let position = self.0.read().iter().position(|asset| asset.code == code);
         position.map(|position| position as AssetId).ok_or_else(|| {
@@ -70,7 +74,7 @@ impl Assets {
 
     /// For money that a request or a partner names.
     pub fn check(&self, money: Money) -> Result<Money, ApiError> {
-        if usize::from(money.asset) < self.0.read().len() && money.units > 0 {
+        if self.has(money.asset) && money.units > 0 {
             return Ok(money);
         }
         Err(ErrorCode::BadRequest

@@ -11,10 +11,13 @@ use trellis_client::wallet::{Nodes, parse_amount};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::{AssetId, PublicKey};
 
-use crate::books::{Books, Holder, RateRow};
-use crate::error::{ApiError, ErrorCode};
-use crate::model::{Balance, CustomerDetails, Day, Difference, Positions, Rate, Reconciliation};
-use crate::money::RATE_DECIMALS;
+use crate::books::{Alarms, AppliedLedger, Books, Holder, RateRow, Rescan};
+use crate::database::Database;
+use crate::error::{ApiError, ErrorCode, SetupError};
+use crate::model::{
+    Balance, CustomerDetails, Day, Difference, Entry, Positions, Rate, Reconciliation,
+};
+use crate::money::{Assets, RATE_DECIMALS};
 
 const CUSTOMERS_IN_A_PAGE: usize = 2_000;
 const CHECKS_AT_ONCE: usize = 8;
@@ -22,10 +25,12 @@ const MAX_DIFFERENCES: usize = 1_000;
 
 /// Whose balances are compared with a node's.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Coverage {
+pub enum Coverage<'a> {
     /// The first 2,000 customers with an entry that day, which is quick enough for a page.
     Active,
-    Everyone,
+    /// All in the books, and these ids from the firm's own records. A key follows from an id and cannot be recognised
+    /// without it, so only this finds the money of a customer whom the books have lost.
+    EveryoneAnd(&'a [String]),
 }
 
 pub struct Office {
@@ -68,11 +73,9 @@ impl Office {
         let assets = self.books.assets();
         let rate = parse_amount(rate, RATE_DECIMALS)
             .map_err(|error| ErrorCode::BadRequest.because(error))?;
-        let row = RateRow {
-            buys: assets.id(buys)?,
-            sells: assets.id(sells)?,
-            rate,
-        };
+        let read = |assets: &Assets| Ok((assets.id(buys)?, assets.id(sells)?));
+        let (buys, sells) = self.books.with_assets(read).await?;
+        let row = RateRow { buys, sells, rate };
         if row.buys == row.sells || i64::try_from(rate).is_err() {
             return Err(ErrorCode::BadRequest
                 .because("a rate is between two different assets, and below nine billion"));
@@ -84,7 +87,7 @@ impl Office {
     pub async fn reconcile(
         &self,
         day: Day,
-        coverage: Coverage,
+        coverage: Coverage<'_>,
     ) -> Result<Reconciliation, ApiError> {
         let totals = self.books.day_totals(day).await?;
         let (mut differences, mut checked, mut after) = (totals.differences, 0, String::new());
@@ -101,24 +104,99 @@ impl Office {
                 .map(|holder| holder.id.clone())
                 .unwrap_or_default();
             checked += holders.len() as u64;
-            let ledger = self.books.progress().await?.ledger;
-            let checks = stream::iter(holders).map(|holder| self.compare(holder, ledger));
-            differences.extend(checks.buffered(CHECKS_AT_ONCE).try_concat().await?);
-            differences.truncate(MAX_DIFFERENCES);
+            self.compare_all(holders, &mut differences).await?;
             if is_last || coverage == Coverage::Active {
                 break is_last;
             }
         };
+        if let Coverage::EveryoneAnd(ids) = coverage {
+            for ids in ids.chunks(CUSTOMERS_IN_A_PAGE) {
+                let strangers = self.books.strangers(ids).await?;
+                checked += strangers.len() as u64;
+                self.compare_all(strangers, &mut differences).await?;
+            }
+        }
+        let Alarms(mut alarms) = self.books.alarms().await?;
+        alarms.truncate(MAX_DIFFERENCES);
         Ok(Reconciliation {
             day,
             ledger: totals.progress.ledger,
             day_is_over: Day::of(totals.progress.close_time_ms) > day,
-            balanced: differences.is_empty(),
+            balanced: differences.is_empty() && alarms.is_empty(),
             assets: totals.assets,
             customers_checked: checked,
             complete,
             differences,
+            alarms,
         })
+    }
+
+    pub async fn alarms(&self) -> Result<Alarms, SetupError> {
+        Ok(self.books.alarms().await?)
+    }
+
+    /// Lets the books pay again, and says so, if `code` stands for all the alarms that there are.
+    pub async fn resume(&self, code: &str) -> Result<bool, SetupError> {
+        Ok(self.books.clear_alarms(code).await?)
+    }
+
+    /// Reads the ledgers after `ledger` again, posts what the books missed in them, and returns the new entries. It ends
+    /// once it has caught up with the books.
+    pub async fn rescan(&self, ledger: u64) -> Result<Vec<Entry>, SetupError> {
+        let mut rescan = Rescan::after(ledger);
+        let progress = self.books.progress().await?;
+        if progress.hash.is_none() || ledger >= progress.ledger {
+            return Err(SetupError::Config(format!(
+                "the books have posted no ledger after {ledger}; let a gateway run first"
+            )));
+        }
+        loop {
+            let behind = self
+                .books
+                .progress()
+                .await?
+                .ledger
+                .saturating_sub(rescan.ledger());
+            if behind > 0 {
+                self.read_again(&mut rescan, behind).await?;
+            } else if let Some(entries) = self.books.finish_rescan(&rescan).await? {
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// From an SQLite file to the PostgreSQL database at `url`.
+    pub async fn move_books(&self, url: &str) -> Result<(), SetupError> {
+        self.books.move_to(&Database::new(url)?).await
+    }
+
+    async fn read_again(&self, rescan: &mut Rescan, count: u64) -> Result<(), SetupError> {
+        let (first, network) = (rescan.ledger() + 1, self.books.network());
+        let download = |sequence| {
+            self.nodes
+                .ask(move |node| async move { node.ledger(sequence).await })
+        };
+        let mut ledgers = stream::iter(first..first + count)
+            .map(download)
+            .buffered(CHECKS_AT_ONCE);
+        while let Some(ledger) = ledgers.try_next().await? {
+            self.books
+                .rescan(rescan, AppliedLedger::of(ledger, &network))
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn compare_all(
+        &self,
+        holders: Vec<Holder>,
+        differences: &mut Vec<Difference>,
+    ) -> Result<(), ApiError> {
+        let ledger = self.books.progress().await?.ledger;
+        let checks = stream::iter(holders).map(|holder| self.compare(holder, ledger));
+        differences.extend(checks.buffered(CHECKS_AT_ONCE).try_concat().await?);
+        differences.truncate(MAX_DIFFERENCES);
+        Ok(())
     }
 
     pub(crate) async fn positions(&self, day: Day) -> Result<Positions, ApiError> {

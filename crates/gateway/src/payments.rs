@@ -18,7 +18,7 @@ use crate::follower::{Feed, Posting};
 use crate::intake::Intake;
 use crate::keys::Keys;
 use crate::model::*;
-use crate::money::Money;
+use crate::money::{Assets, Money};
 use crate::partners::{Announcement, DeskQuote, LEASE_TIME, Partners};
 
 /// How long a payment waits for its payer's outputs to come back from earlier ones.
@@ -79,11 +79,15 @@ impl Payments {
                 "a reference has at most {MAX_REFERENCE_BYTES} bytes"
             )));
         }
+        let price = self
+            .books
+            .with_assets(|assets| assets.parse(&request.amount, &request.asset))
+            .await?;
         let order = Order::Pay(Pay {
             claim: self.claim(key, request)?,
             kind: PaymentKind::Payment,
             from: request.from.clone(),
-            price: self.books.assets().parse(&request.amount, &request.asset)?,
+            price,
             recipient,
             payee: request.to.clone(),
             firm: None,
@@ -103,7 +107,8 @@ impl Payments {
         wait: Duration,
     ) -> Reply<Payment> {
         let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
-        let (claim, remittance) = (self.claim(key, request)?, self.check(request)?);
+        let claim = self.claim(key, request)?;
+        let remittance = self.books.with_assets(|_| self.check(request)).await?;
         let decision = match self.books.precedent(&claim).await? {
             Some(decision) => decision,
             None => match self.negotiate(&claim, remittance).await {
@@ -138,10 +143,13 @@ impl Payments {
 
     pub async fn quote(&self, request: &QuoteRequest) -> Reply<Quote> {
         let assets = self.books.assets();
-        let (price, payee_asset) = (
-            assets.parse(&request.amount, &request.asset)?,
-            assets.id(&request.payee_asset)?,
-        );
+        let read = |assets: &Assets| {
+            Ok((
+                assets.parse(&request.amount, &request.asset)?,
+                assets.id(&request.payee_asset)?,
+            ))
+        };
+        let (price, payee_asset) = self.books.with_assets(read).await?;
         let quote = self
             .partners()?
             .quote(self.desk(request.desk.as_deref())?, price, payee_asset)

@@ -163,6 +163,7 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
         firm: config.firm.clone(),
         keys: keys.clone(),
         has_webhook: config.webhook.is_some(),
+        started_ms: crate::clock::now_ms(),
     };
     let books = Books::open(
         Database::new(&config.database)?,

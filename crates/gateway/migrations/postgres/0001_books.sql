@@ -2,7 +2,8 @@
 --
 -- Amounts count an asset's smallest unit, times are milliseconds since 1970, and a day is YYYY-MM-DD in UTC, by the
 -- ledgers' close times. The ledger's amounts go up to 2^64 - 1, which is more than a BIGINT holds, so they are NUMERIC.
--- Text that is indexed sorts by its bytes (COLLATE "C"), whatever the server's language.
+-- Text that is indexed sorts by its bytes (COLLATE "C"), whatever the server's language. Foreign keys on a payment's
+-- path are checked at the commit, where that costs a third as much (see `Session::commit`).
 
 -- One row: whose books these are. A transaction that signs locks it.
 CREATE TABLE owner (network TEXT NOT NULL, firm TEXT NOT NULL, gateway_key TEXT NOT NULL, genesis TEXT NOT NULL);
@@ -12,14 +13,20 @@ CREATE UNIQUE INDEX one_owner ON owner ((firm IS NULL));
 CREATE TABLE progress (
     ledger BIGINT NOT NULL CHECK (ledger >= 0),
     hash TEXT,
+    rulebook TEXT NOT NULL,
     close_time_ms BIGINT NOT NULL CHECK (close_time_ms >= 0),
-    output_count BIGINT NOT NULL CHECK (output_count >= 0)
+    output_count BIGINT NOT NULL CHECK (output_count >= 0),
+    -- Identifies the file or the table that this row was written to, which a copy or a restore does not keep.
+    home TEXT
 );
 CREATE UNIQUE INDEX one_progress ON progress ((ledger IS NULL));
 
 -- One row: the trust map that the last ledger left.
 CREATE TABLE trust (ledger BIGINT NOT NULL CHECK (ledger >= 0), map TEXT NOT NULL);
 CREATE UNIQUE INDEX one_trust ON trust ((ledger IS NULL));
+
+-- Signs that the books are out of date. While there is one, nothing is signed.
+CREATE TABLE alarms (what TEXT COLLATE "C" PRIMARY KEY);
 
 CREATE TABLE assets (
     asset BIGINT PRIMARY KEY CHECK (asset BETWEEN 0 AND 65535),
@@ -44,12 +51,12 @@ CREATE TABLE payments (
     request_hash TEXT NOT NULL,
     kind TEXT NOT NULL CHECK (kind IN ('payment', 'remittance', 'exchange')),
     status TEXT NOT NULL CHECK (status IN ('pending', 'confirmed', 'expired')),
-    customer TEXT COLLATE "C" NOT NULL REFERENCES customers,
-    asset BIGINT NOT NULL REFERENCES assets,
+    customer TEXT COLLATE "C" NOT NULL REFERENCES customers INITIALLY DEFERRED,
+    asset BIGINT NOT NULL REFERENCES assets INITIALLY DEFERRED,
     amount NUMERIC(20) NOT NULL CHECK (amount BETWEEN 1 AND 18446744073709551615),
     payee TEXT NOT NULL,
     firm TEXT,
-    received_asset BIGINT NOT NULL REFERENCES assets,
+    received_asset BIGINT NOT NULL REFERENCES assets INITIALLY DEFERRED,
     received_amount NUMERIC(20) NOT NULL CHECK (received_amount BETWEEN 1 AND 18446744073709551615),
     ledger_payment TEXT NOT NULL,
     created_ms BIGINT NOT NULL CHECK (created_ms >= 0),
@@ -62,7 +69,7 @@ CREATE TABLE refusals (id TEXT COLLATE "C" PRIMARY KEY, request_hash TEXT NOT NU
 
 -- The signed bytes of each pending payment. With a quote, they still lack the signature of that quote's desk.
 CREATE TABLE outbox (
-    id TEXT COLLATE "C" PRIMARY KEY REFERENCES payments,
+    id TEXT COLLATE "C" PRIMARY KEY REFERENCES payments INITIALLY DEFERRED,
     signed TEXT NOT NULL,
     quote TEXT,
     created_ms BIGINT NOT NULL CHECK (created_ms >= 0),
@@ -74,10 +81,10 @@ CREATE INDEX outbox_by_expiry ON outbox (expires_ms);
 -- follower finds that payment applied or expired.
 CREATE TABLE outputs (
     number BIGINT PRIMARY KEY CHECK (number >= 0),
-    customer TEXT COLLATE "C" NOT NULL REFERENCES customers,
-    asset BIGINT NOT NULL REFERENCES assets,
+    customer TEXT COLLATE "C" NOT NULL REFERENCES customers INITIALLY DEFERRED,
+    asset BIGINT NOT NULL REFERENCES assets INITIALLY DEFERRED,
     amount NUMERIC(20) NOT NULL CHECK (amount BETWEEN 1 AND 18446744073709551615),
-    held_by TEXT COLLATE "C" REFERENCES payments,
+    held_by TEXT COLLATE "C" REFERENCES payments INITIALLY DEFERRED,
     held_until_ms BIGINT NOT NULL CHECK (held_until_ms >= 0),
     CONSTRAINT only_a_payment_holds_for_ever CHECK ((held_by IS NOT NULL) = (held_until_ms = 9223372036854775807))
 );
@@ -98,16 +105,16 @@ CREATE INDEX announcements_unpaid ON announcements (expires_ms) WHERE ledger IS 
 
 -- What each payment in the ledger did to each customer's balance of each asset.
 CREATE TABLE entries (
-    customer TEXT COLLATE "C" NOT NULL REFERENCES customers,
+    customer TEXT COLLATE "C" NOT NULL REFERENCES customers INITIALLY DEFERRED,
     ledger BIGINT NOT NULL CHECK (ledger > 0),
     place BIGINT NOT NULL CHECK (place >= 0),
-    asset BIGINT NOT NULL REFERENCES assets,
+    asset BIGINT NOT NULL REFERENCES assets INITIALLY DEFERRED,
     amount NUMERIC(20) NOT NULL CHECK (abs(amount) BETWEEN 1 AND 18446744073709551615),
     kind TEXT NOT NULL,
     day TEXT COLLATE "C" NOT NULL CHECK (day LIKE '____-__-__'),
     close_time_ms BIGINT NOT NULL CHECK (close_time_ms >= 0),
     ledger_payment TEXT NOT NULL,
-    payment TEXT COLLATE "C" REFERENCES payments,
+    payment TEXT COLLATE "C" REFERENCES payments INITIALLY DEFERRED,
     counterparty TEXT,
     firm TEXT COLLATE "C",
     reference TEXT NOT NULL,
@@ -124,7 +131,7 @@ CREATE INDEX entries_by_day ON entries (day);
 -- Customers' outputs that each day's ledgers created, less those that they spent. Entries must add up to the same.
 CREATE TABLE ledger_days (
     day TEXT COLLATE "C" NOT NULL CHECK (day LIKE '____-__-__'),
-    asset BIGINT NOT NULL REFERENCES assets,
+    asset BIGINT NOT NULL REFERENCES assets INITIALLY DEFERRED,
     amount NUMERIC(20) NOT NULL,
     PRIMARY KEY (day, asset)
 );

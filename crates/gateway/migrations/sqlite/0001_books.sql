@@ -10,13 +10,17 @@ CREATE UNIQUE INDEX one_owner ON owner ((firm IS NULL));
 CREATE TABLE progress (
     ledger INTEGER NOT NULL CHECK (ledger >= 0),
     hash TEXT,
+    rulebook TEXT NOT NULL,
     close_time_ms INTEGER NOT NULL CHECK (close_time_ms >= 0),
-    output_count INTEGER NOT NULL CHECK (output_count >= 0)
+    output_count INTEGER NOT NULL CHECK (output_count >= 0),
+    home TEXT
 ) STRICT;
 CREATE UNIQUE INDEX one_progress ON progress ((ledger IS NULL));
 
 CREATE TABLE trust (ledger INTEGER NOT NULL CHECK (ledger >= 0), map TEXT NOT NULL) STRICT;
 CREATE UNIQUE INDEX one_trust ON trust ((ledger IS NULL));
+
+CREATE TABLE alarms (what TEXT PRIMARY KEY) STRICT;
 
 CREATE TABLE assets (
     asset INTEGER PRIMARY KEY CHECK (asset BETWEEN 0 AND 65535),

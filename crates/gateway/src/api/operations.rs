@@ -6,6 +6,7 @@ use axum::response::IntoResponse;
 
 use super::extract::{Caller, InPath};
 use super::state::{Api, Reply, Shared};
+use crate::books::Standing;
 use crate::clock::now_ms;
 use crate::config::Scope;
 use crate::error::ApiError;
@@ -59,13 +60,18 @@ pub async fn get_status(api: Shared, caller: Caller) -> Reply<Status> {
 }
 
 pub async fn status(api: &Api) -> Result<Status, ApiError> {
-    let (progress, backlog) = (api.books.progress().await?, api.books.backlog().await?);
+    let Standing {
+        progress,
+        readiness,
+    } = api.books.standing(now_ms()).await?;
+    let backlog = api.books.backlog().await?;
     Ok(Status {
         firm: api.firm.clone(),
         network: api.books.network(),
         ledger: progress.ledger,
         close_time_ms: progress.close_time_ms,
-        in_sync: api.books.is_in_sync(&progress, now_ms()),
+        in_sync: readiness.is_ok(),
+        alarms: backlog.alarms,
         pending_payments: backlog.payments,
         pending_webhooks: backlog.webhooks,
     })
@@ -77,10 +83,8 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
 #[utoipa::path(get, path = "/ready", tag = "operations", security(()),
     responses((status = 200, description = "The database answers, and the books are in sync", body = String)))]
 pub async fn get_ready(api: Shared) -> Result<&'static str, ApiError> {
-    if api.books.is_in_sync(&api.books.progress().await?, now_ms()) {
-        return Ok("ready\n");
-    }
-    Err(ApiError::not_in_sync())
+    api.books.standing(now_ms()).await?.readiness?;
+    Ok("ready\n")
 }
 
 /// Metrics for Prometheus
@@ -92,6 +96,7 @@ pub async fn get_metrics(api: Shared, caller: Caller) -> Result<impl IntoRespons
     let (metrics, status) = (&api.metrics, status(&api).await);
     metrics.database_up.set(status.is_ok().into());
     if let Ok(status) = status {
+        metrics.alarms.set(status.alarms as i64);
         metrics.ledger.set(status.ledger as i64);
         metrics
             .ledger_age_seconds

@@ -84,7 +84,12 @@ fn reconciliation_body(report: &Reconciliation) -> Markup {
                 }
             }
         }))
-        @if !report.balanced { (differences(&report.differences)) }
+        @if !report.differences.is_empty() { (differences(&report.differences)) }
+        @if !report.alarms.is_empty() {
+            h2 { "Alarms" }
+            p { "Nothing is paid until an operator has run " code { "trellis gateway resume" } "." }
+            ul { @for alarm in &report.alarms { li { (alarm) } } }
+        }
     }
 }
 

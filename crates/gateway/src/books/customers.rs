@@ -1,11 +1,14 @@
 //! Customers, their balances and their history, and the other small things that need no lock.
 
+use std::collections::HashSet;
+
 use trellis_client::api::Address;
 use trellis_ledger::AssetId;
 
 use super::Books;
 use super::rows::{
-    ANNOUNCEMENT_REFERENCE, AnnouncementRow, CustomerRow, EntryRow, PaymentRow, RateRow,
+    ANNOUNCEMENT_REFERENCE, AnnouncementRow, CUSTOMER_ID, CustomerRow, EntryRow, Holder,
+    PaymentRow, RateRow,
 };
 use crate::database::{Cell, Param, Result};
 use crate::error::{ApiError, ErrorCode};
@@ -72,6 +75,22 @@ impl Books {
             .await?)
     }
 
+    /// Those of `ids` that the books have no customer for, with the addresses that they would have.
+    pub async fn strangers(&self, ids: &[String]) -> Result<Vec<Holder>> {
+        let mut session = self.database.read().await?;
+        let known: Vec<Holder> = session.select(CUSTOMER_ID, ids.iter().collect()).await?;
+        let known = HashSet::<String>::from_iter(known.into_iter().map(|holder| holder.id));
+        let holder = |id: &String| Holder {
+            id: id.clone(),
+            address: Address(self.keys.customer(id).public()),
+        };
+        Ok(ids
+            .iter()
+            .filter(|id| !known.contains(*id))
+            .map(holder)
+            .collect())
+    }
+
     pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
         let mut session = self.database.read().await?;
         let (amount, held) = (session.sum("true"), session.sum("held_by IS NOT NULL"));
@@ -80,6 +99,8 @@ impl Books {
              WHERE customer = $1 GROUP BY asset, code ORDER BY code"
         );
         let rows: Vec<BalanceRow> = session.query(&sql, vec![customer.into()]).await?;
+        self.load_names(&mut session, rows.iter().map(|row| row.asset).collect())
+            .await?;
         let show = |row: BalanceRow| Balance {
             asset: self.assets.code(row.asset),
             amount: self.assets.format(row.asset, row.amount),
@@ -108,6 +129,8 @@ impl Books {
         let mut rows: Vec<EntryRow> = session.query(sql, params).await?;
         let next = (rows.len() > limit).then(|| rows[limit - 1].cursor());
         rows.truncate(limit);
+        self.load_names(&mut session, rows.iter().map(|row| row.asset).collect())
+            .await?;
 
         let received = rows
             .iter()
@@ -130,11 +153,16 @@ impl Books {
     }
 
     pub async fn payment(&self, id: &str) -> Result<Option<PaymentRow>> {
-        self.database
-            .read()
-            .await?
+        let mut session = self.database.read().await?;
+        let row: Option<PaymentRow> = session
             .first("SELECT * FROM payments WHERE id = $1", vec![id.into()])
-            .await
+            .await?;
+        let assets = row
+            .iter()
+            .flat_map(|row| [row.asset, row.received_asset])
+            .collect();
+        self.load_names(&mut session, assets).await?;
+        Ok(row)
     }
 
     /// It is committed before the sender learns where to pay, so the follower knows it before any ledger can pay it.
@@ -146,14 +174,16 @@ impl Books {
     }
 
     pub async fn rates(&self) -> Result<Vec<RateRow>> {
-        self.database
-            .read()
-            .await?
+        let mut session = self.database.read().await?;
+        let rows: Vec<RateRow> = session
             .query(
                 "SELECT * FROM rates WHERE rate > 0 ORDER BY buys, sells",
                 vec![],
             )
-            .await
+            .await?;
+        let assets = rows.iter().flat_map(|row| [row.buys, row.sells]).collect();
+        self.load_names(&mut session, assets).await?;
+        Ok(rows)
     }
 
     pub async fn rate(&self, buys: AssetId, sells: AssetId) -> Result<Option<u64>> {

@@ -9,8 +9,11 @@
 //! outputs that those held, and adds new ones. Only a spend by someone else with the seed takes a free output away, and
 //! a payment signed for that output then simply expires. On SQLite every transaction excludes all others.
 
+mod alarms;
+mod assets;
 mod coins;
 mod customers;
+mod moving;
 mod orders;
 mod posting;
 mod queues;
@@ -20,15 +23,17 @@ mod rows;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use trellis_ledger::trust::TrustMap;
-use trellis_ledger::{Genesis, Hash, PublicKey, Rulebook};
+use trellis_ledger::{Genesis, Hash, PublicKey};
 
+pub use self::alarms::{Alarms, Standing};
 pub use self::orders::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient};
-pub use self::posting::{Applied, AppliedLedger};
+pub use self::posting::{AppliedLedger, Rescan};
 pub use self::rows::{
     AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, PaymentRow, Progress, RateRow,
 };
@@ -36,9 +41,6 @@ use crate::SetupError;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
 use crate::money::{AssetName, Assets};
-
-/// Well above the few seconds for which a network with nothing to do closes no ledger.
-const MAX_LAG_MS: u64 = 30_000;
 
 pub struct Books {
     database: Database,
@@ -48,6 +50,9 @@ pub struct Books {
     assets: Assets,
     /// Whether to record events for a webhook.
     has_webhook: bool,
+    started_ms: u64,
+    /// The furthest that this gateway has seen the books come.
+    furthest_ledger: AtomicU64,
 }
 
 /// Whose books a gateway expects to find.
@@ -56,6 +61,8 @@ pub struct Owner {
     pub firm: String,
     pub keys: Arc<Keys>,
     pub has_webhook: bool,
+    /// It signs nothing until the books have a ledger that closed since.
+    pub started_ms: u64,
 }
 
 /// Where new books begin.
@@ -124,28 +131,9 @@ impl Books {
             genesis,
             network: owner.network,
             has_webhook: owner.has_webhook,
+            started_ms: owner.started_ms,
+            furthest_ledger: AtomicU64::new(0),
         })
-    }
-
-    pub fn assets(&self) -> &Assets {
-        &self.assets
-    }
-
-    /// Adds the assets of a proven rulebook that the books lack.
-    pub async fn add_assets(&self, rulebook: &Rulebook) -> Result<()> {
-        let all = AssetName::all_of(rulebook);
-        let mut session = self.database.transaction().await?;
-        lock_for_posting(&mut session).await?;
-        session
-            .upsert("assets", &all, "ON CONFLICT DO NOTHING")
-            .await?;
-        session.commit().await?;
-        self.assets.extend_to(all);
-        Ok(())
-    }
-
-    pub fn first_rulebook_hash(&self) -> Hash {
-        self.genesis.rulebook().hash()
     }
 
     pub fn network(&self) -> Hash {
@@ -157,12 +145,6 @@ impl Books {
         self.genesis.charter.max_lifetime_ms / 2
     }
 
-    /// Books that are far behind may lack deposits, and payments signed then could expire unseen.
-    pub fn is_in_sync(&self, progress: &Progress, now_ms: u64) -> bool {
-        let gap_ms = self.genesis.charter.ledger_ms.saturating_add(MAX_LAG_MS);
-        now_ms.saturating_sub(progress.close_time_ms) <= gap_ms
-    }
-
     pub async fn progress(&self) -> Result<Progress> {
         self.database
             .read()
@@ -171,12 +153,17 @@ impl Books {
             .await
     }
 
-    /// How far the books have come, and the trust map at that point.
+    /// How far the books have come, and the trust map at that point. A follower asks whenever it starts again,
+    /// which it has to after a restore, so this is where one is noticed.
     pub async fn bookmark(&self) -> Result<(Progress, Trust)> {
         let mut session = self.database.transaction().await?;
         let progress = lock_for_posting(&mut session).await?;
         let TrustRow { ledger, map } = session.one("SELECT * FROM trust", vec![]).await?;
+        self.check_for_restore(&mut session).await?;
+        self.reload_assets(&mut session).await?;
         session.commit().await?;
+        self.furthest_ledger
+            .store(progress.ledger, Ordering::Release);
         Ok((
             progress,
             Trust {
@@ -185,16 +172,6 @@ impl Books {
             },
         ))
     }
-}
-
-/// Excludes other transactions that sign, until this one ends. Ledgers may be posted meanwhile, so whatever it reads
-/// from now on is at least as new as the progress that it returns.
-async fn lock_for_signing(session: &mut Session) -> Result<Progress> {
-    let sql = session.either(
-        "SELECT progress.* FROM progress, owner FOR UPDATE OF owner",
-        "SELECT * FROM progress",
-    );
-    session.one(sql, vec![]).await
 }
 
 /// Excludes other transactions that post, until this one ends.
@@ -238,7 +215,8 @@ async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<O
         gateway_key: owner.keys.identity().public(),
         genesis: to_text(&opening.genesis),
     };
-    let assets = AssetName::all_of(&opening.genesis.rulebook());
+    let rulebook = opening.genesis.rulebook();
+    let assets = AssetName::all_of(&rulebook);
     session.insert("owner", &[&row]).await?;
     session.insert("assets", &assets).await?;
     session
@@ -246,6 +224,7 @@ async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<O
             "progress",
             &[Progress {
                 ledger: opening.ledger,
+                rulebook: rulebook.hash(),
                 ..Progress::default()
             }],
         )

@@ -3,28 +3,55 @@
 //! Outputs, entries, payments' outcomes, webhook events and the follower's cursor all change together. So a ledger is
 //! posted exactly once, whichever gateway gets to it first and whenever that one dies.
 
+mod rescan;
+
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use serde::Serialize;
 use trellis_client::api::Address;
-use trellis_ledger::{AssetId, Hash, Header, Output, Payment, PublicKey};
+use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 
+pub use self::rescan::Rescan;
 use super::rows::*;
-use super::{Books, Trust, lock_for_posting, save_trust};
+use super::{Books, Trust, alarms, lock_for_posting, save_trust};
 use crate::clock::timestamp;
 use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::model::{Day, EntryKind, Event, PaymentKind, PaymentStatus};
 
 /// A header, with the payments that its ledger applied.
+#[derive(Clone)]
 pub struct AppliedLedger {
     pub header: Header,
     pub payments: Vec<Applied>,
 }
 
+impl AppliedLedger {
+    pub fn of(ledger: Ledger, network: &Hash) -> AppliedLedger {
+        let payments = ledger.applied().map(|(payment, first_output)| Applied {
+            id: payment.id(network),
+            payment: payment.to_payment(),
+            first_output,
+        });
+        AppliedLedger {
+            payments: payments.collect(),
+            header: ledger.header,
+        }
+    }
+}
+
+#[derive(Clone)]
 pub struct Applied {
     pub id: Hash,
     pub payment: Payment,
     pub first_output: u64,
+}
+
+impl Applied {
+    /// The numbers of its outputs.
+    fn outputs(&self) -> Range<u64> {
+        self.first_output..self.first_output + self.payment.view().outputs().len() as u64
+    }
 }
 
 #[derive(Serialize, sqlx::FromRow)]
@@ -49,6 +76,7 @@ struct Posting<'a> {
     entries: Vec<EntryRow>,
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
+    alarms: Vec<String>,
     days: BTreeMap<(Day, AssetId), i128>,
 }
 
@@ -68,6 +96,7 @@ impl Books {
         let run = &run[run.partition_point(|ledger| ledger.header.sequence <= before.ledger)..];
         let (Some(first), Some(last)) = (run.first(), run.last()) else {
             session.commit().await?;
+            self.note_progress(&before);
             return Ok(before);
         };
         if first.header.sequence != before.ledger + 1
@@ -81,7 +110,7 @@ impl Books {
         let mut posting = Posting::move_outputs(self, &mut session, run).await?;
         for ledger in run {
             for (place, applied) in (0..).zip(&ledger.payments) {
-                posting.enter(&ledger.header, place, applied);
+                posting.enter(&ledger.header, place, applied, Vec::new());
             }
         }
         posting.write(&mut session, &last.header).await?;
@@ -90,11 +119,31 @@ impl Books {
         }
         let progress = save_progress(&mut session, &last.header).await?;
         session.commit().await?;
+        self.note_progress(&progress);
         Ok(progress)
     }
 }
 
 impl<'a> Posting<'a> {
+    fn new(
+        books: &'a Books,
+        created: HashMap<u64, OutputRow>,
+        spent: HashMap<u64, OutputRow>,
+    ) -> Posting<'a> {
+        Posting {
+            books,
+            created,
+            spent,
+            pending: HashMap::new(),
+            announcements: HashMap::new(),
+            entries: Vec::new(),
+            settled: Vec::new(),
+            events: Vec::new(),
+            alarms: Vec::new(),
+            days: BTreeMap::new(),
+        }
+    }
+
     /// Adds the outputs that the run gives to customers, removes those that it spends, and loads what they refer to.
     async fn move_outputs(
         books: &'a Books,
@@ -102,7 +151,8 @@ impl<'a> Posting<'a> {
         run: &[AppliedLedger],
     ) -> Result<Posting<'a>> {
         let payments = Vec::from_iter(run.iter().flat_map(|ledger| &ledger.payments));
-        let created = create_outputs(session, &payments).await?;
+        let created = customers_outputs(session, &payments).await?;
+        session.insert("outputs", &created).await?;
         let inputs = Vec::from_iter(
             payments
                 .iter()
@@ -123,30 +173,27 @@ impl<'a> Posting<'a> {
         let announcements: Vec<AnnouncementRow> =
             session.select(ANNOUNCEMENT_REFERENCE, references).await?;
         let unpaid = announcements.into_iter().filter(|row| row.ledger.is_none());
+        let by_number =
+            |rows: Vec<OutputRow>| rows.into_iter().map(|row| (row.number, row)).collect();
         Ok(Posting {
-            books,
-            created: created.into_iter().map(|row| (row.number, row)).collect(),
-            spent: spent.into_iter().map(|row| (row.number, row)).collect(),
             pending: pending
                 .into_iter()
                 .map(|row| (row.id.clone(), row))
                 .collect(),
             announcements: unpaid.map(|row| (row.reference.clone(), row)).collect(),
-            entries: Vec::new(),
-            settled: Vec::new(),
-            events: Vec::new(),
-            days: BTreeMap::new(),
+            ..Posting::new(books, by_number(created), by_number(spent))
         })
     }
 
-    fn enter(&mut self, header: &Header, place: u64, applied: &Applied) {
+    /// `partial` is what the books had entered of the payment before. Only a rescan finds any.
+    fn enter(&mut self, header: &Header, place: u64, applied: &Applied, partial: Vec<Movement>) {
         let own = self.confirm_own(header, applied);
         let payment = applied.payment.view();
         for Movement {
             customer,
             asset,
             amount,
-        } in self.movements(header, applied)
+        } in self.movements(header, applied, &partial)
         {
             let own = own.iter().find(|row| row.customer == customer);
             let mut entry = EntryRow {
@@ -200,10 +247,15 @@ impl<'a> Posting<'a> {
         own
     }
 
-    fn movements(&mut self, header: &Header, applied: &Applied) -> Vec<Movement> {
+    fn movements(
+        &mut self,
+        header: &Header,
+        applied: &Applied,
+        partial: &[Movement],
+    ) -> Vec<Movement> {
         let payment = applied.payment.view();
-        let outputs = applied.first_output..applied.first_output + payment.outputs().len() as u64;
-        let created = outputs
+        let created = applied
+            .outputs()
             .filter_map(|number| self.created.get(&number))
             .map(|row| (row, 1));
         let spent = payment
@@ -211,6 +263,11 @@ impl<'a> Posting<'a> {
             .filter_map(|number| self.spent.get(&number))
             .map(|row| (row, -1));
         let mut nets = BTreeMap::<(&str, AssetId), i128>::new();
+        nets.extend(
+            partial
+                .iter()
+                .map(|part| ((&*part.customer, part.asset), part.amount)),
+        );
         for (row, sign) in created.chain(spent) {
             let amount = sign * i128::from(row.amount);
             *nets.entry((&row.customer, row.asset)).or_default() += amount;
@@ -253,18 +310,23 @@ impl<'a> Posting<'a> {
             EntryKind::Payment | EntryKind::RemittanceSent | EntryKind::Exchange => return,
         };
         let shown = entry.show(&self.books.assets, self.announcements.get(&entry.reference));
-        self.report(
-            kind,
-            &format!("{} {}", entry.cursor(), entry.customer),
-            entry.close_time_ms,
-            shown,
-        );
+        if entry.kind == EntryKind::UnknownSpend {
+            self.alarms.push(format!(
+                "At {}, ledger {} changed the balance of {} by {} {}, in the payment {}, which these books did not make.",
+                timestamp(entry.close_time_ms), entry.ledger, entry.customer, shown.amount, shown.asset, entry.ledger_payment
+            ));
+        }
+        // Only what the ledger says goes into the id. Books that have lost an announcement take a remittance for a
+        // deposit, and it must still be the same event.
+        let subject = format!("{} {} {}", entry.cursor(), entry.customer, entry.amount);
+        self.report(kind, &subject, entry.close_time_ms, shown);
     }
 
     fn settle(&mut self, row: PaymentRow, event: &'static str, header: &Header) {
+        let subject = format!("{event} {} {}", row.id, row.ledger_payment);
         self.report(
             event,
-            &row.id,
+            &subject,
             header.close_time_ms,
             row.show(&self.books.assets),
         );
@@ -280,7 +342,7 @@ impl<'a> Posting<'a> {
                 data,
             };
             self.events.push(EventRow {
-                id: self.books.keys.id("evt", kind, subject.as_bytes()),
+                id: self.books.keys.id("evt", "event", subject.as_bytes()),
                 body: serde_json::to_string(&event).expect("an event has only strings for keys"),
                 attempts: 0,
                 due_ms: time_ms,
@@ -318,6 +380,7 @@ impl<'a> Posting<'a> {
 
         session.insert("entries", &self.entries).await?;
         session.insert("events", &self.events).await?;
+        alarms::raise(session, self.alarms).await?;
         add_to_days(session, self.days).await
     }
 
@@ -367,8 +430,8 @@ fn entry_kind(own: Option<&PaymentRow>, amount: i128) -> EntryKind {
     }
 }
 
-/// Inserts the outputs that `payments` give to customers, and returns them.
-async fn create_outputs(session: &mut Session, payments: &[&Applied]) -> Result<Vec<OutputRow>> {
+/// The outputs that `payments` give to customers.
+async fn customers_outputs(session: &mut Session, payments: &[&Applied]) -> Result<Vec<OutputRow>> {
     let outputs = payments
         .iter()
         .flat_map(|applied| (applied.first_output..).zip(applied.payment.view().outputs()));
@@ -392,9 +455,7 @@ async fn create_outputs(session: &mut Session, payments: &[&Applied]) -> Result<
             held_until_ms: 0,
         })
     };
-    let created = Vec::from_iter(outputs.into_iter().filter_map(to_row));
-    session.insert("outputs", &created).await?;
-    Ok(created)
+    Ok(outputs.into_iter().filter_map(to_row).collect())
 }
 
 async fn add_to_days(
@@ -424,8 +485,9 @@ async fn add_to_days(
 
 async fn save_progress(session: &mut Session, header: &Header) -> Result<Progress> {
     let progress = Progress::at(header);
-    let sql = "UPDATE progress SET ledger = given.ledger, hash = given.hash, close_time_ms = given.close_time_ms,
-        output_count = given.output_count FROM given";
+    let sql =
+        "UPDATE progress SET ledger = given.ledger, hash = given.hash, rulebook = given.rulebook,
+        close_time_ms = given.close_time_ms, output_count = given.output_count FROM given";
     session.execute_given("progress", &[progress], sql).await?;
     Ok(progress)
 }

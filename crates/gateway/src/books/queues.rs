@@ -10,6 +10,8 @@ pub struct Backlog {
     pub payments: u64,
     #[sqlx(try_from = "Cell")]
     pub webhooks: u64,
+    #[sqlx(try_from = "Cell")]
+    pub alarms: u64,
 }
 
 impl Books {
@@ -65,7 +67,8 @@ impl Books {
     }
 
     pub async fn backlog(&self) -> Result<Backlog> {
-        let sql = "SELECT (SELECT COUNT(*) FROM outbox) AS payments, (SELECT COUNT(*) FROM events) AS webhooks";
+        let sql = "SELECT (SELECT COUNT(*) FROM outbox) AS payments, (SELECT COUNT(*) FROM events) AS webhooks,
+            (SELECT COUNT(*) FROM alarms) AS alarms";
         self.database.read().await?.one(sql, vec![]).await
     }
 }

@@ -81,6 +81,7 @@ fn turnover(session: &Session) -> String {
 impl Books {
     pub async fn day_totals(&self, day: Day) -> Result<DayTotals> {
         let mut session = self.database.snapshot().await?;
+        self.reload_assets(&mut session).await?;
         let progress = session.one("SELECT * FROM progress", vec![]).await?;
         let (sum, turnover) = (session.sum("true"), turnover(&session));
         let sql = format!(
@@ -178,6 +179,7 @@ impl Books {
 
     pub async fn positions(&self, day: Day) -> Result<Vec<Position>> {
         let mut session = self.database.snapshot().await?;
+        self.reload_assets(&mut session).await?;
         let sql = format!(
             "SELECT firm, asset, {} FROM entries JOIN assets USING (asset)
              WHERE day = $1 AND firm IS NOT NULL GROUP BY firm, asset, code ORDER BY firm, code",

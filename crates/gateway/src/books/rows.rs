@@ -63,6 +63,9 @@ pub struct Progress {
     /// Unknown until the first ledger has been posted.
     #[sqlx(try_from = "Cell")]
     pub hash: Option<Hash>,
+    /// The hash of a rulebook whose assets the books have.
+    #[sqlx(try_from = "Cell")]
+    pub rulebook: Hash,
     #[sqlx(try_from = "Cell")]
     pub close_time_ms: u64,
     #[sqlx(try_from = "Cell")]
@@ -74,6 +77,7 @@ impl Progress {
         Progress {
             ledger: header.sequence,
             hash: Some(header.hash()),
+            rulebook: header.rulebook,
             close_time_ms: header.close_time_ms,
             output_count: header.output_count,
         }

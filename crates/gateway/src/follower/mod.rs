@@ -22,7 +22,7 @@ use trellis_ledger::{Hash, Header};
 
 use self::chain::{Chain, Run};
 use self::error::FollowError;
-use crate::books::{Applied, AppliedLedger, Books};
+use crate::books::{AppliedLedger, Books};
 use crate::metrics::Metrics;
 
 /// A node that shows no new ledger, or no seals, for this long may be cut off, so the others are asked.
@@ -95,7 +95,7 @@ impl Follower {
         metrics: Arc<Metrics>,
     ) -> Follower {
         Follower {
-            rulebook: books.first_rulebook_hash(),
+            rulebook: Hash::default(),
             books,
             firm: firm.into(),
             restarts,
@@ -125,6 +125,7 @@ impl Follower {
 
     async fn follow(&mut self, node: &Client) -> Result<Infallible, FollowError> {
         let (progress, trust) = self.books.bookmark().await?;
+        self.rulebook = progress.rulebook;
         let mut chain = Chain::new(
             self.books.network(),
             &self.firm,
@@ -297,13 +298,5 @@ async fn with_payments(
     if ledger.header != header {
         return Err(FollowError::Forged(header.sequence));
     }
-    let payments = ledger.applied().map(|(payment, first_output)| Applied {
-        id: payment.id(&network),
-        payment: payment.to_payment(),
-        first_output,
-    });
-    Ok(AppliedLedger {
-        payments: payments.collect(),
-        header,
-    })
+    Ok(AppliedLedger::of(ledger, &network))
 }

@@ -9,9 +9,9 @@ use trellis_ledger::{Output, Payment, PaymentBuilder, PublicKey, Signature};
 use super::order::{
     Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Precedent, Recipient,
 };
-use crate::books::Books;
 use crate::books::coins::{Account, Coins, Selection};
 use crate::books::rows::*;
+use crate::books::{Books, Standing};
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{PaymentKind, PaymentStatus, is_phone};
@@ -38,7 +38,7 @@ struct Hold {
 
 pub struct Batch<'a> {
     books: &'a Books,
-    progress: Progress,
+    standing: Standing,
     now_ms: u64,
     precedents: HashMap<String, Precedent>,
     /// By id, and by phone number.
@@ -62,7 +62,7 @@ impl<'a> Batch<'a> {
         books: &'a Books,
         session: &mut Session,
         orders: &[&Order],
-        progress: Progress,
+        standing: Standing,
         now_ms: u64,
     ) -> database::Result<Batch<'a>> {
         let customers = load_customers(session, orders).await?;
@@ -77,11 +77,12 @@ impl<'a> Batch<'a> {
             }
         }
         let numbers = orders.iter().flat_map(|order| named_inputs(order));
-        let numbers = Vec::from_iter(numbers.filter(|number| *number < progress.output_count));
+        let numbers =
+            Vec::from_iter(numbers.filter(|number| *number < standing.progress.output_count));
         let named: Vec<OutputRow> = session.select(OUTPUT_NUMBER, numbers).await?;
         Ok(Batch {
             books,
-            progress,
+            standing,
             now_ms,
             precedents: load_precedents(session, orders).await?,
             customers,
@@ -93,6 +94,11 @@ impl<'a> Batch<'a> {
 
     pub fn decide(&mut self, order: &Order, had_to_wait: bool) -> Decision {
         let precedent = self.precedents.get(order.payment_id());
+        // A key that has been used gets its answer whatever state the books are in. Nothing new is decided on doubtful
+        // books, not even a refusal: it would say that a key never paid, which they may have forgotten.
+        if let (None, Err(error)) = (precedent, &self.standing.readiness) {
+            return Decision::Refused(error.clone());
+        }
         let decided = match (order, precedent) {
             (Order::Pay(Pay { claim, .. }) | Order::Refuse(claim, _), Some(precedent)) => {
                 Ok(precedent.answer(claim))
@@ -144,8 +150,6 @@ impl<'a> Batch<'a> {
             Recipient::Address(address) => address,
             Recipient::Customer => self.customer(&order.payee)?.address.0,
         };
-        // Only now, so that a key that has been used gets its answer however far behind the books are.
-        self.check_in_sync()?;
         let selection = self.select(&payer.id, order.price)?;
         let draft = draft(order, payer.address.0, payee, &selection, had_to_wait);
         let malformed = |error| ErrorCode::BadRequest.because(error);
@@ -182,7 +186,6 @@ impl<'a> Batch<'a> {
     }
 
     fn lease(&mut self, order: &Lease, had_to_wait: bool) -> Result<Decision, Stop> {
-        self.check_in_sync()?;
         let address = self.customer(&order.customer)?.address;
         let selection = self.select(&order.customer, order.gives)?;
         self.hold(&selection.inputs, None, self.now_ms + order.duration_ms);
@@ -210,7 +213,7 @@ impl<'a> Batch<'a> {
         // No ledger could take the payment yet, and it would hold the desk's outputs until its expiry.
         if payment
             .inputs()
-            .any(|number| number >= self.progress.output_count)
+            .any(|number| number >= self.standing.progress.output_count)
         {
             return Err(Stop::Blocked);
         }
@@ -266,10 +269,11 @@ impl<'a> Batch<'a> {
             code: error.code,
             message: error.message.clone(),
         };
-        self.precedents
-            .insert(row.id.clone(), Precedent::Refused(row.clone()));
+        let precedent = Precedent::Refused(row.clone());
+        let answer = precedent.answer(claim);
+        self.precedents.insert(row.id.clone(), precedent);
         self.writes.refusals.push(row);
-        Decision::Refused(error.clone())
+        answer
     }
 
     fn record(
@@ -317,13 +321,6 @@ impl<'a> Batch<'a> {
             let refusal = shortage.refusal(&self.books.assets, customer, price);
             refusal.map_or(Stop::Blocked, Stop::Refused)
         })
-    }
-
-    fn check_in_sync(&self) -> Result<(), ApiError> {
-        if self.books.is_in_sync(&self.progress, self.now_ms) {
-            return Ok(());
-        }
-        Err(ApiError::not_in_sync())
     }
 }
 

@@ -10,9 +10,9 @@ mod order;
 use self::batch::Batch;
 pub use self::order::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient};
 use self::order::{Decided, Precedent};
+use super::Books;
 use super::coins::{Account, Coins};
 use super::rows::{PAYMENT_ID, REFUSAL_ID};
-use super::{Books, lock_for_signing};
 use crate::database::Result;
 use crate::error::ApiError;
 use crate::money::Money;
@@ -22,9 +22,9 @@ impl Books {
     /// committed; sending the same orders again finds out.
     pub async fn decide(&self, orders: &[(&Order, bool)], now_ms: u64) -> Result<Decided> {
         let mut session = self.database.transaction().await?;
-        let progress = lock_for_signing(&mut session).await?;
+        let standing = self.lock_for_signing(&mut session, now_ms).await?;
         let all = Vec::from_iter(orders.iter().map(|(order, _)| *order));
-        let mut batch = Batch::load(self, &mut session, &all, progress, now_ms).await?;
+        let mut batch = Batch::load(self, &mut session, &all, standing, now_ms).await?;
         let decisions = orders
             .iter()
             .map(|(order, had_to_wait)| batch.decide(order, *had_to_wait))
@@ -41,12 +41,11 @@ impl Books {
         price: Money,
         now_ms: u64,
     ) -> Result<Option<ApiError>> {
-        let mut session = self.database.read().await?;
         // Books that are far behind may lack a deposit.
-        let progress = session.one("SELECT * FROM progress", vec![]).await?;
-        if !self.is_in_sync(&progress, now_ms) {
-            return Ok(Some(ApiError::not_in_sync()));
+        if let Err(error) = self.standing(now_ms).await?.readiness {
+            return Ok(Some(error));
         }
+        let mut session = self.database.read().await?;
         let account = Account {
             customer: customer.into(),
             asset: price.asset,

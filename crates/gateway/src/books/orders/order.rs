@@ -145,10 +145,10 @@ impl Precedent {
                 Decision::Payment(row.clone())
             }
             Precedent::Refused(row) if row.request_hash == claim.request_hash => {
-                Decision::Refused(row.code.because(&row.message))
+                Decision::Refused(ApiError { unpaid: true, ..row.code.because(&row.message) })
             }
             _ => Decision::Refused(ErrorCode::KeyReused.because(
-                "that idempotency key was used for a different request; choose a new one",
+                "that idempotency key was used for a different request, which may have paid; send that one to find out",
             )),
         }
     }

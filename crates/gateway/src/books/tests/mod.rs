@@ -4,6 +4,7 @@
 mod amounts_are_exact;
 mod ledgers_are_posted_once;
 mod partners_cannot_cheat;
+mod restored_books_do_no_harm;
 mod signatures_give_nothing_away;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use trellis_ledger::{
     Asset, AssetId, Genesis, Hash, Header, Output, Payment, PaymentBuilder, PublicKey, SecretKey,
 };
 
+use super::posting::Applied;
 use super::*;
 use crate::error::ErrorCode;
 use crate::model::{CustomerDetails, PaymentKind};
@@ -27,7 +29,7 @@ struct Fixture {
     tip: Header,
     /// What the last order signed.
     signed: Option<Payment>,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
 }
 
 fn stranger() -> SecretKey {
@@ -99,6 +101,7 @@ impl Fixture {
             firm: "north".into(),
             keys,
             has_webhook: true,
+            started_ms: 0,
         };
         let database = Database::new(folder.path().join("books").to_str().unwrap()).unwrap();
         let opening = async {
@@ -126,7 +129,7 @@ impl Fixture {
                 ..blank
             },
             signed: None,
-            _folder: folder,
+            folder,
         }
     }
 

@@ -1,0 +1,179 @@
+//! Whether the books can be trusted to pay.
+//!
+//! The books are the only record of idempotency keys. Books that have lost something, as a backup or a copy has, would
+//! pay a forgotten key again. So each sign of that raises an *alarm*, and while there is one no gateway decides anything
+//! new. It goes on following the ledger, so that the operator sees the whole difference before clearing the alarms.
+//!
+//! There are three signs: money left by a payment that the books do not know, the books are at an earlier ledger than a
+//! gateway has seen them at, or they are not in the file or the tables that they were in.
+
+use std::sync::atomic::Ordering;
+
+use serde::Serialize;
+use trellis_ledger::{Domain, Hash};
+
+use super::rows::Progress;
+use super::{Books, lock_for_posting};
+use crate::database::{Cell, Result, Session};
+use crate::error::{ApiError, ErrorCode};
+
+/// Well above the few seconds for which a network with nothing to do closes no ledger.
+const MAX_LAG_MS: u64 = 30_000;
+const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
+const STANDING: &str =
+    "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm FROM progress, owner";
+
+#[derive(Serialize, sqlx::FromRow)]
+struct AlarmRow {
+    what: String,
+}
+
+#[derive(sqlx::FromRow)]
+struct StandingRow {
+    #[sqlx(flatten)]
+    progress: Progress,
+    has_alarm: bool,
+}
+
+#[derive(sqlx::FromRow)]
+struct HomeRow {
+    home: Option<String>,
+    #[sqlx(try_from = "Cell")]
+    ledger: u64,
+}
+
+/// How far the books have come, and whether anything new may be decided on them.
+pub struct Standing {
+    pub progress: Progress,
+    pub readiness: std::result::Result<(), ApiError>,
+}
+
+/// What an operator has to see before the books pay again.
+pub struct Alarms(pub Vec<String>);
+
+impl Alarms {
+    /// Stands for exactly these alarms, so that none is cleared unseen.
+    pub fn code(&self) -> String {
+        let hash: Hash = ALARMS.hash_of(&self.0);
+        hex::encode(&hash.0[..8])
+    }
+}
+
+impl Books {
+    pub async fn standing(&self, now_ms: u64) -> Result<Standing> {
+        let mut session = self.database.read().await?;
+        self.read_standing(&mut session, STANDING, now_ms).await
+    }
+
+    /// Excludes other transactions that sign, until this one ends. Ledgers may be posted meanwhile, so whatever it reads
+    /// from now on is at least as new as the progress that it returns.
+    pub(super) async fn lock_for_signing(
+        &self,
+        session: &mut Session,
+        now_ms: u64,
+    ) -> Result<Standing> {
+        let sql = format!("{STANDING} {}", session.either("FOR UPDATE OF owner", ""));
+        self.read_standing(session, &sql, now_ms).await
+    }
+
+    async fn read_standing(
+        &self,
+        session: &mut Session,
+        sql: &str,
+        now_ms: u64,
+    ) -> Result<Standing> {
+        let seen = self.furthest_ledger.load(Ordering::Acquire);
+        let StandingRow {
+            progress,
+            has_alarm,
+        } = session.one(sql, vec![]).await?;
+        self.note_progress(&progress);
+        // Books that are far behind may lack deposits, and payments signed then could expire unseen. And if they were
+        // restored while this gateway was down, only the ledgers up to its start can show it.
+        let gap_ms = self.genesis.charter.ledger_ms.saturating_add(MAX_LAG_MS);
+        let needed_ms = now_ms.saturating_sub(gap_ms).max(self.started_ms);
+        let readiness = if has_alarm {
+            Err(ErrorCode::Paused.because(
+                "the books may be out of date, so nothing is paid until an operator has run `trellis gateway resume`",
+            ))
+        } else if progress.close_time_ms < needed_ms || progress.ledger < seen {
+            Err(ErrorCode::TryLater.because(
+                "the gateway has seen no sealed ledger lately; send the same request again",
+            ))
+        } else {
+            Ok(())
+        };
+        Ok(Standing {
+            progress,
+            readiness,
+        })
+    }
+
+    /// `progress` must have been committed.
+    pub(super) fn note_progress(&self, progress: &Progress) {
+        self.furthest_ledger
+            .fetch_max(progress.ledger, Ordering::AcqRel);
+    }
+
+    /// Raises an alarm if these are not the books that were here before. The caller holds the lock for posting, and commits.
+    pub(super) async fn check_for_restore(&self, session: &mut Session) -> Result<()> {
+        let seen = self.furthest_ledger.load(Ordering::Acquire);
+        let HomeRow { home, ledger } = session
+            .one("SELECT home, ledger FROM progress", vec![])
+            .await?;
+        let here = self.database.identity(session, "progress").await?;
+        let mut signs = Vec::new();
+        if ledger < seen {
+            signs.push(format!(
+                "The books went back from ledger {seen} or later to ledger {ledger}."
+            ));
+        }
+        if home.as_ref().is_some_and(|home| *home != here) {
+            signs.push(format!(
+                "The books are a copy, or a restored backup, as of ledger {ledger}. Only one copy may ever be in use."
+            ));
+        }
+        if home.as_ref() != Some(&here) {
+            session
+                .execute("UPDATE progress SET home = $1", vec![here.as_str().into()])
+                .await?;
+        }
+        raise(session, signs).await
+    }
+
+    pub async fn alarms(&self) -> Result<Alarms> {
+        read(&mut self.database.read().await?).await
+    }
+
+    /// Clears the alarms if `code` stands for them. Otherwise there are others by now, and it returns false.
+    pub async fn clear_alarms(&self, code: &str) -> Result<bool> {
+        let mut session = self.database.transaction().await?;
+        lock_for_posting(&mut session).await?;
+        let is_seen = read(&mut session).await?.code() == code;
+        if is_seen {
+            session.execute("DELETE FROM alarms", vec![]).await?;
+        }
+        session.commit().await?;
+        Ok(is_seen)
+    }
+}
+
+pub async fn raise(session: &mut Session, alarms: Vec<String>) -> Result<()> {
+    for what in &alarms {
+        tracing::error!(
+            what,
+            "payments stop until an operator has run `trellis gateway resume`"
+        );
+    }
+    let rows = Vec::from_iter(alarms.into_iter().map(|what| AlarmRow { what }));
+    session
+        .upsert("alarms", &rows, "ON CONFLICT DO NOTHING")
+        .await
+}
+
+async fn read(session: &mut Session) -> Result<Alarms> {
+    let rows: Vec<AlarmRow> = session
+        .query("SELECT * FROM alarms ORDER BY what", vec![])
+        .await?;
+    Ok(Alarms(rows.into_iter().map(|row| row.what).collect()))
+}

@@ -1,0 +1,62 @@
+//! The network's assets, to which the firms can add while gateways run.
+//!
+//! Each gateway keeps their names in memory. Another gateway on the same database may learn of one first, so a name or a
+//! number that memory lacks is looked for in the database before it counts as unknown.
+
+use trellis_ledger::{AssetId, Rulebook};
+
+use super::{Books, lock_for_posting};
+use crate::database::{Result, Session};
+use crate::error::ApiError;
+use crate::money::{AssetName, Assets};
+
+impl Books {
+    pub fn assets(&self) -> &Assets {
+        &self.assets
+    }
+
+    /// For reading a request. If `read` fails, it is tried once more with all the assets that the database has.
+    pub async fn with_assets<T>(
+        &self,
+        read: impl Fn(&Assets) -> std::result::Result<T, ApiError>,
+    ) -> std::result::Result<T, ApiError> {
+        if let Ok(found) = read(&self.assets) {
+            return Ok(found);
+        }
+        self.reload_assets(&mut self.database.read().await?).await?;
+        read(&self.assets)
+    }
+
+    /// For showing rows that have been read: makes sure that the assets which they refer to can be named.
+    pub(super) async fn load_names(
+        &self,
+        session: &mut Session,
+        assets: Vec<AssetId>,
+    ) -> Result<()> {
+        if assets.into_iter().all(|asset| self.assets.has(asset)) {
+            return Ok(());
+        }
+        self.reload_assets(session).await
+    }
+
+    pub(super) async fn reload_assets(&self, session: &mut Session) -> Result<()> {
+        let all = session
+            .query("SELECT * FROM assets ORDER BY asset", vec![])
+            .await?;
+        self.assets.extend_to(all);
+        Ok(())
+    }
+
+    /// Adds the assets of a proven rulebook that the books lack.
+    pub async fn add_assets(&self, rulebook: &Rulebook) -> Result<()> {
+        let all = AssetName::all_of(rulebook);
+        let mut session = self.database.transaction().await?;
+        lock_for_posting(&mut session).await?;
+        session
+            .upsert("assets", &all, "ON CONFLICT DO NOTHING")
+            .await?;
+        session.commit().await?;
+        self.assets.extend_to(all);
+        Ok(())
+    }
+}

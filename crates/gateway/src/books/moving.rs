@@ -1,0 +1,72 @@
+//! Moving the books from SQLite to PostgreSQL, with every key, hold and undelivered event.
+
+use super::{Books, alarms, migrate, setup_transaction};
+use crate::SetupError;
+use crate::database::{Cell, Database, Result, Session};
+
+const ROWS_AT_ONCE: u64 = 2_000;
+const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
+
+#[derive(sqlx::FromRow)]
+struct Page {
+    /// A JSON array.
+    json: String,
+    #[sqlx(try_from = "Cell")]
+    last: Option<u64>,
+}
+
+impl Books {
+    /// Copies the books into `target`, which must have none. These stop paying first, so the two never both do.
+    pub async fn move_to(&self, target: &Database) -> std::result::Result<(), SetupError> {
+        let refuse = |why: &str| Err(SetupError::Config(why.into()));
+        if self.database.is_postgres() || !target.is_postgres() {
+            return refuse("books can move only from an SQLite file to a postgres:// URL");
+        } else if migrate(target).await?.is_some() {
+            return refuse("that database holds books already; give an empty one");
+        }
+        let mut source = self.database.transaction().await?;
+        alarms::raise(&mut source, vec![MOVED.into()]).await?;
+        source.commit().await?;
+        Ok(copy(
+            self.database.transaction().await?,
+            setup_transaction(target).await?,
+        )
+        .await?)
+    }
+}
+
+/// `source` excludes all writers meanwhile.
+async fn copy(mut source: Session, mut target: Session) -> Result<()> {
+    // Otherwise the server would keep a check for every row in memory until the commit.
+    target
+        .execute("SET CONSTRAINTS ALL IMMEDIATE", vec![])
+        .await?;
+    // In the order in which they were made, so each comes after those that it refers to.
+    let tables = r#"SELECT name, (SELECT group_concat(printf('%Q, "%w"', name, name)) FROM pragma_table_info(tables.name))
+        FROM sqlite_schema AS tables WHERE type = 'table' AND name NOT GLOB '*sql*' ORDER BY rowid"#;
+    for (table, fields) in source.query::<(String, String)>(tables, vec![]).await? {
+        let read = format!(
+            "SELECT json_group_array(json_object({fields})) AS json, MAX(position) AS last
+             FROM (SELECT rowid AS position, * FROM {table} WHERE rowid >= $1 ORDER BY rowid LIMIT {ROWS_AT_ONCE})"
+        );
+        let write = format!(
+            "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1::json)"
+        );
+        let mut next = 0;
+        while let Page {
+            json,
+            last: Some(last),
+        } = source.one(&read, vec![next.into()]).await?
+        {
+            target.execute(&write, vec![json.as_str().into()]).await?;
+            next = last + 1;
+        }
+    }
+    target
+        .execute("DELETE FROM alarms WHERE what = $1", vec![MOVED.into()])
+        .await?;
+    target
+        .execute("UPDATE progress SET home = NULL", vec![])
+        .await?;
+    target.commit().await
+}

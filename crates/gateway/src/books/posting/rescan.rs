@@ -1,0 +1,210 @@
+//! Posting what the books missed in ledgers that they have passed.
+//!
+//! The follower credits only the customers that the books have at the time. So a customer who is created again after a
+//! restore lacks whatever was paid to its address in between. A rescan reads those ledgers once more.
+//!
+//! It needs no seals. Each header names the hash of the one before, so the ledgers are proved once they reach the one
+//! that the books are at. Until then, nothing is written.
+
+use std::collections::{HashMap, HashSet};
+
+use serde::Serialize;
+use trellis_ledger::{Hash, Header, PublicKey};
+
+use super::{Applied, AppliedLedger, Movement, Posting, add_to_days, customers_outputs};
+use crate::books::rows::{EntryRow, OutputRow};
+use crate::books::{Books, alarms, lock_for_posting};
+use crate::database::{DatabaseError, Result, Session};
+use crate::model::Entry;
+
+/// What has been found so far.
+pub struct Rescan {
+    /// The last ledger that was read.
+    ledger: u64,
+    hash: Option<Hash>,
+    /// Customers' outputs that the books never had, and those of them that have been spent.
+    missed: HashMap<u64, OutputRow>,
+    spent: HashMap<u64, OutputRow>,
+    /// The payments that created or spent one, each with its place in its ledger.
+    payments: Vec<(Header, u64, Applied)>,
+}
+
+/// Stands for the entries that one payment made for one customer.
+#[derive(Serialize, PartialEq, Eq, Hash)]
+struct EntryKey {
+    customer: String,
+    ledger: u64,
+    place: u64,
+}
+
+impl Rescan {
+    pub fn after(ledger: u64) -> Rescan {
+        Rescan {
+            ledger,
+            hash: None,
+            missed: HashMap::new(),
+            spent: HashMap::new(),
+            payments: Vec::new(),
+        }
+    }
+
+    pub fn ledger(&self) -> u64 {
+        self.ledger
+    }
+
+    /// `outputs` are the customers' outputs in the payment's ledger, and `entered` says whom the books have entries for.
+    fn examine(
+        &mut self,
+        (header, place, applied): (&Header, u64, Applied),
+        outputs: &HashMap<u64, OutputRow>,
+        entered: &HashSet<EntryKey>,
+    ) {
+        let payment = applied.payment.view();
+        let spent = Vec::from_iter(
+            payment
+                .inputs()
+                .filter_map(|number| self.missed.get(&number).cloned()),
+        );
+        let is_signer = |owner: PublicKey| payment.signers().any(|signer| signer == owner);
+        let mut is_of_interest = !spent.is_empty();
+        for (number, output) in (applied.first_output..).zip(payment.outputs()) {
+            let Some(row) = outputs.get(&number) else {
+                continue;
+            };
+            // A payment from a customer to itself leaves no entry, though the books saw it.
+            let is_own =
+                is_signer(output.owner) && spent.iter().all(|input| input.customer != row.customer);
+            if !is_own && !entered.contains(&EntryKey::of(row, header, place)) {
+                self.missed.insert(number, row.clone());
+                is_of_interest = true;
+            }
+        }
+        self.spent
+            .extend(spent.into_iter().map(|row| (row.number, row)));
+        if is_of_interest {
+            self.payments.push((header.clone(), place, applied));
+        }
+    }
+}
+
+impl EntryKey {
+    fn of(row: &OutputRow, header: &Header, place: u64) -> EntryKey {
+        EntryKey {
+            customer: row.customer.clone(),
+            ledger: header.sequence,
+            place,
+        }
+    }
+}
+
+impl Books {
+    /// Reads the rescan's next ledger, which the books must have posted.
+    pub async fn rescan(&self, rescan: &mut Rescan, ledger: AppliedLedger) -> Result<()> {
+        let AppliedLedger { header, payments } = ledger;
+        if header.sequence != rescan.ledger + 1
+            || rescan.hash.is_some_and(|hash| hash != header.parent)
+        {
+            return Err(not_the_same(header.sequence));
+        }
+        (rescan.ledger, rescan.hash) = (header.sequence, Some(header.hash()));
+        let mut session = self.database.read().await?;
+        let outputs = customers_outputs(&mut session, &Vec::from_iter(&payments)).await?;
+        let outputs = HashMap::from_iter(outputs.into_iter().map(|row| (row.number, row)));
+        let keys = (0..).zip(&payments).flat_map(|(place, applied)| {
+            let rows = applied.outputs().filter_map(|number| outputs.get(&number));
+            Vec::from_iter(rows.map(|row| EntryKey::of(row, &header, place)))
+        });
+        let keys = Vec::from_iter(keys);
+        let entered = entries_at(&mut session, &keys, "SELECT * FROM entries", "").await?;
+        let entered = entered.into_iter().map(
+            |EntryRow {
+                 customer,
+                 ledger,
+                 place,
+                 ..
+             }| EntryKey {
+                customer,
+                ledger,
+                place,
+            },
+        );
+        let entered = HashSet::from_iter(entered);
+        for (place, applied) in (0..).zip(payments) {
+            rescan.examine((&header, place, applied), &outputs, &entered);
+        }
+        Ok(())
+    }
+
+    /// Posts what the rescan found, and returns the new entries; or `None` if the books have gone further meanwhile.
+    pub async fn finish_rescan(&self, rescan: &Rescan) -> Result<Option<Vec<Entry>>> {
+        let mut session = self.database.transaction().await?;
+        let progress = lock_for_posting(&mut session).await?;
+        if progress.ledger > rescan.ledger {
+            return Ok(None);
+        } else if rescan.hash.is_none() || progress.hash != rescan.hash {
+            return Err(not_the_same(rescan.ledger));
+        }
+        self.reload_assets(&mut session).await?;
+        let mut posting = Posting::new(self, rescan.missed.clone(), rescan.spent.clone());
+        for (header, place, applied) in &rescan.payments {
+            // If the books knew the customer by then, they took the change of a missed output for a deposit.
+            let inputs = applied
+                .payment
+                .view()
+                .inputs()
+                .filter_map(|number| rescan.spent.get(&number));
+            let keys = Vec::from_iter(inputs.map(|row| EntryKey::of(row, header, *place)));
+            let partial =
+                entries_at(&mut session, &keys, "DELETE FROM entries", "RETURNING *").await?;
+            let partial = partial.into_iter().map(
+                |EntryRow {
+                     customer,
+                     asset,
+                     amount,
+                     ..
+                 }| Movement {
+                    customer,
+                    asset,
+                    amount,
+                },
+            );
+            posting.enter(header, *place, applied, partial.collect());
+        }
+        let unspent = rescan
+            .missed
+            .values()
+            .filter(|row| !rescan.spent.contains_key(&row.number));
+        session.insert("outputs", &Vec::from_iter(unspent)).await?;
+        session.insert("entries", &posting.entries).await?;
+        session
+            .upsert("events", &posting.events, "ON CONFLICT DO NOTHING")
+            .await?;
+        alarms::raise(&mut session, posting.alarms).await?;
+        add_to_days(&mut session, posting.days).await?;
+        session.commit().await?;
+        Ok(Some(Vec::from_iter(
+            posting
+                .entries
+                .iter()
+                .map(|row| row.show(&self.assets, None)),
+        )))
+    }
+}
+
+async fn entries_at(
+    session: &mut Session,
+    keys: &[EntryKey],
+    head: &str,
+    tail: &str,
+) -> Result<Vec<EntryRow>> {
+    let sql = format!(
+        "{head} WHERE (customer, ledger, place) IN (SELECT customer, ledger, place FROM given) {tail}"
+    );
+    session.query_given("entries", keys, &sql, vec![]).await
+}
+
+fn not_the_same(ledger: u64) -> DatabaseError {
+    DatabaseError::Unexpected(format!(
+        "the node's ledger {ledger} is not in the chain that the books followed"
+    ))
+}

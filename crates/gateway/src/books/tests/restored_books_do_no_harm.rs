@@ -1,0 +1,210 @@
+use super::*;
+use crate::model::Day;
+
+impl Fixture {
+    /// Opens the books in `file` as a gateway does that starts at `started_ms`.
+    async fn reopen(&mut self, file: &str, started_ms: u64) {
+        let owner = Owner {
+            network: self.books.network,
+            firm: "north".into(),
+            keys: self.books.keys.clone(),
+            has_webhook: true,
+            started_ms,
+        };
+        let database = Database::new(&self.path(file)).unwrap();
+        self.books = Books::open(database, owner, std::future::pending())
+            .await
+            .unwrap();
+        self.books.bookmark().await.unwrap();
+    }
+
+    fn path(&self, file: &str) -> String {
+        self.folder.path().join(file).to_str().unwrap().into()
+    }
+
+    async fn execute(&self, sql: &str) {
+        let mut session = self.books.database.write().await.unwrap();
+        session.execute(sql, vec![]).await.unwrap();
+    }
+
+    async fn pays(&mut self, key: &str) -> std::result::Result<(), ErrorCode> {
+        match self.decide(Order::Pay(pay(key, 1))).await {
+            Decision::Payment(_) => Ok(()),
+            other => Err(refusal(other)),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_credit_keeps_its_webhook_id_in_books_restored_from_before_its_announcement() {
+    let mut ids = Vec::new();
+    for knows_announcement in [true, false] {
+        let mut fixture = Fixture::new().await;
+        if knows_announcement {
+            let announced = AnnouncementRow {
+                reference: hex::encode(b"reference"),
+                firm: "east".into(),
+                customer: "ann".into(),
+                asset: KES,
+                amount: 100,
+                details: "{}".into(),
+                expires_ms: EXPIRY_MS,
+                ledger: None,
+            };
+            fixture.books.announce(&announced).await.unwrap();
+        }
+        let paid = [output(fixture.address("ann"), KES, 100)];
+        let payment = fixture.payment(&[0], &paid, b"reference");
+        fixture.post(10, &[payment]).await;
+        let event = fixture
+            .books
+            .lease_events(10, 20, 10)
+            .await
+            .unwrap()
+            .remove(0);
+        assert_eq!(
+            event.body.contains("remittance.received"),
+            knows_announcement
+        );
+        ids.push(event.id);
+    }
+    assert_eq!(ids[0], ids[1]);
+}
+
+#[tokio::test]
+async fn after_an_unknown_spend_nothing_is_decided_until_every_alarm_has_been_seen() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10, 10, 10, 1]).await;
+    fixture.pays("earlier").await.unwrap();
+    fixture.post(5, &[fixture.payment(&[10], &[], &[])]).await;
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+    let refuse = Order::Refuse(claim("key"), ErrorCode::Declined.because("no"));
+    assert_eq!(refusal(fixture.decide(refuse).await), ErrorCode::Paused);
+    assert_eq!(fixture.pays("earlier").await, Ok(()));
+
+    let seen = fixture.books.alarms().await.unwrap().code();
+    fixture.post(6, &[fixture.payment(&[11], &[], &[])]).await;
+    assert!(!fixture.books.clear_alarms(&seen).await.unwrap());
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+    let seen = fixture.books.alarms().await.unwrap().code();
+    assert!(fixture.books.clear_alarms(&seen).await.unwrap());
+    assert_eq!(fixture.pays("key").await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_copy_of_the_file_does_not_pay_and_the_original_does() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.books.bookmark().await.unwrap();
+    fixture
+        .execute(&format!("VACUUM INTO '{}'", fixture.path("copy")))
+        .await;
+    fixture.reopen("copy", 0).await;
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+    fixture.reopen("books", 0).await;
+    assert_eq!(fixture.pays("key").await, Ok(()));
+}
+
+#[tokio::test]
+async fn books_that_go_back_under_a_running_gateway_do_not_pay() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.post(5, &[]).await;
+    fixture.execute("UPDATE progress SET ledger = 1").await;
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::TryLater));
+    fixture.books.bookmark().await.unwrap();
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+}
+
+#[tokio::test]
+async fn a_gateway_pays_nothing_before_it_has_read_the_ledgers_up_to_its_start() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.reopen("books", 100).await;
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::TryLater));
+    fixture.post(100, &[]).await;
+    assert_eq!(fixture.pays("key").await, Ok(()));
+}
+
+/// `late` is paid 10 and 20 before the books have that customer, and then spends 4 of the first. Ann pays herself.
+async fn with_missed_outputs(is_known_when_it_spends: bool) -> (Fixture, Vec<AppliedLedger>) {
+    let mut fixture = Fixture::new().await;
+    let (late, ann) = (fixture.address("late"), fixture.address("ann"));
+    let signed = |customer: &str, input: u64, change: Output| {
+        let draft = PaymentBuilder {
+            inputs: vec![input],
+            outputs: vec![change],
+            ..Default::default()
+        };
+        let key = fixture.books.keys.customer(customer);
+        draft.sign(&fixture.books.network, &[&key]).unwrap()
+    };
+    let deposits = [
+        output(late, USD, 10),
+        output(late, USD, 20),
+        output(ann, USD, 5),
+    ];
+    let first = [fixture.payment(&[0], &deposits, &[])];
+    let second = [
+        signed("late", 10, output(late, USD, 6)),
+        signed("ann", 12, output(ann, USD, 5)),
+    ];
+    let run = vec![fixture.close(1, &first), fixture.close(2, &second)];
+    for (ledger, is_known) in run.chunks(1).zip([is_known_when_it_spends, true]) {
+        fixture.books.post(ledger, None).await.unwrap();
+        if is_known {
+            let customers = vec![("late".into(), CustomerDetails::default())];
+            fixture.books.put_customers(customers).await.unwrap();
+        }
+    }
+    (fixture, run)
+}
+
+async fn rescan(books: &Books, run: Vec<AppliedLedger>) -> Result<Option<usize>> {
+    let mut rescan = Rescan::after(0);
+    for ledger in run {
+        books.rescan(&mut rescan, ledger).await?;
+    }
+    Ok(books
+        .finish_rescan(&rescan)
+        .await?
+        .map(|entries| entries.len()))
+}
+
+#[tokio::test]
+async fn a_rescan_posts_what_was_missed_and_only_once() {
+    for is_known_when_it_spends in [false, true] {
+        let (fixture, run) = with_missed_outputs(is_known_when_it_spends).await;
+        let books = &fixture.books;
+        assert_eq!(rescan(books, run.clone()).await.unwrap(), Some(2));
+        assert_eq!(rescan(books, run.clone()).await.unwrap(), Some(0));
+        assert_eq!(
+            fixture.history("late").await,
+            ["Deposit 30", "UnknownSpend -4"]
+        );
+        assert_eq!(books.balances("late").await.unwrap()[0].amount, "26");
+        assert_eq!(books.balances("ann").await.unwrap()[0].amount, "5");
+        assert!(
+            books
+                .day_totals(Day::of(0))
+                .await
+                .unwrap()
+                .differences
+                .is_empty()
+        );
+        assert_eq!(books.alarms().await.unwrap().0.len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_rescan_posts_nothing_from_ledgers_that_do_not_lead_to_the_books_last() {
+    let (fixture, run) = with_missed_outputs(false).await;
+    let (mut broken, mut forked, mut short) = (run.clone(), run.clone(), run.clone());
+    broken[0].header.close_time_ms += 1;
+    forked[1].header.close_time_ms += 1;
+    short.pop();
+    assert!(rescan(&fixture.books, broken).await.is_err());
+    assert!(rescan(&fixture.books, forked).await.is_err());
+    assert_eq!(rescan(&fixture.books, short).await.unwrap(), None);
+    assert!(fixture.history("late").await.is_empty());
+}

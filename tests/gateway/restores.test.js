@@ -1,0 +1,107 @@
+// Books that are restored, copied or moved, and a twin that is behind. None may pay a key twice, or say that it did not pay.
+
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+
+import { Firm } from "./firms.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+
+const usd = (from, to, amount) => ({ from, to, amount, asset: "USD" });
+const edit = async (file, pattern, text) => writeFile(file, (await readFile(file, "utf8")).replace(pattern, text));
+
+describe("out-of-date books", { concurrency: true }, () => {
+  let site, network;
+  before(async () => {
+    site = await Site.open();
+    network = await startNetwork(site, { charter: { ledger_ms: 0 } });
+  });
+  after(() => site?.close());
+
+  test("restored under a running gateway, they stop paying, and a rescan finds a lost customer's money", async () => {
+    const firm = new Firm(site, network, "north", await startPostgres(site, "north-postgres"));
+    await firm.setUp([]);
+    await firm.addCustomer("old", {}, { USD: "10" });
+    const restore = await firm.database.dump();
+    await firm.addCustomer("new");
+    const pay = () => firm.send("POST", "/v1/payments", usd("old", "new", "4"), { key: "once" });
+    const { ledger_payment } = (await pay()).body;
+    await firm.receiver.expect("deposit.received", ({ customer }) => customer === "new");
+
+    await restore();
+    assert.equal((await pay()).body.retry, true);
+    await firm.receiver.expect("spend.unknown", () => true);
+    assert.deepEqual([(await pay()).body.code, (await firm.send("GET", "/ready")).status], ["paused", 503]);
+
+    const ids = join(firm.dir, "ids.csv");
+    await writeFile(ids, "id\nold\nnew\n");
+    const { differences, alarms } = await firm.reconcile(undefined, "--customers", ids);
+    assert.deepEqual([differences[0].customer, differences[0].books, differences[0].ledger], ["new", "0.00", "4.00"]);
+    assert.ok(alarms.some((alarm) => alarm.includes(ledger_payment)));
+
+    await firm.importCustomers(["new,,"]);
+    assert.match(await trellis("gateway", "rescan", firm.config), /^new: 4.00 USD/);
+    await assert.rejects(trellis("gateway", "resume", firm.config, "--seen", "unseen"));
+    await firm.resume();
+    assert.equal((await firm.settle("/v1/payments", usd("new", "old", "4"))).status, "confirmed");
+    assert.equal((await firm.reconcile(undefined, "--customers", ids)).exitCode, 0);
+
+    await eventually("all webhooks are delivered", async () => (await firm.call("GET", "/v1/status")).pending_webhooks === 0);
+    const credits = [...firm.receiver.events.values()].filter(({ type, data }) => type === "deposit.received" && data.customer === "new");
+    assert.deepEqual([credits.length, firm.receiver.faults], [1, []]);
+  });
+
+  test("restored while no gateway runs, they stop paying even if the ledger shows no spend", async () => {
+    const firm = new Firm(site, network, "west", await startPostgres(site, "west-postgres"));
+    await firm.setUp([]);
+    await firm.gateways[0].kill();
+    await (await firm.database.dump())();
+    firm.gateways[0].start();
+    await eventually("it is paused", async () => (await firm.send("GET", "/ready")).body.code === "paused");
+  });
+
+  test("books that move to PostgreSQL keep their keys and their history, and the file stops paying", async () => {
+    const [firm, target] = [new Firm(site, network, "east", sqliteFile(site, "east")), await startPostgres(site, "east-postgres")];
+    await firm.setUp([]);
+    const [gateway] = firm.gateways;
+    await firm.addCustomer("ann", { phone: "+12025550101" }, { USD: "10" });
+    await firm.importCustomers(Array.from({ length: 2_500 }, (_, number) => `c${number},,`));
+    const record = async () => [
+      await firm.settle("/v1/payments", usd("ann", "c2499", "1"), { key: "paid" }),
+      await firm.settle("/v1/payments", usd("c0", "ann", "1"), { key: "refused" }),
+      await firm.call("GET", "/v1/customers/+12025550101/history"),
+    ];
+    const earlier = await record();
+    await trellis("gateway", "move", firm.config, target.location);
+    assert.equal((await firm.send("POST", "/v1/payments", usd("ann", "c0", "1"), { key: "new" })).body.code, "paused");
+    await assert.rejects(trellis("gateway", "move", firm.config, target.location), /holds books already/);
+
+    await gateway.kill();
+    await edit(firm.config, /^database = .*/m, `database = "${target.location}"`);
+    gateway.start();
+    await firm.ready();
+    assert.deepEqual(await record(), earlier);
+    assert.equal((await firm.settle("/v1/payments", usd("ann", "c0", "9"), { key: "new" })).status, "confirmed");
+    const { exitCode, customers_checked } = await firm.reconcile();
+    assert.deepEqual([exitCode, customers_checked], [0, 2_501]);
+  });
+
+  test("a twin that has not seen an asset added gives the same answers as the gateway that has", async () => {
+    const firm = new Firm(site, network, "south", sqliteFile(site, "south"), { gateways: 2 });
+    await firm.setUp([]);
+    const [ann, [, twin]] = [await firm.addCustomer("ann"), firm.gateways];
+    await firm.addCustomer("bea");
+    await twin.kill();
+    await edit(twin.config, /^nodes = .*/m, `nodes = ["http://127.0.0.1:${site.ports(1)}"]`);
+    twin.start();
+    await firm.ready();
+    await network.addAsset("EUR", 2);
+    await network.issueAdded(ann, "100", "EUR");
+    await eventually("ann is credited", async () => (await firm.balances("ann")).EUR);
+    const request = { from: "ann", to: "bea", amount: "100", asset: "EUR" };
+    const paid = await firm.settle("/v1/payments", request, { key: "once" });
+    assert.deepEqual(await firm.call("GET", `/v1/payments/${paid.id}`, undefined, { gateway: 1 }), paid);
+    assert.deepEqual(await firm.call("POST", "/v1/payments", request, { key: "once", gateway: 1 }), paid);
+  });
+});
