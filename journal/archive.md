@@ -21,7 +21,7 @@ wait for the archive. They are also what archived ledgers are checked against, s
 an owner's holdings are worked out from all its entries. Headers still grow with history, indexes [can now forget](aging.md#indexes), and [`docs/storage.md`](../docs/storage.md) says so.
 
 Nothing records which ledgers a segment holds. A checkpoint already says that every later ledger is past its tail, so the segments below the tail can
-go once the ledgers that the node held at that checkpoint are archived.
+go once the ledgers that the node held at that checkpoint are archived. That [turned out not to be enough](pruning-without-loss.md).
 
 ## Rebuilding a whole network
 

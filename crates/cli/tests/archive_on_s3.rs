@@ -8,7 +8,6 @@ mod consortium;
 #[path = "membership_changes_live/issuer.rs"]
 mod issuer;
 
-use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -70,23 +69,6 @@ impl Drop for Server {
     fn drop(&mut self) {
         let _ = (self.0.kill(), self.0.wait());
     }
-}
-
-fn metric(it: &Consortium, node: &str, name: &str) -> f64 {
-    let (mut stream, mut reply) = (
-        TcpStream::connect(it.config(node).api.listen).unwrap(),
-        String::new(),
-    );
-    write!(
-        stream,
-        "GET /metrics HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
-    )
-    .unwrap();
-    stream.read_to_string(&mut reply).unwrap();
-    let value = reply
-        .lines()
-        .find_map(|line| line.strip_prefix(&format!("trellis_{name} ")));
-    value.unwrap().parse().unwrap()
 }
 
 /// In the order of their ledgers.
@@ -161,9 +143,9 @@ fn a_network_outlasts_its_archives_troubles_and_is_rebuilt_from_it() {
     }
     pay(&it, NODES[1], 1);
     eventually("it counts a failure", || {
-        metric(&it, NODES[0], "archive_failures_total") > 0.0
+        it.metric(NODES[0], "archive_failures_total") > 0.0
     });
-    assert!(metric(&it, NODES[0], "unarchived_ledgers") > 0.0);
+    assert!(it.metric(NODES[0], "unarchived_ledgers") > 0.0);
     let server = Server::start(&root);
     await_archived(&it, &root);
 

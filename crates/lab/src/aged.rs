@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rayon::prelude::*;
-use trellis_ledger::snapshot::{Chunk, Contents, Manifest, Schedule, part_hash};
+use trellis_ledger::snapshot::{Chunk, Manifest, Schedule, part_hash, piece_hashes};
 use trellis_ledger::{Genesis, Output, State, encode};
 use trellis_replica::Storage;
 use trellis_sim::network::test_key;
@@ -72,12 +72,8 @@ pub fn install(setting: &Setting, genesis: &Genesis, folder: &Path) -> anyhow::R
             store.keep_snapshot_chunk(index, &bytes)?;
         }
     }
-    let contents = Contents {
-        state,
-        map_changes: Vec::new(),
-    };
-    manifest.pieces = contents.piece_hashes().0;
-    store.finish_snapshot(encode(&contents), manifest)?;
+    manifest.pieces = piece_hashes(&state).0;
+    store.finish_snapshot(encode(&state), manifest)?;
     drop(store);
     Store::open(disk, options)?;
     Ok(())

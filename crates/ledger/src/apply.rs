@@ -186,6 +186,7 @@ impl State {
         books.supply.resize(asset_count, 0);
         let output_count = self.tip.output_count + applied.output_count();
         books.spent.merge_thin_pages(output_count);
+        let map_before = self.tip.trust_map;
         self.tip = Header {
             sequence,
             parent: self.tip.hash(),
@@ -200,6 +201,9 @@ impl State {
             trust_map: books.governance.roster().hash(),
             rulebook: books.governance.rulebook_hash(),
         };
+        if self.tip.trust_map != map_before {
+            self.note_map_change();
+        }
     }
 }
 

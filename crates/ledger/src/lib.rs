@@ -60,7 +60,7 @@ pub use rulebook::{Amendment, AssetRules, MAX_ASSETS, Rulebook, RulebookError};
 pub use rules::Rejection;
 pub use signatures::{Checked, check_authors, check_batches, check_payments};
 pub use spent::SpentBits;
-pub use state::State;
+pub use state::{MapChanges, State};
 pub use verifier::{Proof, ProofError, Verifier};
 
 /// The canonical bytes of anything that is hashed, signed, sent or stored.

@@ -11,10 +11,9 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::trust::Edit;
 use crate::{Domain, Hash, Header, PublicKey, SecretKey, Signature, State};
 
-/// The encoded [`Contents`] are fetched in pieces of this size.
+/// The encoded [`State`] is fetched in pieces of this size.
 pub const PIECE_BYTES: usize = 1 << 20;
 
 const PART: Domain = Domain::new("trellis/snapshot-part");
@@ -86,7 +85,7 @@ impl SealedSnapshot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Part {
     Manifest,
-    /// A piece of the encoded [`Contents`].
+    /// A piece of the encoded [`State`].
     Piece(u32),
     /// The unspent outputs in a range of numbers, laid end to end. The state's spent bits say which numbers they have.
     Chunk(u32),
@@ -121,23 +120,13 @@ impl Manifest {
     }
 }
 
-/// What a snapshot holds besides outputs.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Contents {
-    pub state: State,
-    /// Every ledger that has changed the trust map, with the edit that did it. Readers who know only an old map need them.
-    pub map_changes: Vec<(Header, Edit)>,
-}
-
-impl Contents {
-    /// The hash of each piece of their encoding, and its length. It holds only one piece at a time.
-    pub fn piece_hashes(&self) -> (Vec<Hash>, usize) {
-        let mut pieces = Pieces::default();
-        self.serialize(&mut pieces).expect("hashing cannot fail");
-        let length = pieces.hashes.len() * PIECE_BYTES + pieces.last.len();
-        pieces.hashes.push(part_hash(&pieces.last));
-        (pieces.hashes, length)
-    }
+/// The hash of each piece of the encoded state, and the length of that encoding. It holds only one piece at a time.
+pub fn piece_hashes(state: &State) -> (Vec<Hash>, usize) {
+    let mut pieces = Pieces::default();
+    state.serialize(&mut pieces).expect("hashing cannot fail");
+    let length = pieces.hashes.len() * PIECE_BYTES + pieces.last.len();
+    pieces.hashes.push(part_hash(&pieces.last));
+    (pieces.hashes, length)
 }
 
 #[derive(Default)]

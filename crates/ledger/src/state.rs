@@ -8,12 +8,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::genesis::OUTPUTS;
 use crate::junk::Buckets;
 use crate::lanes::Lanes;
-use crate::trust::{Governance, Roster};
+use crate::trust::{Edit, Governance, Roster, Stage};
 use crate::{
     AssetId, Domain, Genesis, Hash, Header, MAX_WINDOW, PublicKey, Results, Rulebook, SpentBits,
 };
 
 const STATE: Domain = Domain::new("trellis/state");
+
+/// Every ledger that has changed the trust map, with the edit that did it, oldest first.
+pub type MapChanges = Arc<Vec<(Header, Edit)>>;
 
 /// Its encoding is a checkpoint. Decoding one checks it against the header inside it.
 #[derive(Clone, BorshSerialize)]
@@ -23,6 +26,9 @@ pub struct State {
     pub(crate) window: u64,
     pub(crate) tip: Header,
     pub(crate) books: Books,
+    /// These decide nothing, so no header commits to them. They are here so that whoever has a state has them all,
+    /// whichever ledgers it has skipped or pruned.
+    map_changes: MapChanges,
 }
 
 /// What a header's `state`, `trust_map` and `rulebook` commit to.
@@ -113,6 +119,7 @@ impl State {
             window: genesis.charter.window(),
             tip,
             books,
+            map_changes: MapChanges::default(),
         }
     }
 
@@ -202,12 +209,26 @@ impl State {
     pub fn roster(&self) -> &Arc<Roster> {
         self.books.governance.roster()
     }
+
+    /// A reader who knows only an old map needs these.
+    pub fn map_changes(&self) -> &MapChanges {
+        &self.map_changes
+    }
+
+    /// Records that the tip changed the trust map. A ledger enacts one edit at most.
+    pub(crate) fn note_map_change(&mut self) {
+        let ledger = self.tip.sequence;
+        let mut motions = self.books.governance.motions().values();
+        let motion = motions.find(|motion| motion.stage == Stage::Enacted { ledger });
+        let change = motion.map(|motion| (self.tip.clone(), Edit::clone(&motion.edit)));
+        Arc::make_mut(&mut self.map_changes).extend(change);
+    }
 }
 
 impl BorshDeserialize for State {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<State> {
-        let (network, window, tip, mut books) =
-            <(Hash, u64, Header, Books)>::deserialize_reader(reader)?;
+        let (network, window, tip, mut books, map_changes) =
+            <(Hash, u64, Header, Books, MapChanges)>::deserialize_reader(reader)?;
         let sound = (1..=MAX_WINDOW).contains(&window)
             && books.spent.covers(tip.output_count)
             && books.commit(tip.output_count) == tip.state
@@ -219,6 +240,7 @@ impl BorshDeserialize for State {
                 window,
                 tip,
                 books,
+                map_changes,
             })
         } else {
             Err(io::Error::other("state differs from its header"))

@@ -140,10 +140,13 @@ fn ledgers(
 }
 
 fn map_changes(history: &dyn History, after: u64) -> Result<HistoryReply, StorageError> {
-    let known = history.known_map_changes().changes.into_iter();
-    let sealed = known
-        .filter(|(header, _)| header.sequence > after)
+    let newest = history.snapshots().into_iter().next();
+    let until = newest.map_or(0, |snapshot| snapshot.header.sequence);
+    let all = history.map_changes(until)?;
+    let sealed = (all.iter())
+        .filter(|(header, _)| after < header.sequence && header.sequence <= until)
         .take(MAX_MAP_CHANGES)
+        .cloned()
         .map(|(header, edit)| {
             let seals = history.seals(header.sequence)?;
             Ok(MapChange {

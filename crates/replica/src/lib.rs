@@ -100,6 +100,4 @@ pub use replica::Replica;
 pub use status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
 };
-pub use storage::{
-    History, KnownChanges, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError,
-};
+pub use storage::{History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError};

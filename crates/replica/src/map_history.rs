@@ -1,12 +1,10 @@
-//! Every trust map that was ever in force, worked out from the log. Like serving history, it runs apart from the replica.
-//!
-//! The newest snapshot lists the changes before it. After that, a header shows that the map changed, and the edit that
-//! changed it is in that ledger or shortly before.
+//! Every trust map that was ever in force, worked out from the first one and the list of changes. Like serving history,
+//! it runs apart from the replica.
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Edit, MAX_PENDING_MS, MapChange, Notice, TrustMap};
-use trellis_ledger::{Hash, Header, MAX_WINDOW};
+use trellis_ledger::trust::{Edit, MapChange, TrustMap};
+use trellis_ledger::{Header, MapChanges};
 
 use crate::{History, StorageError};
 
@@ -15,57 +13,42 @@ const CHANGES_BETWEEN_MAPS: usize = 64;
 
 pub struct MapHistory {
     history: Arc<dyn History>,
-    /// The last ledger looked at, and the map that it left.
+    /// All changes up to the ledger `read_to`, and perhaps later ones.
+    changes: MapChanges,
     read_to: u64,
-    latest: (Hash, TrustMap),
-    changes: Vec<(Header, Edit)>,
-    /// The map before each run of [`CHANGES_BETWEEN_MAPS`] changes.
+    /// The map before each run of [`CHANGES_BETWEEN_MAPS`] changes, as far as any has been asked for.
     whole_maps: Vec<TrustMap>,
 }
 
 impl MapHistory {
     pub fn new(history: Arc<dyn History>) -> MapHistory {
-        let first = history.genesis().map.clone();
-        let known = history.known_map_changes();
-        let mut maps = MapHistory {
-            history,
+        MapHistory {
+            changes: MapChanges::default(),
             read_to: 0,
-            latest: (first.hash(), first.clone()),
-            changes: Vec::new(),
-            whole_maps: vec![first],
-        };
-        for (header, edit) in known.changes {
-            let Some(map) = edit.leading_to(&maps.latest.1, &header) else {
-                return maps;
-            };
-            maps.push(header, edit, map);
+            whole_maps: vec![history.genesis().map.clone()],
+            history,
         }
-        maps.read_to = known.up_to;
-        maps
     }
 
-    /// Every change up to ledger `sequence`, or `None` if this node lacks a ledger that it would need to tell.
-    pub fn all_up_to(
-        &mut self,
-        sequence: u64,
-    ) -> Result<Option<Vec<(Header, Edit)>>, StorageError> {
-        self.read_up_to(sequence)?;
-        let changes = &self.changes[..self.changes_up_to(sequence)];
-        Ok((self.read_to >= sequence).then(|| changes.to_vec()))
-    }
-
-    /// The map that ledger `sequence` left, or `None` if this node does not hold that ledger.
+    /// The map that ledger `sequence` left, or `None` if this node has not come so far.
     pub fn map_after(&mut self, sequence: u64) -> Result<Option<TrustMap>, StorageError> {
-        self.read_up_to(sequence)?;
-        if sequence > self.read_to {
+        if sequence > self.history.tip() {
             return Ok(None);
         }
-        let count = self.changes_up_to(sequence);
-        let whole = self.whole_maps[count / CHANGES_BETWEEN_MAPS].clone();
-        let since = &self.changes[count - count % CHANGES_BETWEEN_MAPS..count];
-        Ok(since
-            .iter()
-            .try_fold(whole, |map, (header, edit)| edit.leading_to(&map, header)))
+        let count = self.count_up_to(sequence)?;
+        loop {
+            let run = (count / CHANGES_BETWEEN_MAPS).min(self.whole_maps.len() - 1);
+            let first = run * CHANGES_BETWEEN_MAPS;
+            let end = count.min(first + CHANGES_BETWEEN_MAPS);
+            let map = (self.changes[first..end].iter())
+                .try_fold(self.whole_maps[run].clone(), |map, (header, edit)| {
+                    edit.leading_to(&map, header)
+                });
+            match map {
+                Some(map) if end < count => self.whole_maps.push(map),
+                map => return Ok(map),
+            }
+        }
     }
 
     /// The first `limit` changes in the ledgers after `after`, up to and including `until`.
@@ -75,7 +58,7 @@ impl MapHistory {
         until: u64,
         limit: usize,
     ) -> Result<Vec<MapChange>, StorageError> {
-        self.read_up_to(until)?;
+        let count = self.count_up_to(until)?;
         let sealed = |(header, edit): &(Header, Edit)| {
             Ok(MapChange {
                 header: header.clone(),
@@ -83,68 +66,18 @@ impl MapHistory {
                 seals: self.history.seals(header.sequence)?,
             })
         };
-        self.changes[..self.changes_up_to(until)]
-            .iter()
-            .skip(self.changes_up_to(after))
+        (self.changes[..count].iter())
+            .skip_while(|(header, _)| header.sequence <= after)
             .take(limit)
             .map(sealed)
             .collect()
     }
 
-    fn changes_up_to(&self, sequence: u64) -> usize {
-        self.changes
-            .partition_point(|(header, _)| header.sequence <= sequence)
-    }
-
-    fn read_up_to(&mut self, sequence: u64) -> Result<(), StorageError> {
-        while self.read_to < sequence {
-            let Some(header) = self.history.header(self.read_to + 1)? else {
-                break;
-            };
-            if header.trust_map != self.latest.0 {
-                let Some((edit, map)) = self.find_edit(&header)? else {
-                    break;
-                };
-                self.push(header, edit, map);
-            } else {
-                self.read_to += 1;
-            }
+    /// How many changes there are up to ledger `sequence`.
+    fn count_up_to(&mut self, sequence: u64) -> Result<usize, StorageError> {
+        if sequence > self.read_to {
+            (self.changes, self.read_to) = (self.history.map_changes(sequence)?, sequence);
         }
-        Ok(())
-    }
-
-    fn push(&mut self, header: Header, edit: Edit, map: TrustMap) {
-        (self.read_to, self.latest) = (header.sequence, (header.trust_map, map));
-        self.changes.push((header, edit));
-        if self.changes.len().is_multiple_of(CHANGES_BETWEEN_MAPS) {
-            self.whole_maps.push(self.latest.1.clone());
-        }
-    }
-
-    /// An edit that leads from the latest map to that of `changed`. Were there two, either would do. `None` if
-    /// it may be in a ledger that this node has yet to fetch.
-    fn find_edit(&self, changed: &Header) -> Result<Option<(Edit, TrustMap)>, StorageError> {
-        for sequence in (1..=changed.sequence).rev() {
-            let Some(ledger) = self.history.ledger(sequence)? else {
-                return Ok(None);
-            };
-            // A restart does not lapse, but is enacted within a window.
-            if changed.close_time_ms - ledger.header.close_time_ms > MAX_PENDING_MS
-                && changed.sequence - sequence >= MAX_WINDOW
-            {
-                break;
-            }
-            for notice in ledger.batches.iter().flat_map(|batch| batch.notices()) {
-                if let Notice::Edit(signed) = notice
-                    && let Some(map) = signed.edit.leading_to(&self.latest.1, changed)
-                {
-                    return Ok(Some((signed.edit.clone(), map)));
-                }
-            }
-        }
-        Err(StorageError::Damaged(format!(
-            "the trust edit behind ledger {}",
-            changed.sequence
-        )))
+        Ok((self.changes).partition_point(|(header, _)| header.sequence <= sequence))
     }
 }

@@ -7,9 +7,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
-use trellis_ledger::trust::Edit;
 use trellis_ledger::{
-    Applied, Batch, Genesis, Hash, Header, Ledger, Output, Proposal, Seal, State,
+    Applied, Batch, Genesis, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 
 use crate::{Journal, JournalEntry};
@@ -113,13 +112,6 @@ pub enum Missing {
     },
 }
 
-/// The changes of the trust map up to some ledger, each with the edit that made it.
-#[derive(Default)]
-pub struct KnownChanges {
-    pub up_to: u64,
-    pub changes: Vec<(Header, Edit)>,
-}
-
 /// The durable ledgers, readable from any thread. `None` means that this node does not hold the thing.
 pub trait History: Send + Sync {
     fn genesis(&self) -> Arc<Genesis>;
@@ -158,8 +150,8 @@ pub trait History: Send + Sync {
 
     fn snapshot_part(&self, sequence: u64, part: Part) -> Result<Option<Vec<u8>>, StorageError>;
 
-    /// What the newest snapshot lists.
-    fn known_map_changes(&self) -> KnownChanges;
+    /// Every change of the trust map up to ledger `sequence`, and perhaps later ones. It fails rather than leave one out.
+    fn map_changes(&self, sequence: u64) -> Result<MapChanges, StorageError>;
 }
 
 /// What a store found on its disk, all of it durable by now.

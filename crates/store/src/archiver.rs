@@ -2,17 +2,20 @@
 //!
 //! This is apart from maintenance, so that an archive that is slow or down holds up no checkpoint.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use trellis_ledger::{Batch, encode};
-use trellis_replica::{History, MapHistory, StorageError, is_read_at_start};
+use trellis_ledger::{Batch, Seal, encode};
+use trellis_replica::{History, LOOSE_BATCH_WINDOWS, StorageError, is_read_at_start};
 
 use crate::Name;
 use crate::archive::{
-    Archive, Bundle, BundleId, Entry, FOLDER_LEDGERS, GENESIS, README, README_TEXT, Unfinished,
-    genesis_chunk_name, get, put_and_verify, unreachable,
+    Archive, Bundle, BundleId, Entry, FOLDER_LEDGERS, GENESIS, README, README_TEXT, SealsId,
+    Unfinished, genesis_chunk_name, get, put_and_verify, unreachable,
 };
+use crate::identity::Identity;
+use crate::log::ledgers_using;
 use crate::pruning::Horizon;
 use crate::shared_store::SharedStore;
 
@@ -25,6 +28,10 @@ pub struct Archiver {
     archive: Arc<dyn Archive>,
     /// The next chunk of the genesis to copy. `None` once the archive has all of the genesis.
     next_chunk: Option<u64>,
+    /// `None` until this run has found its archive at the configured location.
+    identity: Option<Identity>,
+    /// The objects of seals that the archive has given back in this run.
+    archived_seals: BTreeSet<SealsId>,
 }
 
 impl Archiver {
@@ -33,6 +40,8 @@ impl Archiver {
             archive: shared.options.archive.clone()?,
             shared: shared.clone(),
             next_chunk: Some(0),
+            identity: None,
+            archived_seals: BTreeSet::new(),
         })
     }
 
@@ -48,8 +57,40 @@ impl Archiver {
             .unarchived(last.min(self.shared.tip()), &self.shared.gaps())
     }
 
-    /// Archives one more object, with no ledger after `last`. Returns whether there was one.
+    /// Fails unless the configured location holds the archive that the catalog is about.
+    fn identify(&mut self) -> Result<&mut Identity, StorageError> {
+        let identity = match self.identity.take() {
+            Some(identity) => identity,
+            None => self.first_identity()?,
+        };
+        let identity = self.identity.insert(identity);
+        match identity.is_of(&*self.archive)? {
+            true => Ok(identity),
+            false => Err(identity.mismatch()),
+        }
+    }
+
+    /// A node may be started with another archive for as long as it can fill that from its own folder.
+    fn first_identity(&self) -> Result<Identity, StorageError> {
+        let (files, archive) = (&self.shared.files, &*self.archive);
+        if let Some(kept) = Identity::load(files)?
+            && (kept.has_pruned || kept.is_of(archive)?)
+        {
+            return Ok(kept);
+        }
+        // Another network's archive gets no mark.
+        self.has_genesis()?;
+        self.shared.catalog.forget_all()?;
+        Identity::create(files, archive)
+    }
+
+    /// Archives a little more, with no ledger after `last`. Returns whether there was anything.
     pub fn archive_next(&mut self, last: u64) -> Result<bool, StorageError> {
+        Ok(self.archive_ledgers(last)? || self.archive_seals()?)
+    }
+
+    fn archive_ledgers(&mut self, last: u64) -> Result<bool, StorageError> {
+        self.identify()?;
         if let Some(index) = self.next_chunk {
             return self.archive_genesis(index);
         }
@@ -60,6 +101,8 @@ impl Archiver {
                 None => self.put_bundle(run.clone())?,
             };
             if let Some(bundle) = bundle {
+                // The archive may have been moved away meanwhile, and the bundle put into its empty place.
+                self.identify()?;
                 let ledgers = *run.start()..=bundle.last.min(*run.end());
                 return self.shared.catalog.add(ledgers, bundle).map(|()| true);
             }
@@ -69,13 +112,45 @@ impl Archiver {
 
     /// For a node that has stopped: archives all its ledgers, and what it held for the slots after them.
     pub fn finish(&mut self, unfinished: &Unfinished) -> Result<(), StorageError> {
-        while self.archive_next(u64::MAX)? {}
+        while self.archive_ledgers(u64::MAX)? {}
         self.shared.catalog.sync()?;
-        match self.unarchived_ledgers() {
-            0 => unfinished.put(&*self.archive, self.shared.tip()),
-            count => Err(StorageError::Damaged(format!(
-                "one of {count} ledgers that are not archived"
-            ))),
+        if let count @ 1.. = self.unarchived_ledgers() {
+            let what = format!("one of {count} ledgers that are not archived");
+            return Err(StorageError::Damaged(what));
+        }
+        unfinished.put(&*self.archive, self.shared.tip())?;
+        self.archive_seals().map(drop)
+    }
+
+    fn seals_on_map_changes(&self) -> Result<BTreeMap<u64, Vec<Seal>>, StorageError> {
+        let changes = self.shared.map_changes(self.shared.tip())?;
+        let sequences = changes.iter().map(|(header, _)| header.sequence);
+        let seals = sequences.map(|sequence| Ok((sequence, self.shared.seals_at_hand(sequence)?)));
+        seals.collect()
+    }
+
+    /// Newest first, since a node that is stopping has little time. Returns whether the archive lacked any.
+    fn archive_seals(&mut self) -> Result<bool, StorageError> {
+        let mut has_put = false;
+        for (sequence, seals) in self.seals_on_map_changes()?.into_iter().rev() {
+            let id = SealsId::of(sequence, &seals);
+            if !self.archived_seals.contains(&id) && id.get(&*self.archive)? != seals {
+                id.put(&*self.archive, &seals)?;
+                self.identify()?;
+                has_put = true;
+            }
+            self.archived_seals.insert(id);
+        }
+        Ok(has_put)
+    }
+
+    fn has_genesis(&self) -> Result<bool, StorageError> {
+        match get(&*self.archive, GENESIS)? {
+            Some(found) if found != encode(&*self.shared.genesis) => Err(unreachable(
+                GENESIS,
+                "it is damaged, or is another network's",
+            )),
+            found => Ok(found.is_some()),
         }
     }
 
@@ -83,19 +158,11 @@ impl Archiver {
     fn archive_genesis(&mut self, index: u64) -> Result<bool, StorageError> {
         let (archive, genesis) = (&*self.archive, &self.shared.genesis);
         if index == 0 {
-            match get(archive, GENESIS)? {
-                Some(found) if found == encode(&**genesis) => {
-                    self.next_chunk = None;
-                    return Ok(true);
-                }
-                Some(_) => {
-                    return Err(unreachable(
-                        GENESIS,
-                        "it is damaged, or is another network's",
-                    ));
-                }
-                None => put_and_verify(archive, README, README_TEXT.as_bytes())?,
+            if self.has_genesis()? {
+                self.next_chunk = None;
+                return Ok(true);
             }
+            put_and_verify(archive, README, README_TEXT.as_bytes())?;
         }
         if index == genesis.chunks.len() as u64 {
             put_and_verify(archive, GENESIS, &encode(&**genesis))?;
@@ -149,38 +216,58 @@ impl Archiver {
 
     /// Removes the oldest segments of the log until `bytes` are freed, or the next one is still needed. Returns how much
     /// it freed.
-    pub fn prune(&self, bytes: u64) -> Result<u64, StorageError> {
-        let (files, mut freed) = (&self.shared.files, 0);
-        for name in files.list()? {
+    pub fn prune(&mut self, bytes: u64) -> Result<u64, StorageError> {
+        let (shared, mut freed) = (self.shared.clone(), 0);
+        for name in shared.files.list()? {
             let Name::Log(segment) = name else { continue };
-            let horizon = self.shared.horizons.past(segment).filter(|_| freed < bytes);
-            if !horizon.map_or(Ok(false), |horizon| self.prepare_to_prune(&horizon))? {
+            let horizon = shared.horizons.past(segment).filter(|_| freed < bytes);
+            if !horizon.map_or(Ok(false), |it| self.prepare_to_prune(segment as u32, &it))? {
                 break;
             }
-            freed += files.open(name)?.map_or(Ok(0), |file| file.size())?;
-            files.remove(name)?;
+            freed += shared.files.open(name)?.map_or(Ok(0), |file| file.size())?;
+            shared.files.remove(name)?;
             tracing::debug!("removed {name}, whose ledgers are in the archive");
         }
         Ok(freed)
     }
 
-    /// Returns whether the segments below the horizon can go.
-    fn prepare_to_prune(&self, Horizon { last, gaps, .. }: &Horizon) -> Result<bool, StorageError> {
-        let shared = &self.shared;
+    /// Returns whether `segment`, which is below the horizon, can go.
+    fn prepare_to_prune(&mut self, segment: u32, horizon: &Horizon) -> Result<bool, StorageError> {
+        let (shared, Horizon { last, gaps, .. }) = (self.shared.clone(), horizon);
+        let is_archived = || shared.catalog.unarchived(*last, gaps).is_empty();
         // A start must not depend on the archive.
-        if !shared.catalog.unarchived(*last, gaps).is_empty() || is_read_at_start(&**shared, *last)?
-        {
+        if !is_archived() || is_read_at_start(&*shared, *last)? {
             return Ok(false);
         }
-        let Some(changes) = MapHistory::new(shared.clone()).all_up_to(shared.tip())? else {
+        self.identify()?;
+        self.forget_lost_bundles(segment)?;
+        if !is_archived() {
             return Ok(false);
-        };
-        let sequences = changes.iter().map(|(header, _)| header.sequence);
-        let seals = sequences.map(|sequence| Ok((sequence, shared.seals_at_hand(sequence)?)));
-        shared
-            .kept_seals
-            .save(&shared.files, seals.collect::<Result<_, _>>()?)?;
+        }
+        (shared.kept_seals).save(&shared.files, self.seals_on_map_changes()?)?;
+        self.identify()?.note_pruning(&shared.files)?;
         shared.catalog.sync()?;
         shared.files.sync_names().map(|()| true)
+    }
+
+    /// The catalog says only what the archive once gave back, perhaps months ago. This reads every ledger of `segment`
+    /// from it again. Those that do not come back count as not archived, so they stay, and are copied anew.
+    fn forget_lost_bundles(&self, segment: u32) -> Result<(), StorageError> {
+        let shared = &*self.shared;
+        let lifetime = LOOSE_BATCH_WINDOWS * shared.genesis.charter.window() + 1;
+        let mut sound = BTreeSet::new();
+        for sequence in ledgers_using(&shared.reader, &shared.options.salt, segment, lifetime)? {
+            if let Some(id) = shared.catalog.bundle_of(sequence)
+                && !sound.contains(&id)
+            {
+                if Bundle::get(&*self.archive, id)?.is_some() {
+                    sound.insert(id);
+                } else {
+                    tracing::error!("{} is missing or damaged in the archive", id.name());
+                    shared.catalog.forget(sequence)?;
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -99,6 +99,15 @@ impl Catalog {
         Ok(())
     }
 
+    /// Durably, since it is about to be filled for another archive.
+    pub fn forget_all(&self) -> Result<(), StorageError> {
+        let firsts: Vec<u64> = self.records.lock().keys().copied().collect();
+        firsts
+            .into_iter()
+            .try_for_each(|first| self.forget(first))?;
+        self.sync()
+    }
+
     pub fn sync(&self) -> Result<(), StorageError> {
         self.file.as_ref().map_or(Ok(()), Table::sync)
     }

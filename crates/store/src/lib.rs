@@ -29,6 +29,7 @@ mod disk;
 mod error;
 mod founding;
 mod gaps;
+mod identity;
 pub mod index;
 mod journal;
 mod log;

@@ -74,14 +74,11 @@ impl Maintenance {
             Task::Compact(_) if shared.queue.has_snapshot_waiting() => {}
             Task::Compact(state) => {
                 let oldest = shared.snapshots.up_to(state.tip().sequence).pop();
-                compact(
-                    shared,
-                    oldest.as_ref().map_or(&state, |held| &held.contents.state),
-                )?
+                compact(shared, oldest.as_ref().map_or(&state, |held| &held.state))?
             }
             Task::Snapshot(state) => {
                 if let Some(schedule) = shared.options.snapshots {
-                    make_snapshot(&self.shared, *state, schedule.chunk_outputs)?
+                    make_snapshot(shared, *state, schedule.chunk_outputs)?
                 }
             }
             Task::Reindex => reindex(shared)?,

@@ -18,6 +18,8 @@ pub(crate) enum Name {
     Log(u64),
     /// Which ledgers the archive has, and where.
     Catalog,
+    /// Which archive the catalog is about.
+    ArchiveIdentity,
     /// The seals on changes of the trust map, from segments that were pruned.
     KeptSeals,
     LedgerIndex,
@@ -53,6 +55,7 @@ impl Name {
             Name::GenesisOutputs(number) => ("genesis-outputs", Some(number)),
             Name::Log(number) => ("log", Some(number)),
             Name::Catalog => ("archive-catalog", None),
+            Name::ArchiveIdentity => ("archive-identity", None),
             Name::KeptSeals => ("kept-seals", None),
             Name::LedgerIndex => ("ledger-index", None),
             Name::SealIndex => ("seal-index", None),
@@ -90,6 +93,7 @@ impl Name {
             return [
                 Genesis,
                 Catalog,
+                ArchiveIdentity,
                 KeptSeals,
                 LedgerIndex,
                 SealIndex,

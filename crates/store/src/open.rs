@@ -206,6 +206,7 @@ fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Res
         );
     }
     shared.set_output_count(state.tip().output_count);
+    shared.set_map_changes(tip, state.map_changes().clone());
     shared.set_tip(tip);
     shared.set_last_found(last_found);
     Ok(())

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, Header, Seal, State};
-use trellis_replica::{History, Journal, Missing, Storage, StorageError};
+use trellis_replica::{History, Journal, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError};
 
-use crate::archive::{Archive, ArchivedHistory, Unfinished, genesis_chunk_name, unreachable};
+use crate::archive::{Archive, ArchivedHistory, LOST, Unfinished, genesis_chunk_name, unreachable};
 use crate::{Disk, OpenError, Opened, Options, Store, read_genesis, write_genesis};
 
 /// Seals are checked only on changes of the map, and on this many of the last ledgers that have any.
@@ -94,7 +94,7 @@ pub fn restore(
 fn restore_first_outputs(history: &dyn History, store: &mut Store) -> Result<(), StorageError> {
     for piece in store.missing(usize::MAX)? {
         if let Missing::Chunk(index) = piece {
-            let lost = || unreachable(&genesis_chunk_name(index), "it is missing or damaged");
+            let lost = || unreachable(&genesis_chunk_name(index), LOST);
             store.mend_chunk(index, &history.genesis_chunk(index)?.ok_or_else(lost)?)?;
         }
     }
@@ -172,8 +172,14 @@ fn keep_open_slots(
     {
         store.keep_batch(batch)?;
     }
+    // The log is not pruned past a proposal until its slot closes, and anyone can sign one for a slot that never will.
+    // Nothing is lost by this bound, since the batches of a later slot would be dropped before it closed.
+    let near = tip + 1..=tip + LOOSE_BATCH_WINDOWS * state.window();
     for proposal in &open.proposals {
-        if proposal.value.sequence > tip && proposal.is_whole() && proposal.value.is_signed() {
+        if near.contains(&proposal.value.sequence)
+            && proposal.is_whole()
+            && proposal.value.is_signed()
+        {
             store.keep_proposal(proposal)?;
         }
     }

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
-use trellis_ledger::{Genesis, Header, Ledger, Output, Seal, State};
-use trellis_replica::{History, KnownChanges, StorageError};
+use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
+use trellis_replica::{History, StorageError};
 
 use crate::archive::{BundleCache, Entry, unreachable};
 use crate::catalog::Catalog;
@@ -42,6 +42,8 @@ pub(crate) struct SharedStore {
     pub layout: Layout,
     first_header: Header,
     tip: AtomicU64,
+    /// The last durable ledger that was applied, and the changes of the trust map up to it.
+    map_changes: Mutex<(u64, MapChanges)>,
     /// How many outputs the ledgers up to the tip have made.
     output_count: AtomicU64,
     /// No ledger above this one was in the log when it was opened.
@@ -77,12 +79,18 @@ impl SharedStore {
             snapshots: HeldSnapshots::default(),
             queue: TaskQueue::default(),
             tip: AtomicU64::new(0),
+            map_changes: Mutex::default(),
             last_found: AtomicU64::new(0),
         })
     }
 
     pub fn set_tip(&self, sequence: u64) {
         self.tip.store(sequence, Ordering::Release);
+    }
+
+    /// Call it before [`SharedStore::set_tip`], so that no reader finds a tip without its changes.
+    pub fn set_map_changes(&self, sequence: u64, changes: MapChanges) {
+        *self.map_changes.lock() = (sequence, changes);
     }
 
     pub fn output_count(&self) -> u64 {
@@ -156,9 +164,8 @@ impl SharedStore {
     /// Of a gap's headers, a snapshot brought its own and those that changed the trust map.
     fn skipped_header(&self, sequence: u64) -> Option<Header> {
         let own = self.gaps.lock().containing(sequence)?.snapshot.clone();
-        let held = self.snapshots.up_to(self.tip());
-        let changes = held.iter().take(1).flat_map(|it| &it.contents.map_changes);
-        let mut known = changes.map(|(header, _)| header).chain([&own]);
+        let changes = self.map_changes.lock().1.clone();
+        let mut known = changes.iter().map(|(header, _)| header).chain([&own]);
         known.find(|header| header.sequence == sequence).cloned()
     }
 
@@ -271,13 +278,10 @@ impl History for SharedStore {
         found.map_or(Ok(None), |held| held.read(&self.files, self.layout, part))
     }
 
-    fn known_map_changes(&self) -> KnownChanges {
-        let held = self.snapshots.up_to(self.tip());
-        held.first()
-            .map_or_else(KnownChanges::default, |newest| KnownChanges {
-                up_to: newest.sequence(),
-                changes: newest.contents.map_changes.clone(),
-            })
+    fn map_changes(&self, sequence: u64) -> Result<MapChanges, StorageError> {
+        let (as_of, changes) = self.map_changes.lock().clone();
+        let unknown = || StorageError::Failed(format!("ledger {sequence} has not been applied"));
+        (sequence <= as_of).then_some(changes).ok_or_else(unknown)
     }
 }
 

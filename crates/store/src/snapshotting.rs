@@ -1,10 +1,8 @@
 //! Making a snapshot, which is a maintenance task.
 
-use std::sync::Arc;
-
-use trellis_ledger::snapshot::{Chunk, Contents, Manifest, part_hash};
+use trellis_ledger::snapshot::{Chunk, Manifest, part_hash, piece_hashes};
 use trellis_ledger::{Output, State};
-use trellis_replica::{MapHistory, StorageError};
+use trellis_replica::StorageError;
 
 use crate::outputs::read_or_recreate;
 use crate::shared_store::SharedStore;
@@ -12,24 +10,22 @@ use crate::snapshots::SnapshotFile;
 
 /// `state` must be durable. It makes none if something that it needs is still on its way from a peer.
 pub(crate) fn make_snapshot(
-    shared: &Arc<SharedStore>,
+    shared: &SharedStore,
     state: State,
     chunk_outputs: usize,
 ) -> Result<(), StorageError> {
     let sequence = state.tip().sequence;
     tracing::info!(sequence, "making a snapshot");
-    let map_changes = MapHistory::new(shared.clone()).all_up_to(sequence)?;
-    let chunks = hash_chunks(shared, &state, chunk_outputs)?;
-    let Some((map_changes, chunks)) = map_changes.zip(chunks) else {
+    let Some(chunks) = hash_chunks(shared, &state, chunk_outputs)? else {
         tracing::warn!(sequence, "no snapshot is made of this ledger");
         return Ok(());
     };
-    let (contents, chunk_count) = (Contents { state, map_changes }, chunks.len());
-    let (pieces, contents_bytes) = contents.piece_hashes();
+    let chunk_count = chunks.len();
+    let (pieces, state_bytes) = piece_hashes(&state);
     let file = SnapshotFile {
-        contents_bytes: (contents_bytes.try_into())
+        state_bytes: (state_bytes.try_into())
             .map_err(|_| StorageError::Failed("the state has over 4 GiB".into()))?,
-        contents,
+        state,
         manifest: Manifest { pieces, chunks },
     };
     shared.snapshots.save(&shared.files, file)?;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::TcpListener;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -45,6 +46,12 @@ impl Consortium {
 
     /// The same for any firms. The charter's safety margin is 1.
     pub fn found_with(firms: &[&str], need: usize, liveness_margin: u32) -> Consortium {
+        let charter = format!("ledger_ms = 200, liveness_margin = {liveness_margin}");
+        Consortium::found_under(firms, need, &charter)
+    }
+
+    /// `charter` has the fields of an inline table.
+    pub fn found_under(firms: &[&str], need: usize, charter: &str) -> Consortium {
         let mut it = Consortium {
             folder: tempfile::tempdir().unwrap(),
             network: String::new(),
@@ -68,9 +75,7 @@ impl Consortium {
             .parse::<PublicKey>()
             .unwrap()
             .address();
-        let charter = format!(
-            "charter = {{ ledger_ms = 200, safety_margin = 1, liveness_margin = {liveness_margin} }}"
-        );
+        let charter = format!("charter = {{ safety_margin = 1, {charter} }}");
         let asset = format!("asset = [{{ code = 'USD', decimals = 2, issuer = '{issuer}' }}]");
         std::fs::write(
             it.path("terms.toml"),
@@ -167,6 +172,16 @@ impl Consortium {
 
     pub fn status(&self, node: &str) -> Value {
         self.json(&format!("status {}", self.api(node)))
+    }
+
+    #[allow(dead_code, reason = "only the tests of archives read metrics")]
+    pub fn metric(&self, node: &str, name: &str) -> f64 {
+        let mut stream = TcpStream::connect(self.config(node).api.listen).unwrap();
+        let request = "GET /metrics HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+        stream.write_all(request.as_bytes()).unwrap();
+        let reply = std::io::read_to_string(stream).unwrap();
+        let value = (reply.lines()).find_map(|line| line.strip_prefix(&format!("trellis_{name} ")));
+        value.unwrap().parse().unwrap()
     }
 
     pub fn until(&self, node: &str, what: &str, holds: impl Fn(&Value) -> bool) {

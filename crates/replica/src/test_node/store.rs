@@ -5,9 +5,11 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
-use trellis_ledger::{Applied, Batch, Genesis, Header, Ledger, Output, Proposal, Seal, State};
+use trellis_ledger::{
+    Applied, Batch, Genesis, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
+};
 
-use crate::{History, JournalEntry, KnownChanges, Missing, Storage, StorageError};
+use crate::{History, JournalEntry, Missing, Storage, StorageError};
 
 type Stored<T> = Result<T, StorageError>;
 
@@ -22,6 +24,7 @@ struct Contents {
     outputs: Vec<Output>,
     ledgers: BTreeMap<u64, Ledger>,
     seals: BTreeMap<u64, Vec<Seal>>,
+    map_changes: MapChanges,
 }
 
 impl MemoryStore {
@@ -60,11 +63,12 @@ impl Storage for MemoryStore {
         Ok(())
     }
 
-    fn append_ledger(&mut self, ledger: &Ledger, applied: &Applied, _: &State) -> Stored<()> {
+    fn append_ledger(&mut self, ledger: &Ledger, applied: &Applied, state: &State) -> Stored<()> {
         self.with(|it| {
             it.outputs
                 .extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));
             it.ledgers.insert(ledger.header.sequence, ledger.clone());
+            it.map_changes = state.map_changes().clone();
         })
     }
 
@@ -175,7 +179,7 @@ impl History for MemoryStore {
         Ok(None)
     }
 
-    fn known_map_changes(&self) -> KnownChanges {
-        KnownChanges::default()
+    fn map_changes(&self, _: u64) -> Stored<MapChanges> {
+        self.with(|it| it.map_changes.clone())
     }
 }

@@ -4,12 +4,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
-use trellis_ledger::{Genesis, Header, Ledger, Output, Seal, State};
-use trellis_replica::{History, KnownChanges, StorageError};
+use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
+use trellis_replica::{History, StorageError};
 
 use super::{
-    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, genesis_chunk_name, get,
-    unreachable,
+    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, SealsId,
+    genesis_chunk_name, get, unreachable,
 };
 
 /// The archive as it was when this was opened.
@@ -18,6 +18,7 @@ pub struct ArchivedHistory {
     genesis: Arc<Genesis>,
     /// In order.
     bundles: Vec<BundleId>,
+    late_seals: Vec<SealsId>,
     cache: BundleCache,
 }
 
@@ -27,10 +28,9 @@ impl ArchivedHistory {
             .and_then(|bytes| borsh::from_slice::<Genesis>(&bytes).ok())
             .filter(|genesis| genesis.check().is_ok());
         Ok(ArchivedHistory {
-            genesis: Arc::new(
-                genesis.ok_or_else(|| unreachable(GENESIS, "it is missing or damaged"))?,
-            ),
+            genesis: Arc::new(genesis.ok_or_else(|| unreachable(GENESIS, LOST))?),
             bundles: BundleId::list_all(&*archive)?,
+            late_seals: SealsId::list_all(&*archive)?,
             cache: BundleCache::default(),
             archive,
         })
@@ -89,9 +89,21 @@ impl History for ArchivedHistory {
     }
 
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
-        Ok(self
-            .read(sequence, |entry| entry.seals.clone())?
-            .unwrap_or_default())
+        let read = |entry: &Entry| (entry.ledger.header.clone(), entry.seals.clone());
+        let Some((header, mut seals)) = self.read(sequence, read)? else {
+            return Ok(Vec::new());
+        };
+        for id in self.late_seals.iter().filter(|id| id.sequence == sequence) {
+            // A bad seal must not take the place of its signer's good one.
+            let network = self.genesis.hash();
+            for seal in id.get(&*self.archive)? {
+                if !seals.contains(&seal) && seal.is_for(&network, &header) {
+                    seals.retain(|held| held.signer != seal.signer);
+                    seals.push(seal);
+                }
+            }
+        }
+        Ok(seals)
     }
 
     fn seals_at_hand(&self, _: u64) -> Result<Vec<Seal>, StorageError> {
@@ -114,7 +126,13 @@ impl History for ArchivedHistory {
         Ok(None)
     }
 
-    fn known_map_changes(&self) -> KnownChanges {
-        KnownChanges::default()
+    /// This replays every ledger up to `sequence`.
+    fn map_changes(&self, sequence: u64) -> Result<MapChanges, StorageError> {
+        let mut state = State::at_genesis(&self.genesis);
+        for next in 1..=sequence {
+            let applied = self.ledger(next)?.and_then(|it| state.replay(&it).ok());
+            applied.ok_or_else(|| unreachable(&format!("ledger {next}"), LOST))?;
+        }
+        Ok(state.map_changes().clone())
     }
 }

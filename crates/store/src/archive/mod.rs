@@ -11,12 +11,13 @@ use std::io;
 use trellis_replica::StorageError;
 
 pub use bundle::Unfinished;
-pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS};
+pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS, SealsId};
 pub use history::ArchivedHistory;
 
 pub(crate) const README: &str = "README.txt";
 pub(crate) const README_TEXT: &str = include_str!("README.txt");
 pub(crate) const GENESIS: &str = "genesis";
+pub(crate) const LOST: &str = "it is missing or damaged";
 
 /// A place for objects. Calls may block for long.
 pub trait Archive: Send + Sync {

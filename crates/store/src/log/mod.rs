@@ -14,7 +14,7 @@ use trellis_ledger::{Header, Proposal, Results, Seal};
 
 pub(crate) use index::{Index, Table};
 pub(crate) use reader::Reader;
-pub(crate) use scan::{Found, scan};
+pub(crate) use scan::{Found, ledgers_using, scan};
 pub(crate) use writer::Writer;
 
 #[derive(

@@ -25,46 +25,70 @@ pub(crate) fn scan(
     from: Position,
     mut visit: impl FnMut(Place, Found) -> Result<(), StorageError>,
 ) -> Result<(), StorageError> {
-    let numbers: Vec<u32> = (reader.files.list()?.into_iter())
-        .filter_map(|name| {
-            if let Name::Log(number) = name {
-                Some(number)
-            } else {
-                None
-            }
-        })
-        .filter_map(|number| number.try_into().ok())
-        .filter(|number| *number >= from.segment)
-        .collect();
-    for number in numbers {
-        let Some(segment) = reader.segment(number)? else {
-            continue;
-        };
-        let window = Window {
-            size: segment.size()?.min(u32::MAX.into()),
-            segment,
-            offset: 0,
-            bytes: Vec::new(),
-        };
-        scan_segment(
-            window,
-            salt,
-            from.max(Position {
-                segment: number,
-                offset: 0,
-            }),
-            &mut visit,
-        )?;
+    for segment in segments_from(reader, from.segment)? {
+        let start = from.max(Position { segment, offset: 0 });
+        scan_segment(reader, salt, start, &mut visit)?;
     }
     Ok(())
 }
 
+/// The ledgers that could no longer be read from the log without `segment`, since it has their record or one of their
+/// batches. A batch is taken within `lifetime` ledgers of being kept, or never.
+pub(crate) fn ledgers_using(
+    reader: &Reader,
+    salt: &Hash,
+    segment: u32,
+    lifetime: u64,
+) -> Result<Vec<u64>, StorageError> {
+    let (mut ledgers, mut last_taker, mut last_seen) = (Vec::new(), 0, 0);
+    let is_in_it = |place: &Place| place.start.segment == segment;
+    for segment in segments_from(reader, segment)? {
+        let start = Position { segment, offset: 0 };
+        scan_segment(reader, salt, start, &mut |place, found| {
+            match found {
+                Found::Batch { kept_at } if is_in_it(&place) => {
+                    last_taker = last_taker.max(kept_at + lifetime)
+                }
+                Found::Ledger(record) => {
+                    last_seen = last_seen.max(record.header.sequence);
+                    if is_in_it(&place) || record.batches.iter().any(is_in_it) {
+                        ledgers.push(record.header.sequence);
+                    }
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+        if last_seen >= last_taker {
+            break;
+        }
+    }
+    Ok(ledgers)
+}
+
+fn segments_from(reader: &Reader, first: u32) -> Result<Vec<u32>, StorageError> {
+    let numbers = (reader.files.list()?.into_iter()).filter_map(|name| match name {
+        Name::Log(number) => u32::try_from(number).ok(),
+        _ => None,
+    });
+    Ok(numbers.filter(|number| *number >= first).collect())
+}
+
 fn scan_segment(
-    mut window: Window,
+    reader: &Reader,
     salt: &Hash,
     mut at: Position,
     visit: &mut impl FnMut(Place, Found) -> Result<(), StorageError>,
 ) -> Result<(), StorageError> {
+    let Some(segment) = reader.segment(at.segment)? else {
+        return Ok(());
+    };
+    let mut window = Window {
+        size: segment.size()?.min(u32::MAX.into()),
+        segment,
+        offset: 0,
+        bytes: Vec::new(),
+    };
     let name = Name::Log(at.segment.into());
     let (mut searching, mut bad_since) = (false, None);
     while let Some(bytes) = window.get(at.offset.into(), FRAME_BYTES as u64)? {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use trellis_ledger::snapshot::{Contents, Manifest, PIECE_BYTES, Part, Snapshot, part_hash};
+use trellis_ledger::snapshot::{Manifest, PIECE_BYTES, Part, Snapshot, part_hash};
 use trellis_ledger::{State, encode};
 use trellis_replica::StorageError;
 
@@ -14,34 +14,34 @@ use crate::outputs::{Layout, read_outputs};
 
 /// The one before the newest is kept, so that a peer has a whole interval in which to fetch it.
 const KEPT: usize = 2;
-/// Where the contents begin in the file: after the format's version and their own length.
-const CONTENTS_OFFSET: u64 = 1 + 4;
+/// Where the state begins in the file: after the format's version and its own length.
+const STATE_OFFSET: u64 = 1 + 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotFile {
-    /// The length of the encoded contents. Those are the snapshot's pieces, so each can be served with one read.
-    pub contents_bytes: u32,
-    pub contents: Contents,
+    /// The length of the encoded state. The snapshot's pieces are cut from that, so each can be served with one read.
+    pub state_bytes: u32,
+    pub state: State,
     pub manifest: Manifest,
 }
 
 pub(crate) struct HeldSnapshot {
     pub snapshot: Snapshot,
     pub manifest: Manifest,
-    pub contents: Contents,
-    contents_bytes: usize,
+    pub state: State,
+    state_bytes: usize,
 }
 
 impl HeldSnapshot {
     fn new(file: SnapshotFile) -> HeldSnapshot {
         HeldSnapshot {
             snapshot: Snapshot {
-                header: file.contents.state.tip().clone(),
+                header: file.state.tip().clone(),
                 manifest: part_hash(&encode(&file.manifest)),
             },
             manifest: file.manifest,
-            contents: file.contents,
-            contents_bytes: file.contents_bytes as usize,
+            state: file.state,
+            state_bytes: file.state_bytes as usize,
         }
     }
 
@@ -64,7 +64,7 @@ impl HeldSnapshot {
             Part::Piece(index) => self.read_piece(files, index as usize)?,
             Part::Chunk(index) => {
                 let range = self.manifest.chunks[index as usize].numbers.clone();
-                let numbers: Vec<u64> = self.contents.state.spent().unspent_in(range).collect();
+                let numbers: Vec<u64> = self.state.spent().unspent_in(range).collect();
                 let outputs = read_outputs(files, layout, &numbers)?;
                 let encoded: Option<Vec<_>> =
                     outputs.iter().map(|it| Some((*it)?.to_bytes())).collect();
@@ -79,8 +79,8 @@ impl HeldSnapshot {
             return Ok(None);
         };
         let start = index * PIECE_BYTES;
-        let length = PIECE_BYTES.min(self.contents_bytes.saturating_sub(start));
-        file.read_vec(CONTENTS_OFFSET + start as u64, length)
+        let length = PIECE_BYTES.min(self.state_bytes.saturating_sub(start));
+        file.read_vec(STATE_OFFSET + start as u64, length)
     }
 }
 
@@ -94,9 +94,9 @@ impl HeldSnapshots {
         for name in files.list()? {
             if let Name::Snapshot(_) = name {
                 let file = files.load::<SnapshotFile>(name)?;
-                match file.filter(|file| file.contents.state.network() == state.network()) {
+                match file.filter(|file| file.state.network() == state.network()) {
                     Some(mut file) => {
-                        file.contents.state.share_memory_with(state);
+                        file.state.share_memory_with(state);
                         self.insert(files, HeldSnapshot::new(file))?
                     }
                     None => files.remove(name)?,
@@ -107,7 +107,7 @@ impl HeldSnapshots {
     }
 
     pub fn save(&self, files: &Files, file: SnapshotFile) -> Result<(), StorageError> {
-        files.save(Name::Snapshot(file.contents.state.tip().sequence), &file)?;
+        files.save(Name::Snapshot(file.state.tip().sequence), &file)?;
         self.insert(files, HeldSnapshot::new(file))
     }
 

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::Manifest;
-use trellis_ledger::{Applied, Batch, Hash, Header, Ledger, Output, Proposal, Seal, State};
+use trellis_ledger::{
+    Applied, Batch, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
+};
 use trellis_replica::{
     History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError,
 };
@@ -39,6 +41,8 @@ impl Loose {
 pub(crate) struct Unsynced {
     ledgers: Vec<LedgerEntry>,
     seals: BTreeMap<u64, Place>,
+    /// Those of the tip, if it has moved.
+    map_changes: Option<MapChanges>,
     snapshot: Option<Box<State>>,
     checkpoint: Option<Box<Checkpoint>>,
 }
@@ -189,6 +193,7 @@ impl Storage for Store {
             self.unsynced.snapshot = Some(Box::new(state.clone()));
         }
         self.tip = ledger.header.clone();
+        self.unsynced.map_changes = Some(state.map_changes().clone());
         self.discard_overtaken_snapshot()?;
         self.loose
             .retain(|_, loose| loose.outlasts(sequence, state.window()));
@@ -224,6 +229,7 @@ impl Storage for Store {
         let Unsynced {
             ledgers,
             seals,
+            map_changes,
             snapshot,
             checkpoint,
         } = std::mem::take(&mut self.unsynced);
@@ -235,6 +241,9 @@ impl Storage for Store {
             .into_iter()
             .try_for_each(|(sequence, place)| index.seals.put(sequence, &place))?;
         self.shared.set_output_count(self.tip.output_count);
+        if let Some(changes) = map_changes {
+            self.shared.set_map_changes(self.tip.sequence, changes);
+        }
         self.shared.set_tip(self.tip.sequence);
         queue.note_synced(self.log.end())?;
         if let Some(state) = snapshot {

@@ -62,10 +62,10 @@ impl Store {
             return Ok(false);
         }
         let file: Option<SnapshotFile> = files.load(Name::FetchedSnapshot)?;
-        let ahead = file.filter(|file| file.contents.state.tip().sequence > self.tip.sequence);
+        let ahead = file.filter(|file| file.state.tip().sequence > self.tip.sequence);
         let is_ahead = ahead.is_some();
         if let Some(file) = ahead {
-            let header = file.contents.state.tip();
+            let header = file.state.tip();
             tracing::info!(
                 from = self.tip.sequence,
                 to = header.sequence,
@@ -82,7 +82,7 @@ impl Store {
             let checkpoint = Checkpoint {
                 tail: self.log.end(),
                 gaps,
-                state: file.contents.state,
+                state: file.state,
             };
             checkpoint.save(files, &shared.index, &self.created.take_unsynced())?;
         }

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::PublicKey;
-use trellis_ledger::snapshot::{Contents, Manifest, Part, Snapshot, part_hash};
+use trellis_ledger::snapshot::{Manifest, Part, Snapshot, part_hash};
+use trellis_ledger::{PublicKey, State};
 
 use super::search::Search;
 use crate::context::{Context, View};
@@ -159,9 +159,8 @@ impl Fetch {
             Part::Piece(index) => {
                 self.pieces.insert(index, bytes);
                 if self.pieces.len() == self.manifest.pieces.len() {
-                    let contents = borsh::from_slice(&self.encoded_contents()).ok();
-                    let Contents { state, .. } =
-                        contents.filter(|it| self.fits(cx, it)).ok_or(unsound)?;
+                    let state = borsh::from_slice(&self.encoded_contents()).ok();
+                    let state = state.filter(|it| self.fits(cx, it)).ok_or(unsound)?;
                     let chunks = cx.disk.begin_snapshot(&state, &self.manifest)?;
                     self.wanted.extend(chunks.into_iter().map(Part::Chunk));
                 }
@@ -172,7 +171,7 @@ impl Fetch {
     }
 
     /// No honest node signs a snapshot for which this is false.
-    fn fits(&self, view: &View, Contents { state, .. }: &Contents) -> bool {
+    fn fits(&self, view: &View, state: &State) -> bool {
         let ranges = self.manifest.chunks.iter().map(|chunk| &chunk.numbers);
         let bounds = ranges
             .clone()

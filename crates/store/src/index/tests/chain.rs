@@ -50,8 +50,8 @@ impl History for Log {
         Ok(None)
     }
 
-    fn known_map_changes(&self) -> trellis_replica::KnownChanges {
-        Default::default()
+    fn map_changes(&self, _: u64) -> Result<trellis_ledger::MapChanges, StorageError> {
+        Ok(Default::default())
     }
 
     fn outputs_at_hand(&self, numbers: &[u64]) -> Result<Vec<Option<Output>>, StorageError> {
