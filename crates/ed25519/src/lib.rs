@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 
 #[cfg(feature = "memo")]
-pub use memo::remember_claims;
+pub use memo::{Effort, remember_claims, take_effort};
 
 /// Below this many signatures a combined check saves nothing.
 const SMALLEST_GROUP: usize = 3;
@@ -58,6 +58,13 @@ impl Claim {
 
 /// For each claim, what [`Claim::holds`] would say.
 pub fn check(claims: &[Claim]) -> Vec<bool> {
+    #[cfg(feature = "memo")]
+    return memo::check(claims);
+    #[cfg(not(feature = "memo"))]
+    check_in_groups(claims)
+}
+
+fn check_in_groups(claims: &[Claim]) -> Vec<bool> {
     let mut verdicts = Vec::with_capacity(claims.len());
     let group_size = claims
         .len()
@@ -78,7 +85,7 @@ fn search(claims: &[Claim], may_split: bool, verdicts: &mut Vec<bool>) {
             .chunks(part)
             .for_each(|part| search(part, false, verdicts));
     } else {
-        verdicts.extend(claims.iter().map(Claim::holds));
+        verdicts.extend(claims.iter().map(Claim::verifies));
     }
 }
 

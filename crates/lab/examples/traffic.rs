@@ -8,17 +8,13 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use clap::Parser;
-use rand::SeedableRng;
-use rand::distr::Distribution;
-use rand::distr::weighted::WeightedIndex;
-use rand::rngs::SmallRng;
 use serde::Deserialize;
 use serde_json::json;
 use trellis_quorum::NodeId;
 use trellis_sim::liars::Lie;
 use trellis_sim::meter::{Flow, Kind, Traffic};
 use trellis_sim::network::Network;
-use trellis_sim::{Conduct, Fault, Graph, Plan, World, spend_spare_output};
+use trellis_sim::{Conduct, Fault, Graph, Load, Plan, World};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,9 +38,6 @@ struct Args {
     warm_up_ms: u64,
     #[arg(long, default_value_t = 5_000)]
     measure_ms: u64,
-    /// Caps every node's upload.
-    #[arg(long)]
-    upload_mbit_s: Option<u64>,
     /// Firms that fail from the start, and take no payments.
     #[arg(long, value_delimiter = ',')]
     faulty: Vec<String>,
@@ -58,37 +51,8 @@ struct Args {
     tune: Vec<String>,
 }
 
-/// Hands out payments at a steady rate.
-struct Load {
-    entries: WeightedIndex<f64>,
-    rng: SmallRng,
-    rate: u64,
-    elapsed_ms: u64,
-    sent: u64,
-    bytes: u64,
-}
-
-impl Load {
-    fn run(&mut self, world: &mut World, for_ms: u64) -> anyhow::Result<()> {
-        for _ in 0..for_ms {
-            self.elapsed_ms += 1;
-            let tip = world.header(world.height());
-            let (network, expiry_ms) = (world.slot_after(tip).network, tip.close_time_ms + 60_000);
-            while self.sent < self.elapsed_ms * self.rate / 1_000 {
-                let payment = spend_spare_output(&network, self.sent as usize, expiry_ms);
-                self.sent += 1;
-                self.bytes += payment.bytes().len() as u64;
-                world.submit(self.entries.sample(&mut self.rng), payment);
-            }
-            run_for(world, 1)?;
-        }
-        Ok(())
-    }
-}
-
-fn run_for(world: &mut World, ms: u64) -> anyhow::Result<()> {
-    world
-        .run_for(ms)
+fn run(load: &mut Load, world: &mut World, ms: u64) -> anyhow::Result<()> {
+    load.run(world, ms)
         .map_err(|broken| anyhow::anyhow!("{broken}"))
 }
 
@@ -116,8 +80,6 @@ fn start(args: &Args, network: &Network, faulty: &[usize]) -> anyhow::Result<Wor
             repeat_percent: 0,
         });
     }
-    run_for(&mut world, args.idle_ms)?;
-    world.start_meter(args.upload_mbit_s);
     Ok(world)
 }
 
@@ -134,33 +96,25 @@ fn main() -> anyhow::Result<()> {
             .contains(&network.file.firms[firm_of(*node)].name)
     };
     let nodes = || 0..network.nodes.len();
-    let share = |node: usize| match is_faulty(&node) {
-        true => 0.0,
-        false => 1.0 / ((firm_of(node) + 1) * network.nodes_of(firm_of(node)).count()) as f64,
-    };
+    let shares = nodes().zip(network.shares_of_load());
+    let shares = shares.map(|(node, share)| if is_faulty(&node) { 0 } else { share });
     let mut world = start(&args, &network, &Vec::from_iter(nodes().filter(is_faulty)))?;
-    let mut load = Load {
-        entries: WeightedIndex::new(nodes().map(share))?,
-        rng: SmallRng::seed_from_u64(args.seed),
-        rate: args.rate,
-        elapsed_ms: 0,
-        sent: 0,
-        bytes: 0,
-    };
+    let mut load = Load::new(args.seed, 0, shares);
 
-    load.run(&mut world, args.warm_up_ms)?;
-    let mut confirmed = world.read_meter().waits_ms.len();
-    let (first_ledger, bytes_before) = (world.height(), load.bytes);
-    load.run(&mut world, args.measure_ms)?;
-    let (ledgers, payment_bytes) = (world.height() - first_ledger, load.bytes - bytes_before);
-    let readings = world.read_meter();
-    let (mut waits_ms, end_ms) = (readings.waits_ms, world.now_ms() + DRAIN_MS);
-    while confirmed + waits_ms.len() < load.sent as usize && world.now_ms() < end_ms {
-        run_for(&mut world, 100)?;
-        waits_ms.extend(world.read_meter().waits_ms);
+    run(&mut load, &mut world, args.idle_ms)?;
+    load.rate = args.rate;
+    run(&mut load, &mut world, args.warm_up_ms)?;
+    world.start_meter();
+    let (first_ledger, failed) = (world.height(), load.take_outcome().failed);
+    run(&mut load, &mut world, args.measure_ms)?;
+    let (ledgers, readings) = (world.height() - first_ledger, world.read_meter());
+    let end_ms = world.now_ms() + DRAIN_MS;
+    load.rate = 0;
+    while load.waiting_since_ms().len() > 0 && world.now_ms() < end_ms {
+        run(&mut load, &mut world, 100)?;
     }
-    confirmed += waits_ms.len();
-    let mut waits_ms = Vec::from_iter(waits_ms.into_iter().map(|(_, ms)| ms));
+    let outcome = load.take_outcome();
+    let mut waits_ms = Vec::from_iter(outcome.waits_ms.into_iter().map(|(_, ms)| ms));
     waits_ms.sort_unstable();
 
     let wait_ms = |per_mille: usize| waits_ms.get(waits_ms.len() * per_mille / 1_000);
@@ -181,8 +135,8 @@ fn main() -> anyhow::Result<()> {
         "rate": args.rate,
         "measure_ms": args.measure_ms,
         "ledgers": ledgers,
-        "payment_bytes": payment_bytes,
-        "unconfirmed": load.sent as usize - confirmed,
+        "payment_bytes": outcome.bytes,
+        "unconfirmed": failed + outcome.failed + load.waiting_since_ms().len() as u64,
         "batches_fetched": fetched.sum::<u64>(),
         "wait_ms": { "p50": wait_ms(500), "p99": wait_ms(990), "p99.9": wait_ms(999) },
         "median_receiver": describe(by_received[by_received.len() / 2]),

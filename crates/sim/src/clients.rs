@@ -30,7 +30,7 @@ pub struct Clients {
     /// After the healing, by machine, until it has confirmed one.
     probes: BTreeMap<usize, Probe>,
     /// The last thing that each machine said of each payment.
-    told: BTreeMap<(usize, Hash), Answer>,
+    told: BTreeMap<(Hash, usize), Answer>,
 }
 
 #[derive(Default)]
@@ -291,8 +291,9 @@ impl Clients {
         self.probes.contains_key(&machine)
     }
 
-    pub fn which_try(&self, id: &Hash, machines: usize) -> Try {
-        if (0..machines).any(|machine| self.told.contains_key(&(machine, *id))) {
+    pub fn which_try(&self, id: &Hash) -> Try {
+        let mut answers = self.told.range((*id, 0)..=(*id, usize::MAX));
+        if answers.next().is_some() {
             Try::Again
         } else {
             Try::First
@@ -300,7 +301,7 @@ impl Clients {
     }
 
     pub fn hear(&mut self, machine: usize, id: &Hash, answer: Answer) {
-        self.told.insert((machine, *id), answer);
+        self.told.insert((*id, machine), answer);
         let Some(probe) = self.probes.get_mut(&machine) else {
             return;
         };
@@ -329,7 +330,7 @@ impl Clients {
     }
 
     pub fn last_answer(&self, machine: usize, id: Hash) -> Option<Answer> {
-        self.told.get(&(machine, id)).copied()
+        self.told.get(&(id, machine)).copied()
     }
 
     /// The machines whose probes are due, each with the payment that it has answered with "pending", if any.

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use trellis_store::{Disk, File};
 
 use super::fault::Damage;
+use super::pages::Pages;
 use super::rng::SeededRng;
 
 const ROTTEN_BITS: usize = 20;
@@ -19,6 +20,8 @@ pub struct SimDisk(Arc<Mutex<Platter>>);
 #[derive(Clone, Default)]
 struct Platter {
     files: Vec<Content>,
+    /// The files that have been opened, each with the one handle that all its users share.
+    handles: BTreeMap<usize, Weak<SimFile>>,
     names: BTreeMap<String, usize>,
     durable_names: BTreeMap<String, usize>,
     unsynced_names: Vec<NameChange>,
@@ -33,8 +36,8 @@ struct Platter {
 
 #[derive(Clone, Default)]
 struct Content {
-    current: Vec<u8>,
-    durable: Vec<u8>,
+    current: Pages,
+    durable: Pages,
     unsynced: Vec<(usize, Vec<u8>)>,
 }
 
@@ -48,12 +51,6 @@ struct NameChange {
 struct SimFile {
     disk: SimDisk,
     file: usize,
-}
-
-fn overwrite(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
-    let end = offset + bytes.len();
-    content.resize(content.len().max(end), 0);
-    content[offset..end].copy_from_slice(bytes);
 }
 
 impl NameChange {
@@ -75,19 +72,17 @@ impl Content {
         for (offset, bytes) in std::mem::take(&mut self.unsynced) {
             match rng.within(0..=4) {
                 0 => {}
-                1 => overwrite(&mut self.durable, offset, &bytes),
-                2 => overwrite(
-                    &mut self.durable,
-                    offset,
-                    &bytes[..rng.count(0..=bytes.len())],
-                ),
-                3 => overwrite(&mut self.durable, offset + bytes.len(), &[]),
+                1 => self.durable.write(offset, &bytes),
+                2 => self
+                    .durable
+                    .write(offset, &bytes[..rng.count(0..=bytes.len())]),
+                3 => self.durable.write(offset + bytes.len(), &[]),
                 _ => {
                     let sector = rng.one_of([16, 512]);
                     for (index, piece) in
                         bytes.chunks(sector).enumerate().filter(|_| rng.percent(70))
                     {
-                        overwrite(&mut self.durable, offset + index * sector, piece);
+                        self.durable.write(offset + index * sector, piece);
                     }
                 }
             }
@@ -104,6 +99,17 @@ impl Platter {
         } else {
             Ok(())
         }
+    }
+
+    /// A file that has lost its name for good, and that nobody has open, can never be read again.
+    fn free_removed_files(&mut self) {
+        self.handles.retain(|file, handle| {
+            let is_kept = handle.strong_count() > 0 || self.names.values().any(|it| it == file);
+            if !is_kept {
+                self.files[*file] = Content::default();
+            }
+            is_kept
+        });
     }
 
     fn change_name(&mut self, file: usize, from: Option<&str>, to: Option<&str>) {
@@ -124,6 +130,7 @@ impl SimDisk {
             fuse: None,
             blown: false,
             room: None,
+            handles: BTreeMap::new(),
             ..self.0.lock().clone()
         })))
     }
@@ -184,11 +191,12 @@ impl SimDisk {
     pub fn damage_copies_of(&self, bytes: &[u8]) -> usize {
         let mut copies = 0;
         for file in &mut self.0.lock().files {
-            let windows = file.durable.windows(bytes.len()).enumerate();
+            let durable = file.durable.to_vec();
+            let windows = durable.windows(bytes.len()).enumerate();
             let starts = windows.filter(|(_, window)| *window == bytes);
             for start in Vec::from_iter(starts.map(|(start, _)| start)) {
-                file.durable[start] ^= 1;
-                file.current[start] ^= 1;
+                file.durable.flip(start, 1);
+                file.current.flip(start, 1);
                 copies += 1;
             }
         }
@@ -227,7 +235,7 @@ impl SimDisk {
         let Content {
             durable, current, ..
         } = &mut platter.files[file];
-        let last = durable.iter().rposition(|byte| *byte != 0)?;
+        let last = durable.to_vec().iter().rposition(|byte| *byte != 0)?;
         let first = if rng.percent(50) {
             0
         } else {
@@ -240,8 +248,10 @@ impl SimDisk {
         );
         for bytes in [durable, current] {
             match damage {
-                Damage::FlippedBit | Damage::RottenLog => bytes[at] ^= bit,
-                Damage::BlankStretch => bytes[at.saturating_sub(length)..=at].fill(0),
+                Damage::FlippedBit | Damage::RottenLog => bytes.flip(at, bit),
+                Damage::BlankStretch => {
+                    bytes.write(at.saturating_sub(length), &vec![0; at.min(length) + 1])
+                }
                 Damage::LostFile => {
                     _ = (
                         platter.names.remove(&name),
@@ -253,10 +263,13 @@ impl SimDisk {
         Some((name, at))
     }
 
-    fn handle(&self, file: usize) -> Arc<dyn File> {
-        Arc::new(SimFile {
-            disk: self.clone(),
-            file,
+    fn handle(&self, platter: &mut Platter, file: usize) -> Arc<dyn File> {
+        let known = platter.handles.entry(file).or_default();
+        known.upgrade().unwrap_or_else(|| {
+            let disk = self.clone();
+            let handle = Arc::new(SimFile { disk, file });
+            *known = Arc::downgrade(&handle);
+            handle
         })
     }
 }
@@ -276,11 +289,13 @@ impl Disk for SimDisk {
         let file = platter.files.len();
         platter.files.push(Content::default());
         platter.change_name(file, None, Some(name));
-        Ok(self.handle(file))
+        Ok(self.handle(&mut platter, file))
     }
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        Ok(self.0.lock().names.get(name).map(|file| self.handle(*file)))
+        let mut platter = self.0.lock();
+        let file = platter.names.get(name).copied();
+        Ok(file.map(|file| self.handle(&mut platter, file)))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -310,6 +325,7 @@ impl Disk for SimDisk {
         platter.syncs += 1;
         platter.unsynced_names.clear();
         platter.durable_names = platter.names.clone();
+        platter.free_removed_files();
         Ok(())
     }
 }
@@ -321,12 +337,13 @@ impl File for SimFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let platter = self.disk.0.lock();
-        let rest = platter.files[self.file].current.get(offset as usize..);
-        buffer.copy_from_slice(
-            rest.and_then(|rest| rest.get(..buffer.len()))
-                .ok_or(ErrorKind::UnexpectedEof)?,
-        );
-        Ok(())
+        match platter.files[self.file]
+            .current
+            .read(offset as usize, buffer)
+        {
+            true => Ok(()),
+            false => Err(ErrorKind::UnexpectedEof.into()),
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -349,7 +366,7 @@ impl File for SimFile {
             *room = room.saturating_sub(growth);
         }
         if length > 0 {
-            overwrite(&mut content.current, offset as usize, &bytes[..length]);
+            content.current.write(offset as usize, &bytes[..length]);
             content
                 .unsynced
                 .push((offset as usize, bytes[..length].to_vec()));
@@ -361,12 +378,10 @@ impl File for SimFile {
         let mut platter = self.disk.0.lock();
         platter.burn()?;
         platter.syncs += 1;
-        let Content {
-            durable, unsynced, ..
-        } = &mut platter.files[self.file];
-        unsynced
-            .drain(..)
-            .for_each(|(offset, bytes)| overwrite(durable, offset, &bytes));
+        let content = &mut platter.files[self.file];
+        for (offset, bytes) in content.unsynced.drain(..) {
+            content.durable.share(&content.current, offset, bytes.len());
+        }
         Ok(())
     }
 }

@@ -6,14 +6,9 @@ use std::rc::Rc;
 use trellis_ledger::{Payment, PublicKey};
 use trellis_replica::{HistoryRequest, Input, Message};
 
+use super::capacity::{Direction, Write};
 use super::fault::FaultId;
-
-/// One run of a machine's process. What was meant for an earlier one is dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Incarnation {
-    pub machine: usize,
-    pub number: u64,
-}
+use super::incarnation::Incarnation;
 
 pub enum Event {
     Start(usize),
@@ -24,6 +19,11 @@ pub enum Event {
         to: Incarnation,
         message: Rc<Message>,
     },
+    /// This and the next two come only in a plan with hardware. A write has reached an uplink or a downlink.
+    Enter(Direction, Box<Write>),
+    Drain(usize, Direction),
+    /// The checker may be done with one group, or due to begin another.
+    Checked(Incarnation),
     /// The process learns whether its link to this peer is up.
     NoticeLink {
         incarnation: Incarnation,

@@ -51,6 +51,16 @@ pub enum Fault {
         machines: Vec<usize>,
         to: Topic,
     },
+    /// These machines are left with this many thousandths of a core. This and the next need a plan with hardware.
+    Starve {
+        machines: Vec<usize>,
+        millicores: u64,
+    },
+    /// These machines are left with this much bandwidth, each way.
+    Throttle {
+        machines: Vec<usize>,
+        kbit_s: u64,
+    },
 }
 
 /// Names a fault that has begun, so that it can be ended.
@@ -315,6 +325,10 @@ impl FaultKind {
 }
 
 impl Fault {
+    pub(crate) fn deafens(&self, machine: usize, message: &Message) -> bool {
+        matches!(self, Fault::Deaf { machines, to } if to.covers(message) && machines.contains(&machine))
+    }
+
     /// Cuts `side` off from all other machines, both ways.
     pub fn partition(side: &[usize], machine_count: usize, noticed: bool) -> Fault {
         Fault::Cut {

@@ -88,12 +88,7 @@ impl Links {
         ];
         for fault in faults {
             match fault {
-                Fault::Deaf {
-                    machines,
-                    to: topic,
-                } if topic.covers(message) && machines.contains(&to) => {
-                    return [None; 2];
-                }
+                _ if fault.deafens(to, message) => return [None; 2],
                 Fault::Lag {
                     machines,
                     most_delay_ms,

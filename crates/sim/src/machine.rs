@@ -9,6 +9,7 @@ use trellis_quorum::NodeId;
 use trellis_replica::{History, Input, Joining, Now, Replica};
 use trellis_store::Maintenance;
 
+use super::capacity::Write;
 use super::disk::SimDisk;
 use super::fault::Aftermath;
 use super::oracle::Votes;
@@ -43,6 +44,12 @@ pub struct Process {
     pub maintenance: Maintenance,
     pub inbox: Vec<Arrival>,
     pub unchecked: Vec<Batch>,
+    /// This and the next two are used only in a plan with hardware. What it has read for a turn that has yet to begin.
+    pub read: Option<Vec<Write>>,
+    /// The group that its checker is working on.
+    pub checking: Vec<Batch>,
+    /// When the unchecked batches stop waiting for more.
+    pub checks_due_ms: Option<u64>,
     /// Payments that it answered with "pending", and has yet to give its last answer to.
     pub owed: BTreeSet<Hash>,
     /// A steady clock starts anywhere.

@@ -54,6 +54,12 @@ impl Network {
         (0..self.nodes.len()).filter(move |node| self.nodes[*node].firm == firm)
     }
 
+    /// For each node, its part of a load that firms take by Zipf's law, as in `peak.toml`.
+    pub fn shares_of_load(&self) -> impl Iterator<Item = u64> {
+        let parts = |firm: usize| (firm + 1) * self.nodes_of(firm).count();
+        (self.nodes.iter()).map(move |node| (1 << 32) / parts(node.firm) as u64)
+    }
+
     pub fn firms_of(&self, nodes: impl IntoIterator<Item = usize>) -> BTreeSet<usize> {
         nodes
             .into_iter()

@@ -9,6 +9,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Tuning;
 use trellis_scp::Timing;
 
+use super::capacity::Hardware;
 use super::fault::FaultKind;
 use super::graph::{Graph, lopsided};
 use super::guarantees::{intact, intertwined};
@@ -70,6 +71,9 @@ pub struct Plan {
     pub work_ms: u64,
     /// Whether inputs gather until the replica's next tick, as in a real node. Otherwise each begins a turn at once.
     pub ticks: bool,
+    /// With `None`, work takes no time but for `work_ms`, and links carry any amount. With hardware, turns always go by
+    /// the tick, and `work_ms` is only for the disk.
+    pub hardware: Option<Hardware>,
     /// The faults end at this height, or when it is long overdue.
     pub ledgers: u64,
 }
@@ -105,6 +109,7 @@ impl Plan {
             hard_edits: Vec::new(),
             work_ms: 2,
             ticks: false,
+            hardware: None,
             ledgers: 10,
         }
     }

@@ -15,8 +15,9 @@ use trellis_replica::{CheckTier, Input, SafetyCheck};
 
 use super::World;
 use crate::clients::wallets;
-use crate::event::{Event, Incarnation};
+use crate::event::Event;
 use crate::fault::Aftermath;
+use crate::incarnation::Incarnation;
 use crate::network::test_key;
 use crate::oracle::Verdict;
 use crate::plan::MOST_UNRUN;

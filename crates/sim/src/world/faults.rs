@@ -105,6 +105,10 @@ impl World {
                     self.reset_link(*from, *to);
                 }
             }),
+            Fault::Starve { machines, .. } | Fault::Throttle { machines, .. } => {
+                self.faults.insert(id, fault.clone());
+                self.resize(machines);
+            }
             Fault::Lag { .. } | Fault::Deaf { .. } => {}
         }
         self.faults.insert(id, fault);
@@ -158,6 +162,9 @@ impl World {
                     self.reset_link(from, to);
                 }
             }),
+            Fault::Starve { machines, .. } | Fault::Throttle { machines, .. } => {
+                self.resize(&machines)
+            }
             Fault::Damage(..) | Fault::Depart(_) | Fault::Lag { .. } | Fault::Deaf { .. } => {}
         }
     }

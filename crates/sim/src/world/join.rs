@@ -5,8 +5,9 @@ use std::sync::Arc;
 use trellis_replica::{Effect, Input, Joining};
 
 use super::World;
-use crate::event::{Event, Incarnation};
+use crate::event::Event;
 use crate::fault::Aftermath;
+use crate::incarnation::Incarnation;
 
 const ASK_GAP_MS: u64 = 250;
 

@@ -7,8 +7,9 @@ use trellis_store::{OpenError, Opened, Options, Store};
 
 use super::World;
 use crate::disk::SimDisk;
-use crate::event::{Event, Incarnation};
+use crate::event::Event;
 use crate::fault::{Aftermath, FaultKind};
+use crate::incarnation::Incarnation;
 use crate::machine::Process;
 use crate::oracle::{Broken, Promise, Verdict, ensure};
 use crate::tally::RarePath;
@@ -106,6 +107,9 @@ impl World {
             maintenance,
             inbox: Vec::new(),
             unchecked: Vec::new(),
+            read: None,
+            checking: Vec::new(),
+            checks_due_ms: None,
             owed: Default::default(),
             steady_offset_ms,
             next_turn_ms: None,
@@ -169,6 +173,9 @@ impl World {
 
     pub(super) fn crash(&mut self, at: usize, aftermath: Aftermath) {
         self.count_paths(at);
+        if let Some(capacity) = &mut self.capacity {
+            capacity.connections.close(at);
+        }
         let machine = &mut self.machines[at];
         // Whatever the process would write on its way out must not land.
         machine.disk.set_fuse(Some(0));

@@ -2,6 +2,7 @@
 
 mod amendments;
 mod attacks;
+mod capacity;
 mod checks;
 mod edits;
 mod faults;
@@ -22,14 +23,16 @@ use std::sync::Arc;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Checked, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_replica::Message;
+use trellis_replica::{Answer, Message};
 
 use crate::adversary::Attack;
+use crate::capacity::Capacity;
 use crate::clients::{Clients, genesis_of};
 use crate::disk::SimDisk;
-use crate::event::{Event, EventQueue, Incarnation};
+use crate::event::{Event, EventQueue};
 use crate::fault::{Fault, FaultId};
 use crate::guarantees::{MapInForce, intact};
+use crate::incarnation::Incarnation;
 use crate::liars::Lying;
 use crate::links::Links;
 use crate::log::EventLog;
@@ -62,6 +65,7 @@ pub struct World {
     machines: Vec<Machine>,
     machines_of: BTreeMap<PublicKey, Vec<usize>>,
     links: Links,
+    capacity: Option<Capacity>,
     faults: BTreeMap<FaultId, Fault>,
     /// Faults and payments are drawn until the healing begins.
     healing: bool,
@@ -87,6 +91,8 @@ pub struct World {
     messages_of_liars: u64,
     /// Every message that was sent, if someone wants them.
     overheard: Option<Vec<Message>>,
+    /// Every answer to a client, with its time, if someone wants them.
+    told: Option<Vec<(u64, Hash, Answer)>>,
     meter: Option<Meter>,
     /// Folds in the time, place and outcome of every turn.
     fingerprint: u64,
@@ -133,6 +139,7 @@ impl World {
             },
             messages_of_liars: 0,
             fingerprint: 0,
+            capacity: plan.hardware.map(|it| Capacity::new(it, machines.len())),
             plan,
             rng,
             roster,
@@ -142,6 +149,7 @@ impl World {
             clients: Clients::new(),
             attacks: BTreeMap::new(),
             overheard: None,
+            told: None,
             meter: None,
             chain,
             maps,
@@ -200,15 +208,26 @@ impl World {
         self.overheard.replace(Vec::new()).unwrap_or_default()
     }
 
-    /// From now on traffic and waits are measured, and each machine's upload may be capped.
-    pub fn start_meter(&mut self, upload_mbit_s: Option<u64>) {
-        self.meter = Some(Meter::new(self.machines.len(), upload_mbit_s));
+    /// The answers that clients were given since the last call, each with its time. Before the first, none are kept.
+    pub fn take_answers(&mut self) -> Vec<(u64, Hash, Answer)> {
+        self.told.replace(Vec::new()).unwrap_or_default()
+    }
+
+    /// From now on traffic and waits are measured.
+    pub fn start_meter(&mut self) {
+        self.meter = Some(Meter::new(self.machines.len()));
+        self.read_meter();
     }
 
     /// What was measured since the last call.
     pub fn read_meter(&mut self) -> Readings {
         let meter = self.meter.as_mut();
-        meter.map(Meter::take_readings).unwrap_or_default()
+        let mut readings = meter.map(Meter::take_readings).unwrap_or_default();
+        let processors = self.capacity.iter_mut().flat_map(|it| &mut it.processors);
+        for (traffic, processor) in readings.traffic.iter_mut().zip(processors) {
+            traffic.cpu_us = processor.take_used_us();
+        }
+        readings
     }
 
     /// Takes effect at the machine's next start. The node then counts as a liar for what it has forgotten.
@@ -258,6 +277,10 @@ impl World {
         let most_messages = MOST_MESSAGES_PER_LINK * length * honest * count;
         let most_lies = MOST_LIES_PER_LINK * length * (count - honest) * count;
         while !done(self) {
+            // What was sent outside a turn, or had waited for room in a socket, leaves now.
+            if (self.capacity.as_ref()).is_some_and(|it| it.connections.has_unflushed()) {
+                self.flush();
+            }
             let Some((at_ms, event)) = self.events.next_by(limit_ms) else {
                 self.now_ms = limit_ms;
                 return Ok(false);
@@ -300,6 +323,9 @@ impl World {
             }
             Event::Join(incarnation) => self.ask_for_genesis(incarnation),
             Event::Deliver { from, to, message } => self.deliver(from, to, message),
+            Event::Enter(direction, write) => self.enter_pipe(direction, *write),
+            Event::Drain(machine, direction) => self.drain(machine, direction),
+            Event::Checked(incarnation) => self.run_checker(incarnation),
             Event::NoticeLink { incarnation, peer } => self.notice_link(incarnation, peer),
             Event::Check(incarnation) => self.check_batches(incarnation),
             Event::Submit(machine, payment) => self.submit(machine, payment),

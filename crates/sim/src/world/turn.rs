@@ -2,19 +2,20 @@
 
 use std::rc::Rc;
 
-use trellis_ledger::{Payment, PublicKey, check_batches};
+use trellis_ledger::{Batch, Hash, Payment, PublicKey, check_batches};
 use trellis_replica::{
     Answer, Effect, Halt, HistoryReply, HistoryRequest, Input, Message, Now, StorageError,
     mark_funded, serve,
 };
 
 use super::World;
-use crate::event::{Event, Incarnation};
+use crate::event::Event;
+use crate::incarnation::Incarnation;
 use crate::liars::Outgoing;
 use crate::log::Summary;
 use crate::machine::{Arrival, Process};
-use crate::meter::Parcel;
 use crate::oracle::{Verdict, ensure};
+use crate::parcel::Parcel;
 use crate::tally::RarePath;
 
 /// A replica that asks for this many turns in a row, each at once and for nothing, is spinning.
@@ -102,10 +103,18 @@ impl World {
         else {
             return Ok(());
         };
-        process.next_turn_ms = None;
         if paused {
+            process.next_turn_ms = None;
             return Ok(());
         }
+        let has_hardware = self.capacity.is_some();
+        if has_hardware && !self.read_sockets(incarnation) {
+            return Ok(());
+        }
+        // Whatever was checked before now was not this replica's work.
+        trellis_ed25519::take_effort();
+        let process = self.running(at);
+        process.next_turn_ms = None;
         let (arrivals, offset_ms) = (std::mem::take(&mut process.inbox), process.steady_offset_ms);
         let (now, idle) = (
             self.machines[at].clock(now_ms, offset_ms),
@@ -127,6 +136,10 @@ impl World {
             self.machines[at].disk.take_syncs(),
             self.rng.within(0..=self.plan.work_ms),
         );
+        self.running(at).busy_until_ms = match has_hardware {
+            true => self.pay_for_turn(at, &effects, syncs, work_ms),
+            false => now_ms + syncs * work_ms,
+        };
         self.fingerprint =
             (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -135,18 +148,19 @@ impl World {
         if let Err(halt) = self.check_reads(at)? {
             return self.halted(at, halt, RarePath::CrashInTurn);
         }
-        self.running(at).busy_until_ms = now_ms + syncs * work_ms;
         effects
             .into_iter()
             .for_each(|effect| self.effect(incarnation, effect));
         if syncs > 0 {
             self.maintenance_soon(incarnation);
         }
-        let ticks = self.plan.ticks;
-        let process = self.running(at);
-        if ticks {
+        if has_hardware {
+            self.end_turn(incarnation);
+        } else if self.plan.ticks {
+            let process = self.running(at);
             process.next_tick_ms = now_ms + process.replica.tick().as_millis() as u64;
         }
+        let process = self.running(at);
         let deadline_ms = process.replica.deadline().saturating_sub(offset_ms);
         process.idle_turns = if idle && deadline_ms <= now_ms {
             process.idle_turns + 1
@@ -182,7 +196,7 @@ impl World {
             }
             Arrival::Payment(payment) => {
                 let id = payment.view().id(&self.chain.network);
-                let which = self.clients.which_try(&id, self.machines.len());
+                let which = self.clients.which_try(&id);
                 let answer = match self.running(at).replica.submit(now, payment, id, which) {
                     Ok(answer) => answer,
                     Err(halt) => return Ok(Err(halt)),
@@ -190,16 +204,26 @@ impl World {
                 if answer == Answer::Pending {
                     self.running(at).owed.insert(id);
                 }
+                self.tell(self.now_ms, id, answer);
                 self.check_submission(at, id, answer).map(Ok)
             }
         }
     }
 
+    fn tell(&mut self, at_ms: u64, id: Hash, answer: Answer) {
+        if let Some(told) = &mut self.told {
+            told.push((at_ms, id, answer));
+        }
+    }
+
     fn effect(&mut self, incarnation: Incarnation, effect: Effect) {
-        let (at, work_ms) = (incarnation.machine, self.plan.work_ms);
+        let (at, has_hardware) = (incarnation.machine, self.capacity.is_some());
+        let work_ms = if has_hardware { 0 } else { self.plan.work_ms };
         let done_ms = self.running(at).busy_until_ms + self.rng.within(0..=work_ms);
         match effect {
             Effect::Send { to, message } => self.send(incarnation, to, message),
+            Effect::Check(batch) if has_hardware => self.queue_check(incarnation, batch),
+            Effect::HurryChecks if has_hardware => self.check_by(incarnation, done_ms),
             Effect::Check(batch) => {
                 self.running(at).unchecked.push(batch);
                 // A node waits for more to check together, unless it is hurried.
@@ -225,6 +249,7 @@ impl World {
             Effect::Answers(answers) => {
                 for (id, answer) in answers {
                     self.running(at).owed.remove(&id);
+                    self.tell(done_ms, id, answer);
                     if let Some(meter) = &mut self.meter {
                         meter.on_answer(at, id, answer, done_ms);
                     }
@@ -274,19 +299,24 @@ impl World {
         let busy_until_ms = self
             .process(from)
             .map_or(0, |process| process.busy_until_ms);
-        let parcel = self.meter.is_some().then(|| Parcel::of(&message));
-        let (message, ready_ms) = (Rc::new(message), self.now_ms.max(busy_until_ms));
-        for &machine in to
-            .iter()
-            .filter_map(|key| self.machines_of.get(key))
-            .flatten()
-        {
-            self.tally.messages += 1;
-            self.messages_of_liars += u64::from(self.machines[from.machine].lying.is_some());
-            let leaves_ms = match self.meter.as_mut().zip(parcel) {
-                Some((meter, parcel)) => meter.carry((from.machine, machine), parcel, ready_ms),
-                None => ready_ms,
-            };
+        let (message, leaves_ms) = (Rc::new(message), self.now_ms.max(busy_until_ms));
+        let machines = to.iter().filter_map(|key| self.machines_of.get(key));
+        let (to, sender) = (
+            Vec::from_iter(machines.flatten().copied()),
+            &self.machines[from.machine],
+        );
+        self.tally.messages += to.len() as u64;
+        self.messages_of_liars += u64::from(sender.lying.is_some()) * to.len() as u64;
+        if self.meter.is_some() || self.capacity.is_some() {
+            let parcel = Rc::new(Parcel::new(message.clone(), &sender.public));
+            if let Some(meter) = &mut self.meter {
+                meter.on_sent(from.machine, &to, &parcel);
+            }
+            if self.capacity.is_some() {
+                return to.iter().for_each(|to| self.enqueue(from, *to, &parcel));
+            }
+        }
+        for machine in to {
             let delays = self.links.delays(
                 &mut self.rng,
                 self.faults.values(),
@@ -314,7 +344,11 @@ impl World {
         let batches = self
             .process(incarnation)
             .map(|process| std::mem::take(&mut process.unchecked));
-        for batch in batches.unwrap_or_default() {
+        self.report_checks(incarnation, batches.unwrap_or_default());
+    }
+
+    pub(super) fn report_checks(&mut self, incarnation: Incarnation, batches: Vec<Batch>) {
+        for batch in batches {
             let (hash, network) = (batch.hash(), &self.chain.network);
             let mut checked = self
                 .checked

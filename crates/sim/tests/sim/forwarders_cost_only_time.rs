@@ -132,7 +132,7 @@ fn a_forwarder_serves_only_its_own_region_and_saves_the_author_half_of_its_copie
 
 /// The longest wait of the next six seconds, but for the clients of machine 4. Enough payments must be confirmed.
 fn slow_wait_ms(world: &mut World) -> Result<u64, Broken> {
-    world.start_meter(None);
+    world.start_meter();
     world.run_for(6_000)?;
     let mut waits_ms = world.read_meter().waits_ms;
     waits_ms.retain(|(machine, _)| *machine != 4);

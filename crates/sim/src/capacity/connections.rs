@@ -1,0 +1,168 @@
+//! The queues of each connection, with the bounds of a real node's (`node/src/links`).
+//!
+//! What a node has written to a socket is beyond recall, and stays in the sockets' buffers until the peer reads it. Only
+//! when those are full do messages wait in the outbox, where a newer one can replace an older, and where they are dropped.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use trellis_replica::Channel;
+
+use crate::incarnation::Incarnation;
+use crate::parcel::Parcel;
+
+/// By channel, what the buffers of both sockets hold together. Linux lets them grow only on a connection that is busy.
+const SOCKET_BYTES: [u64; 3] = [256 << 10, 4 << 20, 4 << 20];
+const OUTBOX_BYTES: [u64; 3] = [1 << 20, 16 << 20, 8 << 20];
+/// A turn takes this many messages from one connection, and leaves later writes in the socket.
+const MESSAGES_A_TURN: usize = 128;
+/// Of TCP, IP and TLS.
+const HEADER_BYTES: u64 = 74;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Route {
+    pub from: Incarnation,
+    pub to: Incarnation,
+    pub channel: Channel,
+}
+
+/// Messages that travel together, and share their packets.
+pub struct Write {
+    pub route: Route,
+    pub parcels: Vec<Rc<Parcel>>,
+}
+
+impl Write {
+    pub fn bytes(&self) -> u64 {
+        self.parcels.iter().map(|parcel| parcel.wire_bytes).sum()
+    }
+
+    pub fn packets(&self, packet_bytes: u64) -> u64 {
+        self.bytes().div_ceil(packet_bytes - HEADER_BYTES)
+    }
+
+    pub fn bytes_with_headers(&self, packet_bytes: u64) -> u64 {
+        self.bytes() + self.packets(packet_bytes) * HEADER_BYTES
+    }
+}
+
+#[derive(Default)]
+struct Outbox {
+    parcels: VecDeque<Rc<Parcel>>,
+    bytes: u64,
+}
+
+pub struct Connections {
+    /// The bytes that were written and not yet read, by sender, receiver and channel.
+    unread: Vec<[u32; 3]>,
+    /// Only those that hold something.
+    outboxes: BTreeMap<Route, Outbox>,
+    /// The writes that the next flush sends off.
+    unflushed: BTreeMap<Route, Vec<Rc<Parcel>>>,
+    /// By machine, the writes that have arrived.
+    arrived: Vec<Vec<Write>>,
+}
+
+impl Connections {
+    pub fn new(machines: usize) -> Connections {
+        Connections {
+            unread: vec![[0; 3]; machines * machines],
+            outboxes: BTreeMap::new(),
+            unflushed: BTreeMap::new(),
+            arrived: (0..machines).map(|_| Vec::new()).collect(),
+        }
+    }
+
+    fn unread(&mut self, route: Route) -> &mut u32 {
+        let pair = route.from.machine * self.arrived.len() + route.to.machine;
+        &mut self.unread[pair][route.channel as usize]
+    }
+
+    fn has_room(&mut self, route: Route) -> bool {
+        u64::from(*self.unread(route)) < SOCKET_BYTES[route.channel as usize]
+    }
+
+    fn write(&mut self, route: Route, parcel: Rc<Parcel>) {
+        *self.unread(route) += parcel.wire_bytes as u32;
+        self.unflushed.entry(route).or_default().push(parcel);
+    }
+
+    /// False if there was no room for it.
+    pub fn send(&mut self, route: Route, parcel: Rc<Parcel>) -> bool {
+        if self.has_room(route) {
+            self.write(route, parcel);
+            return true;
+        }
+        let outbox = self.outboxes.entry(route).or_default();
+        let stale = outbox
+            .parcels
+            .iter()
+            .rposition(|old| parcel.supersedes(old));
+        if let Some(old) = stale.and_then(|place| outbox.parcels.remove(place)) {
+            outbox.bytes -= old.wire_bytes;
+        } else if outbox.bytes >= OUTBOX_BYTES[route.channel as usize] {
+            return false;
+        }
+        outbox.bytes += parcel.wire_bytes;
+        outbox.parcels.push_back(parcel);
+        true
+    }
+
+    pub fn has_unflushed(&self) -> bool {
+        !self.unflushed.is_empty()
+    }
+
+    /// Each write must in the end be given to [`Connections::arrive`] or [`Connections::release`].
+    pub fn flush(&mut self) -> impl Iterator<Item = Write> + use<> {
+        let unflushed = std::mem::take(&mut self.unflushed).into_iter();
+        unflushed.map(|(route, parcels)| Write { route, parcels })
+    }
+
+    pub fn arrive(&mut self, write: Write) {
+        self.arrived[write.route.to.machine].push(write);
+    }
+
+    pub fn has_arrivals(&self, machine: usize) -> bool {
+        !self.arrived[machine].is_empty()
+    }
+
+    /// As much of what has arrived as one turn takes.
+    pub fn read(&mut self, machine: usize) -> Vec<Write> {
+        let mut counts = vec![[0; 3]; self.arrived.len()];
+        let fits = |write: &mut Write| {
+            let count = &mut counts[write.route.from.machine][write.route.channel as usize];
+            *count += write.parcels.len();
+            *count - write.parcels.len() < MESSAGES_A_TURN
+        };
+        let read = Vec::from_iter(self.arrived[machine].extract_if(.., fits));
+        read.iter().for_each(|write| self.release(write));
+        read
+    }
+
+    /// The write has been read or lost, which makes room in the sockets for what waits in the outbox.
+    pub fn release(&mut self, write: &Write) {
+        let route = write.route;
+        *self.unread(route) -= write.bytes() as u32;
+        let Some(mut outbox) = self.outboxes.remove(&route) else {
+            return;
+        };
+        while self.has_room(route)
+            && let Some(parcel) = outbox.parcels.pop_front()
+        {
+            outbox.bytes -= parcel.wire_bytes;
+            self.write(route, parcel);
+        }
+        if !outbox.parcels.is_empty() {
+            self.outboxes.insert(route, outbox);
+        }
+    }
+
+    /// The machine's process has ended, and its connections with it.
+    pub fn close(&mut self, machine: usize) {
+        self.outboxes
+            .retain(|route, _| route.from.machine != machine && route.to.machine != machine);
+        for write in std::mem::take(&mut self.arrived[machine]) {
+            self.release(&write);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+mod links_are_shared_and_bounded;
+mod processors_do_no_more_than_they_can;
