@@ -117,11 +117,8 @@ pub enum SetupError {
     Database(#[from] DatabaseError),
     #[error(transparent)]
     Node(#[from] trellis_client::ClientError),
-    #[error("cannot listen on {address}: {cause}")]
-    Listen {
-        address: std::net::SocketAddr,
-        cause: std::io::Error,
-    },
+    #[error(transparent)]
+    Bind(#[from] trellis_net::BindError),
 }
 
 impl SetupError {

@@ -1,120 +1,119 @@
-//! Listening for HTTP/1.1 and HTTP/2, with TLS or without; what both APIs' routes share; and the client for partners and webhooks.
+//! The two ports, which [`trellis_net`] defends against strangers; what both APIs' routes share; and the client for partners and webhooks.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{FromRequest, Request};
+use axum::extract::{DefaultBodyLimit, FromRequest, Request};
 use axum::http::StatusCode;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::{Json, Router};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto::Builder;
-use hyper_util::service::TowerToHyperService;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
+use tower_service::Service;
+use trellis_net::{Connection, Limits, ReadLimit, Sender, Server, holding_until_sent, open_files};
 
 use crate::config::Tls;
 use crate::error::{ApiError, ErrorCode, SetupError};
 
-/// A request that waits for its payment keeps an HTTP/1.1 connection to itself, so there can be many.
-const MAX_CONNECTIONS: usize = 16_384;
-const LISTEN_BACKLOG: u32 = 4_096;
-/// For a TLS handshake, and for the next request on a connection.
+/// For the next request on a connection. Load balancers usually give up theirs after a minute.
 const IDLE_TIME: Duration = Duration::from_secs(75);
 /// For a partner's or a webhook's reply.
 pub const REPLY_TIME: Duration = Duration::from_secs(10);
 pub const MAX_BODY_BYTES: usize = 64 << 10;
+/// How fast all of one partner's connections are read. It is enough for about 4,000 remittances a second.
+const PARTNER_BYTES_PER_S: usize = 16 << 20;
 
-pub struct Server {
-    listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+/// A port that is bound, and not yet served.
+pub struct Port(Server);
+
+impl Port {
+    pub fn for_back_end(address: SocketAddr, tls: Option<&Tls>) -> Result<Port, SetupError> {
+        Port::bind(
+            address,
+            tls,
+            open_files::max_back_end_connections(),
+            Some(4_096),
+        )
+    }
+
+    /// A partner's credentials are in the body, so each request is a stranger's until it has been read. HTTP/2 would let
+    /// a stranger begin thousands on every connection, and HTTP/1.1 allows one.
+    pub fn for_partners(address: SocketAddr, tls: Option<&Tls>) -> Result<Port, SetupError> {
+        Port::bind(address, tls, open_files::max_api_connections(), None)
+    }
+
+    fn bind(
+        address: SocketAddr,
+        tls: Option<&Tls>,
+        connections: usize,
+        streams: Option<u32>,
+    ) -> Result<Port, SetupError> {
+        let limits = Limits {
+            connections,
+            connections_each: None,
+            streams,
+            // Enough for headers with a token, or else for a partner's whole message.
+            first_bytes: if streams.is_some() { 512 } else { 4 << 10 },
+            next_request: IDLE_TIME,
+        };
+        let tls = tls.map(|files| (&*files.certificate_file, &*files.key_file));
+        Ok(Port(Server::bind(address, tls, limits)?))
+    }
+
+    /// A request whose headers satisfy `is_trusted` frees its connection from all limits. A route can also take the
+    /// request's [`Connection`] as an extension, and give it to a [`PartnerShare`].
+    pub async fn serve(
+        self,
+        router: Router,
+        is_trusted: impl Fn(&Parts) -> bool + Clone + Send + Sync + 'static,
+    ) -> Infallible {
+        let router = router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
+        let attend = |connection: Arc<Connection>| {
+            let (router, is_trusted) = (router.clone(), is_trusted.clone());
+            move |request: Request<_>| {
+                let (mut parts, body) = request.into_parts();
+                let place = if is_trusted(&parts) {
+                    connection.set_sender(Sender::Unlimited);
+                    connection.mark_in_use();
+                    Ok(None)
+                } else {
+                    connection.unadmitted_place().map(Some)
+                };
+                parts.extensions.insert(connection.clone());
+                let answering = place
+                    .map(|place| (router.clone().call(Request::from_parts(parts, body)), place));
+                async move {
+                    let (response, place) = answering?;
+                    Ok(holding_until_sent(
+                        response.await.into_response(),
+                        place.map(Arc::new),
+                    ))
+                }
+            }
+        };
+        self.0.run(attend).await
+    }
 }
 
-impl Server {
-    pub fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Server, SetupError> {
-        let listen = || {
-            let socket = if address.is_ipv4() {
-                TcpSocket::new_v4()
-            } else {
-                TcpSocket::new_v6()
-            }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(LISTEN_BACKLOG)
-        };
-        Ok(Server {
-            listener: listen().map_err(|cause| SetupError::Listen { address, cause })?,
-            tls: tls.map(acceptor).transpose()?,
+/// One partner's share of the partners' port: a rate of reading, and connections that no stranger can push out.
+pub struct PartnerShare(Sender);
+
+impl PartnerShare {
+    pub fn new() -> PartnerShare {
+        PartnerShare(Sender::Client {
+            id: rand::random(),
+            read_limit: Arc::new(ReadLimit::new(PARTNER_BYTES_PER_S)),
         })
     }
 
-    pub async fn run(self, router: Router) -> Infallible {
-        let router = router.layer(axum::extract::DefaultBodyLimit::max(MAX_BODY_BYTES));
-        let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-        loop {
-            let permit = room.clone().acquire_owned().await;
-            match self.listener.accept().await {
-                Ok((stream, _)) => {
-                    let connection = serve(stream, self.tls.clone(), router.clone());
-                    tokio::spawn(async move { (connection.await, permit) });
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            }
-        }
+    /// For a connection on which the partner's signature has just been verified.
+    pub fn take_in(&self, connection: &Connection) {
+        connection.set_sender(self.0.clone());
+        connection.mark_in_use();
     }
-}
-
-async fn serve(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
-    let _ = stream.set_nodelay(true);
-    if timeout(IDLE_TIME, stream.readable()).await.is_err() {
-        return;
-    }
-    let Some(tls) = tls else {
-        return speak_http(stream, router).await;
-    };
-    if let Ok(Ok(stream)) = timeout(IDLE_TIME, tls.accept(stream)).await {
-        speak_http(stream, router).await;
-    }
-}
-
-async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
-    let mut builder = Builder::new(TokioExecutor::new());
-    builder
-        .http1()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIME);
-    builder
-        .http2()
-        .timer(TokioTimer::new())
-        .keep_alive_interval(IDLE_TIME)
-        .max_concurrent_streams(4_096);
-    let _ = builder
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
-        .await;
-}
-
-fn acceptor(files: &Tls) -> Result<TlsAcceptor, SetupError> {
-    let chain = CertificateDer::pem_file_iter(&files.certificate_file).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| SetupError::file(&files.certificate_file, error))?;
-    let key = PrivateKeyDer::from_pem_file(&files.key_file)
-        .map_err(|error| SetupError::file(&files.key_file, error))?;
-    let mut config = rustls::ServerConfig::builder_with_provider(cryptography().into())
-        .with_safe_default_protocol_versions()
-        .and_then(|config| config.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| SetupError::file(&files.certificate_file, error))?;
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Arc::new(config).into())
 }
 
 #[expect(

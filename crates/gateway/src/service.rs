@@ -16,7 +16,7 @@ use crate::books::{Books, Opening, Owner, Trust};
 use crate::config::{Config, Remittances, read_file};
 use crate::database::Database;
 use crate::follower::{Feed, Follower};
-use crate::http::{self, Server};
+use crate::http::{self, PartnerShare, Port};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::partner_api::{Desk, PartnerServer, Payees};
@@ -43,6 +43,7 @@ pub async fn open_office(config: &Config) -> Result<Office, SetupError> {
 
 /// Runs until it is dropped. It waits for a database that is down, and for a node if the books are new.
 pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
+    trellis_net::open_files::raise_limit();
     let Opened {
         keys,
         roots_pem,
@@ -87,7 +88,9 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         };
         let server = PartnerServer {
             identity,
-            partners: part.partners.keys().cloned().collect(),
+            partners: (part.partners.keys())
+                .map(|firm| (firm.clone(), PartnerShare::new()))
+                .collect(),
             feed: feed.clone(),
             payees: Payees::new(
                 books.clone(),
@@ -96,7 +99,8 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
             ),
             desk: part.desk_customer.as_deref().map(desk),
         };
-        tasks.spawn(Server::bind(part.listen, config.tls.as_ref())?.run(server.router()));
+        let port = Port::for_partners(part.listen, config.tls.as_ref())?;
+        tasks.spawn(port.serve(server.router(), |_| false));
     }
     let default_desk = config
         .remittances
@@ -117,7 +121,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
         metrics: metrics.clone(),
     };
-    tasks.spawn(Server::bind(config.listen, config.tls.as_ref())?.run(api.router()));
+    tasks.spawn(api.serve(Port::for_back_end(config.listen, config.tls.as_ref())?));
     tasks.spawn(group_commit);
     tasks.spawn(submitter.resend_overdue(books.clone(), metrics.clone()));
     if let Some(webhooks) = webhooks {

@@ -77,8 +77,6 @@ pub enum ApiConfigError {
     Exposed(SocketAddr),
     #[error("the API needs both `certificate_file` and `certificate_key_file`, or neither")]
     HalfCertificate,
-    #[error("cannot use {} for the API's TLS: {}", .0.display(), .1)]
-    Certificate(PathBuf, String),
     #[error("the API client {0:?} has the token of another; give each its own")]
     SharedToken(String),
     #[error("{0:?} in `allow_origins` is no origin; write it as https://host or https://host:port")]

@@ -21,6 +21,8 @@ pub enum NodeError {
         "cannot listen on {address}: {error}; stop whatever uses it, or change `listen` in the configuration"
     )]
     Listen { address: String, error: io::Error },
+    #[error(transparent)]
+    BindApi(#[from] trellis_net::BindError),
     #[error(
         "the data folder holds no readable genesis, and there is nobody to fetch it from; \
          list some of the network's nodes under `seeds` in the configuration"

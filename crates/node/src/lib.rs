@@ -29,13 +29,11 @@ pub mod key_file;
 mod links;
 mod logging;
 mod metrics;
-mod open_files;
 mod preparer;
 mod restore;
 mod run;
 mod safety_checker;
 mod threads;
-mod token_bucket;
 mod turns;
 
 pub use archive::{ArchiveConfig, Objects, open_archive};

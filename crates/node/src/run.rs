@@ -29,7 +29,7 @@ use crate::threads::{Priority, TaskThread, Thread};
 use crate::turns::Turns;
 use crate::{
     DataFolder, FolderError, FolderProblem, Hooks, NodeConfig, NodeError, api, join, key_file,
-    logging, open_files,
+    logging,
 };
 
 /// Damage that reopening does not cure must not become a busy loop.
@@ -41,7 +41,7 @@ const LAST_ARCHIVING: Duration = Duration::from_secs(20);
 /// Runs a node until SIGTERM or SIGINT. On SIGHUP it reloads the API's clients from its configuration file.
 pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     logging::start(&config.log);
-    open_files::raise_limit();
+    trellis_net::open_files::raise_limit();
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
     let tokens = Tokens::NotRequired.updated(&config.api.clients)?;

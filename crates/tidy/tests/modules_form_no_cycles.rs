@@ -6,7 +6,9 @@ use std::path::Path;
 use trellis_tidy::module_cycles;
 
 /// The others still have cycles. Add each once it has none.
-const CRATES: &[&str] = &["quorum", "client", "store", "node", "gateway", "tidy"];
+const CRATES: &[&str] = &[
+    "quorum", "client", "store", "net", "node", "gateway", "tidy",
+];
 
 #[test]
 fn in_these_crates() {

@@ -31,16 +31,20 @@ impl Caller {
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = ApiError;
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Caller, ApiError> {
-        let digest = presented_token(parts).map(|secret| Token::digest(&secret));
-        let token = api.tokens.iter().find(|token| Some(token.sha256) == digest);
         let unknown = || {
             ErrorCode::Unauthorized
                 .because("send `Authorization: Bearer TOKEN` with one of this gateway's tokens")
         };
-        token
+        token_of(parts, api)
             .map(|token| Caller(token.scopes.clone()))
             .ok_or_else(unknown)
     }
+}
+
+/// The token that came with a request, if it is one of this gateway's.
+pub fn token_of<'a>(parts: &Parts, api: &'a Api) -> Option<&'a Token> {
+    let digest = Token::digest(&presented_token(parts)?);
+    api.tokens.iter().find(|token| token.sha256 == digest)
 }
 
 /// A browser sends a password along with requests that other sites cause, so it counts only for reading.

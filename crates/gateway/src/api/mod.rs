@@ -9,6 +9,7 @@ mod pages;
 mod payments;
 mod state;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::response::Response;
@@ -22,6 +23,7 @@ use utoipa_axum::routes;
 pub use self::state::Api;
 use self::state::Shared;
 use crate::error::{ApiError, ErrorCode};
+use crate::http::Port;
 use crate::model::Day;
 
 #[derive(utoipa::OpenApi)]
@@ -58,7 +60,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
 }
 
 impl Api {
-    pub fn router(self) -> Router {
+    pub async fn serve(self, port: Port) -> Infallible {
         let api = Arc::new(self);
         let count = async |api: Shared, response: Response| {
             api.metrics
@@ -67,7 +69,7 @@ impl Api {
                 .inc();
             response
         };
-        Router::from(documented())
+        let router = Router::from(documented())
             .route("/openapi.json", get(async || Json(openapi())))
             .merge(pages::routes())
             .fallback(async || {
@@ -80,7 +82,11 @@ impl Api {
                 api.clone(),
                 count,
             ))
-            .with_state(api)
+            .with_state(api.clone());
+        port.serve(router, move |parts| {
+            extract::token_of(parts, &api).is_some()
+        })
+        .await
     }
 }
 

@@ -3,26 +3,27 @@
 mod desk;
 mod payee;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::routing::post;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
+use trellis_net::Connection;
 
 pub use self::desk::Desk;
 pub use self::payee::Payees;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
-use crate::http::InBody;
+use crate::http::{InBody, PartnerShare};
 use crate::partners::{Context, Envelope, Identity, PATH, Request};
 
 pub struct PartnerServer {
     pub identity: Arc<Identity>,
     /// The firms that may ask.
-    pub partners: BTreeSet<String>,
+    pub partners: BTreeMap<String, PartnerShare>,
     pub feed: Feed,
     pub payees: Payees,
     pub desk: Option<Desk>,
@@ -63,14 +64,15 @@ impl PartnerServer {
 
 async fn receive(
     State(server): State<Arc<PartnerServer>>,
+    Extension(connection): Extension<Arc<Connection>>,
     InBody(request): InBody<Envelope>,
 ) -> Result<Json<Envelope>, ApiError> {
     let (identity, firm) = (&server.identity, &request.certificate.firm);
-    if !server.partners.contains(firm) {
+    let Some(share) = server.partners.get(firm) else {
         return Err(
             ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"))
         );
-    }
+    };
     identity
         .verify(
             &request,
@@ -79,6 +81,7 @@ async fn receive(
             now_ms(),
         )
         .map_err(|why| ErrorCode::Unauthorized.because(why))?;
+    share.take_in(&connection);
     let reply = server.answer(firm, &request.message).await;
     Ok(Json(identity.seal(
         Context::ReplyTo(request.signature),

@@ -1,26 +1,24 @@
 //! Access control: deciding, from a request's headers alone, whether it reaches the routes.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::Body;
 use axum::http::header::{self, HeaderValue};
 use axum::http::{Method, Request, Version};
 use axum::response::{IntoResponse, Response};
-use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower_service::Service;
 use trellis_client::api::ErrorCode;
+use trellis_net::{Connection, Overrun, Sender, Server, holding_until_sent};
 
 use super::browsers::{self, BrowserPolicy};
-use super::budget::{MAX_REQUESTS, holding};
+use super::budget::MAX_REQUESTS;
 use super::clients::{Client, Clients};
-use super::connection::{Connection, Sender};
 use super::failure::Failure;
-use super::read_limit::{MIN_BYTES_PER_S, ReadLimit};
 use super::retry_classifier::RetryClassifier;
 use crate::Metrics;
 use crate::api_config::ApiConfig;
@@ -33,16 +31,10 @@ const BYTES_PER_FIELD: usize = 32;
 pub(super) struct AccessControl {
     clients: Arc<Clients>,
     browsers: BrowserPolicy,
-    strangers: Arc<ReadLimit>,
     places: Arc<Semaphore>,
     requests: Counter,
     turned_away: Counter,
 }
-
-/// The request is dropped without a reply.
-#[derive(Debug, thiserror::Error)]
-#[error("the connection asks for replies faster than it reads them")]
-pub(super) struct Overrun;
 
 /// A request's right to be under way. It lasts until the last byte of the reply has left.
 #[derive(Clone)]
@@ -51,6 +43,7 @@ pub(crate) struct Permit(Arc<PermitState>);
 struct PermitState {
     client: Option<Arc<Client>>,
     connection: Arc<Connection>,
+    retries: Arc<Mutex<RetryClassifier>>,
     _place: Place,
 }
 
@@ -64,7 +57,7 @@ enum Place {
 }
 
 /// What is to become of a request. It holds nothing of a refused one, whose headers may be large.
-pub(super) struct Decision {
+struct Decision {
     permit: Permit,
     origin: Option<HeaderValue>,
     action: Action,
@@ -86,28 +79,39 @@ impl AccessControl {
         AccessControl {
             clients,
             browsers: BrowserPolicy::new(config),
-            strangers: Arc::new(ReadLimit::new(MIN_BYTES_PER_S)),
             places: Arc::new(Semaphore::new(MAX_REQUESTS)),
             requests,
             turned_away,
         }
     }
 
-    pub fn new_connection(&self) -> Arc<Connection> {
-        Arc::new(Connection::new(self.strangers.clone()))
+    pub async fn serve(self, server: Server, router: Router) -> Infallible {
+        let access = Arc::new(self);
+        let attend = |connection| {
+            let (access, router, retries) = (access.clone(), router.clone(), Arc::default());
+            move |request| {
+                let (decision, router) = (
+                    access.decide(request, &connection, &retries),
+                    router.clone(),
+                );
+                async move { Ok(decision?.carry_out(router).await) }
+            }
+        };
+        server.run(attend).await
     }
 
-    pub fn decide(
+    fn decide(
         &self,
         request: Request<Incoming>,
         connection: &Arc<Connection>,
+        retries: &Arc<Mutex<RetryClassifier>>,
     ) -> Result<Decision, Overrun> {
         self.requests.inc();
         let client = bearer_token(&request).and_then(|token| self.clients.find(token));
         let is_stranger = client.is_none() && self.clients.need_tokens();
         match &client {
             Some(client) => {
-                connection.set_sender(Sender::Client(client.clone()));
+                connection.set_sender(client.as_sender());
                 if request.version() == Version::HTTP_2 {
                     client
                         .read_limit
@@ -135,11 +139,12 @@ impl AccessControl {
                 (None, Action::Refuse(failure))
             }
         };
-        let unadmitted = || try_acquire(&connection.unadmitted_requests).map(Place::Unadmitted);
+        let unadmitted = || connection.unadmitted_place().map(Place::Unadmitted);
         let permit = Permit(Arc::new(PermitState {
             client,
             connection: connection.clone(),
-            _place: place.or_else(unadmitted).ok_or(Overrun)?,
+            retries: retries.clone(),
+            _place: place.map_or_else(unadmitted, Ok)?,
         }));
         Ok(Decision {
             permit,
@@ -180,7 +185,7 @@ impl AccessControl {
 }
 
 impl Decision {
-    pub async fn carry_out(self, mut router: Router) -> Response {
+    async fn carry_out(self, mut router: Router) -> Response {
         let response = match self.action {
             Action::Route(mut request) => {
                 request.extensions_mut().insert(self.permit.clone());
@@ -209,7 +214,7 @@ impl Permit {
 
     /// The retry classifier of the request's connection.
     pub fn retry_classifier(&self) -> MutexGuard<'_, RetryClassifier> {
-        self.0.connection.retries.lock()
+        self.0.retries.lock()
     }
 
     /// Makes the reply hold the permit, and its length of its client's downloads, until its last byte has left.
@@ -224,12 +229,7 @@ impl Permit {
                 Err(_) => response = client.refuse_as_busy().into_response(),
             }
         }
-        let guard = (self, downloads);
-        response.map(|body| {
-            Body::new(
-                body.map_frame(move |frame| frame.map_data(|data| holding(data, guard.clone()))),
-            )
-        })
+        holding_until_sent(response, (self, downloads))
     }
 }
 

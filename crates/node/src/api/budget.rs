@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use trellis_net::holding;
 
 use super::failure::Failure;
 
@@ -37,21 +38,4 @@ impl Budget {
         let share = self.take(bytes.len())?;
         Ok(holding(bytes.into(), share))
     }
-}
-
-/// The same bytes, which keep `guard` for as long as any of them is in memory.
-pub(super) fn holding(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
-    struct Held<G> {
-        bytes: Bytes,
-        _guard: G,
-    }
-    impl<G> AsRef<[u8]> for Held<G> {
-        fn as_ref(&self) -> &[u8] {
-            &self.bytes
-        }
-    }
-    Bytes::from_owner(Held {
-        bytes,
-        _guard: guard,
-    })
 }

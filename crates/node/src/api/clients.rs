@@ -16,13 +16,12 @@ use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use trellis_client::api::ErrorCode;
 use trellis_ledger::Hash;
+use trellis_net::{ReadLimit, Sender, TokenBucket};
 
 use super::budget::{Budget, DOWNLOAD_BYTES, MAX_REQUESTS, MAX_WORKERS, UPLOAD_BYTES};
 use super::failure::Failure;
-use super::read_limit::ReadLimit;
 use crate::Metrics;
 use crate::api_config::{ApiClient, Tokens};
-use crate::token_bucket::TokenBucket;
 
 /// Processor time on a worker thread that costs one unit.
 const TIME_PER_UNIT: Duration = Duration::from_micros(100);
@@ -56,6 +55,13 @@ pub(crate) struct Client {
 impl Client {
     pub fn token_sha256(&self) -> Hash {
         self.token_sha256
+    }
+
+    pub fn as_sender(&self) -> Sender {
+        Sender::Client {
+            id: self.token_sha256.0,
+            read_limit: self.read_limit.clone(),
+        }
     }
 
     pub fn is_revoked(&self) -> bool {

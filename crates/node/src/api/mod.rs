@@ -1,7 +1,7 @@
 //! The HTTP API, and the console that is built on it.
 //!
 //! ```text
-//!  server ─► connection ─► access ─► routes ─► context ─► the replica's handle, the disk, the indexes
+//!  trellis_net ─► access ─► routes ─► context ─► the replica's handle, the disk, the indexes
 //! ```
 //!
 //! A submitted payment goes this way:
@@ -22,22 +22,18 @@ mod budget;
 mod caches;
 mod clients;
 mod coalescing;
-mod connection;
 mod console;
 mod context;
 mod failure;
-mod frames;
 mod from_replica;
 mod indexes;
 mod media;
 mod payment_request;
 mod pending;
-mod read_limit;
 mod reply;
 mod retry_classifier;
 mod routes;
 mod seals;
-mod server;
 mod signature_checks;
 mod submit_queue;
 #[cfg(test)]
@@ -45,16 +41,17 @@ mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use coalescing::sleep_if_coalescing;
 pub use routes::openapi;
 use tokio::sync::watch;
 use trellis_ledger::PublicKey;
+use trellis_net::{BindError, Limits, Server, open_files};
 
 use self::access::AccessControl;
 use self::clients::Clients;
 use self::context::Api;
-use self::server::Server;
 use crate::NodeError;
 use crate::answer_queue::AnswerQueue;
 use crate::api_config::Tokens;
@@ -71,7 +68,7 @@ pub(crate) fn start(
     answers: Arc<AnswerQueue>,
 ) -> Result<(), NodeError> {
     config.check()?;
-    let server = Server::bind(config)?;
+    let server = bind(config)?;
     let clients = Arc::new(Clients::new(&tokens.borrow_and_update(), handle.metrics()));
     let access = AccessControl::new(config, clients.clone(), handle.metrics());
     tokio::spawn(async move {
@@ -94,6 +91,22 @@ pub(crate) fn start(
             .record(&sampled.handle, &sampled.confirmation_times)
             .await
     });
-    tokio::spawn(server.run(access, routes::router(api)));
+    tokio::spawn(access.serve(server, routes::router(api)));
     Ok(())
+}
+
+fn bind(config: &ApiConfig) -> Result<Server, BindError> {
+    let limits = Limits {
+        connections: open_files::max_api_connections(),
+        connections_each: Some(128),
+        streams: Some(budget::MAX_REQUESTS as u32),
+        // Enough for the headers of a request with a token.
+        first_bytes: 512,
+        next_request: Duration::from_secs(10),
+    };
+    let tls = Option::zip(
+        config.certificate_file.as_deref(),
+        config.certificate_key_file.as_deref(),
+    );
+    Server::bind(config.listen, tls, limits)
 }

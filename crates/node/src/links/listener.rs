@@ -15,8 +15,8 @@ use trellis_ledger::PublicKey;
 use super::handshake::{Connection, HANDSHAKE_TIMEOUT, LinkError};
 use super::manager::{LinkManager, address_of};
 use super::table::Origin;
-use crate::open_files;
-use crate::token_bucket::TokenBucket;
+use trellis_net::TokenBucket;
+use trellis_net::open_files;
 
 /// Connections that the kernel holds until they are accepted. They take no file descriptor meanwhile.
 const BACKLOG: i32 = 1_024;

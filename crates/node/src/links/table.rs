@@ -15,7 +15,7 @@ use super::outbox::{Frame, Outbox};
 use crate::hooks::{Hooks, Interceptor};
 use crate::inbox::{Inbox, Item, Urgency};
 use crate::metrics::Metrics;
-use crate::token_bucket::TokenBucket;
+use trellis_net::TokenBucket;
 
 /// Messages on their way from the replica's thread to a channel's.
 const MAX_OUTGOING: usize = 16_384;

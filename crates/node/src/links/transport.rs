@@ -15,7 +15,7 @@ use super::compression::{COMPRESSED, decompress};
 use super::handshake::{Connection, LinkError, Stream};
 use super::outbox::LENGTH_BYTES;
 use super::table::{Link, LinkTable};
-use crate::token_bucket::TokenBucket;
+use trellis_net::TokenBucket;
 
 /// What a message counts as, at least, against its sender's share of the inbox. It caps that sender's part of a turn.
 const SMALLEST_CHARGE_BYTES: usize = 4 << 10;

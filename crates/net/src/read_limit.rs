@@ -1,6 +1,6 @@
 //! A limit on how fast a group of connections is read: all of one client's, or all strangers'.
 //!
-//! Decoding headers costs the API's thread time before any request can be refused. A connection that is over the limit
+//! Decoding headers costs the server time before any request can be refused. A connection that is over the limit
 //! is left unread, so TCP slows its sender down and nobody else.
 
 use std::pin::Pin;
@@ -14,11 +14,11 @@ use crate::token_bucket::TokenBucket;
 
 /// The limit for all strangers together, and the least for any client. The costliest headers take about 2% of a core
 /// to decode at this rate.
-pub(super) const MIN_BYTES_PER_S: usize = 256 << 10;
+pub const MIN_BYTES_PER_S: usize = 256 << 10;
 /// Short, so that a group cannot save up for a long stretch of the thread's time.
 const BURST: Duration = Duration::from_millis(20);
 
-pub(crate) struct ReadLimit {
+pub struct ReadLimit {
     bytes: TokenBucket,
 }
 
@@ -30,7 +30,7 @@ impl ReadLimit {
     }
 
     /// `None` if the caller may read at once. Otherwise it joins the queue, behind all who have reserved before.
-    pub(super) fn reserve(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
+    pub(crate) fn reserve(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
         let wait = self.bytes.debt();
         (!wait.is_zero()).then(|| {
             self.bytes.take(bytes);
@@ -54,7 +54,7 @@ impl ReadLimit {
 
 /// A place in the queue for reading. It holds up nobody if its connection stops asking. Dropping it returns the reserved
 /// bytes, so that what is then read is counted in their place.
-pub(super) struct Reservation {
+pub struct Reservation {
     limit: Arc<ReadLimit>,
     bytes: usize,
     due: Pin<Box<Sleep>>,

@@ -10,7 +10,7 @@ const HEADERS_FRAME: u8 = 1;
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 #[derive(Default)]
-pub(super) struct FrameScanner {
+pub struct FrameScanner {
     /// What has arrived of the next frame's header.
     header: Vec<u8>,
     /// Bytes to pass over before that header.

@@ -1,4 +1,4 @@
-//! The token bucket behind every rate limit in this crate.
+//! The token bucket behind every rate limit on a socket.
 //!
 //! It may go into debt, because some costs are known only afterwards, and some are larger than the bucket.
 
@@ -8,7 +8,7 @@ use async_speed_limit::Limiter;
 use async_speed_limit::clock::Clock;
 use tokio::time::Instant;
 
-pub(crate) struct TokenBucket(Limiter<RuntimeClock>);
+pub struct TokenBucket(Limiter<RuntimeClock>);
 
 impl TokenBucket {
     /// It starts full, and holds as many tokens as it gains in `burst`.

@@ -12,49 +12,51 @@ use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::Semaphore;
-use trellis_ledger::Hash;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::clients::Client;
-use super::frames::FrameScanner;
-use super::read_limit::{ReadLimit, Reservation};
-use super::retry_classifier::RetryClassifier;
+use crate::frames::FrameScanner;
+use crate::read_limit::{ReadLimit, Reservation};
 
 /// Requests on one connection that hold no place among all clients' requests: strangers', and those being refused.
 const MAX_UNADMITTED_REQUESTS: usize = 64;
 /// The most that is read in one turn of a connection's task.
 const MAX_TURN_BYTES: usize = 16 << 10;
-/// On a node with tokens, the most of those that may be compressed headers.
+/// Where reading is limited, the most of those that may be compressed headers.
 const SHORT_TURN_BYTES: usize = 2 << 10;
-/// A connection's first bytes wait for no limit, so that a client can show its token while strangers flood the node.
-const FIRST_BYTES: usize = 512;
 
-pub(super) struct Connection {
+/// The request is dropped without a reply.
+#[derive(Debug, thiserror::Error)]
+#[error("the connection asks for replies faster than it reads them")]
+pub struct Overrun;
+
+pub struct Connection {
     sender: Mutex<Sender>,
     in_use: AtomicBool,
     bytes_this_turn: AtomicUsize,
-    pub unadmitted_requests: Arc<Semaphore>,
-    pub retries: Mutex<RetryClassifier>,
+    unadmitted_requests: Arc<Semaphore>,
 }
 
 /// Whom a connection's bytes are counted against.
 #[derive(Clone)]
-pub(super) enum Sender {
+pub enum Sender {
     Stranger(Arc<ReadLimit>),
-    /// The last client that showed its token on the connection.
-    Client(Arc<Client>),
-    /// Anyone who has made a request of a node that needs no tokens.
+    /// The last client that showed its credentials on the connection.
+    Client {
+        /// The same for all of its connections.
+        id: [u8; 32],
+        read_limit: Arc<ReadLimit>,
+    },
+    /// Someone whom the program trusts with all that it has. Its connections are never closed to make room.
     Unlimited,
 }
 
 impl Connection {
-    pub fn new(strangers: Arc<ReadLimit>) -> Connection {
+    pub(crate) fn new(strangers: Arc<ReadLimit>) -> Connection {
         Connection {
             sender: Mutex::new(Sender::Stranger(strangers)),
             in_use: false.into(),
             bytes_this_turn: 0.into(),
             unadmitted_requests: Arc::new(Semaphore::new(MAX_UNADMITTED_REQUESTS)),
-            retries: Mutex::default(),
         }
     }
 
@@ -62,14 +64,19 @@ impl Connection {
         *self.sender.lock() = sender;
     }
 
-    pub fn is_strangers(&self) -> bool {
+    /// A place for a request that has no other, to be held until its reply has left.
+    pub fn unadmitted_place(&self) -> Result<OwnedSemaphorePermit, Overrun> {
+        let place = self.unadmitted_requests.clone().try_acquire_owned();
+        place.map_err(|_| Overrun)
+    }
+
+    pub(crate) fn is_strangers(&self) -> bool {
         matches!(*self.sender.lock(), Sender::Stranger(_))
     }
 
-    /// Of the client whose connection it is.
-    pub fn token_sha256(&self) -> Option<Hash> {
+    pub(crate) fn client_id(&self) -> Option<[u8; 32]> {
         match &*self.sender.lock() {
-            Sender::Client(client) => Some(client.token_sha256()),
+            Sender::Client { id, .. } => Some(*id),
             Sender::Stranger(_) | Sender::Unlimited => None,
         }
     }
@@ -80,29 +87,31 @@ impl Connection {
     }
 
     /// Whether it has been marked since the last call.
-    pub fn take_in_use(&self) -> bool {
+    pub(crate) fn take_in_use(&self) -> bool {
         self.in_use.swap(false, Ordering::Relaxed)
     }
 
     /// To be called each time that the connection's task is polled.
-    pub fn begin_turn(&self) {
+    pub(crate) fn begin_turn(&self) {
         self.bytes_this_turn.store(0, Ordering::Relaxed);
     }
 }
 
-pub(super) struct MeteredStream<S> {
+pub struct MeteredStream<S> {
     stream: S,
     connection: Arc<Connection>,
+    first_bytes: usize,
     bytes_read: usize,
     reservation: Option<Reservation>,
     frames: FrameScanner,
 }
 
 impl<S> MeteredStream<S> {
-    pub fn new(stream: S, connection: Arc<Connection>) -> MeteredStream<S> {
+    pub fn new(stream: S, connection: Arc<Connection>, first_bytes: usize) -> MeteredStream<S> {
         MeteredStream {
             stream,
             connection,
+            first_bytes,
             bytes_read: 0,
             reservation: None,
             frames: FrameScanner::default(),
@@ -139,10 +148,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         let sender = self.connection.sender.lock().clone();
         let cheap = self.frames.cheap_bytes_ahead().min(MAX_TURN_BYTES as u64) as usize;
         let (limit, turn_bytes) = match &sender {
-            Sender::Stranger(_) if self.bytes_read < FIRST_BYTES => (None, FIRST_BYTES),
+            Sender::Stranger(_) if self.bytes_read < self.first_bytes => (None, self.first_bytes),
             Sender::Stranger(limit) => (Some(limit), SHORT_TURN_BYTES),
-            Sender::Client(client) => (
-                Some(&client.read_limit),
+            Sender::Client { read_limit, .. } => (
+                Some(read_limit),
                 MAX_TURN_BYTES.min(cheap + SHORT_TURN_BYTES),
             ),
             Sender::Unlimited => (None, MAX_TURN_BYTES),

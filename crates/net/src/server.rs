@@ -1,0 +1,289 @@
+//! Connections: HTTP/1.1 and HTTP/2, with TLS or without, bounded in number and closed when they are not in use.
+
+use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::Request;
+use axum::response::Response;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use crate::connection::{Connection, MeteredStream, Overrun};
+use crate::read_limit::{MIN_BYTES_PER_S, ReadLimit};
+
+const MAX_HEADER_BYTES: usize = 16 << 10;
+/// A connection that is still a stranger's is closed once this many newer ones are open.
+const MAX_STRANGERS: usize = 2_048;
+/// The time for a TLS handshake, and for a first request.
+const OPENING: Duration = Duration::from_secs(10);
+/// A connection is closed if it is not used for this long. No request waits for more than a minute.
+const IDLE: Duration = Duration::from_secs(90);
+const CLOSING: Duration = Duration::from_secs(2);
+
+/// What differs from one port to another.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// A share of [`crate::open_files`].
+    pub connections: usize,
+    /// From one address other than loopback. `None` suits a port behind a load balancer.
+    pub connections_each: Option<usize>,
+    /// Requests at once on a connection of HTTP/2. With `None`, the port speaks only HTTP/1.1.
+    pub streams: Option<u32>,
+    /// A connection's first bytes wait for no limit, so that a client can show its credentials during a flood.
+    pub first_bytes: usize,
+    /// How long a connection of HTTP/1.1 may take to send its next request's headers.
+    pub next_request: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    #[error(
+        "cannot listen on {0}: {1}; stop whatever uses it, or change `listen` in the configuration"
+    )]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot use {} for TLS: {}", .0.display(), .1)]
+    Certificate(PathBuf, String),
+}
+
+pub struct Server {
+    listener: TcpListener,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    tls: Option<TlsAcceptor>,
+    http: Builder<TokioExecutor>,
+    limits: Limits,
+}
+
+impl Server {
+    /// `tls` is the files of a certificate chain and of its key.
+    pub fn bind(
+        address: SocketAddr,
+        tls: Option<(&Path, &Path)>,
+        limits: Limits,
+    ) -> Result<Server, BindError> {
+        let tls = tls
+            .map(|(chain, key)| acceptor(chain, key, &limits))
+            .transpose()?;
+        let listen = || {
+            let socket = if address.is_ipv4() {
+                TcpSocket::new_v4()
+            } else {
+                TcpSocket::new_v6()
+            }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(limits.connections as u32)
+        };
+        let http = http(&limits);
+        Ok(Server {
+            listener: listen().map_err(|error| BindError::Listen(address, error))?,
+            shared: Arc::new(Shared { tls, http, limits }),
+        })
+    }
+
+    /// `attend` makes the function that answers one connection's requests. That should drop a request that it refuses
+    /// before it returns, and not in its future, so that the request is freed before more of the connection is read.
+    pub async fn run<A, F>(self, attend: impl Fn(Arc<Connection>) -> A) -> Infallible
+    where
+        A: Fn(Request<Incoming>) -> F + Send + Sync + 'static,
+        F: Future<Output = Result<Response, Overrun>> + Send + 'static,
+    {
+        let strangers = Arc::new(ReadLimit::new(MIN_BYTES_PER_S));
+        let mut connections = Connections {
+            limits: self.shared.limits,
+            tasks: JoinSet::new(),
+            open: VecDeque::new(),
+        };
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = connections.tasks.join_next_with_id() => {
+                    connections.forget(ended.map_or_else(|error| error.id(), |(task, ())| task));
+                }
+                accepted = self.listener.accept() => match accepted {
+                    Ok((stream, from)) => {
+                        let from = from.ip().to_canonical();
+                        if connections.make_room(from) {
+                            let state = Arc::new(Connection::new(strangers.clone()));
+                            let answer = attend(state.clone());
+                            let task = connections.tasks.spawn(self.shared.clone().open(stream, state.clone(), answer));
+                            connections.open.push_back(OpenConnection { task, from, state });
+                        }
+                        // Open connections get a turn after each new one, and one that it pushed out gets to close.
+                        tokio::task::yield_now().await;
+                    }
+                    // Out of file descriptors, most likely. Trying again at once would spin.
+                    Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+                }
+            }
+        }
+    }
+}
+
+struct Connections {
+    limits: Limits,
+    tasks: JoinSet<()>,
+    /// Oldest first.
+    open: VecDeque<OpenConnection>,
+}
+
+struct OpenConnection {
+    task: AbortHandle,
+    from: IpAddr,
+    state: Arc<Connection>,
+}
+
+impl Connections {
+    /// Whether there is room for one more, or another connection could make way.
+    fn make_room(&mut self, from: IpAddr) -> bool {
+        if let Some(at) = self.open.len().checked_sub(MAX_STRANGERS)
+            && self.open[at].state.is_strangers()
+        {
+            self.close(Some(at));
+        }
+        let is_from_there = |open: &OpenConnection| open.from == from;
+        let is_reached = |most| self.open.iter().filter(|open| is_from_there(open)).count() >= most;
+        match !from.is_loopback() && self.limits.connections_each.is_some_and(is_reached) {
+            true => self.close_one(is_from_there),
+            false => self.open.len() < self.limits.connections || self.close_one(|_| true),
+        }
+    }
+
+    /// Closes the oldest eligible connection of a stranger, or else of a client that has over half of the eligible ones.
+    fn close_one(&mut self, is_eligible: impl Fn(&OpenConnection) -> bool) -> bool {
+        let eligible = || (self.open.iter().enumerate()).filter(|(_, open)| is_eligible(open));
+        let of_a_stranger = eligible().find(|(_, open)| open.state.is_strangers());
+        let of_a_majority = || {
+            let mut counts = HashMap::<_, usize>::new();
+            for client in eligible().filter_map(|(_, open)| open.state.client_id()) {
+                *counts.entry(client).or_default() += 1;
+            }
+            let half = eligible().count() / 2;
+            let (client, _) = counts.into_iter().find(|(_, count)| *count > half)?;
+            eligible().find(|(_, open)| open.state.client_id() == Some(client))
+        };
+        let chosen = of_a_stranger.or_else(of_a_majority).map(|(at, _)| at);
+        self.close(chosen)
+    }
+
+    fn close(&mut self, chosen: Option<usize>) -> bool {
+        let closed = chosen.and_then(|at| self.open.remove(at));
+        closed.inspect(|closed| closed.task.abort()).is_some()
+    }
+
+    fn forget(&mut self, task: tokio::task::Id) {
+        self.open.retain(|open| open.task.id() != task);
+    }
+}
+
+impl Shared {
+    async fn open<F>(
+        self: Arc<Shared>,
+        stream: TcpStream,
+        state: Arc<Connection>,
+        answer: impl Fn(Request<Incoming>) -> F,
+    ) where
+        F: Future<Output = Result<Response, Overrun>> + Send + 'static,
+    {
+        _ = stream.set_nodelay(true);
+        let Some(tls) = &self.tls else {
+            return self.serve(stream, state, answer).await;
+        };
+        if let Ok(Ok(stream)) = timeout(OPENING, tls.accept(stream)).await {
+            self.serve(stream, state, answer).await;
+        }
+    }
+
+    async fn serve<F>(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        state: Arc<Connection>,
+        answer: impl Fn(Request<Incoming>) -> F,
+    ) where
+        F: Future<Output = Result<Response, Overrun>> + Send + 'static,
+    {
+        let stream = TokioIo::new(MeteredStream::new(
+            stream,
+            state.clone(),
+            self.limits.first_bytes,
+        ));
+        let mut connection = pin!(self.http.serve_connection(stream, service_fn(answer)));
+        let mut limit = OPENING;
+        while !ends_within(limit, connection.as_mut(), &state).await {
+            if !state.take_in_use() {
+                connection.as_mut().graceful_shutdown();
+                ends_within(CLOSING, connection, &state).await;
+                return;
+            }
+            limit = IDLE;
+        }
+    }
+}
+
+/// Drives the HTTP library's future for a connection, for `limit` at most.
+async fn ends_within(limit: Duration, mut http: Pin<&mut impl Future>, state: &Connection) -> bool {
+    let turns = poll_fn(|context| {
+        state.begin_turn();
+        http.as_mut().poll(context)
+    });
+    timeout(limit, turns).await.is_ok()
+}
+
+fn http(limits: &Limits) -> Builder<TokioExecutor> {
+    let mut http = Builder::new(TokioExecutor::new());
+    http.http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(limits.next_request)
+        .max_buf_size(4 * MAX_HEADER_BYTES);
+    let Some(streams) = limits.streams else {
+        return http.http1_only();
+    };
+    http.http2()
+        .max_concurrent_streams(streams)
+        .max_header_list_size(MAX_HEADER_BYTES as u32)
+        // After a pause, a node finds many requests that their client has given up on. That is no attack.
+        .max_pending_accept_reset_streams(1_024)
+        .auto_date_header(false);
+    http
+}
+
+fn acceptor(chain_file: &Path, key_file: &Path, limits: &Limits) -> Result<TlsAcceptor, BindError> {
+    let unusable = |file: &Path, error: &dyn std::fmt::Display| {
+        BindError::Certificate(file.into(), error.to_string())
+    };
+    let chain = CertificateDer::pem_file_iter(chain_file).and_then(Iterator::collect);
+    let chain = chain.map_err(|error| unusable(chain_file, &error))?;
+    let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| unusable(key_file, &error))?;
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
+    )]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let config =
+        rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let config =
+        config.and_then(|config| config.with_no_client_auth().with_single_cert(chain, key));
+    let mut config = config.map_err(|error| unusable(chain_file, &error))?;
+    config
+        .alpn_protocols
+        .extend(limits.streams.map(|_| b"h2".into()));
+    config.alpn_protocols.push(b"http/1.1".into());
+    Ok(Arc::new(config).into())
+}
