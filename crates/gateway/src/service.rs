@@ -9,13 +9,13 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
-use trellis_ledger::trust::{self, Roster};
+use trellis_ledger::trust::Roster;
 
 use crate::api::Api;
-use crate::books::{Books, Opening, Owner, Trust};
+use crate::books::{Books, Owner, Trust};
 use crate::config::{Config, Remittances, read_file};
 use crate::database::Database;
-use crate::follower::{Feed, Follower};
+use crate::follower::{Feed, Follower, opening};
 use crate::http::{self, PartnerShare, Port};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
@@ -172,7 +172,7 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
     let books = Books::open(
         Database::new(&config.database)?,
         owner,
-        opening(config, Nodes::new(nodes.clone())?),
+        opening(config, &nodes),
     )
     .await?;
     let (_, trust) = books.bookmark().await?;
@@ -181,56 +181,6 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
         roots_pem,
         nodes,
         books: books.into(),
-        trust,
-    })
-}
-
-/// New books have no customers, so no earlier ledger can concern them. They begin with the newest one, so that they
-/// are in sync without waiting for another.
-async fn opening(config: &Config, nodes: Nodes) -> Result<Opening, SetupError> {
-    let genesis = nodes
-        .ask(|node| async move { node.genesis().await })
-        .await?;
-    if genesis.hash() != config.network {
-        return Err(SetupError::Config(format!(
-            "the nodes are of network {}, not {}",
-            genesis.hash(),
-            config.network
-        )));
-    }
-    let ledger = match config.start_after_ledger {
-        Some(ledger) => ledger,
-        None => nodes
-            .ask(|node| async move { node.latest_ledger().await })
-            .await?
-            .header
-            .sequence
-            .saturating_sub(1),
-    };
-    let from_genesis = &trust::Follower {
-        restarts: config.restarts.clone(),
-        ..trust::Follower::from_genesis(&genesis, &config.firm)
-    };
-    let follow = |node: Client| async move {
-        let mut reader = from_genesis.clone();
-        node.follow_trust_map(&mut reader, ledger)
-            .await
-            .map(|()| reader)
-    };
-    let reader = nodes.ask(follow).await?;
-    let trust = Trust {
-        ledger: reader.sequence,
-        map: reader.roster.map().clone(),
-    };
-    if trust.map.firm(&config.firm).is_none() {
-        return Err(SetupError::Config(format!(
-            "the trust map has no firm called {:?}",
-            config.firm
-        )));
-    }
-    Ok(Opening {
-        genesis,
-        ledger,
         trust,
     })
 }

@@ -1,4 +1,4 @@
-//! Why the follower leaves one node for the next.
+//! Why the follower stops reading from a node.
 
 use trellis_client::ClientError;
 
@@ -12,6 +12,8 @@ pub enum FollowError {
     Database(#[from] DatabaseError),
     #[error("it showed no new ledger")]
     Quiet,
+    #[error("another node gave the same ledgers first")]
+    Overtaken,
     #[error("it has too few seals on the ledgers after {0}")]
     Unsealed(u64),
     #[error(

@@ -1,20 +1,26 @@
 //! Follows the ledger once for all customers, and posts it to the books.
 //!
-//! It reads from one node at a time and believes nothing on that node's word: see [`chain`]. The cursor is in the books,
-//! so after any failure it starts again from there, at the next node. Every gateway on a database follows, and
-//! whichever is first posts.
+//! It believes nothing on a node's word: see [`chain`]. Nor does it wait on one. It reads from the node that last gave a
+//! proven ledger first, and the others stand by. One that shows a ledger which the books still lack a moment later is
+//! read too, until it has lost a race. So a node that is dead, slow or lying costs about that moment, and a false
+//! claim to be ahead stops no other node's work.
+//!
+//! The cursor is in the books, so after any failure reading starts again from there. Every gateway on a database
+//! follows, and whichever is first posts.
 
 mod chain;
 mod error;
+mod opening;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::select_all;
 use futures_util::{StreamExt, stream};
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{Mutex, broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_client::Client;
 use trellis_ledger::trust::{Restarts, Roster};
@@ -22,14 +28,16 @@ use trellis_ledger::{Hash, Header};
 
 use self::chain::{Chain, Run};
 use self::error::FollowError;
+pub use self::opening::opening;
 use crate::books::{AppliedLedger, Books};
 use crate::metrics::Metrics;
 
-/// A node that shows no new ledger, or no seals, for this long may be cut off, so the others are asked.
+/// A node that shows no new ledger, or no seals, for this long may have hung, so reading from it starts again.
 const QUIET_TIME: Duration = Duration::from_secs(4);
 /// Seals reach a node a little after it has closed a ledger.
 const SEALS_POLL: Duration = Duration::from_millis(10);
-const PROBE_TIME: Duration = Duration::from_millis(500);
+/// How long after a node has shown a ledger the books should have it. It allows for the seals to cross an ocean.
+const HEAD_START: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const DOWNLOADS_AT_ONCE: usize = 8;
 const READ_AHEAD_LEDGERS: usize = 32;
@@ -80,10 +88,10 @@ pub struct Follower {
     restarts: Restarts,
     feed: Feed,
     metrics: Arc<Metrics>,
-    /// The last ledger that the feed has told of.
-    announced: u64,
-    /// The hash of a rulebook whose assets the books are known to have.
-    rulebook: Hash,
+    /// The last ledger that the feed has told of. Whoever posts holds the lock, and waits for no node meanwhile.
+    announced: Mutex<u64>,
+    /// The place of the node whose ledgers were posted last.
+    leader: AtomicUsize,
 }
 
 impl Follower {
@@ -95,37 +103,52 @@ impl Follower {
         metrics: Arc<Metrics>,
     ) -> Follower {
         Follower {
-            rulebook: Hash::default(),
             books,
             firm: firm.into(),
             restarts,
             feed,
             metrics,
-            announced: 0,
+            announced: Mutex::new(0),
+            leader: AtomicUsize::new(0),
         }
     }
 
-    pub async fn run(mut self, nodes: Vec<Client>) -> Infallible {
-        let mut place = 0;
+    pub async fn run(self, nodes: Vec<Client>) -> Infallible {
+        let readers = nodes.iter().enumerate();
+        let readers = readers.map(|(place, node)| Box::pin(self.read(place, node)));
+        select_all(readers).await.0
+    }
+
+    async fn read(&self, place: usize, node: &Client) -> Infallible {
         loop {
-            let Err(error) = self.follow(&nodes[place]).await;
-            let mut others = (place + 1..nodes.len()).chain(0..place);
-            place = if let FollowError::Quiet = error {
-                first_ahead(&nodes, others.collect(), self.announced)
-                    .await
-                    .unwrap_or(place)
-            } else {
-                tracing::warn!(node = nodes[place].url(), %error, "stopped following a node");
+            while !self.is_leader(place) && !self.is_ahead(node).await {}
+            let Err(error) = self.follow(place, node).await;
+            if !matches!(error, FollowError::Quiet | FollowError::Overtaken) {
+                tracing::warn!(node = node.url(), %error, "stopped following a node");
                 self.metrics.follower_failures.inc();
                 sleep(PAUSE_AFTER_FAILURE).await;
-                others.next().unwrap_or(place)
-            };
+            }
         }
     }
 
-    async fn follow(&mut self, node: &Client) -> Result<Infallible, FollowError> {
+    fn is_leader(&self, place: usize) -> bool {
+        self.leader.load(Ordering::Relaxed) == place
+    }
+
+    /// Whether the node shows a ledger that the books still lack after the leader's head start. While they are busy
+    /// posting, no node is what holds them up.
+    async fn is_ahead(&self, node: &Client) -> bool {
+        let shown = timeout(QUIET_TIME, node.latest_ledger()).await;
+        sleep(HEAD_START).await;
+        match (shown, self.announced.try_lock()) {
+            (Ok(Ok(shown)), Ok(announced)) => shown.header.sequence > *announced,
+            _ => false,
+        }
+    }
+
+    async fn follow(&self, place: usize, node: &Client) -> Result<Infallible, FollowError> {
+        let mut announced = self.announced.lock().await;
         let (progress, trust) = self.books.bookmark().await?;
-        self.rulebook = progress.rulebook;
         let mut chain = Chain::new(
             self.books.network(),
             &self.firm,
@@ -134,9 +157,10 @@ impl Follower {
             self.restarts.clone(),
         );
         self.feed.roster.send_replace(chain.roster());
-        if std::mem::replace(&mut self.announced, progress.ledger) != progress.ledger {
+        if std::mem::replace(&mut *announced, progress.ledger) != progress.ledger {
             let _ = self.feed.postings.send(Posting::Unseen.into());
         }
+        drop(announced);
         let (sender, mut downloaded) = mpsc::channel(READ_AHEAD_LEDGERS);
         let network = self.books.network();
         let download = async {
@@ -147,14 +171,16 @@ impl Follower {
         };
         tokio::select! {
             never = download => never,
-            failed = self.prove_and_post(node, &mut chain, &mut downloaded) => failed,
+            failed = self.prove_and_post(place, node, &mut chain, progress.rulebook, &mut downloaded) => failed,
         }
     }
 
     async fn prove_and_post(
-        &mut self,
+        &self,
+        place: usize,
         node: &Client,
         chain: &mut Chain,
+        mut rulebook: Hash,
         downloaded: &mut mpsc::Receiver<Result<AppliedLedger, FollowError>>,
     ) -> Result<Infallible, FollowError> {
         let mut deadline = Instant::now() + QUIET_TIME;
@@ -170,38 +196,47 @@ impl Follower {
             }
             match chain.prove(node).await? {
                 Some(run) => {
-                    self.learn_assets(node, chain, &run).await?;
-                    self.post(run).await?;
-                    self.feed.roster.send_replace(chain.roster());
+                    self.learn_assets(node, chain, &run, &mut rulebook).await?;
+                    self.post(place, chain, run).await?;
                     deadline = Instant::now() + QUIET_TIME;
                 }
                 None if Instant::now() >= deadline => {
-                    return Err(FollowError::Unsealed(self.announced));
+                    return Err(FollowError::Unsealed(*self.announced.lock().await));
                 }
                 None => sleep(SEALS_POLL).await,
             }
         }
     }
 
-    /// Makes sure that the books can name every asset that `run` may have paid in.
+    /// Makes sure that the books can name every asset that `run` may have paid in. They have those of the rulebook `known`.
     async fn learn_assets(
-        &mut self,
+        &self,
         node: &Client,
         chain: &Chain,
         run: &Run,
+        known: &mut Hash,
     ) -> Result<(), FollowError> {
         let last = run.ledgers.last().map(|ledger| &ledger.header);
-        if let Some(last) = last.filter(|last| last.rulebook != self.rulebook) {
+        if let Some(last) = last.filter(|last| last.rulebook != *known) {
             self.books
                 .add_assets(&chain.rulebook_since(node, last).await?)
                 .await?;
-            self.rulebook = last.rulebook;
+            *known = last.rulebook;
         }
         Ok(())
     }
 
-    async fn post(&mut self, run: Run) -> Result<(), FollowError> {
-        let mut rest = &run.ledgers[..];
+    /// Posts what no other node has given already.
+    async fn post(&self, place: usize, chain: &Chain, run: Run) -> Result<(), FollowError> {
+        let mut announced = self.announced.lock().await;
+        let is_old = |ledger: &AppliedLedger| ledger.header.sequence <= *announced;
+        let mut rest = &run.ledgers[run.ledgers.partition_point(is_old)..];
+        if rest.is_empty() {
+            return self
+                .is_leader(place)
+                .then_some(())
+                .ok_or(FollowError::Overtaken);
+        }
         while !rest.is_empty() {
             let mut payments = 0;
             let is_full = |ledger: &AppliedLedger| {
@@ -221,12 +256,16 @@ impl Follower {
             self.metrics
                 .posting_seconds
                 .observe(began.elapsed().as_secs_f64());
-            self.announce(part, &part[length - 1].header);
+            let last = &part[length - 1].header;
+            self.announce(part, last);
+            *announced = last.sequence;
         }
+        self.leader.store(place, Ordering::Relaxed);
+        self.feed.roster.send_replace(chain.roster());
         Ok(())
     }
 
-    fn announce(&mut self, ledgers: &[AppliedLedger], last: &Header) {
+    fn announce(&self, ledgers: &[AppliedLedger], last: &Header) {
         let applied = ledgers.iter().flat_map(|ledger| {
             ledger
                 .payments
@@ -238,24 +277,7 @@ impl Follower {
             close_time_ms: last.close_time_ms,
         };
         let _ = self.feed.postings.send(posting.into());
-        self.announced = last.sequence;
     }
-}
-
-/// The first of the nodes at `places` that says it is past `ledger`. If none is, the network has nothing to do.
-async fn first_ahead(nodes: &[Client], places: Vec<usize>, ledger: u64) -> Option<usize> {
-    let probe = |place: usize| async move {
-        let latest = timeout(PROBE_TIME, nodes[place].latest_ledger())
-            .await
-            .ok()?
-            .ok()?;
-        (latest.header.sequence > ledger).then_some(place)
-    };
-    join_all(places.into_iter().map(probe))
-        .await
-        .into_iter()
-        .flatten()
-        .next()
 }
 
 /// Sends on the node's ledgers from `first`, in order. Their headers are not proved yet.

@@ -1,0 +1,44 @@
+# A gateway against strangers, and against one bad node
+
+## Strangers
+
+**The problem.** The gateway had an HTTP server of its own, with a cap on connections and nothing else. Twelve connections of HTTP/2, each with 4,096
+unfinished bodies, took it from 26 MB to 3.3 GB in 7 s. One byte on each of 16,384 connections shut its partners out. The node had met both attacks before.
+So its server became the crate `net`, and the gateway's was deleted.
+
+**What did not carry over.** A node knows a client by its headers. A partner signs the *body*, so each request is a stranger's until it has been read.
+
+| Option for the partners' port | Why not |
+| --- | --- |
+| HTTP/2, with the node's 64 requests for a stranger | An honest partner's new connection may begin more than that before its first body arrives |
+| One budget for all strangers' requests | Strangers use it up, and no partner can connect |
+| A second credential, in a header | It works, but is one more mechanism |
+| **HTTP/1.1 only, and the first 4 KB of a connection read at once** | Chosen. It costs a connection for each request under way |
+
+The back end's port must hold 16,384 connections, for requests that wait. That many strangers would be too much memory, so a connection that is still a
+stranger's is closed once 2,048 newer ones are open.
+
+## A slow node
+
+**The problem.** The follower left a node only after 4 s of silence. One that gave a true ledger every 3.5 s kept it for ever.
+
+A shorter timeout only changes the attacker's number. Moving to whichever node says that it is ahead lets a liar take the follower by saying so, and can
+abandon a long download again and again. Reading all nodes always is safe, but downloads each ledger several times. So the nodes race only when the books
+are 200 ms behind what another node shows, and the only way to win is to prove a ledger first. The price is five small requests a second to each node that stands by.
+
+New books also began at whatever ledger the first node named. Now they ask all nodes, and begin at the newest ledger that seals prove.
+
+## Measured
+
+Ten customers sent remittances in turn from one gateway to another, on SQLite and `quick.toml`, for 12 s a row: about 420 each. The machine was
+busy with other work, so only the comparison counts. The rows ran in this order, against the same two processes.
+
+| | p50, ms | p99, ms | The victim's peak memory, MB |
+| --- | --- | --- | --- |
+| Calm, twice | 238, 249 | 417, 427 | 39 and 49 |
+| Unfinished bodies by HTTP/2, at the partners' port | 231 | 415 | 39 to 40 |
+| The same at the back end's port | 237 | 410 | 50 to 50 |
+| 4,096 unfinished bodies by HTTP/1.1, at the partners' port | 330 | 410 | 40 to 131 |
+| 16,384 idle connections, at the partners' port | 234 | 411 | 131 to 141 |
+| The same at the back end's port | 236 | 437 | 52 to 112 |
+| The first of four nodes gives a ledger every 3.5 s | 271 | 419 | 48, after a restart |
