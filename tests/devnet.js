@@ -1,8 +1,8 @@
-// A devnet of real processes, with a ledger every half second.
+// A devnet of real processes.
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -14,9 +14,7 @@ export const TRELLIS = join(process.env.TRELLIS_BIN ?? inRepository("target/rele
 
 export async function startDevnet() {
   const folder = await mkdtemp(join(tmpdir(), "trellis-"));
-  const [dir, network] = [join(folder, "devnet"), join(folder, "network.toml")];
-  const small = await readFile(inRepository("networks/small.toml"), "utf8");
-  await writeFile(network, small.replace(/ledger_ms = \d+/, "ledger_ms = 500"));
+  const [dir, network] = [join(folder, "devnet"), inRepository("networks/small.toml")];
   const port = process.env.DEVNET_PORT ? ["--port", process.env.DEVNET_PORT] : [];
   const options = ["--dir", dir, "--network", network, "--for", "600", ...port];
   const child = spawn(TRELLIS, ["devnet", ...options], { stdio: ["ignore", "pipe", "inherit"] });

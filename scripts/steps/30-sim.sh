@@ -1,2 +1,2 @@
 build
-"$TRELLIS_BIN/trellis-lab" sim --seeds 0..2000 --out out/sim
+"$TRELLIS_BIN/trellis-lab" sim --seeds 0..2050 --out out/sim

@@ -17,7 +17,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
     // North sends, east receives, and south is the desk. West's certificate is signed by another firm's admin key.
     before(async () => {
       site = await Site.open();
-      network = await startNetwork(site, { charter: { ledger_ms: 0, max_lifetime_ms: 24_000 } });
+      network = await startNetwork(site, { charter: { max_lifetime_ms: 24_000 } });
       const open = (name) => (kind === "SQLite" ? sqliteFile(site, name) : startPostgres(site, `${name}-postgres`));
       const firm = async (name, options) => new Firm(site, network, name, await open(name), options);
       const firms = await Promise.all([

@@ -20,7 +20,7 @@ let site, network, browser, paid;
 
 before(async () => {
   site = await Site.open();
-  network = await startNetwork(site, { file: "small.toml", charter: { ledger_ms: 500 }, options: ["--gateways"] });
+  network = await startNetwork(site, { file: "small.toml", options: ["--gateways"] });
   browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
   site.onClose(() => browser.close());
   const readme = await readFile(new URL("../../README.md", import.meta.url), "utf8");

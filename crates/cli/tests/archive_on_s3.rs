@@ -121,7 +121,8 @@ fn delete_all_but_the_vote_journal(data: &Path) {
 
 #[test]
 fn a_network_outlasts_its_archives_troubles_and_is_rebuilt_from_it() {
-    let mut it = Consortium::found();
+    // These tests count ledgers by the dozen, which the default pace would outrun.
+    let mut it = Consortium::found_under(&["a", "b", "c", "d"], 3, "ledger_ms = 200");
     let root = it.path("s3");
     fs::create_dir_all(root.join("history")).unwrap();
     let first = pay(&it, NODES[0], 0);

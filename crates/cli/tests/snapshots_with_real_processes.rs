@@ -16,7 +16,8 @@ const WATCHER: &str = "a/a-w1";
 const EVERY_LEDGERS: u64 = 10;
 
 fn found() -> Consortium {
-    let mut it = Consortium::found();
+    // These tests count ledgers by the dozen, which the default pace would outrun.
+    let mut it = Consortium::found_under(&["a", "b", "c", "d"], 3, "ledger_ms = 200");
     for node in NODES.into_iter().chain([WATCHER]) {
         let path = it.path(&format!("{node}/node.toml"));
         let text = fs::read_to_string(&path).unwrap();

@@ -9,6 +9,7 @@ static REPORT: LazyLock<Value> = LazyLock::new(|| {
     let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut lab = Command::new(env!("CARGO_BIN_EXE_trellis-lab"));
     lab.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+        // The bound is five ledgers, and a change of the map waits for a whole window, so this has one slot at a time.
         .args(["run", "--ledger-ms", "1000"]);
     lab.args([
         "--network",

@@ -79,20 +79,13 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// No faults and no liars, and one slot at a time: where a scenario starts from.
+    /// No faults and no liars, and the settings that are shipped: where a scenario starts from.
     pub fn calm(seed: u64, graph: Graph) -> Plan {
         Plan {
             seed,
             graph,
-            charter: Charter {
-                ledger_ms: 500,
-                max_open_slots: 1,
-                ..Charter::default()
-            },
-            tuning: Tuning {
-                rest_ms: 0,
-                ..Tuning::default()
-            },
+            charter: Charter::default(),
+            tuning: Tuning::default(),
             snapshots: None,
             liars: Vec::new(),
             first_attacked_slot: 1,
@@ -108,7 +101,7 @@ impl Plan {
             outdated: NodeSet::EMPTY,
             hard_edits: Vec::new(),
             work_ms: 2,
-            ticks: false,
+            ticks: true,
             hardware: None,
             ledgers: 10,
         }
@@ -135,14 +128,19 @@ impl Plan {
             plan.draw_newcomers(rng);
         }
         plan.draw_margins(rng);
-        plan.charter.ledger_ms = rng.one_of([0, 0, 0, 0, 100, 300, 1_000, 3_000]);
-        plan.charter.max_open_slots = rng.one_of([1, 2, 3, 5, Charter::default().max_open_slots]);
+        // Even seeds keep the pace, the window and the timeouts that are shipped. Odd ones try others.
+        if !seed.is_multiple_of(2) {
+            plan.draw_settings(rng);
+        }
+        // Few drawn networks are large enough to spread their batches otherwise.
+        plan.tuning.spread_from_nodes = rng.one_of([plan.tuning.spread_from_nodes, 0, 0, 0]);
+        // A turn for each message tries more orders of events, but is too dear in a large network.
+        plan.ticks |= graph.is_some();
         // Short ones make nodes forget ids, but a payment must outlive a slow slot or none could be confirmed.
         let slow_slot_ms = 2 * plan.charter.ledger_ms + 25 * plan.farthest_ms();
         plan.charter.max_lifetime_ms = rng.one_of([5_000, 15_000, 150_000]) + slow_slot_ms;
         (plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) =
             (1 << 20, rng.one_of([1, 2, 32]) << 20);
-        plan.tuning = draw_tuning(rng);
         let roster = Roster::new(plan.graph.map.clone());
         plan.liars = match recants {
             true => roster
@@ -188,9 +186,13 @@ impl Plan {
             outputs: rng.one_of([40, u64::MAX]),
             chunk_outputs: rng.one_of([3, 50]),
         });
-        // A turn for each message tries more orders of events, but is too dear in a large network.
-        plan.ticks = graph.is_some() || rng.percent(75);
         plan
+    }
+
+    fn draw_settings(&mut self, rng: &mut SeededRng) {
+        self.charter.ledger_ms = rng.one_of([0, 0, 0, 0, 100, 300, 1_000, 3_000]);
+        self.charter.max_open_slots = rng.one_of([1, 2, 3, 5, self.charter.max_open_slots]);
+        (self.tuning, self.ticks) = (draw_tuning(rng), rng.percent(50));
     }
 
     fn draw_newcomers(&mut self, rng: &mut SeededRng) {
@@ -293,10 +295,8 @@ fn draw_tuning(rng: &mut SeededRng) -> Tuning {
     let mut tuning = Tuning {
         cut_bytes: rng.one_of([1, 600, 64 << 10]),
         rest_ms: rng.one_of([0, 1_000, Tuning::default().rest_ms]),
-
         cut_age_ms: rng.one_of([20, 250, 1_000]),
         cut_margin_ms: rng.one_of([0, 30, 30, 300]),
-        spread_from_nodes: rng.one_of([usize::MAX, 0, 0, 0]),
         ..Tuning::default()
     };
     if rng.percent(50) {
@@ -359,7 +359,7 @@ fn draw_liars(rng: &mut SeededRng, roster: &Roster) -> Vec<(NodeId, Conduct)> {
     let (fbas, wanted, may_block) = (
         roster.fbas(),
         rng.one_of([0, 0, 1, 1, 2, 4]),
-        rng.percent(8),
+        rng.percent(12),
     );
     let (mut liars, mut set) = (Vec::new(), NodeSet::EMPTY);
     let kinds = draw_lies(rng);

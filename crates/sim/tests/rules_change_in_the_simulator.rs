@@ -5,12 +5,12 @@ use trellis_ledger::{Amendment, Charter};
 use trellis_quorum::NodeId;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
 
+const WINDOW: u32 = 12;
 const LONG_MS: u64 = 60_000;
 
 fn started(window: u32, outdated: &[u16]) -> World {
     let mut plan = Plan::calm(1, Graph::flat(5, 7));
     plan.charter = Charter {
-        ledger_ms: 0,
         max_open_slots: window,
         safety_margin: 1,
         ..plan.charter
@@ -62,12 +62,14 @@ fn refusal(world: &World, signed: &SignedEdit) -> Option<Refusal> {
 
 #[test]
 fn an_upgrade_waits_for_the_last_firm_and_then_passes_by_itself() {
-    for window in [1, 5] {
+    for window in [WINDOW, 1] {
         let mut world = started(window, &[5, 6]);
         let signed = propose(&mut world, |charter| charter.protocol = 2);
         world.run_for(5_000).unwrap();
         assert!(
-            matches!(refusal(&world, &signed), Some(Refusal::Outdated { outdated, .. }) if outdated == ["f5", "f6"])
+            matches!(refusal(&world, &signed), Some(Refusal::Outdated { outdated, .. }) if outdated == ["f5", "f6"]),
+            "{}",
+            world.account()
         );
         world.upgrade_program(5);
         world.run_for(5_000).unwrap();
@@ -82,7 +84,7 @@ fn an_upgrade_waits_for_the_last_firm_and_then_passes_by_itself() {
 
 #[test]
 fn a_node_that_missed_the_upgrade_stops_on_that_ledger_and_goes_on_with_a_newer_program() {
-    for window in [1, 5] {
+    for window in [WINDOW, 1] {
         let mut world = started(window, &[6]);
         let away = world.begin(Fault::Crash {
             machines: vec![6],
@@ -108,7 +110,7 @@ fn a_node_that_missed_the_upgrade_stops_on_that_ledger_and_goes_on_with_a_newer_
 
 #[test]
 fn validators_refuse_a_margin_that_the_map_does_not_have() {
-    let mut world = started(5, &[]);
+    let mut world = started(WINDOW, &[]);
     let too_high = propose(&mut world, |charter| charter.safety_margin = 3);
     world.run_for(5_000).unwrap();
     assert!(
@@ -124,7 +126,7 @@ fn validators_refuse_a_margin_that_the_map_does_not_have() {
 #[test]
 fn a_blackout_at_any_point_of_an_upgrade_loses_nothing() {
     for ledgers_after in 0..12 {
-        let mut world = started(5, &[]);
+        let mut world = started(WINDOW, &[]);
         let signed = propose(&mut world, |charter| charter.protocol = 2);
         let cut_at = world.height() + ledgers_after;
         until(&mut world, |world| world.height() >= cut_at);

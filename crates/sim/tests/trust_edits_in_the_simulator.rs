@@ -7,6 +7,8 @@ use trellis_quorum::NodeId;
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Conduct, Fault, Graph, Plan, Promise, World};
 
+/// A change of the map waits for the slots that are open.
+const WINDOW: u64 = 12;
 const LONG_MS: u64 = 60_000;
 
 fn plan(graph: Graph) -> Plan {
@@ -92,7 +94,7 @@ fn with_an_outer_firm() -> Graph {
 fn an_edit_changes_whom_its_firm_waits_for() {
     let mut world = started(plan(with_an_outer_firm().with_watcher(7)));
     let signed = propose(&mut world, 8, 7, 3, &[0, 1, 5, 6]);
-    run_ledgers(&mut world, 5);
+    run_ledgers(&mut world, 5 + WINDOW);
     assert!(is_in_force(&world, &signed));
     world.begin(crash(&[5, 6], Aftermath::Kept));
     run_ledgers(&mut world, 2);
@@ -109,7 +111,7 @@ fn of_two_edits_safe_only_alone_one_wins_though_they_come_from_both_sides_of_a_p
     let pair = [5, 6].map(|firm| propose(&mut world, firm, firm, 3, &[0, 1, 5, 6]));
     world.run_for(5_000).unwrap();
     world.end(partition);
-    run_ledgers(&mut world, 12);
+    run_ledgers(&mut world, 12 * WINDOW);
     let (won, lost): (Vec<_>, Vec<_>) = pair.iter().partition(|signed| is_in_force(&world, signed));
     assert_eq!(won.len(), 1);
     assert!(matches!(
@@ -127,9 +129,9 @@ fn a_liar_cannot_pass_its_own_unsafe_edit_nor_replay_or_forge_another() {
     });
     let own = propose(&mut world, 6, 6, 1, &[0, 1, 6]);
     propose(&mut world, 0, 5, 6, &[0, 1, 2, 3, 4, 5, 6]);
-    run_ledgers(&mut world, 5);
+    run_ledgers(&mut world, 5 + WINDOW);
     let later = propose(&mut world, 0, 5, 5, &[0, 1, 2, 3, 4, 5]);
-    run_ledgers(&mut world, 20);
+    run_ledgers(&mut world, 20 + WINDOW);
     assert!(is_in_force(&world, &later));
     assert!(matches!(refusal(&world, &own), Some(Refusal::Split { .. })));
     let (motion, _) = world.replica(0).unwrap().edits().pop().unwrap();
@@ -153,11 +155,8 @@ fn firms_that_flood_edits_or_send_hard_ones_delay_only_their_own() {
             honest = Some(propose(&mut world, 2, 6, 6, &all));
         }
         let target = tip(&world, 2).max(tip(&world, 3)) + 1;
-        assert!(
-            world
-                .run_until(700, |world| tip(world, 2).min(tip(world, 3)) >= target)
-                .unwrap()
-        );
+        world.run_for(500).unwrap();
+        assert!(tip(&world, 2).min(tip(&world, 3)) >= target);
     }
     assert!(is_in_force(&world, &honest.unwrap()), "{}", world.account());
     assert!(matches!(

@@ -105,7 +105,8 @@ impl Network {
             name: "test".into(),
             close_time_ms: 0,
             charter: Charter {
-                ledger_ms: 100,
+                // The default pace and window, but without rests, since these tests wait for empty ledgers.
+                ledger_ms: 1,
                 max_lifetime_ms: LIFETIME_MS,
                 ..Charter::default()
             },

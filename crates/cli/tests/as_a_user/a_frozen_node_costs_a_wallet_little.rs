@@ -35,7 +35,7 @@ fn timeout() -> Duration {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_payment_on_its_way_is_confirmed_once_and_before_the_timeout() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let wallet = funded(&user, &ports, 100).await;
     // Far more at once than the budget for hedges would cover.
     pay_each(&wallet, 0..200, to(2, 1)).join_all().await;
@@ -55,7 +55,7 @@ async fn every_payment_on_its_way_is_confirmed_once_and_before_the_timeout() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wallet_with_no_history_opens_and_pays_before_the_timeout() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     drop(funded(&user, &ports, 100).await);
     let (_frozen, began) = (Frozen::first_node(&user), Instant::now());
     let wallet = crate::wallets::open(&user, &ports, 1, "anew")

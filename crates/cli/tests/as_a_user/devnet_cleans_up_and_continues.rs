@@ -13,7 +13,7 @@ fn listeners(ports: &Ports) -> usize {
 #[test]
 fn however_it_ends_no_node_is_left_and_the_ledger_goes_on() {
     let (user, ports) = (User::new(), Ports::claim());
-    let mut devnet = Devnet::start(&user, &ports, 200);
+    let mut devnet = Devnet::start(&user, &ports);
     user.run("devnet").says(2, "running in devnet already");
     user.run("node devnet/nodes/east-1/node.toml")
         .says(2, "in use by another process");
@@ -24,7 +24,7 @@ fn however_it_ends_no_node_is_left_and_the_ledger_goes_on() {
     assert_eq!(listeners(&ports), 0);
     user.run("devnet list").says(2, "is not running");
 
-    let devnet = Devnet::start(&user, &ports, 200);
+    let devnet = Devnet::start(&user, &ports);
     assert!(devnet.first_ledger > paid["ledger"].as_u64().unwrap());
     assert_eq!(user.balance("bob"), "501.00");
     drop(devnet);
@@ -47,7 +47,7 @@ fn however_it_ends_no_node_is_left_and_the_ledger_goes_on() {
 #[test]
 fn status_names_whom_a_stalled_node_waits_for_and_a_payment_waits_it_out() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let status = || {
         user.run(&format!("status {} --json", api(&ports, 0)))
             .json()

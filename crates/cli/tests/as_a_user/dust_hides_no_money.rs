@@ -48,7 +48,7 @@ async fn requests_served(ports: &Ports) -> u64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wallet_under_a_million_outputs_pays_in_a_few_requests_and_knows_its_balance() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let (address, payments) = (key(2).public().address(), 4_100);
     dust(&user, &ports, payments).await;
     user.ok(&format!("wallet issue mint {address} 1000000 USD"));
@@ -75,7 +75,7 @@ async fn a_wallet_under_a_million_outputs_pays_in_a_few_requests_and_knows_its_b
 #[tokio::test(flavor = "multi_thread")]
 async fn many_pages_of_dust_can_be_spent_to_the_last_unit() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     dust(&user, &ports, 20).await;
     let wallet = open(&user, &ports, 2, "dusted").await.unwrap();
     let all = to(3, 20 * u64::from(PER_PAYMENT));

@@ -168,11 +168,15 @@ pub struct Devnet {
 }
 
 impl Devnet {
-    pub fn start(user: &User, ports: &Ports, ledger_ms: u64) -> Devnet {
+    pub fn start(user: &User, ports: &Ports) -> Devnet {
+        Devnet::with_pace(user, ports, 0)
+    }
+
+    pub fn with_pace(user: &User, ports: &Ports, ledger_ms: u64) -> Devnet {
         let network = std::fs::read_to_string(in_repository("networks/quick.toml")).unwrap();
         user.write(
             "network.toml",
-            &network.replace("ledger_ms = 200", &format!("ledger_ms = {ledger_ms}")),
+            &network.replace("ledger_ms = 0", &format!("ledger_ms = {ledger_ms}")),
         );
         let mut command = user.command(&format!(
             "devnet --network network.toml --port {} --for 600",

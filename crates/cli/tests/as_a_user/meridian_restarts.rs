@@ -42,7 +42,6 @@ fn five_firms_are_frozen_and_later_wake() {
 
 fn restart_without_five(lose: fn(&mut Network, usize), bring_back: fn(&mut Network, usize)) {
     let file = std::fs::read_to_string(in_repository("networks/meridian.toml")).unwrap();
-    let file = file.replace("ledger_ms = 3000", "ledger_ms = 1000");
     let mut network = Network::of_file(TRELLIS, &file, Ports::claim_among(27_000..27_900, 300));
     let is_gone = |node: &usize| {
         GONE.iter()

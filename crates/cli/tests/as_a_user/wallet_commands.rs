@@ -5,7 +5,7 @@ use crate::harness::*;
 #[test]
 fn money_is_issued_paid_proved_and_redeemed() {
     let (user, ports) = (User::new(), Ports::claim());
-    let devnet = Devnet::start(&user, &ports, 200);
+    let devnet = Devnet::start(&user, &ports);
     let carol = user.ok("wallet new carol").out;
     assert_eq!(user.balance("carol"), "nothing");
     user.ok("wallet issue mint carol 100 KES");
@@ -61,7 +61,7 @@ fn money_is_issued_paid_proved_and_redeemed() {
 #[test]
 fn a_receipt_holds_across_changes_of_the_map_only_with_their_proofs() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let node = api(&ports, 0);
     user.ok(
         "firm inland --dir inland --validator 127.0.0.1:1 --trust north,east,south,west --need 3",
@@ -95,7 +95,7 @@ fn bad_input_is_named_and_moves_no_money() {
     let (user, ports) = (User::new(), Ports::claim());
     user.run("wallet balance alice")
         .says(2, "knows no network yet");
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let address = user.ok("wallet new carol").out;
     for (line, code, words) in [
         (
@@ -132,7 +132,7 @@ fn bad_input_is_named_and_moves_no_money() {
 #[test]
 fn a_key_with_a_passphrase_pays_only_with_it() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let with = |passphrase: &str, line: &str| {
         Ran::of(user.command(line).env("TRELLIS_PASSPHRASE", passphrase))
     };

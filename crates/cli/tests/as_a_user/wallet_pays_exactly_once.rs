@@ -12,7 +12,7 @@ use crate::wallets::{funded, key, nodes, open, pay_each, to};
 #[tokio::test(flavor = "multi_thread")]
 async fn one_output_fills_a_three_second_ledger_with_600_payments() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 3_000);
+    let _devnet = Devnet::with_pace(&user, &ports, 3_000);
     let mut in_ledger = BTreeMap::<u64, u32>::new();
     for paid in pay_each(&funded(&user, &ports, 100).await, 0..2_000, to(2, 1))
         .join_all()
@@ -32,7 +32,7 @@ async fn one_output_fills_a_three_second_ledger_with_600_payments() {
 #[tokio::test(flavor = "multi_thread")]
 async fn losing_its_node_under_load_costs_time_and_each_order_arrives_once() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let wallet = funded(&user, &ports, 100).await;
     let mut paying = pay_each(&wallet, (0..1_000).chain(0..1_000), to(2, 1));
     let mut answers = Vec::new();
@@ -63,7 +63,7 @@ async fn losing_its_node_under_load_costs_time_and_each_order_arrives_once() {
 #[test]
 fn a_payer_that_is_killed_at_any_moment_and_run_again_pays_once() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     for round in 0..20 {
         let pay = format!("wallet pay alice bob 1 USD --idempotency-key {round}");
         let killed = Running(user.command(&pay).stdout(Stdio::null()).spawn().unwrap());
@@ -77,7 +77,7 @@ fn a_payer_that_is_killed_at_any_moment_and_run_again_pays_once() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rejection_is_final_for_its_key_and_the_wallet_recovers() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let wallet = funded(&user, &ports, 10).await;
     assert!(matches!(
         open(&user, &ports, 1, "records").await,
@@ -115,7 +115,7 @@ async fn a_rejection_is_final_for_its_key_and_the_wallet_recovers() {
 #[tokio::test(flavor = "multi_thread")]
 async fn more_outputs_than_a_payment_can_spend_are_merged_first() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::start(&user, &ports, 200);
+    let _devnet = Devnet::start(&user, &ports);
     let (wallet, crumbs) = (
         funded(&user, &ports, 10).await,
         Order {

@@ -40,13 +40,15 @@ pub struct Consortium {
 
 impl Consortium {
     /// Four firms of one validator that each need three. Firm `a` has a watcher too, which is not started.
+    #[allow(dead_code, reason = "some tests give a charter of their own")]
     pub fn found() -> Consortium {
         Consortium::found_with(&["a", "b", "c", "d"], 3, 0)
     }
 
     /// The same for any firms. The charter's safety margin is 1.
     pub fn found_with(firms: &[&str], need: usize, liveness_margin: u32) -> Consortium {
-        let charter = format!("ledger_ms = 200, liveness_margin = {liveness_margin}");
+        // These tests wait for empty ledgers. A `ledger_ms` of 1 keeps the default pace and window, but never rests.
+        let charter = format!("ledger_ms = 1, liveness_margin = {liveness_margin}");
         Consortium::found_under(firms, need, &charter)
     }
 

@@ -40,7 +40,7 @@ impl Run {
         )
         .unwrap();
         let mut lab = Command::new(env!("CARGO_BIN_EXE_trellis-lab"));
-        lab.args(["run", "--network", NETWORK, "--ledger-ms", "1000", "--keep"]);
+        lab.args(["run", "--network", NETWORK, "--keep"]);
         let output = lab
             .arg("--workload")
             .arg(workload)

@@ -15,7 +15,7 @@ const LEDGERS: u64 = 300;
 
 /// Three chunks of first outputs, and more ledgers than one request or one checkpoint takes.
 fn catch_up(more: &str, folder: &Path) {
-    let run = "catch-up --network networks/small.toml --workload workloads/smoke.toml --out DIR --ledger-ms 500";
+    let run = "catch-up --network networks/small.toml --workload workloads/smoke.toml --out DIR";
     expect_exit(
         0,
         &format!("{run} --time 0.75 --wallets 2 --ledgers {LEDGERS} --payments 20000 {more}"),

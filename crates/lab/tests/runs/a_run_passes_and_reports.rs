@@ -73,7 +73,7 @@ fn bad_input_exits_with_2_and_names_the_thing() {
 fn the_load_and_the_checker_keep_up_with_ten_ledgers_a_second() {
     let out = tempfile::tempdir().unwrap();
     let run = "run --network networks/quick.toml --workload workloads/smoke.toml --time 0.25";
-    expect_exit(0, &format!("{run} --ledger-ms 50 --out DIR"), out.path());
+    expect_exit(0, &format!("{run} --out DIR"), out.path());
     let ledgers = report_in(out.path())["ledgers"].as_u64().unwrap();
     assert!(ledgers >= 50, "{ledgers} ledgers in 5 s");
 }

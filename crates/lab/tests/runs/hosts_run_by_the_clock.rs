@@ -84,7 +84,7 @@ fn a_plan_for_several_hosts_is_carried_out_and_checked_through_a_loss_of_power()
         "--network networks/small.toml --workload DIR/workload.toml --hosts DIR/hosts --out DIR";
     expect_exit(
         0,
-        &format!("plan {files} --ledger-ms 500 --base-port {}", ports.base),
+        &format!("plan {files} --base-port {}", ports.base),
         folder,
     );
     (0..5).for_each(|host| _ = expect_exit(0, &format!("prepare {}", place(host)), folder));

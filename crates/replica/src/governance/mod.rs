@@ -23,8 +23,8 @@ pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
 pub(crate) struct Governance {
     queue: EditQueue,
     endorser: Endorser,
-    /// The tip when we last told everyone which version of the protocol we can run.
-    announced_in: u64,
+    /// When we may next tell everyone which version of the protocol we can run.
+    next_announcement_ms: u64,
     /// The last map for which we queued the operator's restart.
     offered_restart_under: Option<Hash>,
 }
@@ -79,10 +79,8 @@ impl Governance {
     fn announce_version(&mut self, cx: &mut Context) {
         let (in_force, pending) = (cx.charter().protocol, cx.state.governance().pending());
         let is_upgrade = |motion: &&Motion| matches!(&motion.edit.change, Change::Amend(Amendment::SetCharter(new)) if new.protocol > in_force);
-        if pending.iter().any(is_upgrade)
-            && cx.tip() >= self.announced_in + cx.windows(RESEND_WINDOWS)
-        {
-            self.announced_in = cx.tip();
+        if pending.iter().any(is_upgrade) && cx.now.steady_ms >= self.next_announcement_ms {
+            self.next_announcement_ms = cx.now.steady_ms + limits::ANNOUNCE_VERSION_MS;
             cx.broadcast(Message::CanRun(cx.config.newest_protocol));
         }
     }

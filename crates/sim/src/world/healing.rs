@@ -97,9 +97,6 @@ impl World {
             );
             if (self.now_ms - healed_ms) % OPERATOR_PATIENCE_MS == OPERATOR_PATIENCE_MS - POLL_MS {
                 self.override_where_asked();
-                if self.now_ms - healed_ms > OPERATOR_PATIENCE_MS {
-                    self.stop_liars_for_override();
-                }
             }
             self.send_probes();
             self.run_for(POLL_MS)?;
@@ -186,22 +183,6 @@ impl World {
             .slot
             .override_amnesia_from
             .or(is_stuck_behind.then_some(self.height() + 1))
-    }
-
-    /// A node asks for an override only in a stall. Liars that choose to keep the network going would leave it silent.
-    fn stop_liars_for_override(&mut self) {
-        let liars = self.plan.liar_set();
-        let is_running_liar = |at: &usize| {
-            liars.contains(self.machines[*at].node) && self.machines[*at].fault_state.held_down == 0
-        };
-        let machines: Vec<usize> = (0..self.machines.len()).filter(is_running_liar).collect();
-        if !self.operators.is_empty() && !machines.is_empty() {
-            self.begin(Fault::Crash {
-                machines,
-                fuse: None,
-                disk: Aftermath::Synced,
-            });
-        }
     }
 
     /// One validator loses its links to some others, but keeps that to one which can relay.

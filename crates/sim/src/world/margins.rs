@@ -99,17 +99,7 @@ impl World {
         let voters = overrides & self.roster.validators();
         if nodes.is_empty() && !voters.is_empty() && self.is_safe_if_contradicted_by(voters) {
             let nodes = self.due(losses, true);
-            // A node that is not due itself may still have to vote others past an old map.
-            let helpers = overrides
-                & self
-                    .past_maps
-                    .iter()
-                    .fold(NodeSet::EMPTY, |all, map| all | map.validators);
-            let overrides =
-                match self.past_maps.len() > 1 && self.is_safe_if_contradicted_by(helpers) {
-                    true => helpers,
-                    false => voters & nodes,
-                };
+            let overrides = voters & nodes;
             return Due { nodes, overrides };
         }
         Due {

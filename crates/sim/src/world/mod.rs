@@ -44,12 +44,8 @@ use crate::plan::{Conduct, Plan};
 use crate::rng::SeededRng;
 use crate::tally::{RarePath, Tally};
 
-/// Honest machines that send more than this over their average link are feeding on each other.
+/// A run that sends more than this over the average link is feeding on itself.
 const MOST_MESSAGES_PER_LINK: u64 = 20_000;
-/// A run that is planned to be several times this long may send as many times that.
-const LEDGERS_PER_LIMIT: u64 = 60;
-/// A flooder sends dozens of messages for each of its replica's, on purpose. This only ends a run whose liars are in a loop.
-const MOST_LIES_PER_LINK: u64 = 10 * MOST_MESSAGES_PER_LINK;
 
 pub struct World {
     plan: Plan,
@@ -87,8 +83,6 @@ pub struct World {
     answers: Answers,
     log: EventLog,
     tally: Tally,
-    /// Those of the tally's messages that lying machines sent.
-    messages_of_liars: u64,
     /// Every message that was sent, if someone wants them.
     overheard: Option<Vec<Message>>,
     /// Every answer to a client, with its time, if someone wants them.
@@ -137,7 +131,6 @@ impl World {
                 runs: 1,
                 ..Tally::default()
             },
-            messages_of_liars: 0,
             fingerprint: 0,
             capacity: plan.hardware.map(|it| Capacity::new(it, machines.len())),
             plan,
@@ -271,11 +264,7 @@ impl World {
         mut done: impl FnMut(&World) -> bool,
     ) -> Result<bool, crate::Broken> {
         let limit_ms = self.now_ms + most_ms;
-        let count = self.machines.len() as u64;
-        let honest = self.machines.iter().filter(|it| it.lying.is_none()).count() as u64;
-        let length = (self.plan.ledgers / LEDGERS_PER_LIMIT).max(1);
-        let most_messages = MOST_MESSAGES_PER_LINK * length * honest * count;
-        let most_lies = MOST_LIES_PER_LINK * length * (count - honest) * count;
+        let most_messages = MOST_MESSAGES_PER_LINK * (self.machines.len() as u64).pow(2);
         while !done(self) {
             // What was sent outside a turn, or had waited for room in a socket, leaves now.
             if (self.capacity.as_ref()).is_some_and(|it| it.connections.has_unflushed()) {
@@ -288,14 +277,9 @@ impl World {
             self.now_ms = at_ms;
             self.carry_out(event)?;
             ensure!(
-                self.tally.messages - self.messages_of_liars < most_messages,
+                self.tally.messages < most_messages,
                 Survival,
-                "the honest nodes have sent {most_messages} messages"
-            );
-            ensure!(
-                self.messages_of_liars <= most_lies,
-                Survival,
-                "the liars have sent {most_lies} messages"
+                "the nodes have sent {most_messages} messages"
             );
         }
         Ok(true)

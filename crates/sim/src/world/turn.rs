@@ -306,7 +306,6 @@ impl World {
             &self.machines[from.machine],
         );
         self.tally.messages += to.len() as u64;
-        self.messages_of_liars += u64::from(sender.lying.is_some()) * to.len() as u64;
         if self.meter.is_some() || self.capacity.is_some() {
             let parcel = Rc::new(Parcel::new(message.clone(), &sender.public));
             if let Some(meter) = &mut self.meter {

@@ -1,6 +1,5 @@
 //! Liars that see every ballot and timer. `examples/adaptive_liars.rs` does the same on a network of full size.
 
-use trellis_ledger::Charter;
 use trellis_quorum::NodeId;
 use trellis_sim::{Conduct, Graph, Plan, World};
 
@@ -16,7 +15,7 @@ fn plan(seed: u64, need: usize, firms: usize) -> Plan {
     let liars = (0..firms - need).map(|liar| (NodeId(liar as u16), Conduct::Adapts));
     (plan.liars, plan.first_attacked_slot) = (liars.collect(), 3);
     // The leaders' schedule is drawn from the genesis, so this gives each seed another.
-    (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (0, 150_000 + seed);
+    plan.charter.max_lifetime_ms = 150_000 + seed;
     plan
 }
 
@@ -35,8 +34,9 @@ fn as_many_as_the_network_can_bear_keep_no_slot_open_for_ten_seconds() {
     for (need, firms) in [(3, 4), (5, 7), (9, 13)] {
         for seed in 0..24 {
             let mut plan = plan(seed, need, firms);
-            if seed % 2 == 1 {
-                plan.charter.max_open_slots = Charter::default().max_open_slots;
+            // With one slot at a time, the liars can give that slot all their attention.
+            if seed % 2 == 0 {
+                plan.charter.max_open_slots = 1;
             }
             let slowest_ms = slowest_slot_ms(plan);
             assert!(

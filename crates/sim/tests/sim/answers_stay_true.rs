@@ -1,7 +1,7 @@
 use trellis_replica::Answer;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, play};
+use crate::stage::{Scene, never_resting, play};
 
 /// The oracle fails the run if any of these copies is called rejected or expired.
 #[test]
@@ -10,8 +10,8 @@ fn a_copy_of_a_confirmed_payment_is_confirmed_or_unknown_at_any_age_and_after_an
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::flat(3, 4))
     };
-    (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (1_000, 5_000);
-    play(plan, |world| {
+    plan.charter.max_lifetime_ms = 5_000;
+    play(never_resting(plan), |world| {
         let payment = world.sound_payment();
         let id = payment
             .view()
@@ -29,6 +29,7 @@ fn a_copy_of_a_confirmed_payment_is_confirmed_or_unknown_at_any_age_and_after_an
             }
             (0..4).for_each(|machine| world.submit(machine, payment.clone()));
             world.close_ledgers(1)?;
+            world.run_for(1_000)?;
         }
         assert_eq!(
             answer(world),
@@ -70,8 +71,8 @@ fn a_payment_stays_confirmed_until_it_expires_on_a_node_that_restarts_with_its_l
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::flat(3, 4))
     };
-    (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (1_000, 60_000);
-    play(plan, |world| {
+    plan.charter.max_lifetime_ms = 60_000;
+    play(never_resting(plan), |world| {
         let payment = world.sound_payment();
         let is_confirmed = |world: &World| {
             let answer = world.last_answer(3, &payment);

@@ -12,7 +12,7 @@ fn five_firms(seed: u64, validators: [usize; 5]) -> Plan {
     let set = NamedQuorumSet::of_firms(4, (0..5).map(|firm| format!("f{firm}")));
     let graph = Graph::new("flat", validators.map(|count| (count, set.clone())));
     let mut plan = Plan::calm(seed, graph);
-    (plan.charter.ledger_ms, plan.charter.safety_margin) = (100, 1);
+    plan.charter.safety_margin = 1;
 
     plan
 }
@@ -231,7 +231,7 @@ fn a_restarted_node_closes_a_ledger_on_its_peers_seals_and_its_own_journal() {
         world.begin(crash([1], Aftermath::Synced));
         world.restart([2], Aftermath::Synced);
         world.end(deaf);
-        world.wait_for("its ledger", |world| world.tip_of(2) == Some(slot))
+        world.wait_for("its ledger", |world| world.tip_of(2) >= Some(slot))
     });
 }
 

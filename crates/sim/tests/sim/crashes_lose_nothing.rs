@@ -1,6 +1,6 @@
 use trellis_sim::{Aftermath, Damage, Fault, Graph, Plan, RarePath, Topic, World};
 
-use crate::stage::{Scene, TWO_SEEDS, crash, play, play_at_both_paces};
+use crate::stage::{Scene, TWO_SEEDS, crash, never_resting, play, play_at_both_paces};
 
 fn statements(world: &World) -> u64 {
     (0..world.machine_count())
@@ -92,9 +92,8 @@ fn damage_to_any_file_costs_a_node_only_time() {
 
 #[test]
 fn a_validator_that_is_its_own_quorum_ends_its_turns_with_ledgers_back_to_back() {
-    let mut plan = Plan::calm(0, Graph::flat(1, 1));
-    plan.charter.ledger_ms = 0;
-    play(plan, World::heal);
+    let plan = Plan::calm(0, Graph::flat(1, 1));
+    play(never_resting(plan), World::heal);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::{Answer, TryLater};
 use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, apart, play};
+use crate::stage::{Scene, apart, never_resting, play};
 
 const FIRM: [usize; 3] = [0, 1, 2];
 const OTHERS: [usize; 6] = [3, 4, 5, 6, 7, 8];
@@ -20,12 +20,11 @@ fn plan() -> Plan {
         "firms",
         [2, 1, 1, 1, 1, 1, 1].map(|validators| (validators, trusts.clone())),
     );
-    let mut plan = Plan {
+
+    Plan {
         payment_gap_ms: None,
         ..Plan::calm(0, graph.with_watcher(0))
-    };
-    plan.charter.ledger_ms = 3_000;
-    plan
+    }
 }
 
 fn pay(world: &mut World, machine: usize) -> Payment {
@@ -108,7 +107,7 @@ fn a_node_that_gets_through_only_by_relays_takes_payments_again() {
         world.wait_for("the refusal", |world| {
             world.last_answer(3, &first) == STALLED
         })?;
-        world.close_ledgers(8)?;
+        world.run_for(24_000)?;
         assert_serves(world, 3)
     });
 }
@@ -180,9 +179,8 @@ fn a_node_that_was_held_up_a_moment_finds_again_that_it_is_unheard() {
 #[test]
 fn an_unheard_watcher_says_so_promptly_each_time_and_keeps_what_it_took() {
     for side in [&FIRM[..], &FIRM[2..]] {
-        let mut plan = plan();
-        plan.charter.ledger_ms = 200;
-        play(plan, |world| {
+        let plan = plan();
+        play(never_resting(plan), |world| {
             for cut_ms in [8_000, 2_000, 8_000] {
                 assert_serves(world, 2)?;
                 let others = || {
@@ -231,7 +229,7 @@ fn late_turns_do_not_make_a_node_forget_that_relays_carry_its_payments() {
         world.wait_for("the refusal", |world| {
             world.last_answer(3, &first) == STALLED
         })?;
-        world.close_ledgers(8)?;
+        world.run_for(24_000)?;
         let pause = world.begin(Fault::Pause(3));
         world.run_for(1_500)?;
         world.end(pause);
@@ -247,9 +245,8 @@ fn a_node_whose_overlapping_slots_are_slow_but_keep_closing_takes_payments() {
             payment_gap_ms: None,
             ..Plan::calm(seed, Graph::flat(3, 4))
         };
-        (plan.charter.ledger_ms, plan.charter.max_open_slots) = (0, 12);
         plan.graph.one_way_ms = vec![vec![200; 4]; 4];
-        play(plan, |world| {
+        play(never_resting(plan), |world| {
             world.begin(crate::stage::crash([3], trellis_sim::Aftermath::Synced));
             world.begin(crate::stage::apart(0, [1], true));
             world.run_for(20_000)?;

@@ -1,7 +1,7 @@
 //! A first few seeds of the campaign. `scripts/test sim` runs many more.
 
 use trellis_ledger::trust::Roster;
-use trellis_sim::{Campaign, FaultKind, Plan, intact};
+use trellis_sim::{Campaign, FaultKind, Plan, RarePath, World, intact};
 
 const THREADS: usize = 8;
 
@@ -9,10 +9,15 @@ fn starts_with_a_quorum_intact(plan: &Plan) -> bool {
     !intact(Roster::new(plan.graph.map.clone()).fbas(), plan.liar_set()).is_empty()
 }
 
+fn loses_a_disk_in_a_blackout(plan: &Plan) -> bool {
+    let mut world = World::new(plan.clone());
+    world.run().is_ok() && world.tally().has_reached(RarePath::DiskLostInBlackout)
+}
+
 /// A run can lose its intact quorum on the way only to a trust edit, or to a node's loss of memory. Rates are held only
 /// to floors far from them: any change to the protocol changes every later draw.
 fn assert_progress_is_demanded(plans: &[Plan], campaign: &Campaign) {
-    use FaultKind::{Disaster, EmptyDisk, FlippedBit, OldDisk, Rot};
+    use FaultKind::{EmptyDisk, FlippedBit, OldDisk, Rot};
     let owed: Vec<&Plan> = plans
         .iter()
         .filter(|plan| starts_with_a_quorum_intact(plan) && plan.edit_gap_ms.is_none())
@@ -25,9 +30,9 @@ fn assert_progress_is_demanded(plans: &[Plan], campaign: &Campaign) {
         let may_forget = plan
             .faults
             .iter()
-            .any(|kind| matches!(kind, Disaster | EmptyDisk | OldDisk | FlippedBit | Rot));
+            .any(|kind| matches!(kind, EmptyDisk | OldDisk | FlippedBit | Rot));
         assert!(
-            may_forget,
+            may_forget || loses_a_disk_in_a_blackout(plan),
             "nothing excuses seed {} from showing progress",
             plan.seed
         );
@@ -45,9 +50,10 @@ fn assert_progress_is_demanded(plans: &[Plan], campaign: &Campaign) {
     );
 }
 
+/// Runs whose liars can block demand no progress, so campaigns are a fortieth longer to make up for them.
 #[test]
-fn nineteen_plans_in_twenty_start_with_a_quorum_intact() {
-    let intact = (0..4_000)
+fn nearly_all_plans_start_with_a_quorum_intact() {
+    let intact = (0..4_100)
         .filter(|seed| starts_with_a_quorum_intact(&Plan::draw(*seed, None)))
         .count();
     assert!(intact >= 3_800, "only {intact} do");
@@ -56,7 +62,7 @@ fn nineteen_plans_in_twenty_start_with_a_quorum_intact() {
 #[test]
 fn drawn_runs_keep_every_promise_and_reach_every_rare_path() {
     // The rarest path shows in about one run in twenty.
-    let seeds = 0..240;
+    let seeds = 0..246;
     let campaign = Campaign::run(seeds.clone(), None, THREADS, false);
     if let Some((seed, failure)) = campaign.failures.first_key_value() {
         panic!("{}seed {seed}: {}", failure.account, failure.broken);

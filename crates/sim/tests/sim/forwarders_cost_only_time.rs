@@ -7,7 +7,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, at_default_pace, play, with_liars};
+use crate::stage::{Scene, far_apart, play, with_liars};
 
 fn spreading(liars: &[(u16, Lie)]) -> Plan {
     let trusts = NamedQuorumSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
@@ -102,7 +102,7 @@ fn only_an_author_can_have_a_batch_passed_on_and_only_once() {
 
 /// The first three firms are 80 ms from the others, and slots overlap.
 fn in_two_regions(liars: &[(u16, Lie)]) -> Plan {
-    let mut plan = at_default_pace(spreading(liars));
+    let mut plan = far_apart(spreading(liars));
     for (from, row) in plan.graph.one_way_ms.iter_mut().enumerate() {
         for (to, ms) in row.iter_mut().enumerate() {
             *ms = if from / 3 == to / 3 { 10 } else { 80 };

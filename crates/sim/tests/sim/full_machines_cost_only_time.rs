@@ -2,7 +2,7 @@
 
 use trellis_sim::{Aftermath, Fault, Graph, Hardware, Load, Plan, World};
 
-use crate::stage::{at_default_pace, crash};
+use crate::stage::{crash, far_apart};
 
 const MACHINES: usize = 7;
 const RATE: u64 = 100;
@@ -15,7 +15,7 @@ fn play(fault: &Fault) -> (u64, u64, World) {
         payment_gap_ms: None,
         spare_outputs: (3 * RATE * PHASE_MS / 1_000) as usize,
         large_files: true,
-        ..at_default_pace(Plan::calm(0, Graph::flat(5, MACHINES)))
+        ..far_apart(Plan::calm(0, Graph::flat(5, MACHINES)))
     });
     let mut load = Load::new(0, 0, [1; MACHINES]);
     let mut run = |world: &mut World, rate, for_ms| {

@@ -4,7 +4,7 @@ use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Answer;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, TWO_SEEDS, apart, crash, nodes, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, apart, crash, never_resting, nodes, play};
 
 #[test]
 fn a_decided_body_is_found_though_all_who_hold_it_have_restarted() {
@@ -30,8 +30,8 @@ fn a_decided_body_is_found_though_all_who_hold_it_have_restarted() {
 
 #[test]
 fn a_node_with_one_link_left_gets_level_with_ledgers_that_close_faster_than_it_can_ask_for_each() {
-    for (ledger_ms, one_way_ms, missed) in [(0, 2, 200), (500, 60, 5)] {
-        let mut plan = Plan::calm(0, Graph::flat(2, 3));
+    for (ledger_ms, one_way_ms, missed) in [(0, 2, 200), (0, 60, 5), (500, 60, 5)] {
+        let mut plan = never_resting(Plan::calm(0, Graph::flat(2, 3)));
         (plan.charter.ledger_ms, plan.graph.one_way_ms) = (ledger_ms, vec![vec![one_way_ms; 3]; 3]);
         play(plan, |world| {
             let away = world.begin(crash([0], Aftermath::Synced));
@@ -53,7 +53,7 @@ fn a_node_with_one_link_left_gets_level_with_ledgers_that_close_faster_than_it_c
 
 #[test]
 fn a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in() {
-    for seed in TWO_SEEDS {
+    for (seed, stays_deaf) in [(0, false), (0, true), (1, false), (1, true)] {
         play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
             world.run_for(100)?;
             let away = world.begin(crash([3], Aftermath::Synced));
@@ -66,16 +66,21 @@ fn a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in()
             });
             world.close_ledgers(1)?;
             world.restart([2], Aftermath::Empty);
-            // Node 1 stays deaf to acceptances for now, or the one that node 2 has forgotten would be relayed to it.
             world.end(to_seals);
+            // Once node 1 can hear acceptances, the one that node 2 has forgotten may be relayed to it.
+            if !stays_deaf {
+                world.end(to_acceptances);
+            }
             world.run_for(10_000)?;
-            assert!(world.tip_of(1) < world.tip_of(0));
+            assert!(!stays_deaf || world.tip_of(1) < world.tip_of(0));
             world.begin(apart(3, [0], true));
             world.end(away);
-            world.wait_for("node 3's ledger", |world| {
-                world.tip_of(3) == world.tip_of(0)
-            })?;
-            world.end(to_acceptances);
+            if stays_deaf {
+                world.wait_for("node 3's ledger", |world| {
+                    world.tip_of(3) == world.tip_of(0)
+                })?;
+                world.end(to_acceptances);
+            }
             world.demand_progress(nodes([0, 1, 3])).map(drop)
         });
     }
@@ -84,8 +89,8 @@ fn a_relay_passes_on_the_seal_of_one_who_has_left_the_slot_that_it_is_still_in()
 #[test]
 fn a_distant_watcher_with_one_peer_fetches_history_faster_than_it_grows() {
     let mut plan = Plan::calm(0, Graph::flat(1, 1).with_watcher(0));
-    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (0, vec![vec![400]]);
-    play(plan, |world| {
+    plan.graph.one_way_ms = vec![vec![400]];
+    play(never_resting(plan), |world| {
         world.run_for(40_000)?;
         let behind = world.height() - world.tip_of(1).unwrap();
         assert!(behind < 600, "it is {behind} ledgers behind");
@@ -99,7 +104,7 @@ fn a_watcher_does_not_give_up_on_its_only_validator_for_being_far_away() {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::flat(3, 4).with_watcher(0))
     };
-    (plan.charter.ledger_ms, plan.graph.one_way_ms[0]) = (1_000, vec![700; 4]);
+    plan.graph.one_way_ms[0] = vec![700; 4];
     play(plan, |world| {
         let watcher = 1;
         world.close_ledgers(5)?;
@@ -135,8 +140,8 @@ fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
         work_ms: 0,
         ..Plan::calm(0, graph)
     };
-    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (0, vec![vec![1; 4]; 4]);
-    play(plan, |world| {
+    plan.graph.one_way_ms = vec![vec![1; 4]; 4];
+    play(never_resting(plan), |world| {
         let away = world.begin(crash(2..4, Aftermath::Synced));
         world.close_ledgers(600)?;
         world.end(away);
@@ -154,11 +159,10 @@ fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
 
 #[test]
 fn a_watcher_hands_a_lost_payment_to_its_only_validator_again() {
-    let mut plan = Plan {
+    let plan = Plan {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::flat(3, 4).with_watcher(0))
     };
-    plan.charter.ledger_ms = 1_000;
     play(plan, |world| {
         let (watcher, payment) = (1, world.sound_payment());
         let loss = world.begin(Fault::Deaf {
@@ -168,7 +172,7 @@ fn a_watcher_hands_a_lost_payment_to_its_only_validator_again() {
         world.submit(watcher, payment.clone());
         world.run_for(100)?;
         world.end(loss);
-        world.close_ledgers(6)?;
+        world.run_for(6_000)?;
         let answer = world.last_answer(watcher, &payment);
         assert!(
             matches!(answer, Some(Answer::Confirmed { .. })),
@@ -187,11 +191,10 @@ fn a_node_in_lockstep_still_asks_for_relays() {
         of(3, &["f2", "f4", "f5"]),
         of(3, &["f0", "f1", "f2"]),
     ]);
-    let mut plan = Plan {
+    let plan = Plan {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::new("dependent", firms))
     };
-    plan.charter.ledger_ms = 200;
     play(plan, |world| {
         world.begin(crash([3, 6], Aftermath::Synced));
         // Those whom it still hears cannot block it, so it cannot tell that it is behind.
@@ -219,9 +222,9 @@ fn outrun(safety_margin: u32) -> Plan {
         0,
         Graph::new("dependent", [(1, alone), (1, all.clone()), (1, all)]),
     );
-    (plan.charter.ledger_ms, plan.charter.safety_margin) = (0, safety_margin);
+    plan.charter.safety_margin = safety_margin;
     plan.graph.one_way_ms = vec![vec![200; 3]; 3];
-    plan
+    never_resting(plan)
 }
 
 #[test]
@@ -240,7 +243,10 @@ fn a_quorum_that_is_close_together_does_not_outrun_firms_that_need_each_other() 
 
 #[test]
 fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
-    play(outrun(2), |world| {
+    // Only with one slot at a time do ledgers come as fast as the one firm can close them.
+    let mut plan = outrun(2);
+    plan.charter.max_open_slots = 1;
+    play(plan, |world| {
         world.run_for(10_000)?;
         assert!(
             world.height() > 700,
@@ -265,12 +271,10 @@ fn a_node_keeps_up_through_a_relay_that_needs_it() {
         work_ms: 0,
         ..Plan::calm(0, graph)
     };
-    (
-        plan.charter.ledger_ms,
-        plan.charter.safety_margin,
-        plan.graph.one_way_ms,
-    ) = (0, 1, vec![vec![1; 4]; 4]);
-    play(plan, |world| {
+    (plan.charter.safety_margin, plan.graph.one_way_ms) = (1, vec![vec![1; 4]; 4]);
+    // The bound below is in ledgers, and holds only with one slot at a time.
+    plan.charter.max_open_slots = 1;
+    play(never_resting(plan), |world| {
         // Firm 3 is never ahead of firm 2, so it has no history to give, and those ahead cannot see who holds it up.
         world.begin(apart(2, [0, 1], false));
         world.run_for(30_000)?;
@@ -290,9 +294,8 @@ fn a_watcher_makes_do_with_a_validator_that_trails_it_by_a_few_short_ledgers() {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::flat(2, 3).with_watcher(2))
     };
-    (plan.charter.ledger_ms, plan.graph.one_way_ms) =
-        (0, vec![vec![5, 5, 60], vec![5, 5, 60], vec![60, 60, 60]]);
-    play(plan, |world| {
+    plan.graph.one_way_ms = vec![vec![5, 5, 60], vec![5, 5, 60], vec![60, 60, 60]];
+    play(never_resting(plan), |world| {
         let (validator, watcher) = (2, 3);
         world.begin(apart(validator, [1], true));
         world.run_for(5_000)?;
@@ -333,7 +336,7 @@ fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_coul
     );
     play(Plan::calm(0, graph), |world| {
         let away = world.begin(crash([2], Aftermath::Synced));
-        world.close_ledgers(10)?;
+        world.close_ledgers(10 * WINDOW)?;
         world.begin(apart(2, [0, 1], true));
         world.end(away);
         world.wait_for("a proof", |world| {
@@ -354,9 +357,8 @@ fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_coul
 #[test]
 fn relays_that_are_a_window_ahead_still_pass_on_statements_of_the_slots_that_they_have_closed() {
     for seed in 0..4 {
-        let mut plan = Plan::calm(seed, Graph::flat(3, 4));
-        (plan.charter.ledger_ms, plan.charter.max_open_slots) = (0, 5);
-        play(plan, |world| {
+        let plan = Plan::calm(seed, Graph::flat(3, 4));
+        play(never_resting(plan), |world| {
             world.begin(crash([3], Aftermath::Synced));
             world.close_ledgers(10)?;
             let deafness = world.begin(Fault::Deaf {

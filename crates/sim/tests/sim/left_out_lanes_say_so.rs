@@ -8,7 +8,7 @@ use trellis_replica::{Answer, Message, TryLater};
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Graph, Plan, World};
 
-use crate::stage::{Scene, play};
+use crate::stage::{Scene, WINDOW, never_resting, play};
 
 /// The validator that the watcher hands its first payments to.
 const MENDED: usize = 0;
@@ -24,19 +24,19 @@ fn plan() -> Plan {
         "firms",
         [3, 1, 1, 1, 1, 3].map(|validators| (validators, trusts.clone())),
     );
-    Plan {
+    never_resting(Plan {
         payment_gap_ms: None,
         ..Plan::calm(0, graph.with_watcher(0))
-    }
+    })
 }
 
-/// Two lies, which keep a lane out for 17 ledgers. From then on its author is as honest as any.
+/// Two lies, which keep a lane out for 17 windows. From then on its author is as honest as any.
 fn spoil_lane(world: &mut World) -> Result<(), Broken> {
     send_bad_signature(world, 1);
-    world.close_ledgers(6)?;
+    world.close_ledgers(6 * WINDOW)?;
     assert!(!is_passed_over(world));
     send_bad_signature(world, 2);
-    world.close_ledgers(3)
+    world.close_ledgers(3 * WINDOW)
 }
 
 fn send_bad_signature(world: &mut World, number: u64) {
@@ -70,7 +70,7 @@ fn assert_confirms_promptly(world: &mut World, machine: usize) -> Result<(), Bro
     })?;
     let answer = world.last_answer(machine, &payment);
     assert!(
-        matches!(answer, Some(Answer::Confirmed { ledger, .. }) if ledger <= height + 2),
+        matches!(answer, Some(Answer::Confirmed { ledger, .. }) if ledger <= height + 2 * WINDOW),
         "{answer:?} at {height}"
     );
     Ok(())
@@ -90,16 +90,16 @@ fn a_lane_that_is_left_out_turns_clients_away_at_once_until_it_is_taken_back() {
         while is_passed_over(world) {
             assert_eq!(first_answer(world, MENDED)?, LEFT_OUT);
             assert!(
-                world.height() < spoiled_at + 20,
+                world.height() < spoiled_at + 20 * WINDOW,
                 "the lane is never taken back"
             );
             world.close_ledgers(1)?;
         }
         assert!(
-            world.height() > spoiled_at + 12,
+            world.height() > spoiled_at + 12 * WINDOW,
             "the lane was hardly left out"
         );
-        world.close_ledgers(3)?;
+        world.close_ledgers(3 * WINDOW)?;
         assert_confirms_promptly(world, MENDED)
     });
 }
@@ -155,7 +155,7 @@ fn a_blocking_sets_word_releases_the_clients_that_wait_and_lapses_unless_it_is_r
             ),
             (LEFT_OUT, LEFT_OUT)
         );
-        world.close_ledgers(3)?;
+        world.close_ledgers(3 * WINDOW)?;
         // What the other firm said before must not add up with this.
         ONE_FIRM
             .into_iter()

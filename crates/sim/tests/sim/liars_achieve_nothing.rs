@@ -4,7 +4,7 @@ use trellis_scp::{Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath};
 
-use crate::stage::{Scene, crash, play, with_liars};
+use crate::stage::{Scene, crash, play, spaced, with_liars};
 
 #[test]
 fn no_kind_of_liar_stops_ledgers_or_misleads_a_node_that_catches_up() {
@@ -35,8 +35,6 @@ fn an_equivocating_leader_is_outlived_and_caught() {
                 });
                 world.run_for(30_000)?;
                 world.heal()?;
-                // Node 1 now hears the liar both directly and through its relay. The liar has yet to lead.
-                world.close_ledgers(20)?;
                 assert!(world.tally().has_reached(RarePath::EvidenceKept));
                 Ok(())
             },
@@ -89,7 +87,7 @@ fn a_clock_that_is_an_hour_wrong_moves_no_close_time_into_the_future() {
 #[test]
 fn a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for() {
     play(
-        with_liars(0, Graph::flat(5, 7), &[(6, Lie::Withhold)]),
+        spaced(with_liars(0, Graph::flat(5, 7), &[(6, Lie::Withhold)]), 500),
         |world| {
             let map = world.replica(0).unwrap().state().roster().map();
             let (keys, honest): (Vec<_>, _) = (

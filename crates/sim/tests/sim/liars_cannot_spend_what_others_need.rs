@@ -10,24 +10,20 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Graph, Plan, World};
 
-use crate::stage::{Scene, play, with_liars};
+use crate::stage::{Scene, WINDOW, never_resting, play, spaced, with_liars};
 
 const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
 const LIARS: [usize; 3] = [5, 6, 7];
 
 /// The liars' replicas behave, since nobody here asks for history.
-fn plan(ledger_ms: u64) -> Plan {
+fn plan() -> Plan {
     let trusts = NamedQuorumSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
     let graph = Graph::new(
         "flat",
         [1, 1, 1, 1, 1, 3].map(|validators| (validators, trusts.clone())),
     );
     let mut plan = with_liars(0, graph, &LIARS.map(|liar| (liar as u16, Lie::BadHistory)));
-    (
-        plan.charter.ledger_ms,
-        plan.charter.max_firm_bytes,
-        plan.charter.max_ledger_bytes,
-    ) = (ledger_ms, 1 << 20, 4 << 20);
+    (plan.charter.max_firm_bytes, plan.charter.max_ledger_bytes) = (1 << 20, 4 << 20);
     plan
 }
 
@@ -161,7 +157,7 @@ fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
         play(
             Plan {
                 payment_gap_ms: Some(20),
-                ..plan(500)
+                ..plan()
             },
             |world| {
                 let before = batches_fetched(world, 1);
@@ -185,7 +181,7 @@ fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
 
 #[test]
 fn a_leader_cannot_make_nodes_store_more_than_its_firms_share_by_listing_it() {
-    play(plan(3_000), |world| {
+    play(plan(), |world| {
         let leader = until_a_liar_leads(world)?;
         let author = LIARS.into_iter().find(|liar| *liar != leader).unwrap();
         let batches: Vec<Batch> = (0..60)
@@ -209,7 +205,7 @@ fn a_leader_cannot_make_nodes_store_more_than_its_firms_share_by_listing_it() {
 
 #[test]
 fn a_lane_that_is_kept_from_the_leader_alone_does_not_get_that_leader_passed_over() {
-    play(plan(3_000), |world| {
+    play(plan(), |world| {
         for number in 0..8 {
             let leader = next_leader(world)?;
             let others: Vec<usize> = HONEST
@@ -232,12 +228,13 @@ fn a_lane_that_is_kept_from_the_leader_alone_does_not_get_that_leader_passed_ove
     });
 }
 
+/// Only a slot that is due long after the last has payments that its leader must have seen.
 #[test]
 fn a_leader_that_pads_its_ledger_and_leaves_out_everyone_else_is_passed_over() {
     play(
         Plan {
             payment_gap_ms: Some(50),
-            ..plan(3_000)
+            ..spaced(plan(), 3_000)
         },
         |world| {
             let leader = until_a_liar_leads(world)?;
@@ -256,7 +253,7 @@ fn a_leader_that_pads_its_ledger_and_leaves_out_everyone_else_is_passed_over() {
 
 #[test]
 fn empty_batches_cannot_crowd_a_manifest() {
-    play(plan(3_000), |world| {
+    play(plan(), |world| {
         while LIARS.contains(&next_leader(world)?) {}
         world.overhear();
         for number in 0..1_000 {
@@ -266,7 +263,7 @@ fn empty_batches_cannot_crowd_a_manifest() {
                 Message::Batch(junk(world, LIARS[0], number, 0)),
             );
         }
-        world.close_ledgers(1)?;
+        world.close_ledgers(2 * WINDOW)?;
         let length = |message| {
             if let Message::Proposal(it) = message {
                 Some(it.manifest.len())
@@ -320,12 +317,12 @@ fn a_lane_that_lies_by_turns_is_out_for_longer_each_time_but_not_for_good() {
     play(
         Plan {
             payment_gap_ms: None,
-            ..plan(500)
+            ..never_resting(plan())
         },
         |world| {
-            for (number, ledgers) in (0..).zip([2, 17, 77]) {
+            for (number, windows) in (0..).zip([2, 17, 77]) {
                 send_bad_signature(world, number);
-                assert_eq!(ledgers_out(world)?, ledgers);
+                assert_eq!(ledgers_out(world)? / WINDOW, windows);
             }
             Ok(())
         },
@@ -337,7 +334,7 @@ fn a_lane_stays_out_while_it_goes_on_lying_and_is_soon_back_once_it_stops() {
     play(
         Plan {
             payment_gap_ms: None,
-            ..plan(500)
+            ..never_resting(plan())
         },
         |world| {
             send_bad_signature(world, 0);
@@ -349,19 +346,20 @@ fn a_lane_stays_out_while_it_goes_on_lying_and_is_soon_back_once_it_stops() {
                     "it was let in"
                 );
             }
-            assert!(ledgers_out(world)? <= 4);
+            assert!(ledgers_out(world)? <= 4 * WINDOW);
             Ok(())
         },
     );
 }
 
 /// Such batches are never checked while their lane is out, so to the others it looks mended, and is let back in.
+/// The spells are counted ledger by ledger, so these close one at a time.
 #[test]
 fn a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_time() {
     play(
         Plan {
             payment_gap_ms: None,
-            ..plan(500)
+            ..spaced(plan(), 500)
         },
         |world| {
             let mut left_out = Vec::new();
@@ -411,13 +409,13 @@ fn the_statements_of_retired_keys_do_not_pile_up_in_the_vote_journal() {
             .iter()
             .any(|message| matches!(message, Message::RecoveryResponse(it) if it.heard.is_some()))
     };
-    play(plan(500), |world| {
+    play(plan(), |world| {
         let keys = [0, 1, 2].map(|generation| test_key(&format!("generation {generation}")));
         for key in &keys {
             let node = Node::new("f5", "f5-4", Role::Validator, "simulated:1", key);
             let signed = world.sign_edit(5, Change::PutNode(node), 60_000);
             assert!(world.submit_edit(0, signed));
-            world.close_ledgers(6)?;
+            world.close_ledgers(6 + WINDOW)?;
             let said = Envelope::sign(
                 &network(world),
                 key,

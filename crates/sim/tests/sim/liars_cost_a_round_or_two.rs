@@ -1,6 +1,7 @@
 //! One slow slot in a minute is the p99, so what matters about a lie is the longest that it can make a slot.
 //!
-//! Each of seven firms needs five. Firms are 100 ms apart, so a good slot takes a little over half a second.
+//! Each of seven firms needs five. Firms are 100 ms apart, so a good slot takes a little over half a second. Ledgers are
+//! three seconds apart, so that each slot can be timed by itself.
 
 use trellis_ledger::Batch;
 use trellis_replica::Message;
@@ -8,7 +9,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{play, with_liars};
+use crate::stage::{play, spaced, with_liars};
 
 const FIRMS: usize = 7;
 
@@ -101,7 +102,7 @@ fn a_batch_for_each_leader_alone_spoils_two_rounds_and_no_more() {
 fn liars_who_claim_to_hear_nobody_share_one_budget_of_relaying() {
     let messages = |lies: bool| {
         let liars = Vec::from_iter((0..9).map(|node| (node, Lie::Flood)).filter(|_| lies));
-        let mut world = World::new(with_liars(0, Graph::flat(27, 40), &liars));
+        let mut world = World::new(spaced(with_liars(0, Graph::flat(27, 40), &liars), 500));
         world.run_for(2_000).unwrap();
         let before = world.tally().messages;
         world.run_for(5_000).unwrap();

@@ -4,7 +4,7 @@ use trellis_replica::{Message, Stage};
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath, Topic, World};
 
-use crate::stage::{Scene, TWO_SEEDS, crash, play, play_at_both_paces, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, crash, play, play_at_both_paces, with_liars};
 
 #[test]
 fn a_disk_lost_after_any_statement_of_a_slot_leads_to_no_second_word_in_it() {
@@ -110,7 +110,8 @@ fn every_node_in_turn_loses_its_disk() {
             world.wait_for("its return", |world| {
                 world.replica(machine).is_some_and(|it| it.is_serving())
             })?;
-            world.close_ledgers(5)?;
+            // Its fence is a window ahead.
+            world.close_ledgers(WINDOW + 4)?;
         }
 
         world.heal()

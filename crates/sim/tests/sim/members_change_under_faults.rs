@@ -1,10 +1,10 @@
 //! Keys are rotated, and firms admitted and expelled, with a fault at each step around the ledger that changes the map.
 
 use trellis_replica::{HistoryRequest, Message};
-use trellis_sim::{Aftermath, Broken, Fault, Topic, World};
+use trellis_sim::{Aftermath, Broken, Fault, Plan, Topic, World};
 
-use crate::consortium::{Consortium, Edit, play_among};
-use crate::stage::{Scene, crash};
+use crate::consortium::{Consortium, Edit, play_among, play_among_with};
+use crate::stage::{Scene, WINDOW, crash, never_resting};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Moment {
@@ -213,7 +213,8 @@ fn seals_of_keys_that_have_been_retired_are_gathered_for_a_receipt() {
 /// Its link may outlast it, as a seed's does, so this leaves the links as they are.
 #[test]
 fn an_expelled_firm_is_served_until_it_has_sealed_its_leaving_and_not_afterwards() {
-    play_among(0, (4, 5), &[4], |it| {
+    let plan = |graph| never_resting(Plan::calm(0, graph));
+    play_among_with(plan, (4, 5), &[4], |it| {
         let (leaving, peer) = (it.validator(3), it.validator(0));
         let is_served = |world: &mut World| {
             world.overhear();
@@ -234,7 +235,7 @@ fn an_expelled_firm_is_served_until_it_has_sealed_its_leaving_and_not_afterwards
         it.world.close_ledgers(3)?;
         assert!(is_served(it.world)?);
         it.world.end(unsealed);
-        it.world.close_ledgers(20)?;
+        it.world.close_ledgers(20 * WINDOW)?;
         assert!(!is_served(it.world)?);
         Ok(())
     });

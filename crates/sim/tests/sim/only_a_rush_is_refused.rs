@@ -1,4 +1,6 @@
 //! Ledgers of 1 MiB hold 39 of these wide payments a second. Four firms take them in turn.
+//!
+//! The subject is the ceiling of a ledger, so ledgers are three seconds apart. At the default pace no simulated load reaches it.
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Batch, Output, Payment, PaymentBuilder};

@@ -1,5 +1,7 @@
 //! Nodes that pass over different leaders split ballots, and a lane that is passed over turns its clients away. So no
 //! liar may bring either about for an honest node, and no accident may.
+//!
+//! Ledgers are spaced, so that a scenario can act between one slot and the next.
 
 use trellis_ledger::{Batch, Proposal};
 use trellis_replica::{Envelope, Message};

@@ -4,7 +4,7 @@ use trellis_replica::Message;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
 
 use crate::stage::{
-    Scene, TWO_SEEDS, apart, at_default_pace, crash, nodes, play, play_at_both_paces,
+    Scene, TWO_SEEDS, apart, crash, far_apart, never_resting, nodes, play, play_at_both_paces,
 };
 
 #[test]
@@ -75,10 +75,10 @@ fn the_lane_of_a_validator_with_one_link_left_reaches_the_next_few_ledgers() {
 /// The oldest open slot is always long past its due time here, while ledgers keep closing.
 #[test]
 fn slow_slots_that_overlap_are_not_taken_for_a_stall() {
-    let mut plan = at_default_pace(Plan::calm(0, Graph::flat(4, 4)));
-    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (100, vec![vec![900; 4]; 4]);
+    let mut plan = far_apart(Plan::calm(0, Graph::flat(4, 4)));
+    plan.graph.one_way_ms = vec![vec![900; 4]; 4];
     plan.payment_gap_ms = None;
-    play(plan, |world| {
+    play(never_resting(plan), |world| {
         world.close_ledgers(40)?;
         for machine in 0..4 {
             world.close_ledgers(3)?;
@@ -154,8 +154,8 @@ fn nodes_that_need_each_other_catch_up_together() {
 #[test]
 fn a_watcher_that_is_several_ledgers_of_distance_away_still_takes_payments() {
     let mut plan = Plan::calm(0, Graph::flat(1, 1).with_watcher(0));
-    (plan.charter.ledger_ms, plan.graph.one_way_ms) = (50, vec![vec![200]]);
-    play(plan, |world| {
+    plan.graph.one_way_ms = vec![vec![200]];
+    play(never_resting(plan), |world| {
         world.begin(crash([1], Aftermath::Kept));
         world.close_ledgers(50)?;
         world.heal()
@@ -164,8 +164,7 @@ fn a_watcher_that_is_several_ledgers_of_distance_away_still_takes_payments() {
 
 #[test]
 fn a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue() {
-    let mut plan = Plan::calm(0, Graph::flat(2, 3));
-    plan.charter.ledger_ms = 1_000;
+    let plan = Plan::calm(0, Graph::flat(2, 3));
     play(plan, |world| {
         let [leader, lane] =
             ["f1-1", "f2-1"].map(|name| trellis_sim::network::test_key(name).public());

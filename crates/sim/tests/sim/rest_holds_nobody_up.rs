@@ -4,13 +4,13 @@ use trellis_ledger::Payment;
 use trellis_replica::{Answer, TryLater};
 use trellis_sim::{Broken, Graph, Plan, World};
 
-use crate::stage::{Scene, TWO_SEEDS, apart, at_default_pace, play};
+use crate::stage::{Scene, TWO_SEEDS, apart, far_apart, play};
 
 const VALIDATOR: usize = 0;
 const WATCHER: usize = 1;
 
 fn idle_network(seed: u64) -> Plan {
-    at_default_pace(Plan {
+    far_apart(Plan {
         payment_gap_ms: None,
         ..Plan::calm(seed, Graph::flat(3, 4).with_watcher(0))
     })

@@ -85,7 +85,7 @@ fn the_network_goes_on_once_wrong_clocks_are_mended() {
 
 /// Everyone needs f0, and f0 relies on f1 alone. The safety check finds that safe against one liar.
 #[test]
-fn one_liar_cannot_fork_a_map_thwith_edit_safety_holds_safe_against_one() {
+fn one_liar_cannot_fork_a_map_that_the_safety_check_holds_safe_against_one() {
     let rest = NamedQuorumSet {
         need: 2,
         members: vec![Member::Firm("f0".into()), Member::Group(firms(3, 1..5))],

@@ -145,11 +145,7 @@ fn one_firm_cannot_use_up_the_changes_that_a_proof_can_carry_within_a_day() {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::flat(5, 7))
     };
-    (
-        plan.charter.ledger_ms,
-        plan.charter.safety_margin,
-        plan.charter.liveness_margin,
-    ) = (3_000, 1, 1);
+    (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 1);
     play(plan, |world| {
         let began_ms = world.now_ms();
         for count in 1..=40 {

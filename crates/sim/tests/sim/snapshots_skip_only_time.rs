@@ -6,13 +6,15 @@ use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
 use crate::consortium::{Edit, play_among_with};
-use crate::stage::{Scene, TWO_SEEDS, crash, nodes, play, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, crash, never_resting, nodes, play, with_liars};
 
 const SCHEDULE: Schedule = Schedule {
     ledgers: 10,
     outputs: u64::MAX,
     chunk_outputs: 4,
 };
+/// A node that has missed this many ledgers looks for a snapshot.
+const FAR: u64 = 10 * WINDOW;
 const LAGGARD: usize = 3;
 
 fn with_snapshots(plan: Plan) -> Plan {
@@ -24,7 +26,7 @@ fn with_snapshots(plan: Plan) -> Plan {
 
 fn stay_away(world: &mut World, disk: Aftermath) -> Result<(), Broken> {
     let away = world.begin(crash([LAGGARD], disk));
-    world.close_ledgers(45)?;
+    world.close_ledgers(FAR)?;
     world.end(away);
     Ok(())
 }
@@ -98,21 +100,29 @@ fn a_snapshot_that_too_few_have_signed_is_not_fetched() {
 #[test]
 fn a_node_gives_no_final_answer_on_a_spent_input_until_it_has_the_ledgers_that_could_hold_the_payment()
  {
-    let plan = Plan {
+    let mut plan = Plan {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::flat(3, 4))
     };
+    // Shorter rests, so that the node falls far behind while the payment still lives.
+    plan.tuning.rest_ms = 500;
     play(with_snapshots(plan), |world| {
         let away = world.begin(crash([LAGGARD], Aftermath::Synced));
         let payment = world.sound_payment();
         world.submit(0, payment.clone());
-        world.close_ledgers(45)?;
+        world.close_ledgers(FAR)?;
         let deafness = world.begin(Fault::Deaf {
             machines: vec![LAGGARD],
             to: Topic::SkippedLedgers,
         });
+        // A replay of so few payments would be over before the snapshot had come.
+        let replay = world.begin(Fault::Deaf {
+            machines: vec![LAGGARD],
+            to: Topic::Headers,
+        });
         world.end(away);
         await_snapshot(world, LAGGARD)?;
+        world.end(replay);
         let ask = |world: &mut World| {
             world.submit(LAGGARD, payment.clone());
             world
@@ -149,7 +159,7 @@ fn a_node_replays_when_no_part_of_the_proved_snapshot_comes() {
 #[test]
 fn a_node_reaches_a_snapshot_that_no_key_of_its_own_map_has_signed() {
     for seed in TWO_SEEDS {
-        let plan = |graph| with_snapshots(Plan::calm(seed, graph));
+        let plan = |graph| with_snapshots(never_resting(Plan::calm(seed, graph)));
         play_among_with(plan, (3, 4), &[0, 1, 2], |it| {
             let follower = it.validator(4);
             let away = it.world.begin(crash([follower], Aftermath::Synced));
@@ -161,7 +171,7 @@ fn a_node_reaches_a_snapshot_that_no_key_of_its_own_map_has_signed() {
                 it.follow_map();
                 it.world.close_ledgers(12)?;
             }
-            it.world.close_ledgers(20)?;
+            it.world.close_ledgers(FAR)?;
             // No replay can take it across the changes.
             it.world.begin(Fault::Deaf {
                 machines: vec![follower],

@@ -5,16 +5,24 @@ use trellis_replica::Message;
 use trellis_sim::network::Network;
 use trellis_sim::{Fault, FaultKind, Graph, Plan, SeededRng, Topic, World};
 
-use crate::stage::{Scene, apart, play};
+use crate::stage::{Scene, WINDOW, apart, never_resting, play, spaced};
+
+/// Once the network has had five seconds to settle.
+fn time_of_ten_windows(world: &mut World) -> u64 {
+    world.run_for(5_000).unwrap();
+    world.close_ledgers(1).unwrap();
+    let began_ms = world.now_ms();
+    world.close_ledgers(10 * WINDOW).unwrap();
+    world.now_ms() - began_ms
+}
 
 #[test]
 fn once_the_faults_are_over_ledgers_come_on_time_again() {
     let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
     for seed in 0..6 {
-        let mut plan = Plan::calm(2 * seed, Graph::of_network(&network).unwrap());
-        plan.charter.ledger_ms = 1_000;
-        let mut world = World::new(plan);
-        world.close_ledgers(3).unwrap();
+        let plan = Plan::calm(2 * seed, Graph::of_network(&network).unwrap());
+        let mut world = World::new(never_resting(plan));
+        let calm_ms = time_of_ten_windows(&mut world);
         let mut rng = SeededRng::new(seed);
         let mut kinds = Vec::new();
         for _ in 0..3 {
@@ -26,14 +34,10 @@ fn once_the_faults_are_over_ledgers_come_on_time_again() {
             world.run_for(2_000).unwrap();
         }
         world.heal().unwrap();
-        world.run_for(5_000).unwrap();
-        world.close_ledgers(1).unwrap();
-        let began_ms = world.now_ms();
-        world.close_ledgers(20).unwrap();
-        let took_ms = world.now_ms() - began_ms;
+        let took_ms = time_of_ten_windows(&mut world);
         assert!(
-            took_ms < 24_000,
-            "after {kinds:?}, 20 ledgers took {took_ms} ms"
+            took_ms < calm_ms * 6 / 5,
+            "after {kinds:?} they took {took_ms} ms, and before {calm_ms}"
         );
     }
 }
@@ -42,12 +46,11 @@ fn once_the_faults_are_over_ledgers_come_on_time_again() {
 #[test]
 fn one_slow_slot_gets_no_relays_for_nodes_that_merely_had_nothing_to_say() {
     let top = NamedQuorumSet::of_firms(3, (0..4).map(|firm| format!("f{firm}")));
-    let mut plan = Plan {
+    let plan = Plan {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::new("tiers", vec![(1, top); 8]))
     };
-    plan.charter.ledger_ms = 3_000;
-    play(plan, |world| {
+    play(spaced(plan, 3_000), |world| {
         world.run_for(500)?;
         world.overhear();
         let fault = world.begin(Fault::Deaf {

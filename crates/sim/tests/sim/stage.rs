@@ -2,7 +2,7 @@
 
 use trellis_ledger::{Domain, Hash};
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_replica::{Stage, Tuning};
+use trellis_replica::Stage;
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Broken, Conduct, Fault, Graph, Plan, World};
 
@@ -23,13 +23,30 @@ pub fn with_liars(seed: u64, graph: Graph, liars: &[(u16, Lie)]) -> Plan {
 /// The window of a network that is founded with the default charter.
 pub const WINDOW: u64 = 12;
 
-/// Lets the network set its own pace, over links that are long enough for several slots to be under way at once.
-pub fn overlapping(mut plan: Plan) -> Plan {
-    (plan.charter.ledger_ms, plan.charter.max_open_slots) = (0, WINDOW as u32);
+/// Makes the links long enough for several slots to be under way at once, whenever there is work for them.
+pub fn far_apart(mut plan: Plan) -> Plan {
     plan.graph
         .one_way_ms
         .iter_mut()
         .for_each(|from| from.fill(40));
+    plan
+}
+
+/// Keeps several slots under way all the time.
+pub fn overlapping(plan: Plan) -> Plan {
+    match plan.payment_gap_ms {
+        Some(gap_ms) => far_apart(Plan {
+            payment_gap_ms: Some(gap_ms.min(20)),
+            ..plan
+        }),
+        None => far_apart(never_resting(plan)),
+    }
+}
+
+/// An idle network rests, and closes a ledger only every 8 s. This makes it go on as a busy one does. It is for scenarios
+/// that need many ledgers, and in which drawn payments would get in the way or could not keep every slot busy.
+pub fn never_resting(mut plan: Plan) -> Plan {
+    plan.tuning.rest_ms = 0;
     plan
 }
 
@@ -63,17 +80,16 @@ pub fn play(plan: Plan, scenario: impl FnOnce(&mut World) -> Result<(), Broken>)
     }
 }
 
-/// `plan` at the pace that networks have by default: slots overlap, and ledgers rest while there is nothing to do.
-pub fn at_default_pace(plan: Plan) -> Plan {
-    let mut plan = overlapping(plan);
-    plan.tuning.rest_ms = Tuning::default().rest_ms;
+/// `plan` for a network whose firms have chosen to close a ledger only every `ledger_ms`, one at a time.
+pub fn spaced(mut plan: Plan, ledger_ms: u64) -> Plan {
+    (plan.charter.ledger_ms, plan.charter.max_open_slots) = (ledger_ms, 1);
     plan
 }
 
-/// Plays `scenario` with one slot at a time, as `plan` has it, and then with slots that overlap.
+/// Plays `scenario` with several slots under way at once, and then with one slot at a time.
 pub fn play_at_both_paces(plan: Plan, scenario: impl Fn(&mut World) -> Result<(), Broken>) {
-    play(plan.clone(), &scenario);
-    play(at_default_pace(plan), &scenario);
+    play(far_apart(plan.clone()), &scenario);
+    play(spaced(plan, 500), &scenario);
 }
 
 pub trait Scene {
