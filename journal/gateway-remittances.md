@@ -16,7 +16,7 @@ late sender is still served if no other has taken the outputs.
 
 The desk does not compare the payment with a stored draft. It adds up what the payment does to its own balances, and signs if that is
 the quote. So quotes and leases need no table: a quote carries the desk's authentication code, and its nonce is the idempotency key
-of the desk's payment.
+of the desk's payment. (That let a partner choose the desk's outputs. Leases now have a table: see [partners' shares](gateway-partners-shares.md).)
 
 ## Matching a credit to its sender
 

@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
 
 import { Firm, http } from "./firms.js";
@@ -128,6 +130,37 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       assert.equal((await north.settle("/v1/remittances", toKes("hal", "ida", "10.01", { quote }))).code, "quote_used");
     });
 
+    test("a token that only keeps customers cannot move a phone number", async () => {
+      await east.addCustomer("rae", { phone: "+254700000009" });
+      await refuses(east.send("PUT", "/v1/customers/rae", {}, { token: east.tokensWithout.pay }), 403, "forbidden");
+      assert.equal((await east.call("GET", "/v1/customers/+254700000009")).id, "rae");
+    });
+
+    test("whoever holds a partner's URL reads nobody's details, even if it passes everything on", async () => {
+      const [port, overheard] = [site.ports(1), []];
+      const relay = createServer(async (call, reply) => {
+        const request = await json(call);
+        const { body } = await http(east.gateways[0].partnerUrl + call.url, { method: "POST", body: request });
+        overheard.push(request.message, body.message);
+        reply.end(JSON.stringify(body));
+      }).listen(port, "127.0.0.1");
+      site.onClose(() => relay.close().closeAllConnections());
+      const database = kind === "SQLite" ? sqliteFile(site, "tapped") : await startPostgres(site, "tapped-postgres");
+      const tapped = new Firm(site, network, "north", database, { folder: "tapped" });
+      await tapped.setUp([{ name: "east", gateways: [{ partnerUrl: `http://127.0.0.1:${port}` }] }]);
+      await tapped.addCustomer("sal", { name: "Sal Sender" }, { USD: "1" });
+      await east.addCustomer("tom", { phone: "+254700000007", name: "Tom Payee" });
+
+      assert.deepEqual(await tapped.call("GET", "/v1/firms/east/payees/+254700000007"), { name: "Tom Payee" });
+      const request = { ...usd("sal", "+254700000007", "1"), firm: "east", details: { passport: "X1234567" } };
+      assert.equal((await tapped.settle("/v1/remittances", request)).status, "confirmed");
+      const decoded = overheard.flatMap((message) => message.split('"')).map((part) => Buffer.from(part, "base64"));
+      assert.doesNotMatch([...overheard, ...decoded].join(), /Sal Sender|Tom Payee|X1234567|254700000007/);
+      await east.receiver.expect("remittance.received", ({ customer }) => customer === "tom");
+      const trace = await east.database.query("SELECT firm, payee, paid FROM disclosures WHERE customer = 'tom'");
+      assert.deepEqual(trace, [{ firm: "north", payee: "+254700000007", paid: 1 }]);
+    });
+
     test("a quote holds when the rate moves, cannot be altered, and expires", async () => {
       await north.addCustomer("joy", { name: "Joy" }, { KES: "1000" });
       await east.addCustomer("kim");
@@ -170,7 +203,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
     test("a customer without the money ties up none of the desk's, so each such request is refused at once", async () => {
       await north.addCustomer("pat", { name: "Pat" });
       await east.addCustomer("quin");
-      // The desk has the shillings for only one of these at a time.
+      // One of these would tie up most of the desk's shillings.
       const send = (_, number) => north.send("POST", "/v1/remittances", toKes("pat", "quin", "5000"), { key: `poor-${number}` });
       await Promise.all(Array.from({ length: 5 }, send).map((sent) => refuses(sent, 422, "insufficient_funds")));
     });

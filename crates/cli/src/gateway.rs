@@ -337,8 +337,9 @@ async fn import(config: &Config, file: &Path) -> Result<()> {
                     .collect(),
             )
             .await;
-        let addresses = addresses
-            .with_context(|| format!("the customers from {} on were not imported", part[0].id))?;
+        let addresses = addresses.with_context(|| {
+            format!("the customers from {} on were not all imported", part[0].id)
+        })?;
         let printed = part
             .iter()
             .zip(addresses)

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -80,6 +81,27 @@ pub struct Remittances {
     /// The firms that this one deals with, and their gateways' URLs.
     #[serde(default)]
     pub partners: BTreeMap<String, Vec<String>>,
+    #[serde(default)]
+    pub limits: PartnerLimits,
+}
+
+/// What each partner is allowed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PartnerLimits {
+    /// At each gateway. A remittance takes one or two at the payee's firm, and three at the desk.
+    pub requests_per_s: NonZeroU32,
+    /// How many new payees it may ask about in a day without paying them.
+    pub unpaid_payees_per_day: u32,
+}
+
+impl Default for PartnerLimits {
+    fn default() -> PartnerLimits {
+        PartnerLimits {
+            requests_per_s: const { NonZeroU32::new(1_000).unwrap() },
+            unpaid_payees_per_day: 1_000,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,7 +6,8 @@
 mod cell;
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, OpenOptions, Permissions};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -132,9 +133,8 @@ impl Database {
                 reports: open(REPORT_CONNECTIONS, POSTGRES_REPORT_SETTINGS),
             });
         }
-        let file = SqliteConnectOptions::new()
-            .filename(location)
-            .create_if_missing(true);
+        keep_private(location).map_err(|error| sqlx::Error::Configuration(error.into()))?;
+        let file = SqliteConnectOptions::new().filename(location);
         let open = |size| Either::Sqlite(pool(file.clone(), size, SQLITE_SETTINGS));
         Ok(Database {
             writers: open(1),
@@ -196,6 +196,24 @@ impl Database {
     /// For long reads, all of which see the database as it was at the first.
     pub async fn snapshot(&self) -> Result<Session> {
         Session::open(&self.reports, Some("BEGIN"), REPORT_TIME).await
+    }
+}
+
+/// The books hold names and phone numbers, so a new file is its owner's alone. One that a restore has left open to
+/// everyone is closed to all but its group. SQLite gives its other files the same mode.
+fn keep_private(path: &str) -> std::io::Result<()> {
+    let Ok(found) = fs::metadata(path) else {
+        let mut new = OpenOptions::new();
+        return new
+            .append(true)
+            .create(true)
+            .mode(0o600)
+            .open(path)
+            .map(drop);
+    };
+    match found.permissions().mode() {
+        mode if mode & 0o007 == 0 => Ok(()),
+        mode => fs::set_permissions(path, Permissions::from_mode(mode & 0o770)),
     }
 }
 

@@ -28,7 +28,7 @@ pub struct CustomerDetails {
     pub phone: Option<String>,
     /// Shown to partners that look the customer up.
     pub name: Option<String>,
-    /// By default true.
+    /// If absent, it stays as it is, and is true for a new customer.
     pub accepts_remittances: Option<bool>,
 }
 

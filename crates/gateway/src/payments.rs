@@ -11,8 +11,10 @@ use tokio::sync::broadcast;
 use tokio::time::{Instant, timeout_at};
 use trellis_ledger::{AssetId, Hash, MAX_REFERENCE_BYTES, PublicKey};
 
-use crate::books::{Books, Claim, Decision, Order, Pay, PaymentRow, Recipient};
-use crate::clock::now_ms;
+use crate::books::{
+    Books, Claim, Decision, Order, Pay, PaymentRow, Recipient, Reservation, Reserve,
+};
+use crate::clock::{millis, now_ms};
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::{Feed, Posting};
 use crate::intake::Intake;
@@ -94,6 +96,7 @@ impl Payments {
             reference,
             expires_ms: now_ms() + self.books.lifetime_ms(),
             exchange: None,
+            reservation: None,
         });
         let decision = self.intake.decide(order, PATIENCE).await?;
         self.outcome(payment_of(decision)?, postings, deadline)
@@ -109,22 +112,17 @@ impl Payments {
         let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
         let claim = self.claim(key, request)?;
         let remittance = self.books.with_assets(|_| self.check(request)).await?;
-        let decision = match self.books.precedent(&claim).await? {
-            Some(decision) => decision,
-            None => match self.negotiate(&claim, remittance).await {
-                // The desk's lease must last until the desk has signed too.
-                Ok(order) => {
-                    self.intake
-                        .decide(Order::Pay(order), LEASE_TIME / 2)
-                        .await?
-                }
-                Err(error) if error.retry => return Err(error),
-                Err(error) => {
-                    self.intake
-                        .decide(Order::Refuse(claim, error), Duration::ZERO)
-                        .await?
-                }
-            },
+        let reserve = Order::Reserve(Reserve {
+            claim: claim.clone(),
+            from: request.from.clone(),
+            price: remittance.price,
+            duration_ms: millis(LEASE_TIME),
+        });
+        let decision = match self.intake.decide(reserve, LEASE_TIME / 2).await? {
+            Decision::Reserved(reservation) => {
+                self.pay_reserved(claim, remittance, &reservation).await?
+            }
+            decision => decision,
         };
         self.outcome(payment_of(decision)?, postings, deadline)
             .await
@@ -218,22 +216,37 @@ impl Payments {
         })
     }
 
+    /// Ends the reservation, by paying or by giving up.
+    async fn pay_reserved(
+        &self,
+        claim: Claim,
+        remittance: Remittance<'_>,
+        reservation: &Reservation,
+    ) -> Reply<Decision> {
+        let error = match self.negotiate(&claim, remittance, reservation).await {
+            // The desk's lease must last until the desk has signed too.
+            Ok(order) => return self.intake.decide(Order::Pay(order), LEASE_TIME / 2).await,
+            Err(error) => error,
+        };
+        self.books.release(reservation).await?;
+        if error.retry {
+            return Err(error);
+        }
+        self.intake
+            .decide(Order::Refuse(claim, error), Duration::ZERO)
+            .await
+    }
+
     /// Agrees the remittance with the desk and the payee's firm. Nothing is signed yet, and whatever they set aside
     /// lapses by itself, so it can be abandoned at any point.
-    async fn negotiate(&self, claim: &Claim, remittance: Remittance<'_>) -> Reply<Pay> {
+    async fn negotiate(
+        &self,
+        claim: &Claim,
+        remittance: Remittance<'_>,
+        reservation: &Reservation,
+    ) -> Reply<Pay> {
         let (request, partners) = (remittance.request, self.partners()?);
-        let sender = self.books.customer(&request.from).await?;
-        let sender = sender.ok_or_else(|| {
-            ErrorCode::UnknownCustomer.because(format!("there is no customer {}", request.from))
-        })?;
-        // Before any partner hears of it: a customer with no money must not be able to tie up a desk's outputs.
-        if let Some(lack) = self
-            .books
-            .lack_of_funds(&sender.id, remittance.price, now_ms())
-            .await?
-        {
-            return Err(lack);
-        }
+        let sender = reservation.sender.clone();
         let quote = self.price(&remittance).await?;
         let received = quote
             .as_ref()
@@ -256,6 +269,7 @@ impl Payments {
             .min(now_ms() + self.books.lifetime_ms());
         let announcement = Announcement {
             nonce: Hash(rand::random()),
+            payer: sender.address,
             payee: request.to.clone(),
             received,
             details,
@@ -278,6 +292,7 @@ impl Payments {
             reference,
             expires_ms,
             exchange,
+            reservation: Some(reservation.clone().into()),
         })
     }
 
@@ -346,7 +361,7 @@ fn payment_of(decision: Decision) -> Reply<PaymentRow> {
     match decision {
         Decision::Payment(row) => Ok(*row),
         Decision::Refused(error) => Err(error),
-        Decision::Blocked | Decision::Leased(_) => Err(ErrorCode::FundsInUse.because(
+        Decision::Blocked | Decision::Leased(_) | Decision::Reserved(_) => Err(ErrorCode::FundsInUse.because(
             "the outputs that it needs are in use by earlier payments; send the same request again",
         )),
     }

@@ -16,11 +16,11 @@ use crate::books::{Books, Owner, Trust};
 use crate::config::{Config, Remittances, read_file};
 use crate::database::Database;
 use crate::follower::{Feed, Follower, opening};
-use crate::http::{self, PartnerShare, Port};
+use crate::http::{self, Port};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
-use crate::partner_api::{Desk, PartnerServer, Payees};
-use crate::partners::{Certificate, Identity, Partners};
+use crate::partner_api::{Allowance, Desk, PartnerServer, Payees};
+use crate::partners::{Certificate, DecryptionKey, Identity, Partners};
 use crate::payments::Payments;
 use crate::submitter::Submitter;
 use crate::webhooks::Webhooks;
@@ -86,17 +86,13 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
                 intake.clone(),
             )
         };
+        let allow = |firm: &String| (firm.clone(), Allowance::new(part.limits.requests_per_s));
         let server = PartnerServer {
             identity,
-            partners: (part.partners.keys())
-                .map(|firm| (firm.clone(), PartnerShare::new()))
-                .collect(),
+            partners: part.partners.keys().map(allow).collect(),
+            key: DecryptionKey::of(&keys),
             feed: feed.clone(),
-            payees: Payees::new(
-                books.clone(),
-                part.required_details.clone(),
-                webhooks.clone(),
-            ),
+            payees: Payees::new(books.clone(), part, webhooks.clone()),
             desk: part.desk_customer.as_deref().map(desk),
         };
         let port = Port::for_partners(part.listen, config.tls.as_ref())?;

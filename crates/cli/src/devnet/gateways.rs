@@ -84,6 +84,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 certificate_file: CERTIFICATE.into(),
                 default_desk: Some(firms[DESK][0].firm.clone()),
                 required_details: vec!["sender_name".into()],
+                limits: Default::default(),
                 desk_customer: (place == DESK).then(|| CUSTOMERS[DESK].id.into()),
                 partners: partners.clone(),
             }),

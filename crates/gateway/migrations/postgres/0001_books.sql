@@ -90,10 +90,23 @@ CREATE TABLE outputs (
 );
 CREATE INDEX outputs_by_account ON outputs (customer, asset, amount);
 
+-- The desk's part in each trade that it has offered, under the id that its payment would have. It signs no other. Until
+-- until_ms, the inputs' amount counts against the firm's share of the desk.
+CREATE TABLE leases (
+    id TEXT COLLATE "C" PRIMARY KEY,
+    firm TEXT NOT NULL,
+    asset BIGINT NOT NULL REFERENCES assets,
+    amount NUMERIC(20) NOT NULL CHECK (amount BETWEEN 1 AND 18446744073709551615),
+    leg TEXT NOT NULL,
+    until_ms BIGINT NOT NULL CHECK (until_ms >= 0)
+);
+CREATE INDEX leases_by_end ON leases (until_ms);
+
 -- Remittances that other firms said they would pay. Those that expire unpaid are deleted.
 CREATE TABLE announcements (
     reference TEXT COLLATE "C" PRIMARY KEY,
     firm TEXT NOT NULL,
+    payer TEXT NOT NULL,
     customer TEXT COLLATE "C" NOT NULL REFERENCES customers,
     asset BIGINT NOT NULL REFERENCES assets,
     amount NUMERIC(20) NOT NULL CHECK (amount BETWEEN 1 AND 18446744073709551615),
@@ -102,6 +115,18 @@ CREATE TABLE announcements (
     ledger BIGINT CHECK (ledger > 0)
 );
 CREATE INDEX announcements_unpaid ON announcements (expires_ms) WHERE ledger IS NULL;
+
+-- The first time that each partner asked about each id or phone number, whose it was, and whether it has paid that customer since.
+CREATE TABLE inquiries (
+    firm TEXT COLLATE "C" NOT NULL,
+    payee TEXT COLLATE "C" NOT NULL,
+    customer TEXT COLLATE "C" REFERENCES customers,
+    asked_ms BIGINT NOT NULL CHECK (asked_ms >= 0),
+    paid BIGINT NOT NULL CHECK (paid IN (0, 1))
+);
+CREATE UNIQUE INDEX one_inquiry ON inquiries (firm, payee, COALESCE(customer, ''));
+CREATE INDEX unpaid_inquiries_by_time ON inquiries (firm, asked_ms) WHERE paid = 0;
+CREATE INDEX unpaid_inquiries_by_customer ON inquiries (customer, firm) WHERE paid = 0;
 
 -- What each payment in the ledger did to each customer's balance of each asset.
 CREATE TABLE entries (
@@ -180,3 +205,5 @@ CREATE VIEW net_positions AS
     FROM history
     WHERE firm IS NOT NULL
     GROUP BY day, firm, asset;
+
+CREATE VIEW disclosures AS SELECT asked_ms, firm, payee, customer, paid FROM inquiries;

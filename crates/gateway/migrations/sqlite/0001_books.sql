@@ -81,9 +81,20 @@ CREATE TABLE outputs (
 ) STRICT;
 CREATE INDEX outputs_by_account ON outputs (customer, asset, length(amount), amount);
 
+CREATE TABLE leases (
+    id TEXT PRIMARY KEY,
+    firm TEXT NOT NULL,
+    asset INTEGER NOT NULL REFERENCES assets,
+    amount TEXT NOT NULL CHECK (amount GLOB '[1-9]*' AND amount NOT GLOB '*[^0-9]*' AND (length(amount), amount) <= (20, '18446744073709551615')),
+    leg TEXT NOT NULL,
+    until_ms INTEGER NOT NULL CHECK (until_ms >= 0)
+) STRICT;
+CREATE INDEX leases_by_end ON leases (until_ms);
+
 CREATE TABLE announcements (
     reference TEXT PRIMARY KEY,
     firm TEXT NOT NULL,
+    payer TEXT NOT NULL,
     customer TEXT NOT NULL REFERENCES customers,
     asset INTEGER NOT NULL REFERENCES assets,
     amount TEXT NOT NULL CHECK (amount GLOB '[1-9]*' AND amount NOT GLOB '*[^0-9]*' AND (length(amount), amount) <= (20, '18446744073709551615')),
@@ -92,6 +103,17 @@ CREATE TABLE announcements (
     ledger INTEGER CHECK (ledger > 0)
 ) STRICT;
 CREATE INDEX announcements_unpaid ON announcements (expires_ms) WHERE ledger IS NULL;
+
+CREATE TABLE inquiries (
+    firm TEXT NOT NULL,
+    payee TEXT NOT NULL,
+    customer TEXT REFERENCES customers,
+    asked_ms INTEGER NOT NULL CHECK (asked_ms >= 0),
+    paid INTEGER NOT NULL CHECK (paid IN (0, 1))
+) STRICT;
+CREATE UNIQUE INDEX one_inquiry ON inquiries (firm, payee, COALESCE(customer, ''));
+CREATE INDEX unpaid_inquiries_by_time ON inquiries (firm, asked_ms) WHERE paid = 0;
+CREATE INDEX unpaid_inquiries_by_customer ON inquiries (customer, firm) WHERE paid = 0;
 
 CREATE TABLE entries (
     customer TEXT NOT NULL REFERENCES customers,
@@ -177,3 +199,5 @@ CREATE VIEW net_positions AS
     FROM entries JOIN assets USING (asset)
     WHERE firm IS NOT NULL
     GROUP BY day, firm, code;
+
+CREATE VIEW disclosures AS SELECT asked_ms, firm, payee, customer, paid FROM inquiries;

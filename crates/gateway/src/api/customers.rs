@@ -17,7 +17,8 @@ const MAX_PAGE: u32 = 1_000;
 
 /// Create a customer, or replace its details
 ///
-/// The address follows from the id, and never changes. Scope: `customers`.
+/// The address follows from the id, and never changes. Scope: `customers`. Changing or removing a phone number that
+/// the customer has also needs `pay`.
 #[utoipa::path(put, path = "/v1/customers/{customer}", tag = "customers", request_body = CustomerDetails,
     params(("customer" = String, Path, description = "The firm's own id: up to 64 letters, digits and `_.:-`")),
     responses((status = 200, description = "The customer", body = Customer)))]
@@ -28,13 +29,9 @@ pub async fn put_customer(
     InBody(details): InBody<CustomerDetails>,
 ) -> Reply<Customer> {
     caller.needs(Scope::Customers)?;
-    Ok(Json(
-        api.books
-            .put_customers(vec![(id, details)])
-            .await?
-            .remove(0)
-            .into(),
-    ))
+    let may_take_phone = caller.needs(Scope::Pay).is_ok();
+    let row = api.books.replace_customer(id, details, may_take_phone);
+    Ok(Json(row.await?.into()))
 }
 
 /// A customer

@@ -21,6 +21,13 @@ pub struct Account {
     pub asset: AssetId,
 }
 
+impl Account {
+    pub fn new(customer: &str, asset: AssetId) -> Account {
+        let customer = customer.into();
+        Account { customer, asset }
+    }
+}
+
 /// Why no outputs were chosen.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Shortage {
@@ -58,10 +65,15 @@ pub struct Selection {
 }
 
 impl Selection {
-    /// An output can serve only one payment at a time. So a payer who had to wait for one gets the change in several,
-    /// each enough for a payment like this one, and soon has as many as it needs.
-    pub fn change(&self, owner: PublicKey, had_to_wait: bool) -> Vec<Output> {
-        let most = if had_to_wait { MAX_CHANGE_OUTPUTS } else { 1 };
+    /// What the inputs hold.
+    pub fn amount(&self) -> u64 {
+        self.price.units + self.change
+    }
+
+    /// An output can serve only one payment at a time. So a payer that needs more of them gets the change in several,
+    /// each enough for a payment like this one.
+    pub fn change(&self, owner: PublicKey, needs_more: bool) -> Vec<Output> {
+        let most = if needs_more { MAX_CHANGE_OUTPUTS } else { 1 };
         let pieces = (self.change / self.price.units).clamp(1, most);
         let amount = |piece| self.change / pieces + u64::from(piece < self.change % pieces);
         let amounts = (0..pieces).map(amount).filter(|amount| *amount > 0);
@@ -81,6 +93,8 @@ pub struct Coins {
     free: HashMap<Account, Vec<OutputRow>>,
     /// Its largest outputs, free or held. Loaded only where the free ones do not cover all that is wanted.
     all: HashMap<Account, Vec<OutputRow>>,
+    /// For each account that began with [`MAX_INPUTS`] free outputs, the smallest amount among them.
+    plenty_of: HashMap<Account, u64>,
 }
 
 impl Coins {
@@ -100,7 +114,39 @@ impl Coins {
             .map(|(account, _)| account)
             .collect();
         let all = largest(session, short, FOR_EVER).await?;
-        Ok(Coins { free, all })
+        let last = |(account, rows): (&Account, &Vec<OutputRow>)| {
+            Some((account.clone(), rows.get(MAX_INPUTS - 1)?.amount))
+        };
+        let plenty_of = free.iter().filter_map(last).collect();
+        Ok(Coins {
+            free,
+            all,
+            plenty_of,
+        })
+    }
+
+    /// Whether so many free outputs could each pay `price` that cutting up another would only make crumbs.
+    pub fn has_plenty(&self, customer: &str, price: Money) -> bool {
+        let smallest = self.plenty_of.get(&Account::new(customer, price.asset));
+        smallest.is_some_and(|smallest| *smallest >= price.units)
+    }
+
+    /// That the free outputs come to `units` and `beside` together. A lack of the second alone is one that passes.
+    pub fn check_free(
+        &self,
+        account: &Account,
+        units: u128,
+        beside: u128,
+    ) -> std::result::Result<(), Shortage> {
+        if self.free.get(account).map_or(0, |rows| sum(rows)) >= units + beside {
+            return Ok(());
+        }
+        Err(match self.all.get(account) {
+            Some(all) if sum(all) < units && all.len() == MAX_INPUTS => Shortage::Fragmented,
+            Some(all) if sum(all) < units => Shortage::Insufficient,
+            // If they were not loaded, there was enough until earlier orders of this transaction took it.
+            _ => Shortage::Held,
+        })
     }
 
     /// The smallest output that is enough, or else the largest ones until they are. They are not offered again.
@@ -109,14 +155,9 @@ impl Coins {
         customer: &str,
         price: Money,
     ) -> std::result::Result<Selection, Shortage> {
-        let account = Account {
-            customer: customer.into(),
-            asset: price.asset,
-        };
-        let free = self.free.entry(account.clone()).or_default();
-        if sum(free) < price.units.into() {
-            return Err(self.shortage(&account, price.units));
-        }
+        let account = Account::new(customer, price.asset);
+        self.check_free(&account, price.units.into(), 0)?;
+        let free = self.free.entry(account).or_default();
         let chosen = match free.iter().rposition(|row| row.amount >= price.units) {
             Some(smallest) => smallest..smallest + 1,
             None => {
@@ -136,23 +177,22 @@ impl Coins {
 
     /// Takes an output out of the choice, because this transaction has given it to a payment by its number.
     pub fn withdraw(&mut self, output: &OutputRow) {
-        let account = Account {
-            customer: output.customer.clone(),
-            asset: output.asset,
-        };
-        self.free
-            .entry(account)
-            .or_default()
+        self.free_beside(output)
             .retain(|row| row.number != output.number);
     }
 
-    fn shortage(&self, account: &Account, units: u64) -> Shortage {
-        match self.all.get(account) {
-            Some(all) if sum(all) < units.into() && all.len() == MAX_INPUTS => Shortage::Fragmented,
-            Some(all) if sum(all) < units.into() => Shortage::Insufficient,
-            // If they were not loaded, there was enough until earlier orders of this transaction took it.
-            _ => Shortage::Held,
-        }
+    /// Puts an output into the choice, because this transaction has ended its hold.
+    pub fn restore(&mut self, output: &OutputRow) {
+        self.withdraw(output);
+        let free = self.free_beside(output);
+        let place = free.partition_point(|row| row.amount >= output.amount);
+        free.insert(place, output.clone());
+        free.truncate(MAX_INPUTS);
+    }
+
+    fn free_beside(&mut self, output: &OutputRow) -> &mut Vec<OutputRow> {
+        let account = Account::new(&output.customer, output.asset);
+        self.free.entry(account).or_default()
     }
 }
 

@@ -29,17 +29,50 @@ struct BalanceRow {
 }
 
 impl Books {
-    /// Creates the customers, or replaces their details; all of them or none.
-    ///
-    /// Nobody learns an address before its row is committed, so the follower knows it before any ledger can pay it.
+    /// Creates the customers, or changes the details that are given. Those that are not stay as they are.
     pub async fn put_customers(
         &self,
         customers: Vec<(String, CustomerDetails)>,
     ) -> Reply<Vec<CustomerRow>> {
-        let mut rows = Vec::with_capacity(customers.len());
+        let merge = "phone = COALESCE(excluded.phone, customers.phone), name = COALESCE(excluded.name, customers.name)";
+        self.write_customers(customers, merge).await
+    }
+
+    /// Creates the customer, or replaces its phone number and name. Taking a number from a customer lets the next one
+    /// to have it receive that customer's remittances, so only a caller that `may_take_phone` can.
+    pub async fn replace_customer(
+        &self,
+        id: String,
+        details: CustomerDetails,
+        may_take_phone: bool,
+    ) -> Reply<CustomerRow> {
+        let replace = if may_take_phone {
+            "phone = excluded.phone, name = excluded.name"
+        } else {
+            "phone = excluded.phone, name = excluded.name WHERE customers.phone IS NULL OR customers.phone = excluded.phone"
+        };
+        let phone = details.phone.clone();
+        self.write_customers(vec![(id.clone(), details)], replace)
+            .await?;
+        let row = self.customer(&id).await?;
+        row.filter(|row| may_take_phone || row.phone == phone).ok_or_else(|| {
+            ErrorCode::Forbidden.because("changing or removing a phone number redirects money, so it also needs the scope \"pay\"")
+        })
+    }
+
+    /// `update` says what becomes of the phone number and the name of a customer that exists. The rows are as given.
+    ///
+    /// Nobody learns an address before its row is committed, so the follower knows it before any ledger can pay it.
+    async fn write_customers(
+        &self,
+        customers: Vec<(String, CustomerDetails)>,
+        update: &str,
+    ) -> Reply<Vec<CustomerRow>> {
+        let (mut rows, mut is_stated) = (Vec::new(), Vec::new());
         for (id, details) in customers {
             check_id(&id)?;
             details.check()?;
+            is_stated.push(details.accepts_remittances.is_some());
             rows.push(CustomerRow {
                 address: Address(self.keys.customer(&id).public()),
                 id,
@@ -48,19 +81,27 @@ impl Books {
                 accepts_remittances: details.accepts_remittances.unwrap_or(true).into(),
             });
         }
-        let replace = "ON CONFLICT (id) DO UPDATE
-            SET phone = excluded.phone, name = excluded.name, accepts_remittances = excluded.accepts_remittances";
         let mut session = self.database.write().await?;
-        let mut written = session.upsert("customers", &rows, replace).await;
-        // Two requests that create the same customer at once can collide on the address or phone instead of the id.
-        if written.as_ref().is_err_and(|error| error.is_duplicate()) {
-            written = session.upsert("customers", &rows, replace).await;
+        // A block on remittances ends only when someone says so.
+        for (stated, source) in [(true, "excluded"), (false, "customers")] {
+            let part = rows.iter().zip(&is_stated).filter(|(_, is)| **is == stated);
+            let part = Vec::from_iter(part.map(|(row, _)| row));
+            let conflict = format!(
+                "ON CONFLICT (id) DO UPDATE SET accepts_remittances = {source}.accepts_remittances, {update}"
+            );
+            let mut written = session.upsert("customers", &part, &conflict).await;
+            // Two requests that create the same customer at once can collide on the address or phone instead of the id.
+            if written.as_ref().is_err_and(|error| error.is_duplicate()) {
+                written = session.upsert("customers", &part, &conflict).await;
+            }
+            if written.as_ref().is_err_and(|error| error.is_duplicate()) {
+                return Err(ErrorCode::PhoneTaken.because(
+                    "another customer has that phone number; take it from that one first",
+                ));
+            }
+            written?;
         }
-        match written {
-            Err(error) if error.is_duplicate() => Err(ErrorCode::PhoneTaken
-                .because("another customer has that phone number; take it from that one first")),
-            written => Ok(written.map(|()| rows)?),
-        }
+        Ok(rows)
     }
 
     pub async fn customer(&self, id_or_phone: &str) -> Reply<Option<CustomerRow>> {

@@ -13,6 +13,7 @@ mod alarms;
 mod assets;
 mod coins;
 mod customers;
+mod inquiries;
 mod moving;
 mod orders;
 mod posting;
@@ -32,7 +33,9 @@ use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Genesis, Hash, PublicKey};
 
 pub use self::alarms::{Alarms, Standing};
-pub use self::orders::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient};
+pub use self::orders::{
+    Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient, Reservation, Reserve,
+};
 pub use self::posting::{AppliedLedger, Rescan};
 pub use self::rows::{
     AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, PaymentRow, Progress, RateRow,

@@ -3,9 +3,10 @@
 //! Outputs, entries, payments' outcomes, webhook events and the follower's cursor all change together. So a ledger is
 //! posted exactly once, whichever gateway gets to it first and whenever that one dies.
 
+mod remittances;
 mod rescan;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use serde::Serialize;
@@ -218,7 +219,7 @@ impl<'a> Posting<'a> {
                 firm: own.and_then(|row| row.firm.clone()),
                 reference: hex::encode(payment.reference()),
             };
-            self.match_announcement(&mut entry);
+            self.match_announcement(&mut entry, payment);
             self.report_entry(&entry);
             self.entries.push(entry);
         }
@@ -286,22 +287,6 @@ impl<'a> Posting<'a> {
             .collect()
     }
 
-    /// A credit is a remittance only if it is exactly what was announced, and only once. Anything else is a deposit.
-    fn match_announcement(&mut self, entry: &mut EntryRow) {
-        let Some(announced) = self.announcements.get_mut(&entry.reference) else {
-            return;
-        };
-        let is_as_announced = announced.customer == entry.customer
-            && announced.asset == entry.asset
-            && i128::from(announced.amount) == entry.amount
-            && entry.close_time_ms <= announced.expires_ms;
-        if is_as_announced && announced.ledger.is_none() {
-            announced.ledger = Some(entry.ledger);
-            (entry.kind, entry.firm) =
-                (EntryKind::RemittanceReceived, Some(announced.firm.clone()));
-        }
-    }
-
     fn report_entry(&mut self, entry: &EntryRow) {
         let kind = match entry.kind {
             EntryKind::Deposit => "deposit.received",
@@ -366,17 +351,8 @@ impl<'a> Posting<'a> {
             )
             .await?;
 
-        let paid = Vec::from_iter(
-            self.announcements
-                .values()
-                .filter(|row| row.ledger.is_some()),
-        );
-        let mark = "ON CONFLICT (reference) DO UPDATE SET ledger = excluded.ledger";
-        session.upsert("announcements", &paid, mark).await?;
-        let forget = "DELETE FROM announcements WHERE ledger IS NULL AND expires_ms < $1";
-        session
-            .execute(forget, vec![last.close_time_ms.into()])
-            .await?;
+        self.end_leases(session, last).await?;
+        self.end_announcements(session, last).await?;
 
         session.insert("entries", &self.entries).await?;
         session.insert("events", &self.events).await?;
@@ -436,7 +412,8 @@ async fn customers_outputs(session: &mut Session, payments: &[&Applied]) -> Resu
         .iter()
         .flat_map(|applied| (applied.first_output..).zip(applied.payment.view().outputs()));
     let outputs = Vec::from_iter(outputs);
-    let addresses = Vec::from_iter(outputs.iter().map(|(_, output)| Address(output.owner)));
+    let owners = BTreeSet::from_iter(outputs.iter().map(|(_, output)| output.owner));
+    let addresses = Vec::from_iter(owners.into_iter().map(Address));
     let holders: Vec<Holder> = session
         .query_by("SELECT id, address", CUSTOMER_ADDRESS, addresses, "")
         .await?;

@@ -37,6 +37,10 @@ pub const OUTBOX_ID: Key = Key {
     table: "outbox",
     column: "id",
 };
+pub const LEASE_ID: Key = Key {
+    table: "leases",
+    column: "id",
+};
 pub const EVENT_ID: Key = Key {
     table: "events",
     column: "id",
@@ -209,6 +213,8 @@ pub struct AnnouncementRow {
     /// In hexadecimal.
     pub reference: String,
     pub firm: String,
+    #[sqlx(try_from = "Cell")]
+    pub payer: Address,
     pub customer: String,
     #[sqlx(try_from = "Cell")]
     pub asset: AssetId,

@@ -78,6 +78,7 @@ impl Desk {
             payment: self.payment_id(&quote),
             quote: text,
             customer: self.customer.clone(),
+            firm: firm.into(),
             gives: quote.received,
             duration_ms: millis(LEASE_TIME),
         });
@@ -90,7 +91,7 @@ impl Desk {
             Decision::Refused(_) => {
                 Err(ErrorCode::NoQuote.because("it cannot make a trade of that size now"))
             }
-            Decision::Blocked | Decision::Payment(_) => {
+            Decision::Blocked | Decision::Payment(_) | Decision::Reserved(_) => {
                 Err(ErrorCode::FundsInUse.because("its outputs are in use"))
             }
         }
@@ -127,7 +128,7 @@ impl Desk {
         match self.intake.decide(order, PATIENCE).await? {
             Decision::Payment(_) => Ok(()),
             Decision::Refused(error) => Err(error),
-            Decision::Blocked | Decision::Leased(_) => {
+            Decision::Blocked | Decision::Leased(_) | Decision::Reserved(_) => {
                 Err(ErrorCode::TryLater.because("it has not seen the inputs"))
             }
         }

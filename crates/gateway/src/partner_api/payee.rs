@@ -1,12 +1,14 @@
 //! The part of the payee's firm: saying who a payee is, and accepting or declining a remittance before it is paid.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde_json::json;
 use trellis_client::api::Address;
 
 use crate::books::{AnnouncementRow, Books, CustomerRow};
 use crate::clock::now_ms;
+use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Payee, check_details};
 use crate::partners::Announcement;
@@ -15,25 +17,30 @@ use crate::webhooks::Webhooks;
 pub struct Payees {
     books: Arc<Books>,
     required_details: Vec<String>,
+    unpaid_payees_per_day: u32,
     webhooks: Option<Arc<Webhooks>>,
+    /// The last minute in which it warned of a partner over that limit.
+    warned: AtomicU64,
 }
 
 impl Payees {
     pub fn new(
         books: Arc<Books>,
-        required_details: Vec<String>,
+        settings: &Remittances,
         webhooks: Option<Arc<Webhooks>>,
     ) -> Payees {
         Payees {
             books,
-            required_details,
+            required_details: settings.required_details.clone(),
+            unpaid_payees_per_day: settings.limits.unpaid_payees_per_day,
             webhooks,
+            warned: AtomicU64::new(0),
         }
     }
 
-    pub(super) async fn look_up(&self, payee: &str) -> Result<Payee, ApiError> {
+    pub(super) async fn look_up(&self, firm: &str, payee: &str) -> Result<Payee, ApiError> {
         Ok(Payee {
-            name: self.find(payee).await?.name,
+            name: self.find(firm, payee).await?.name,
         })
     }
 
@@ -48,7 +55,7 @@ impl Payees {
         if announcement.expires_ms > now_ms() + 2 * self.books.lifetime_ms() {
             return Err(ErrorCode::BadRequest.because("no payment can expire that late"));
         }
-        let customer = self.find(&announcement.payee).await?;
+        let customer = self.find(firm, &announcement.payee).await?;
         if let Some(missing) = self
             .required_details
             .iter()
@@ -73,6 +80,7 @@ impl Payees {
         let row = AnnouncementRow {
             reference,
             firm: firm.into(),
+            payer: announcement.payer,
             customer: customer.id,
             asset: received.asset,
             amount: received.units,
@@ -84,8 +92,28 @@ impl Payees {
         Ok(customer.address)
     }
 
-    async fn find(&self, payee: &str) -> Result<CustomerRow, ApiError> {
-        match self.books.customer(payee).await? {
+    async fn find(&self, firm: &str, payee: &str) -> Result<CustomerRow, ApiError> {
+        let (customer, now_ms) = (self.books.customer(payee).await?, now_ms());
+        let (id, most) = (
+            customer.as_ref().map(|row| row.id.as_str()),
+            self.unpaid_payees_per_day,
+        );
+        if !self
+            .books
+            .record_inquiry(firm, payee, id, most, now_ms)
+            .await?
+        {
+            let minute = now_ms / 60_000;
+            if self.warned.swap(minute, Ordering::Relaxed) != minute {
+                tracing::warn!(
+                    firm,
+                    "a partner has reached unpaid_payees_per_day; see the view `disclosures`"
+                );
+            }
+            return Err(ErrorCode::TryLater
+                .because("this firm has asked about too many payees that it has not paid"));
+        }
+        match customer {
             None => Err(ErrorCode::UnknownPayee.because(format!("it has no customer {payee}"))),
             Some(customer) if customer.accepts_remittances == 0 => {
                 Err(ErrorCode::Declined.because(format!("{payee} takes no remittances")))

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Payment};
 
-use super::identity::{Context, Envelope, Identity, Impostor};
+use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
 use super::messages::{Announcement, DeskQuote, PATH, Request};
+use super::privacy::{Conversation, EncryptionKey, Unreadable};
 use crate::books::DeskLeg;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
@@ -40,6 +42,8 @@ struct Partner {
     urls: Vec<String>,
     /// The URL that last answered.
     favourite: AtomicUsize,
+    /// The key that it last gave, with the certificate under which it did.
+    key: Mutex<Option<(EncryptionKey, Certificate)>>,
 }
 
 pub struct Partners {
@@ -62,6 +66,7 @@ impl Partners {
                 .map(|url| format!("{}{PATH}", url.trim_end_matches('/')))
                 .collect(),
             favourite: AtomicUsize::new(0),
+            key: Mutex::default(),
         };
         let firms = urls
             .iter()
@@ -80,13 +85,8 @@ impl Partners {
     }
 
     pub async fn look_up(&self, firm: &str, payee: &str) -> Result<Payee, ApiError> {
-        self.ask(
-            firm,
-            &Request::LookUp {
-                payee: payee.into(),
-            },
-        )
-        .await
+        let payee = payee.into();
+        self.ask_privately(firm, &Request::LookUp { payee }).await
     }
 
     pub async fn announce(
@@ -94,7 +94,8 @@ impl Partners {
         firm: &str,
         announcement: Announcement,
     ) -> Result<Address, ApiError> {
-        self.ask(firm, &Request::Announce(announcement)).await
+        self.ask_privately(firm, &Request::Announce(announcement))
+            .await
     }
 
     pub async fn quote(
@@ -141,11 +142,57 @@ impl Partners {
         .await
     }
 
-    /// Tries each of the firm's gateways once.
-    async fn ask<T: DeserializeOwned>(&self, firm: &str, request: &Request) -> Result<T, ApiError> {
-        let partner = self.firms.get(firm).ok_or_else(|| {
+    async fn ask_privately<T: DeserializeOwned>(
+        &self,
+        firm: &str,
+        request: &Request,
+    ) -> Result<T, ApiError> {
+        let unreadable = |error: Unreadable| unavailable(firm, &error.to_string());
+        let mut conversation =
+            Conversation::ask(self.own_firm(), self.key_of(firm).await?).map_err(unreadable)?;
+        let request = Request::Private(conversation.write(request).map_err(unreadable)?);
+        let reply: Result<String, _> = self.ask(firm, &request).await;
+        if reply.is_err() {
+            // It may have a new seed.
+            self.partner(firm)?.key.lock().take();
+        }
+        let reply: Result<T, ApiError> = conversation.read(&reply?).map_err(unreadable)?;
+        reply.map_err(|error| as_ours(firm, &error))
+    }
+
+    /// A key is used no longer than its certificate holds, so revoking a stolen gateway also ends its reading.
+    async fn key_of(&self, firm: &str) -> Result<EncryptionKey, ApiError> {
+        let kept = &self.partner(firm)?.key;
+        let known = kept.lock().clone();
+        if let Some((key, certificate)) = known
+            && self
+                .identity
+                .accepts(&certificate, self.feed.roster().map(), now_ms())
+        {
+            return Ok(key);
+        }
+        let (key, certificate) = self.exchange(firm, &Request::Key).await?;
+        *kept.lock() = Some((key, certificate));
+        Ok(key)
+    }
+
+    fn partner(&self, firm: &str) -> Result<&Partner, ApiError> {
+        self.firms.get(firm).ok_or_else(|| {
             ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
-        })?;
+        })
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, firm: &str, request: &Request) -> Result<T, ApiError> {
+        Ok(self.exchange(firm, request).await?.0)
+    }
+
+    /// Tries each of the firm's gateways once. The reply comes with the certificate of the one that signed it.
+    async fn exchange<T: DeserializeOwned>(
+        &self,
+        firm: &str,
+        request: &Request,
+    ) -> Result<(T, Certificate), ApiError> {
+        let partner = self.partner(firm)?;
         let envelope = self
             .identity
             .seal(Context::RequestTo(firm), request, now_ms());
@@ -155,9 +202,9 @@ impl Partners {
         );
         for place in (first..partner.urls.len()).chain(0..first) {
             match self.post(&partner.urls[place], firm, &envelope).await {
-                Ok(reply) => {
+                Ok((reply, certificate)) => {
                     partner.favourite.store(place, Ordering::Relaxed);
-                    return reply.map_err(|error| as_ours(firm, &error));
+                    return Ok((reply.map_err(|error| as_ours(firm, &error))?, certificate));
                 }
                 Err(error) => trouble = error.to_string(),
             }
@@ -171,7 +218,7 @@ impl Partners {
         url: &str,
         firm: &str,
         request: &Envelope,
-    ) -> Result<Result<T, ApiError>, NoReply> {
+    ) -> Result<(Result<T, ApiError>, Certificate), NoReply> {
         let post = self.http.post(url).header(CONTENT_TYPE, "application/json");
         let (mut response, mut body) = (
             post.body(serde_json::to_vec(request)?).send().await?,
@@ -196,7 +243,7 @@ impl Partners {
         if reply.certificate.firm != firm {
             return Err(NoReply::OtherFirm(reply.certificate.firm));
         }
-        Ok(serde_json::from_str(&reply.message)?)
+        Ok((serde_json::from_str(&reply.message)?, reply.certificate))
     }
 }
 

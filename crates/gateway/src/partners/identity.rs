@@ -112,6 +112,10 @@ impl Identity {
         &self.certificate.firm
     }
 
+    pub fn accepts(&self, certificate: &Certificate, map: &TrustMap, now_ms: u64) -> bool {
+        certificate.check(&self.network, map, now_ms).is_ok()
+    }
+
     pub fn seal(&self, context: Context, message: &impl Serialize, now_ms: u64) -> Envelope {
         let message = serde_json::to_string(message).expect("a message has only strings for keys");
         let signature = self

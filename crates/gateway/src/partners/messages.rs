@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
+use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Domain, Hash, Payment};
 
 use crate::error::{ApiError, ErrorCode};
@@ -18,6 +19,10 @@ const REFERENCE: Domain = Domain::new("trellis/remittance");
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
+    /// Gets the `EncryptionKey` for private requests.
+    Key,
+    /// Another request, encrypted. It gets that request's reply, encrypted too. See [`super::privacy`].
+    Private(String),
     /// Gets a `Payee`.
     LookUp { payee: String },
     /// Gets the payee's `Address`.
@@ -34,6 +39,8 @@ pub enum Request {
 pub struct Announcement {
     /// Random.
     pub nonce: Hash,
+    /// The sender's address. The desk learns the reference too, and could otherwise pay in the sender's name.
+    pub payer: Address,
     /// An id or a phone number.
     pub payee: String,
     pub received: Money,

@@ -5,7 +5,7 @@
 //! | asks for a quote | the desk | names a price and an expiry, and stores nothing |
 //! | announces the remittance | the payee's firm | declines, or stores the details and names the payee's address |
 //! | asks for a lease | the desk | names the outputs that it will give, and sets them aside for a few seconds |
-//! | signs, commits, and asks to settle | the desk | checks the trade, signs last, commits, and submits the payment |
+//! | signs, commits, and asks to settle | the desk | checks that its part is as leased, signs last, commits, and submits the payment |
 //!
 //! Nobody reports back: each of the three learns the outcome from the ledger. The desk signs last, so a sender that dies
 //! ties up the desk's money only until the lease lapses.
@@ -13,7 +13,9 @@
 mod client;
 mod identity;
 mod messages;
+mod privacy;
 
 pub use self::client::Partners;
 pub use self::identity::{Certificate, Context, Envelope, Identity};
 pub use self::messages::{Announcement, DeskQuote, LEASE_TIME, PATH, Request};
+pub use self::privacy::{Conversation, DecryptionKey, Unreadable};

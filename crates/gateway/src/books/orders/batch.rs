@@ -1,20 +1,22 @@
 //! Deciding a batch of orders in memory, each in the light of those before it.
 
+mod desk;
+
 use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
-use trellis_client::api::Amount;
-use trellis_ledger::{Output, Payment, PaymentBuilder, PublicKey, Signature};
+use trellis_ledger::{AssetId, Output, Payment, PaymentBuilder, PublicKey, Signature};
 
+use super::leases::{Leases, must_be_free};
 use super::order::{
-    Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Precedent, Recipient,
+    Claim, Countersign, Decision, Lease, Order, Pay, Precedent, Recipient, Reservation, Reserve,
 };
-use crate::books::coins::{Account, Coins, Selection};
+use crate::books::coins::{Account, Coins, Selection, Shortage};
 use crate::books::rows::*;
 use crate::books::{Books, Standing};
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{PaymentKind, PaymentStatus, is_phone};
+use crate::model::{PaymentStatus, is_phone};
 use crate::money::Money;
 
 /// Why an order leads to no payment.
@@ -44,8 +46,9 @@ pub struct Batch<'a> {
     /// By id, and by phone number.
     customers: HashMap<String, CustomerRow>,
     coins: Coins,
-    /// Those of our outputs that partners have named as inputs.
+    /// The unspent outputs of the orders' reservations and leases.
     named: HashMap<u64, OutputRow>,
+    leases: Leases,
     writes: Writes,
 }
 
@@ -67,18 +70,14 @@ impl<'a> Batch<'a> {
     ) -> database::Result<Batch<'a>> {
         let customers = load_customers(session, orders).await?;
         let mut wanted = HashMap::<Account, u128>::new();
-        for (name, money) in orders.iter().filter_map(|order| spending(order)) {
+        for (name, asset, units) in orders.iter().filter_map(|order| spending(order)) {
             if let Some(customer) = customers.get(name) {
-                let account = Account {
-                    customer: customer.id.clone(),
-                    asset: money.asset,
-                };
-                *wanted.entry(account).or_default() += u128::from(money.units);
+                *wanted.entry(Account::new(&customer.id, asset)).or_default() += units;
             }
         }
-        let numbers = orders.iter().flat_map(|order| named_inputs(order));
-        let numbers =
-            Vec::from_iter(numbers.filter(|number| *number < standing.progress.output_count));
+        let leases = Leases::load(session, orders, now_ms).await?;
+        let reserved = orders.iter().flat_map(|order| reserved_inputs(order));
+        let numbers = Vec::from_iter(reserved.chain(leases.inputs()));
         let named: Vec<OutputRow> = session.select(OUTPUT_NUMBER, numbers).await?;
         Ok(Batch {
             books,
@@ -88,11 +87,20 @@ impl<'a> Batch<'a> {
             customers,
             coins: Coins::load(session, &wanted, now_ms).await?,
             named: named.into_iter().map(|row| (row.number, row)).collect(),
+            leases,
             writes: Writes::default(),
         })
     }
 
-    pub fn decide(&mut self, order: &Order, had_to_wait: bool) -> Decision {
+    pub fn decide(&mut self, order: &Order, mut had_to_wait: bool) -> Decision {
+        if let Order::Pay(Pay {
+            reservation: Some(reservation),
+            ..
+        }) = order
+        {
+            self.end_reservation(reservation);
+            had_to_wait |= reservation.had_to_wait;
+        }
         let precedent = self.precedents.get(order.payment_id());
         // A key that has been used gets its answer whatever state the books are in. Nothing new is decided on doubtful
         // books, not even a refusal: it would say that a key never paid, which they may have forgotten.
@@ -100,15 +108,22 @@ impl<'a> Batch<'a> {
             return Decision::Refused(error.clone());
         }
         let decided = match (order, precedent) {
-            (Order::Pay(Pay { claim, .. }) | Order::Refuse(claim, _), Some(precedent)) => {
-                Ok(precedent.answer(claim))
+            (
+                Order::Reserve(Reserve { claim, .. })
+                | Order::Pay(Pay { claim, .. })
+                | Order::Refuse(claim, _),
+                Some(precedent),
+            ) => Ok(precedent.answer(claim)),
+            (Order::Reserve(reserve), None) => {
+                let decided = self.reserve(reserve, had_to_wait);
+                self.remember(&reserve.claim, decided)
             }
-            (Order::Pay(pay), None) => match self.pay(pay, had_to_wait) {
-                Err(Stop::Refused(error)) if !error.retry => Ok(self.refuse(&pay.claim, &error)),
-                decided => decided,
-            },
+            (Order::Pay(pay), None) => {
+                let decided = self.pay(pay, had_to_wait);
+                self.remember(&pay.claim, decided)
+            }
             (Order::Refuse(claim, error), None) => Ok(self.refuse(claim, error)),
-            (Order::Lease(lease), None) => self.lease(lease, had_to_wait),
+            (Order::Lease(lease), None) => self.lease(lease),
             (Order::Countersign(order), None) => self.countersign(order),
             (Order::Countersign(order), Some(Precedent::Paid(row)))
                 if row.request_hash == order.claim.request_hash =>
@@ -141,7 +156,36 @@ impl<'a> Batch<'a> {
             .await?;
         session.insert("outbox", &outbox).await?;
         session.insert("refusals", &refusals).await?;
+        self.leases.write(session).await?;
         Ok(outbox)
+    }
+
+    fn reserve(&mut self, order: &Reserve, had_to_wait: bool) -> Result<Decision, Stop> {
+        let sender = self.customer(&order.from)?.clone();
+        let inputs = self.select(&sender.id, order.price)?.inputs;
+        let until_ms = self.now_ms + order.duration_ms;
+        self.hold(&inputs, None, until_ms);
+        Ok(Decision::Reserved(Box::new(Reservation {
+            sender,
+            inputs,
+            until_ms,
+            had_to_wait,
+        })))
+    }
+
+    fn end_reservation(&mut self, reservation: &Reservation) {
+        for number in &reservation.inputs {
+            if self.held_until_ms(number) == Some(reservation.until_ms) {
+                self.coins.restore(&self.named[number]);
+                self.hold(&[*number], None, 0);
+            }
+        }
+    }
+
+    /// For an output of a reservation or a lease. `None` if it has been spent.
+    fn held_until_ms(&self, number: &u64) -> Option<u64> {
+        let (row, hold) = (self.named.get(number)?, self.writes.holds.get(number));
+        Some(hold.map_or(row.held_until_ms, |hold| hold.held_until_ms))
     }
 
     fn pay(&mut self, order: &Pay, had_to_wait: bool) -> Result<Decision, Stop> {
@@ -185,81 +229,16 @@ impl<'a> Batch<'a> {
         Ok(self.record(row, signed, &selection.inputs, quote))
     }
 
-    fn lease(&mut self, order: &Lease, had_to_wait: bool) -> Result<Decision, Stop> {
-        let address = self.customer(&order.customer)?.address;
-        let selection = self.select(&order.customer, order.gives)?;
-        self.hold(&selection.inputs, None, self.now_ms + order.duration_ms);
-        let change = selection.change(address.0, had_to_wait);
-        Ok(Decision::Leased(DeskLeg {
-            quote: order.quote.clone(),
-            received: order.gives,
-            address,
-            inputs: selection.inputs,
-            change: change.iter().map(|output| Amount(output.amount)).collect(),
-        }))
-    }
-
-    /// Whether its lease has lapsed does not matter, as long as no other payment has been signed for the outputs.
-    fn countersign(&mut self, order: &Countersign) -> Result<Decision, Stop> {
-        let (payment, desk) = (
-            order.payment.view(),
-            self.customer(&order.customer)?.clone(),
-        );
-        let is_own = |number: &u64| {
-            self.named
-                .get(number)
-                .is_some_and(|row| row.customer == desk.id)
-        };
-        // No ledger could take the payment yet, and it would hold the desk's outputs until its expiry.
-        if payment
-            .inputs()
-            .any(|number| number >= self.standing.progress.output_count)
-        {
-            return Err(Stop::Blocked);
+    /// A final refusal stands for ever, like a payment.
+    fn remember(
+        &mut self,
+        claim: &Claim,
+        decided: Result<Decision, Stop>,
+    ) -> Result<Decision, Stop> {
+        match decided {
+            Err(Stop::Refused(error)) if !error.retry => Ok(self.refuse(claim, &error)),
+            decided => decided,
         }
-        let own = Vec::from_iter(payment.inputs().filter(is_own));
-        let is_signed_away = |number: &u64| {
-            let hold = self.writes.holds.get(number).map(|hold| hold.held_until_ms);
-            hold.unwrap_or(self.named[number].held_until_ms) == FOR_EVER
-        };
-        if own.iter().any(is_signed_away) {
-            return Err(ErrorCode::FundsInUse
-                .because("the lease lapsed, and another trade took its outputs")
-                .into());
-        }
-        let spent = Vec::from_iter(own.iter().map(|number| &self.named[number]));
-        check_trade(order, desk.address.0, &spent)?;
-        spent.iter().for_each(|row| self.coins.withdraw(row));
-
-        let ledger_payment = payment.id(&self.books.network);
-        let signature = self.books.keys.customer(&desk.id).sign(&ledger_payment);
-        // `check_trade` has found the desk to be the last signer.
-        let unsigned = &payment.bytes()[..payment.bytes().len() - signature.0.len()];
-        let signed = Payment::parse([unsigned, &signature.0].concat());
-        let row = PaymentRow {
-            id: order.claim.id.clone(),
-            idempotency_key: None,
-            request_hash: order.claim.request_hash,
-            kind: PaymentKind::Exchange,
-            status: PaymentStatus::Pending,
-            customer: desk.id,
-            asset: order.gives.asset,
-            amount: order.gives.units,
-            payee: payment.signers().next().unwrap_or_default().address(),
-            firm: Some(order.firm.clone()),
-            received_asset: order.gets.asset,
-            received_amount: order.gets.units,
-            ledger_payment,
-            created_ms: self.now_ms,
-            expires_ms: payment.expiry_ms(),
-            ledger: None,
-        };
-        Ok(self.record(
-            row,
-            signed.map_err(|error| ErrorCode::BadRequest.because(error))?,
-            &own,
-            None,
-        ))
     }
 
     fn refuse(&mut self, claim: &Claim, error: &ApiError) -> Decision {
@@ -317,10 +296,13 @@ impl<'a> Batch<'a> {
     }
 
     fn select(&mut self, customer: &str, price: Money) -> Result<Selection, Stop> {
-        self.coins.select(customer, price).map_err(|shortage| {
-            let refusal = shortage.refusal(&self.books.assets, customer, price);
-            refusal.map_or(Stop::Blocked, Stop::Refused)
-        })
+        let selected = self.coins.select(customer, price);
+        selected.map_err(|shortage| self.stop_for(&shortage, customer, price))
+    }
+
+    fn stop_for(&self, shortage: &Shortage, customer: &str, price: Money) -> Stop {
+        let refusal = shortage.refusal(&self.books.assets, customer, price);
+        refusal.map_or(Stop::Blocked, Stop::Refused)
     }
 }
 
@@ -363,45 +345,29 @@ fn draft(
     draft
 }
 
-/// Whether the payment changes the desk's balances by exactly what was quoted, and asks nothing else of its signature.
-/// That must be for the outputs in `spent` alone, so that it cannot spend one that the books lack.
-fn check_trade(order: &Countersign, desk: PublicKey, spent: &[&OutputRow]) -> Result<(), ApiError> {
-    let payment = order.payment.view();
-    let mut surplus = BTreeMap::from([
-        (order.gives.asset, i128::from(order.gives.units)),
-        (order.gets.asset, -i128::from(order.gets.units)),
-    ]);
-    for output in payment.outputs().filter(|output| output.owner == desk) {
-        *surplus.entry(output.asset).or_default() += i128::from(output.amount);
-    }
-    for row in spent {
-        *surplus.entry(row.asset).or_default() -= i128::from(row.amount);
-    }
-    let is_plain = payment.supply_changes().len() == 0
-        && payment.key_sets().is_empty()
-        && payment.signers().skip(1).eq([desk])
-        && payment
-            .inputs_of(desk)
-            .eq(spent.iter().map(|row| row.number));
-    if is_plain && surplus.values().all(|units| *units == 0) {
-        return Ok(());
-    }
-    Err(ErrorCode::BadRequest.because("the payment does not make the quoted trade"))
-}
-
-/// Who chooses outputs, and for how much.
-fn spending(order: &Order) -> Option<(&str, Money)> {
+/// Who chooses outputs, in which asset, and how many units must be free for it.
+fn spending(order: &Order) -> Option<(&str, AssetId, u128)> {
     match order {
-        Order::Pay(pay) => Some((&pay.from, pay.price)),
-        Order::Lease(lease) => Some((&lease.customer, lease.gives)),
-        Order::Refuse(..) | Order::Countersign(_) => None,
+        Order::Reserve(Reserve { from, price, .. }) | Order::Pay(Pay { from, price, .. }) => {
+            Some((from, price.asset, price.units.into()))
+        }
+        Order::Lease(Lease {
+            customer, gives, ..
+        })
+        | Order::Countersign(Countersign {
+            customer, gives, ..
+        }) => Some((customer, gives.asset, must_be_free(*gives))),
+        Order::Refuse(..) => None,
     }
 }
 
-fn named_inputs(order: &Order) -> Vec<u64> {
+fn reserved_inputs(order: &Order) -> &[u64] {
     match order {
-        Order::Countersign(order) => order.payment.view().inputs().collect(),
-        _ => Vec::new(),
+        Order::Pay(Pay {
+            reservation: Some(reservation),
+            ..
+        }) => &reservation.inputs,
+        _ => &[],
     }
 }
 
@@ -416,7 +382,8 @@ async fn load_customers(
                 ..
             },
         ) => vec![&pay.from, &pay.payee],
-        Order::Pay(Pay { from: customer, .. })
+        Order::Reserve(Reserve { from: customer, .. })
+        | Order::Pay(Pay { from: customer, .. })
         | Order::Lease(Lease { customer, .. })
         | Order::Countersign(Countersign { customer, .. }) => vec![customer],
         Order::Refuse(..) => vec![],

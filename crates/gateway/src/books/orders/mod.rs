@@ -5,17 +5,16 @@
 //! been committed together.
 
 mod batch;
+mod leases;
 mod order;
 
 use self::batch::Batch;
-pub use self::order::{Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient};
-use self::order::{Decided, Precedent};
+use self::order::Decided;
+pub use self::order::{
+    Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient, Reservation, Reserve,
+};
 use super::Books;
-use super::coins::{Account, Coins};
-use super::rows::{PAYMENT_ID, REFUSAL_ID};
 use crate::database::Result;
-use crate::error::ApiError;
-use crate::money::Money;
 
 impl Books {
     /// Each order comes with whether it has been blocked before. After an error, the decisions may or may not have been
@@ -34,45 +33,14 @@ impl Books {
         Ok(Decided { decisions, signed })
     }
 
-    /// Why the customer could not pay `price` now, unless it could or waiting may help. It takes no lock, and holds nothing.
-    pub async fn lack_of_funds(
-        &self,
-        customer: &str,
-        price: Money,
-        now_ms: u64,
-    ) -> Result<Option<ApiError>> {
-        // Books that are far behind may lack a deposit.
-        if let Err(error) = self.standing(now_ms).await?.readiness {
-            return Ok(Some(error));
-        }
-        let mut session = self.database.read().await?;
-        let account = Account {
-            customer: customer.into(),
-            asset: price.asset,
-        };
-        let mut coins = Coins::load(
-            &mut session,
-            &[(account, price.units.into())].into(),
-            now_ms,
-        )
-        .await?;
-        Ok(coins
-            .select(customer, price)
-            .err()
-            .and_then(|shortage| shortage.refusal(&self.assets, customer, price)))
-    }
-
-    /// What has been decided under the key, if anything. It takes no lock, so `None` is only a hint.
-    pub async fn precedent(&self, claim: &Claim) -> Result<Option<Decision>> {
-        let mut session = self.database.read().await?;
-        let found = match session.select(PAYMENT_ID, vec![&claim.id]).await?.pop() {
-            Some(row) => Some(Precedent::Paid(Box::new(row))),
-            None => session
-                .select(REFUSAL_ID, vec![&claim.id])
-                .await?
-                .pop()
-                .map(Precedent::Refused),
-        };
-        Ok(found.map(|precedent| precedent.answer(claim)))
+    /// Frees the outputs of a reservation that will lead to no payment, unless another has taken them since it lapsed.
+    pub async fn release(&self, reservation: &Reservation) -> Result<()> {
+        let hold =
+            |number| serde_json::json!({ "number": number, "held_until_ms": reservation.until_ms });
+        let holds = Vec::from_iter(reservation.inputs.iter().map(hold));
+        let sql = "UPDATE outputs SET held_until_ms = 0
+            FROM given WHERE outputs.number = given.number AND outputs.held_until_ms = given.held_until_ms";
+        let mut session = self.database.write().await?;
+        session.execute_given("outputs", &holds, sql).await
     }
 }

@@ -5,7 +5,7 @@ use trellis_client::api::{Address, Amount};
 use trellis_ledger::{AssetId, Hash, Output, Payment, PublicKey};
 
 use crate::books::coins::{MAX_CHANGE_OUTPUTS, MAX_INPUTS};
-use crate::books::rows::{OutboxRow, PaymentRow, RefusalRow};
+use crate::books::rows::{CustomerRow, OutboxRow, PaymentRow, RefusalRow};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::PaymentKind;
 use crate::money::Money;
@@ -21,11 +21,32 @@ pub struct Claim {
 
 #[derive(Clone, Debug)]
 pub enum Order {
+    Reserve(Reserve),
     Pay(Pay),
     /// Records that a request was refused, so that a delayed copy of it cannot pay after the client was told so.
     Refuse(Claim, ApiError),
     Lease(Lease),
     Countersign(Countersign),
+}
+
+/// Sets a sender's outputs aside before any partner hears of the remittance. Otherwise one cent would be enough to start
+/// any number of remittances at once, each of which would tie up some of the desk's money.
+#[derive(Clone, Debug)]
+pub struct Reserve {
+    pub claim: Claim,
+    /// A customer's id or phone number.
+    pub from: String,
+    pub price: Money,
+    pub duration_ms: u64,
+}
+
+/// Like a lease, it can simply lapse. Its outputs are still its own if they are held until exactly `until_ms`.
+#[derive(Clone, Debug)]
+pub struct Reservation {
+    pub sender: CustomerRow,
+    pub(super) inputs: Vec<u64>,
+    pub(super) until_ms: u64,
+    pub(super) had_to_wait: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +63,7 @@ pub struct Pay {
     pub reference: Vec<u8>,
     pub expires_ms: u64,
     pub exchange: Option<DeskLeg>,
+    pub reservation: Option<Box<Reservation>>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,11 +93,12 @@ pub struct Lease {
     pub payment: String,
     pub quote: String,
     pub customer: String,
+    pub firm: String,
     pub gives: Money,
     pub duration_ms: u64,
 }
 
-/// Adds the desk's signature to a payment that its sender has signed, if it makes exactly the quoted trade.
+/// Adds the desk's signature to a payment that its sender has signed, if the desk's part is exactly the one leased.
 #[derive(Clone, Debug)]
 pub struct Countersign {
     pub claim: Claim,
@@ -90,6 +113,7 @@ pub struct Countersign {
 pub enum Decision {
     /// The payment under the order's key: a new one, or the one made before.
     Payment(Box<PaymentRow>),
+    Reserved(Box<Reservation>),
     Leased(DeskLeg),
     Refused(ApiError),
     /// Nothing was decided. The order may succeed once more ledgers have been posted.
@@ -107,7 +131,8 @@ impl Order {
     /// The id of the payment that it is about.
     pub(super) fn payment_id(&self) -> &str {
         match self {
-            Order::Pay(Pay { claim, .. })
+            Order::Reserve(Reserve { claim, .. })
+            | Order::Pay(Pay { claim, .. })
             | Order::Refuse(claim, _)
             | Order::Countersign(Countersign { claim, .. }) => &claim.id,
             Order::Lease(lease) => &lease.payment,

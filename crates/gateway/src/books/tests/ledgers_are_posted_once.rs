@@ -90,6 +90,7 @@ async fn only_the_announced_amount_is_a_remittance_and_only_once() {
     let announcement = AnnouncementRow {
         reference: "07".into(),
         firm: "east".into(),
+        payer: trellis_client::api::Address(stranger().public()),
         customer: "ann".into(),
         asset: USD,
         amount: 5,

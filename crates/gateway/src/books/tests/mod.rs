@@ -4,8 +4,10 @@
 mod amounts_are_exact;
 mod ledgers_are_posted_once;
 mod partners_cannot_cheat;
+mod people_are_protected;
 mod restored_books_do_no_harm;
 mod signatures_give_nothing_away;
+mod the_desk_is_shared;
 
 use std::sync::Arc;
 
@@ -23,6 +25,16 @@ use crate::money::Money;
 const USD: AssetId = 0;
 const KES: AssetId = 1;
 const EXPIRY_MS: u64 = 60_000;
+const LEASE_MS: u64 = 5_000;
+/// The usual trade, as the desk sees it.
+const GETS: Money = Money {
+    asset: USD,
+    units: 1,
+};
+const GIVES: Money = Money {
+    asset: KES,
+    units: 100,
+};
 
 struct Fixture {
     books: Books,
@@ -65,6 +77,40 @@ fn pay(key: &str, units: u64) -> Pay {
         reference: Vec::new(),
         expires_ms: EXPIRY_MS,
         exchange: None,
+        reservation: None,
+    }
+}
+
+/// The stranger pays with output 1, and keeps to the desk's leg.
+fn trade(leg: &DeskLeg) -> PaymentBuilder {
+    let (sender, desk) = (stranger().public(), leg.address.0);
+    let mut outputs = vec![
+        output(sender, KES, leg.received.units),
+        output(desk, USD, 1),
+    ];
+    outputs.extend(leg.change.iter().map(|amount| output(desk, KES, amount.0)));
+    PaymentBuilder {
+        expiry_ms: EXPIRY_MS,
+        inputs: [&[1], &leg.inputs[..]].concat(),
+        outputs,
+        signers: vec![sender, desk],
+        spans: vec![0..1, 1..1 + leg.inputs.len() as u8],
+        ..Default::default()
+    }
+}
+
+/// From the stranger, whose firm is east.
+fn announcement(customer: &str, money: Money) -> AnnouncementRow {
+    AnnouncementRow {
+        reference: hex::encode(b"reference"),
+        firm: "east".into(),
+        payer: trellis_client::api::Address(stranger().public()),
+        customer: customer.into(),
+        asset: money.asset,
+        amount: money.units,
+        details: "{}".into(),
+        expires_ms: EXPIRY_MS,
+        ledger: None,
     }
 }
 
@@ -195,6 +241,48 @@ impl Fixture {
             .unwrap();
         self.signed = decided.signed.pop().map(|row| row.signed);
         decided.decisions.remove(0)
+    }
+
+    /// For `gives`, from the customer `desk`. It is `None` if the partner must wait.
+    async fn lease(
+        &mut self,
+        desk: &str,
+        firm: &str,
+        quote: &str,
+        gives: Money,
+    ) -> Option<DeskLeg> {
+        let lease = Lease {
+            payment: quote.into(),
+            quote: quote.into(),
+            customer: desk.into(),
+            firm: firm.into(),
+            gives,
+            duration_ms: LEASE_MS,
+        };
+        match self.decide(Order::Lease(lease)).await {
+            Decision::Leased(leg) => Some(leg),
+            Decision::Blocked => None,
+            other => panic!("neither leased nor blocked: {other:?}"),
+        }
+    }
+
+    /// East asks the customer `desk` to sign a trade of `GIVES` for `GETS`.
+    async fn countersign(&mut self, desk: &str, quote: &str, draft: &PaymentBuilder) -> Decision {
+        let id = draft.id(&self.books.network).unwrap();
+        let mut signatures = vec![stranger().sign(&id)];
+        signatures.resize(draft.signers.len(), trellis_ledger::Signature([0; 64]));
+        let order = Countersign {
+            claim: Claim {
+                request_hash: id,
+                ..claim(quote)
+            },
+            customer: desk.into(),
+            firm: "east".into(),
+            gives: GIVES,
+            gets: GETS,
+            payment: draft.with_signatures(&signatures).unwrap(),
+        };
+        self.decide(Order::Countersign(order)).await
     }
 
     /// Oldest first.

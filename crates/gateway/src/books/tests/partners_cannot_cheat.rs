@@ -1,48 +1,7 @@
 use trellis_client::api::Address;
-use trellis_ledger::{Rejection, Signature};
+use trellis_ledger::Rejection;
 
 use super::*;
-
-const GETS: Money = Money {
-    asset: USD,
-    units: 1,
-};
-const GIVES: Money = Money {
-    asset: KES,
-    units: 100,
-};
-
-/// The stranger pays with output 1. `change` goes back to the desk.
-fn trade(desk: PublicKey, inputs: &[u64], taken: u64, change: &[u64]) -> PaymentBuilder {
-    let sender = stranger().public();
-    let mut outputs = vec![output(sender, KES, taken), output(desk, USD, 1)];
-    outputs.extend(change.iter().map(|amount| output(desk, KES, *amount)));
-    PaymentBuilder {
-        expiry_ms: EXPIRY_MS,
-        inputs: [&[1], inputs].concat(),
-        outputs,
-        signers: vec![sender, desk],
-        spans: vec![0..1, 1..1 + inputs.len() as u8],
-        ..Default::default()
-    }
-}
-
-async fn countersign(fixture: &mut Fixture, desk: &str, draft: &PaymentBuilder) {
-    let id = draft.id(&fixture.books.network).unwrap();
-    let signatures = [stranger().sign(&id), Signature([0; 64])];
-    let order = Countersign {
-        claim: Claim {
-            request_hash: id,
-            ..claim("quote")
-        },
-        customer: desk.into(),
-        firm: "east".into(),
-        gives: GIVES,
-        gets: GETS,
-        payment: draft.with_signatures(&signatures).unwrap(),
-    };
-    fixture.decide(Order::Countersign(order)).await;
-}
 
 /// What a ledger would say of the payment that was last signed, if its inputs were `inputs` and the thief signed too.
 fn verdict(fixture: &Fixture, inputs: &[Output]) -> std::result::Result<(), Rejection> {
@@ -64,8 +23,17 @@ async fn with_an_uncredited_output() -> Fixture {
 async fn a_desk_does_not_sign_away_an_output_that_its_books_lack() {
     let mut fixture = with_an_uncredited_output().await;
     fixture.deposit("late", KES, &[1_000]).await;
-    let theft = trade(fixture.address("late"), &[10, 11], 1_000_100, &[900]);
-    countersign(&mut fixture, "late", &theft).await;
+    let leg = fixture.lease("late", "east", "quote", GIVES).await.unwrap();
+    let received = Money {
+        units: 1_000_100,
+        ..GIVES
+    };
+    let theft = trade(&DeskLeg {
+        inputs: vec![10, 11],
+        received,
+        ..leg
+    });
+    fixture.countersign("late", "quote", &theft).await;
     assert!(fixture.signed.is_none(), "it gave a million for one");
 
     // The thief passes the output off as its own. The desk cannot tell, but its signature is not for that one.
@@ -73,7 +41,7 @@ async fn a_desk_does_not_sign_away_an_output_that_its_books_lack() {
         spans: vec![0..2, 2..3],
         ..theft
     };
-    countersign(&mut fixture, "late", &theft).await;
+    fixture.countersign("late", "quote", &theft).await;
     let late = fixture.address("late");
     let inputs = [
         output(stranger().public(), USD, 1),
@@ -148,4 +116,42 @@ async fn a_sender_does_not_sign_away_outputs_that_a_desk_lists_as_its_own() {
         let inputs = [output(ann, USD, 10), output(owner, KES, 100)];
         assert_eq!(verdict(&fixture, &inputs), expected, "{key}");
     }
+}
+
+#[tokio::test]
+async fn the_price_of_a_trade_is_not_also_a_remittance() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("desk", KES, &[1_000]).await;
+    fixture
+        .books
+        .announce(&announcement("desk", GETS))
+        .await
+        .unwrap();
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    let draft = PaymentBuilder {
+        reference: b"reference".into(),
+        ..trade(&leg)
+    };
+    fixture.countersign("desk", "quote", &draft).await;
+    fixture.post(10, &[fixture.signed.clone().unwrap()]).await;
+    assert_eq!(
+        fixture.history("desk").await,
+        ["Deposit 1000", "Exchange 1", "Exchange -100"]
+    );
+}
+
+#[tokio::test]
+async fn a_credit_from_anyone_but_the_announced_payer_is_a_deposit() {
+    let mut fixture = Fixture::new().await;
+    let payer = Address(SecretKey::from_seed([8; 32]).public());
+    let announced = AnnouncementRow {
+        payer,
+        ..announcement("ann", GIVES)
+    };
+    fixture.books.announce(&announced).await.unwrap();
+    let paid = [output(fixture.address("ann"), KES, 100)];
+    fixture
+        .post(10, &[fixture.payment(&[0], &paid, b"reference")])
+        .await;
+    assert_eq!(fixture.history("ann").await, ["Deposit 100"]);
 }

@@ -44,6 +44,7 @@ async fn a_credit_keeps_its_webhook_id_in_books_restored_from_before_its_announc
             let announced = AnnouncementRow {
                 reference: hex::encode(b"reference"),
                 firm: "east".into(),
+                payer: trellis_client::api::Address(stranger().public()),
                 customer: "ann".into(),
                 asset: KES,
                 amount: 100,

@@ -1,53 +1,15 @@
-use trellis_ledger::{Signature, SupplyChange};
+use trellis_ledger::SupplyChange;
 
 use super::*;
 
-const GETS: Money = Money {
-    asset: USD,
-    units: 1,
-};
-const GIVES: Money = Money {
-    asset: KES,
-    units: 100,
-};
-
-/// The desk has outputs 10 and 11 of 1,000 KES, and 12 of 50 USD. This trade uses 10, and is as quoted.
+/// The desk has outputs 10 of 1,000 KES, 11 of 2,000 KES and 12 of 50 USD. This trade uses 10, and is as leased.
 async fn desk_and_trade() -> (Fixture, PaymentBuilder) {
     let mut fixture = Fixture::new().await;
-    fixture.deposit("desk", KES, &[1_000, 1_000]).await;
+    fixture.deposit("desk", KES, &[1_000, 2_000]).await;
     fixture.deposit("desk", USD, &[50]).await;
-    let (sender, desk) = (stranger().public(), fixture.address("desk"));
-    let trade = PaymentBuilder {
-        expiry_ms: EXPIRY_MS,
-        inputs: vec![1, 10],
-        outputs: vec![
-            output(sender, KES, 100),
-            output(desk, USD, 1),
-            output(desk, KES, 900),
-        ],
-        signers: vec![sender, desk],
-        spans: vec![0..1, 1..2],
-        ..Default::default()
-    };
-    (fixture, trade)
-}
-
-async fn countersign(fixture: &mut Fixture, quote: &str, draft: &PaymentBuilder) -> Decision {
-    let id = draft.id(&fixture.books.network).unwrap();
-    let mut signatures = vec![stranger().sign(&id)];
-    signatures.resize(draft.signers.len(), Signature([0; 64]));
-    let order = Countersign {
-        claim: Claim {
-            request_hash: id,
-            ..claim(quote)
-        },
-        customer: "desk".into(),
-        firm: "east".into(),
-        gives: GIVES,
-        gets: GETS,
-        payment: draft.with_signatures(&signatures).unwrap(),
-    };
-    fixture.decide(Order::Countersign(order)).await
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    assert_eq!(leg.inputs, [10]);
+    (fixture, trade(&leg))
 }
 
 #[tokio::test]
@@ -55,8 +17,8 @@ async fn a_desk_signs_only_the_quoted_trade() {
     let (mut fixture, trade) = desk_and_trade().await;
     let cheats: [fn(&mut PaymentBuilder); 9] = [
         |draft| draft.spans[1] = 0..2,
-        |draft| draft.inputs.push(11),
-        |draft| draft.inputs.push(12),
+        |draft| (draft.inputs, draft.spans[1]) = (vec![1, 10, 11], 1..3),
+        |draft| (draft.inputs, draft.spans[1]) = (vec![1, 10, 12], 1..3),
         |draft| draft.outputs[2].amount -= 1,
         |draft| draft.outputs[1].asset = KES,
         |draft| draft.outputs[1].owner = stranger().public(),
@@ -78,7 +40,7 @@ async fn a_desk_signs_only_the_quoted_trade() {
         let mut draft = trade.clone();
         cheat(&mut draft);
         assert_eq!(
-            refusal(countersign(&mut fixture, "quote", &draft).await),
+            refusal(fixture.countersign("desk", "quote", &draft).await),
             ErrorCode::BadRequest
         );
         assert_eq!(fixture.signed, None);
@@ -89,11 +51,11 @@ async fn a_desk_signs_only_the_quoted_trade() {
         ..trade.clone()
     };
     assert!(matches!(
-        countersign(&mut fixture, "quote", &ahead).await,
+        fixture.countersign("desk", "quote", &ahead).await,
         Decision::Blocked
     ));
 
-    countersign(&mut fixture, "quote", &trade).await;
+    fixture.countersign("desk", "quote", &trade).await;
     let signed = fixture.signed.clone().unwrap();
     assert!(
         signed
@@ -105,9 +67,15 @@ async fn a_desk_signs_only_the_quoted_trade() {
 #[tokio::test]
 async fn a_quote_and_an_output_each_serve_one_trade() {
     let (mut fixture, trade) = desk_and_trade().await;
+    // Two quotes get the same output, one after the other.
+    for (time_ms, quote) in [(2 * LEASE_MS, "other"), (4 * LEASE_MS, "quote")] {
+        fixture.post(time_ms, &[]).await;
+        let leg = fixture.lease("desk", "east", quote, GIVES).await.unwrap();
+        assert_eq!(leg.inputs, [10]);
+    }
     for _ in 0..2 {
         assert!(matches!(
-            countersign(&mut fixture, "quote", &trade).await,
+            fixture.countersign("desk", "quote", &trade).await,
             Decision::Payment(_)
         ));
     }
@@ -116,7 +84,7 @@ async fn a_quote_and_an_output_each_serve_one_trade() {
         ..trade.clone()
     };
     assert_eq!(
-        refusal(countersign(&mut fixture, "quote", &other_output).await),
+        refusal(fixture.countersign("desk", "quote", &other_output).await),
         ErrorCode::QuoteUsed
     );
     let same_output = PaymentBuilder {
@@ -124,7 +92,7 @@ async fn a_quote_and_an_output_each_serve_one_trade() {
         ..trade
     };
     assert_eq!(
-        refusal(countersign(&mut fixture, "other", &same_output).await),
+        refusal(fixture.countersign("desk", "other", &same_output).await),
         ErrorCode::FundsInUse
     );
 }
@@ -139,6 +107,7 @@ async fn a_sender_that_vanishes_holds_a_desks_only_output_no_longer_than_the_lea
             payment,
             quote,
             customer: "desk".into(),
+            firm: "east".into(),
             gives: GIVES,
             duration_ms: 5_000,
         })

@@ -1,0 +1,68 @@
+//! What ledgers do to the things that were agreed with partners: announcements and leases.
+
+use trellis_ledger::{Header, PaymentView};
+
+use super::Posting;
+use crate::books::inquiries;
+use crate::books::rows::{EntryRow, LEASE_ID};
+use crate::database::{Result, Session};
+use crate::model::{EntryKind, PaymentKind};
+
+impl Posting<'_> {
+    /// A credit is a remittance only if it is exactly what was announced, from the announced payer, and only once. A
+    /// payee that signed beside the payer gave something in return, so what it got is the price of a trade.
+    pub(super) fn match_announcement(&mut self, entry: &mut EntryRow, payment: PaymentView) {
+        let Some(announced) = self.announcements.get_mut(&entry.reference) else {
+            return;
+        };
+        let (mut signers, keys) = (payment.signers(), &self.books.keys);
+        let is_as_announced = announced.customer == entry.customer
+            && signers.next() == Some(announced.payer.0)
+            && signers.all(|signer| signer != keys.customer(&entry.customer).public())
+            && announced.asset == entry.asset
+            && i128::from(announced.amount) == entry.amount
+            && entry.close_time_ms <= announced.expires_ms;
+        if is_as_announced && announced.ledger.is_none() {
+            announced.ledger = Some(entry.ledger);
+            (entry.kind, entry.firm) =
+                (EntryKind::RemittanceReceived, Some(announced.firm.clone()));
+        }
+    }
+
+    pub(super) async fn end_announcements(
+        &self,
+        session: &mut Session,
+        last: &Header,
+    ) -> Result<()> {
+        let paid = Vec::from_iter(
+            self.announcements
+                .values()
+                .filter(|row| row.ledger.is_some()),
+        );
+        let mark = "ON CONFLICT (reference) DO UPDATE SET ledger = excluded.ledger";
+        session.upsert("announcements", &paid, mark).await?;
+        inquiries::mark_paid(session, &paid).await?;
+        let forget = "DELETE FROM announcements WHERE ledger IS NULL AND expires_ms < $1";
+        session
+            .execute(forget, vec![last.close_time_ms.into()])
+            .await
+    }
+
+    /// A lease that has lapsed is kept for a late sender, until its quote must have expired.
+    pub(super) async fn end_leases(&self, session: &mut Session, last: &Header) -> Result<()> {
+        let trades = self
+            .settled
+            .iter()
+            .filter(|row| row.kind == PaymentKind::Exchange);
+        session
+            .delete(LEASE_ID, trades.map(|row| &row.id).collect())
+            .await?;
+        let long_ago_ms = last.close_time_ms.saturating_sub(self.books.lifetime_ms());
+        session
+            .execute(
+                "DELETE FROM leases WHERE until_ms < $1",
+                vec![long_ago_ms.into()],
+            )
+            .await
+    }
+}

@@ -1,0 +1,230 @@
+// Measures what a hostile partner or customer costs everyone else: the p99 of honest payments, and the gateways' memory.
+//
+//   node gateway/abuse.js [--seconds 15] [--dust 20000] [--sqlite] [ATTACK...]
+//
+// South is a desk and has customers of its own, north sends honest remittances through it, and west is hostile. Each attack is
+// compared with a quiet spell just before it. The exit code is 1 if a p99 more than doubles, or memory grows by 200 MB.
+
+import { createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { loadavg } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
+import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
+
+import { blake3 } from "@noble/hashes/blake3.js";
+import { bech32m } from "@scure/base";
+
+import { Firm, http } from "./firms.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+
+const [USD, KES] = [0, 1];
+/** Of each kind. Each pays again after a short pause. */
+const HONEST_PAYERS = 8;
+const NAMES = 10_000;
+
+const bytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+const u64 = (number) => Buffer.from(new BigUint64Array([BigInt(number)]).buffer);
+const text = (string) => bytes(u64(Buffer.byteLength(string)).subarray(0, 4), string);
+const keyOf = (address) => bech32m.decodeToBytes(address).bytes;
+const range = (length) => Array.from({ length }, (_, place) => place);
+
+/** A member firm with one key, for its gateway and its money. It speaks to the desk by hand. */
+class Rival {
+  constructor(setting) {
+    Object.assign(this, setting);
+    this.secret = createPrivateKey({ key: Buffer.from(`302e020100300506032b657004220420${this.seed}`, "hex"), format: "der", type: "pkcs8" });
+    this.key = createPublicKey(this.secret).export({ format: "der", type: "spki" }).subarray(-32);
+    this.address = bech32m.encodeFromBytes("trl", this.key);
+  }
+
+  sign(domain, ...parts) {
+    const key = Buffer.from(`trellis/${domain}`.padEnd(32, "\0"));
+    return sign(null, blake3(bytes(Buffer.from(this.network, "hex"), ...parts), { key }), this.secret);
+  }
+
+  seal(request) {
+    const [message, sent_ms] = [JSON.stringify(request), Date.now()];
+    const signature = this.sign("gateway-message", text("west"), [0], text("south"), u64(sent_ms), text(message)).toString("hex");
+    return { certificate: this.certificate, sent_ms, message, signature };
+  }
+
+  async send(envelope) {
+    const { body } = await http(`${this.desk}/partner/v1`, { method: "POST", body: envelope });
+    return body.certificate ? JSON.parse(body.message) : { Err: body };
+  }
+
+  async ask(request) {
+    return (await this.send(this.seal(request))).Ok;
+  }
+
+  quote() {
+    return this.ask({ quote: { price: { asset: USD, units: 1 }, payee_asset: KES } });
+  }
+
+  /** With a `desk`, the first input is the rival's, the rest are the desk's, and the desk's signature is left blank. */
+  payment(inputs, outputs, desk) {
+    const made = outputs.flatMap(([owner, asset, amount]) => [owner, [asset, 0], u64(amount)]);
+    const cosigner = desk ? [desk, [0, 1, 1, inputs.length]] : [];
+    const body = bytes([1, inputs.length, outputs.length, 0, desk ? 2 : 1, 0], u64(Date.now() + 8_000), ...inputs.map(u64), ...made, this.key, ...cosigner);
+    return bytes(body, this.sign("payment", body), desk ? Buffer.alloc(64) : []).toString("base64");
+  }
+
+  /** The request to settle a trade of one cent. */
+  trade(cent, { quote, address, inputs, received, change }) {
+    const desk = keyOf(address);
+    const outputs = [[this.key, KES, received.units], [desk, USD, 1], ...change.map((amount) => [desk, KES, amount])];
+    return { settle: { quote, payment: this.payment([cent, ...inputs], outputs, desk) } };
+  }
+
+  /** Returns the number of the first output. */
+  async pay(input, outputs) {
+    const body = { payment: this.payment([input], outputs) };
+    const ask = async () => (await http(`${this.node}/v1/payments?wait_ms=10000`, { method: "POST", body })).body.first_output;
+    return eventually("the rival's payment is confirmed", ask, 20_000);
+  }
+
+  /** Cuts its largest output of dollars into `count` of `amount`, and the rest. Returns the numbers of the first kind. */
+  async coins(count, amount) {
+    const [largest] = (await http(`${this.node}/v1/addresses/${this.address}/outputs/largest?asset=${USD}`)).body.outputs;
+    const rest = [this.key, USD, Number(largest.amount) - count * amount];
+    const first = await this.pay(largest.number, [...Array(count).fill([this.key, USD, amount]), rest]);
+    return range(count).map((place) => first + place);
+  }
+}
+
+/** Each goes on while `goesOn()`, and returns what it achieved. */
+const ATTACKS = {
+  /** Trades of one cent, which ask for the desk's change in 253 pieces, and failing that take it as offered. */
+  async crumbs(rival, goesOn) {
+    const done = { shredded: 0, fair: 0 };
+    const shred = async (cent) => {
+      const leg = await rival.ask({ lease: { quote: await rival.quote() } });
+      if (!leg) return;
+      const total = leg.change.reduce((sum, amount) => sum + Number(amount), 0);
+      const change = range(253).map((place) => Math.floor(total / 253) + (place < total % 253));
+      if ((await rival.ask(rival.trade(cent, { ...leg, change }))) === null) done.shredded++;
+      else if ((await rival.ask(rival.trade(cent, leg))) === null) done.fair++;
+    };
+    while (goesOn()) await Promise.all((await rival.coins(50, 1)).map(shred));
+    return done;
+  },
+  /** One lease sent again and again, and as many others as it can get. It completes none. */
+  async leases(rival, goesOn) {
+    const [once, replayed, fresh] = [rival.seal({ lease: { quote: await rival.quote() } }), new Set(), new Set()];
+    const replay = async () => replayed.add((await rival.send(once)).Ok?.inputs[0]);
+    const lease = async () => fresh.add((await rival.ask({ lease: { quote: await rival.quote() } }))?.inputs[0]);
+    await Promise.all(range(200).map(async (place) => { while (goesOn()) await (place % 4 ? lease : replay)(); }));
+    return { outputs_by_replay: replayed.size - replayed.has(undefined), outputs_by_new_quotes: fresh.size - fresh.has(undefined) };
+  },
+  /** A customer of the honest firm, with one cent at a time, sends a hundred remittances at once. */
+  async cent(rival, goesOn) {
+    const request = { from: "pest", firm: "north", to: "sink", amount: "0.01", asset: "USD", payee_asset: "KES" };
+    const send = () => {
+      const headers = { authorization: `Bearer ${rival.north.token}`, "idempotency-key": randomBytes(12).toString("hex") };
+      return http(`${rival.north.url}/v1/remittances`, { method: "POST", headers, body: request });
+    };
+    let cents = 0;
+    for (; goesOn(); cents++) {
+      await rival.pay((await rival.coins(1, 1))[0], [[keyOf(rival.north.pest), USD, 1]]);
+      await sleep(200);
+      await Promise.all(range(100).map(send));
+    }
+    return { cents };
+  },
+  /** 5,000 copies at a time of one trade that must wait, because it spends an output that does not exist yet. */
+  async intake(rival, goesOn) {
+    const once = rival.seal(rival.trade(2n ** 60n, await rival.ask({ lease: { quote: await rival.quote() } })));
+    let sent = 0;
+    const flood = async () => { for (; goesOn(); sent++) await rival.send(once).catch(() => {}); };
+    await Promise.all(range(5_000).map(flood));
+    return { sent };
+  },
+  async harvest(rival, goesOn) {
+    const [names, tried] = [new Set(), { count: 0 }];
+    const ask = async () => names.add((await rival.ask({ look_up: { payee: `c${tried.count++ % NAMES}` } }))?.name);
+    await Promise.all(range(32).map(async () => { while (goesOn()) await ask(); }));
+    return { asked: tried.count, names: names.size - names.has(undefined) };
+  },
+  /** Up to `--dust` outputs of one cent a second, to one of south's customers. */
+  async dust(rival, goesOn) {
+    let [outputs, worth] = [0, 254 * 10_000];
+    const [dust, coins] = [Array(254).fill([keyOf(rival.victim), USD, 1]), await rival.coins(Math.ceil(rival.dust / 254), worth)];
+    await Promise.all(coins.map(async (coin, place) => {
+      await sleep((1_000 * place) / coins.length);
+      for (let left = worth - 254; goesOn(); left -= 254, outputs += 254) [coin] = await Promise.all([rival.pay(coin, [[rival.key, USD, left], ...dust]), sleep(1_000)]);
+    }));
+    return { outputs };
+  },
+};
+
+/** The p99 in milliseconds of south's own payments, and of north's remittances through south's desk. */
+async function honestWaits({ north, south }, seconds) {
+  const measure = async (firm, path, request) => {
+    const [waits, end] = [[], Date.now() + 1_000 * seconds];
+    await Promise.all(range(HONEST_PAYERS).map(async (payer) => {
+      for (await sleep(Math.random() * 500); Date.now() < end; await sleep(Math.random() * 500)) {
+        const began = Date.now();
+        const { status } = await firm.settle(path, { from: `payer${payer}`, to: "sink", amount: "25", asset: "USD", ...request });
+        waits.push(status === "confirmed" ? Date.now() - began : Infinity);
+      }
+    }));
+    return Float64Array.from(waits).sort()[Math.ceil(0.99 * waits.length) - 1];
+  };
+  const [payments, remittances] = await Promise.all([measure(south, "/v1/payments"), measure(north, "/v1/remittances", { firm: "north", payee_asset: "KES" })]);
+  return { payments, remittances };
+}
+
+async function setUp(site, options) {
+  const network = await startNetwork(site);
+  const open = (name) => (options.sqlite ? sqliteFile(site, name) : startPostgres(site, `${name}-postgres`));
+  const north = new Firm(site, network, "north", await open("north"), { remittances: 'default_desk = "south"' });
+  const south = new Firm(site, network, "south", await open("south"), { remittances: 'desk_customer = "desk"' });
+  for (const firm of [north, south]) {
+    await firm.setUp([north, south, { name: "west", gateways: [] }]);
+    await Promise.all(["sink", "pest"].map((id) => firm.addCustomer(id)));
+    await Promise.all(range(HONEST_PAYERS).map((payer) => firm.addCustomer(`payer${payer}`, {}, { USD: "1000000" })));
+  }
+  await south.importCustomers(range(NAMES).map((number) => `c${number},,Name ${number}`));
+  for (const _ of range(10)) await south.addCustomer("desk", {}, { KES: "10000000" });
+  await south.call("PUT", "/v1/rates/USD/KES", { rate: "129.25" });
+
+  const setting = { seed: randomBytes(32).toString("hex"), network: network.hash, node: network.nodes.at(-1).api, desk: south.gateways[0].partnerUrl };
+  const [rival, file] = [new Rival(setting), join(site.folder, "rival.json")];
+  const whose = ["--network", network.hash, "--firm", "west", "--gateway-key", rival.key.toString("hex")];
+  await trellis("gateway", "certify", ...whose, "--key", join(network.dir, "admin/west.key"), "--out", file);
+  await network.wallet("issue", "mint", rival.address, "100000000", "USD");
+  setting.north = { url: north.gateways[0].url, token: north.token, pest: north.customers.get("pest") };
+  Object.assign(setting, { certificate: JSON.parse(readFileSync(file)), victim: south.customers.get("pest"), dust: +options.dust });
+  return { firms: { north, south }, setting };
+}
+
+async function measure(site, options, attacks) {
+  const [{ firms, setting }, seconds] = [await setUp(site, options), +options.seconds];
+  const pids = Object.values(firms).map(({ gateways }) => gateways[0].pid);
+  const megabytes = (field) => pids.map((pid) => readFileSync(`/proc/${pid}/status`, "utf8").match(`${field}:\\s+(\\d+)`)[1] / 1024);
+  for (const attack of attacks) {
+    const quiet = await honestWaits(firms, seconds);
+    // This sets the peak back to what is in use now.
+    for (const pid of pids) writeFileSync(`/proc/${pid}/clear_refs`, "5");
+    const before = megabytes("VmRSS");
+    const attacker = new Worker(new URL(import.meta.url), { workerData: { attack, setting, endMs: Date.now() + 1_000 * seconds } });
+    const [attacked, [achieved]] = await Promise.all([honestWaits(firms, seconds), once(attacker, "message")]);
+    await attacker.terminate();
+    const growth_mb = Math.round(Math.max(...megabytes("VmHWM").map((peak, place) => peak - before[place])));
+    const holds = growth_mb < 200 && Object.keys(quiet).every((kind) => attacked[kind] <= 2 * quiet[kind]);
+    console.log(JSON.stringify({ attack, holds, quiet_p99_ms: quiet, attacked_p99_ms: attacked, growth_mb, achieved, machine_load: loadavg()[0] }));
+    if (!holds) process.exitCode = 1;
+  }
+}
+
+if (isMainThread) {
+  const flags = { seconds: { type: "string", default: "15" }, dust: { type: "string", default: "20000" }, sqlite: { type: "boolean" } };
+  const { values, positionals } = parseArgs({ options: flags, allowPositionals: true });
+  const site = await Site.open();
+  await measure(site, values, positionals.length ? positionals : Object.keys(ATTACKS)).finally(() => site.close());
+} else {
+  parentPort.postMessage(await ATTACKS[workerData.attack](new Rival(workerData.setting), () => Date.now() < workerData.endMs));
+}
