@@ -34,4 +34,8 @@ pub trait Interceptor: Send + Sync {
     /// How long a message to this peer waits before it leaves. It never overtakes an earlier one of its channel.
     /// This may be called from within a [`Sender`], so it must take no lock that the other two hold.
     fn delay(&self, to: &PublicKey) -> Duration;
+
+    /// Stands in for a thin uplink. A connection has `waiting_bytes` to write, and is told how many of them may leave next,
+    /// and after how long. With `None` all leave at once.
+    fn pace(&self, waiting_bytes: usize) -> Option<(usize, Duration)>;
 }

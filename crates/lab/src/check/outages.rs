@@ -140,6 +140,8 @@ impl Timeline<'_> {
                 Action::Partition { one_way } => cuts.push((targets, one_way)),
                 Action::Lie(_) => liars = liars | targets,
                 Action::Lag { .. }
+                | Action::Starve { .. }
+                | Action::Throttle { .. }
                 | Action::Trust { .. }
                 | Action::Upgrade
                 | Action::Command(_) => {}

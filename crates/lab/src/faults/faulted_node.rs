@@ -112,6 +112,7 @@ impl FaultedNode {
         if paused != self.paused {
             process.set_paused(paused)?;
         }
+        process.set_share(schedule.share(self.node, at_s))?;
         (self.conditions, self.paused) = (conditions, paused);
         Ok(())
     }

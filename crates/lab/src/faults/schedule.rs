@@ -201,6 +201,15 @@ impl Schedule {
             .map(|episode| &episode.action)
     }
 
+    /// The share of its processors that the node is left with.
+    pub(super) fn share(&self, node: usize, at_s: f64) -> f64 {
+        let kept = self.actions_on(node, at_s).map(|action| match action {
+            Action::Starve { keep } => *keep,
+            _ => 1.0,
+        });
+        kept.product()
+    }
+
     /// Faults that overlap add up, except that a node tells only the later of two lies.
     pub(super) fn conditions(&self, node: usize, at_s: f64) -> Conditions {
         let mut conditions = Conditions::default();
@@ -218,9 +227,13 @@ impl Schedule {
                     conditions.lag_ms += delay_ms;
                     conditions.loss += (1.0 - conditions.loss) * loss;
                 }
+                Action::Throttle { mbit_s } => {
+                    conditions.mbit_s = Some(mbit_s.min(conditions.mbit_s.unwrap_or(mbit_s)))
+                }
                 Action::Lie(mode) => conditions.lie = Some(mode),
                 Action::Kill(_)
                 | Action::Pause
+                | Action::Starve { .. }
                 | Action::Trust { .. }
                 | Action::Upgrade
                 | Action::Command(_) => {}

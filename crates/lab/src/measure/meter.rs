@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use trellis_client::Client;
+
+use crate::columns::{self, Row};
 
 type Readings = BTreeMap<String, f64>;
 
@@ -26,6 +29,28 @@ pub struct Usage {
     pub first_disk_mb: f64,
     pub last_disk_mb: f64,
     pub samples: Vec<Sample>,
+    /// From peers, at each reading.
+    #[serde(with = "columns")]
+    pub received_messages: Vec<Count>,
+}
+
+/// How much a counter had grown by some time of the run.
+#[derive(Clone, Copy, Debug)]
+pub struct Count {
+    pub at_ms: u64,
+    pub count: u64,
+}
+
+impl Row<2> for Count {
+    const IS_RISING: [bool; 2] = [true, true];
+
+    fn to_numbers(&self) -> [u64; 2] {
+        [self.at_ms, self.count]
+    }
+
+    fn from_numbers([at_ms, count]: [u64; 2]) -> Count {
+        Count { at_ms, count }
+    }
 }
 
 /// A node's size at one moment.
@@ -81,7 +106,7 @@ impl Usage {
 impl Meter {
     /// What a process used between its last reading and its death is lost, so read often.
     pub async fn read(&mut self, pid: u32, client: &Client, at_s: f64) {
-        let is_first = self.pid.is_none();
+        let (is_first, began) = (self.pid.is_none(), Instant::now());
         if self.pid.replace(pid) != Some(pid) {
             self.last.clear();
         }
@@ -114,6 +139,10 @@ impl Meter {
                 || name.ends_with("_seconds_count")
         });
         self.note(metrics, is_first);
+        // A node that is short of processors may take long to answer.
+        let at_ms = ((at_s + began.elapsed().as_secs_f64()) * 1e3) as u64;
+        let count = self.usage.counted("received_messages") as u64;
+        self.usage.received_messages.push(Count { at_ms, count });
         let sent = self.usage.counted("sent_bytes");
         if let Some((before_s, before)) = self
             .sent

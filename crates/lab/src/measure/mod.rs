@@ -7,5 +7,5 @@ mod tally;
 
 pub use floor::signature_floor_us;
 pub use latencies::Latencies;
-pub use meter::{Meter, Sample, Usage, cpu_s, disk_mb};
+pub use meter::{Count, Meter, Sample, Usage, cpu_s, disk_mb};
 pub use tally::{Heard, PhaseTally, SLICE_S, TICK, Tally, Tick};

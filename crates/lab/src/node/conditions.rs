@@ -13,6 +13,8 @@ pub struct Conditions {
     pub lag_ms: u64,
     /// The share of its messages that never arrive.
     pub loss: f64,
+    /// Caps all that it sends, votes included.
+    pub mbit_s: Option<f64>,
     pub lie: Option<LieMode>,
     /// For the losses and the lies.
     pub seed: u64,

@@ -5,6 +5,7 @@
 
 mod conditions;
 mod process;
+mod ration;
 mod tuning;
 mod volatile_disk;
 mod weather;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::Conditions;
+use super::ration::Ration;
 
 /// How long a node has to stop by itself when it is asked to.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -27,7 +28,13 @@ pub struct Launch {
 }
 
 /// Killed when it is dropped.
-pub struct NodeProcess(Child);
+pub struct NodeProcess {
+    child: Child,
+    paused: bool,
+    /// The part of the time for which it may run, unless it is paused.
+    share: f64,
+    ration: Option<Ration>,
+}
 
 impl NodeProcess {
     /// With `volatile_disk`, killing it loses whatever it has not synced.
@@ -49,23 +56,29 @@ impl NodeProcess {
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
-            .stderr(log)
-            .spawn()
-            .map(NodeProcess)
+            .stderr(log);
+        Ok(NodeProcess {
+            child: command.spawn()?,
+            paused: false,
+            share: 1.0,
+            ration: None,
+        })
     }
 
     pub fn id(&self) -> u32 {
-        self.0.id()
+        self.child.id()
     }
 
     /// `None` while it runs.
     pub fn exit_status(&mut self) -> io::Result<Option<ExitStatus>> {
-        self.0.try_wait()
+        let status = self.child.try_wait()?;
+        self.ration.take_if(|_| status.is_some());
+        Ok(status)
     }
 
     pub fn set_conditions(&mut self, conditions: &Conditions) -> io::Result<()> {
         let line = serde_json::to_string(conditions)? + "\n";
-        self.0
+        self.child
             .stdin
             .as_mut()
             .ok_or(io::ErrorKind::BrokenPipe)?
@@ -73,11 +86,25 @@ impl NodeProcess {
     }
 
     pub fn set_paused(&mut self, paused: bool) -> io::Result<()> {
-        self.signal(if paused { Signal::STOP } else { Signal::CONT })
+        (self.paused, self.ration) = (paused, None);
+        self.signal(if paused { Signal::STOP } else { Signal::CONT })?;
+        if !paused && self.share < 1.0 && self.exit_status()?.is_none() {
+            self.ration = Some(Ration::impose(Pid::from_child(&self.child), self.share));
+        }
+        Ok(())
+    }
+
+    /// Leaves it this share of its processors.
+    pub fn set_share(&mut self, share: f64) -> io::Result<()> {
+        match std::mem::replace(&mut self.share, share) == share {
+            true => Ok(()),
+            false => self.set_paused(self.paused),
+        }
     }
 
     /// Asks it to stop, as an operator would. `None` if it did not in time.
     pub fn stop(mut self) -> io::Result<Option<ExitStatus>> {
+        self.set_share(1.0)?;
         self.signal(Signal::TERM)?;
         let asked = Instant::now();
         while self.exit_status()?.is_none() && asked.elapsed() < STOP_TIMEOUT {
@@ -89,7 +116,7 @@ impl NodeProcess {
     fn signal(&mut self, signal: Signal) -> io::Result<()> {
         // Once it has been waited for, its number may be another process's.
         if self.exit_status()?.is_none() {
-            kill_process(Pid::from_child(&self.0), signal)?;
+            kill_process(Pid::from_child(&self.child), signal)?;
         }
         Ok(())
     }
@@ -97,7 +124,8 @@ impl NodeProcess {
 
 impl Drop for NodeProcess {
     fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        self.ration = None;
+        let _ = self.child.kill();
+        let _ = self.child.wait();
     }
 }

@@ -1,9 +1,9 @@
-//! What happens to a node's messages on their way: distance, partitions, lag, loss and lies.
+//! What happens to a node's messages on their way: distance, partitions, lag, loss, thin links and lies.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::{Mutex, RwLock};
@@ -19,6 +19,10 @@ use crate::workload::LieMode;
 use trellis_sim::liars::{Lie, Lying, Outgoing};
 use trellis_sim::network::{Network, test_key};
 
+/// On a throttled uplink, connections take turns at one packet each. The header is that of TCP, IP and TLS.
+const PACKET_BYTES: usize = 1_500;
+const HEADER_BYTES: usize = 74;
+
 pub(super) struct Weather {
     network: Hash,
     roster: Arc<Roster>,
@@ -28,6 +32,14 @@ pub(super) struct Weather {
     now: RwLock<Current>,
     /// Apart from `now`, because `delay` is called while that is held, and a waiting writer would block it for ever.
     lag_ms: AtomicU64,
+    uplink: Mutex<Option<Uplink>>,
+}
+
+/// What a throttled node has left.
+struct Uplink {
+    mbit_s: f64,
+    /// When all that it has been given will have left.
+    idle_from: Instant,
 }
 
 struct Current {
@@ -76,6 +88,7 @@ impl Weather {
             peers,
             now: RwLock::new(calm),
             lag_ms: AtomicU64::new(0),
+            uplink: Mutex::new(None),
         })
     }
 
@@ -96,6 +109,8 @@ impl Weather {
         }
         now.rng = ChaCha8Rng::seed_from_u64(conditions.seed).into();
         self.lag_ms.store(conditions.lag_ms, Ordering::Relaxed);
+        let idle_from = Instant::now();
+        *self.uplink.lock() = conditions.mbit_s.map(|mbit_s| Uplink { mbit_s, idle_from });
         now.conditions = conditions;
     }
 
@@ -154,6 +169,17 @@ impl Interceptor for Weather {
             .get(to)
             .map_or(Duration::ZERO, |(_, delay)| *delay);
         distance + Duration::from_millis(self.lag_ms.load(Ordering::Relaxed))
+    }
+
+    fn pace(&self, waiting_bytes: usize) -> Option<(usize, Duration)> {
+        let mut uplink = self.uplink.lock();
+        let (uplink, now) = (uplink.as_mut()?, Instant::now());
+        let bytes = waiting_bytes.min(PACKET_BYTES - HEADER_BYTES);
+        let takes_s = ((bytes + HEADER_BYTES) * 8) as f64 / (uplink.mbit_s * 1e6);
+        // A packet leaves when the one before it is through, since timers are too coarse to time each packet's own end.
+        let leaves = uplink.idle_from.max(now);
+        uplink.idle_from = leaves + Duration::from_secs_f64(takes_s);
+        Some((bytes, leaves - now))
     }
 }
 

@@ -1,5 +1,6 @@
 //! From the hosts' summaries to one report: the last checks, which need all of them, and the figures.
 
+mod congestion;
 mod costs;
 mod fairness;
 mod phases;
@@ -16,6 +17,7 @@ use trellis_quorum::analysis::{Parties, find_split};
 
 pub use print::print;
 
+use self::congestion::Observations;
 use self::costs::Costs;
 use self::phases::PhaseFigures;
 use crate::catch_up;
@@ -126,7 +128,8 @@ pub fn judge(
     let catch_ups = timeline.check_catch_ups(&mut findings);
 
     let tally = &clients.tally;
-    let phases = phases::figures(setting, tally, &mut findings);
+    let observations = Observations::new(&hosts, &clients);
+    let phases = phases::figures(setting, tally, &observations, &mut findings);
     let arrival = hosts
         .iter()
         .find_map(|host| host.arrival)

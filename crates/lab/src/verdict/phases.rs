@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::congestion::{Congestion, Observations};
 use super::fairness;
 use crate::check::Findings;
 use crate::clock::{SECOND, seconds};
@@ -28,6 +29,8 @@ pub struct PhaseFigures {
     pub worst_30s_p99_s: f64,
     /// By when the payments were due, in seconds from the start of the phase.
     pub p99_s_by_time: BTreeMap<u64, f64>,
+    #[serde(flatten)]
+    pub congestion: Congestion,
     /// The two parts of a wait: until the ledger that took the payment was proposed, and from then on.
     pub before_proposal: Quantiles,
     pub after_proposal: Quantiles,
@@ -63,19 +66,29 @@ impl Quantiles {
     }
 }
 
-pub fn figures(setting: &Setting, tally: &Tally, findings: &mut Findings) -> Vec<PhaseFigures> {
+pub fn figures(
+    setting: &Setting,
+    tally: &Tally,
+    observations: &Observations,
+    findings: &mut Findings,
+) -> Vec<PhaseFigures> {
     check_stalls(&setting.workload, tally, findings);
     let nothing = PhaseTally::default();
-    let of_phase = |(number, phase): (usize, &Phase)| {
+    let mut calm = None;
+    let of_phase = |(number, (start_s, phase)): (usize, (f64, &Phase))| {
         let tally = tally.phases.get(number).unwrap_or(&nothing);
-        let figures = PhaseFigures::new(&setting.network, phase, &setting.shares.0[number], tally);
+        let mut figures =
+            PhaseFigures::new(&setting.network, phase, &setting.shares.0[number], tally);
+        let span_s = start_s..start_s + phase.duration_s;
+        let calm = calm.get_or_insert((span_s.clone(), figures.p99_s)).clone();
+        figures.congestion = observations.of_phase(span_s, &figures.p99_s_by_time, calm);
         check_expectations(phase, tally, &figures, findings);
+        check_congestion(phase, &figures.congestion, findings);
         figures
     };
     setting
         .workload
-        .phases
-        .iter()
+        .timed_phases()
         .enumerate()
         .map(of_phase)
         .collect()
@@ -123,6 +136,7 @@ impl PhaseFigures {
             worst_30s_p99_s: (0..=slices.saturating_sub(width))
                 .map(|first| window(first).quantile_s(0.99))
                 .fold(0.0, f64::max),
+            congestion: Congestion::default(),
             before_proposal: Quantiles::of(&tally.before_proposal),
             after_proposal: Quantiles::of(&tally.after_proposal),
             confirmed_per_s: tally.confirmations as f64 / phase.duration_s,
@@ -187,6 +201,21 @@ fn check_expectations(
         findings.miss(format!(
             "phase {name}: {} double spends were never told so",
             tally.rivals_unrejected
+        ));
+    }
+}
+
+fn check_congestion(phase: &Phase, congestion: &Congestion, findings: &mut Findings) {
+    let (name, growth) = (&phase.name, congestion.worst_message_growth);
+    let back_s = congestion.p99_back_after_s.unwrap_or(f64::INFINITY);
+    if let Some(bound_s) = phase.p99_back_s.filter(|bound_s| back_s > *bound_s) {
+        findings.miss(format!(
+            "phase {name}: the first phase's p99 was not back within {bound_s} s"
+        ));
+    }
+    if let Some(bound) = phase.max_message_growth.filter(|bound| growth > *bound) {
+        findings.miss(format!(
+            "phase {name}: a node received {growth:.1} times the messages of the first phase, over the bound of {bound}"
         ));
     }
 }

@@ -38,6 +38,7 @@ pub fn print(
     );
     println!("{validators} validators, {wallets} wallets, {ledgers} ledgers of {ledger_ms} ms\n");
     print_phases(fields);
+    print_congestion(fields);
     print_parts_of_waits(fields);
     print_costs(&fields.costs);
     println!(
@@ -123,6 +124,23 @@ fn print_phases(fields: &Fields) {
             "{:>9}{:>13.2}",
             phase.refused,
             phase.fair_shares.values().copied().fold(1.0, f64::min)
+        );
+    }
+}
+
+fn print_congestion(fields: &Fields) {
+    println!(
+        "\n{:<20}  longest gap s  p99 back after s  worst 5 s of messages over calm: median node, worst",
+        "phase"
+    );
+    for phase in &fields.phases {
+        let it = phase.congestion;
+        let back = it
+            .p99_back_after_s
+            .map_or("never".into(), |s| s.to_string());
+        println!(
+            "{:<20}{:>15.2}{back:>18}{:>46.2}{:>7.2}",
+            phase.name, it.longest_gap_s, it.median_message_growth, it.worst_message_growth
         );
     }
 }

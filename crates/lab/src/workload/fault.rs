@@ -30,6 +30,13 @@ pub enum Action {
         delay_ms: u64,
         loss: f64,
     },
+    /// The target keeps this share of its processors.
+    Starve {
+        keep: f64,
+    },
+    Throttle {
+        mbit_s: f64,
+    },
     Lie(LieMode),
     Trust {
         need: f64,
@@ -97,6 +104,12 @@ enum ActionEntry {
     Lag {
         delay_ms: Option<u64>,
         loss: Option<f64>,
+    },
+    Starve {
+        keep: f64,
+    },
+    Throttle {
+        mbit_s: f64,
     },
     Lie {
         mode: LieMode,
@@ -205,6 +218,15 @@ impl TryFrom<ActionEntry> for Action {
                     delay_ms: delay_ms.unwrap_or(0),
                     loss,
                 }
+            }
+            ActionEntry::Starve { keep } => {
+                check_positive("keep", keep)?;
+                check_share("keep", keep)?;
+                Action::Starve { keep }
+            }
+            ActionEntry::Throttle { mbit_s } => {
+                check_positive("mbit_s", mbit_s)?;
+                Action::Throttle { mbit_s }
             }
             ActionEntry::Lie { mode } => Action::Lie(mode),
             ActionEntry::Trust {

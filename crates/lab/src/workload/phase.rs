@@ -20,6 +20,8 @@ pub struct Phase<T: Default = Traffic> {
     pub min_rate: Option<f64>,
     pub min_fair_share: Option<f64>,
     pub max_refused: Option<f64>,
+    pub p99_back_s: Option<f64>,
+    pub max_message_growth: Option<f64>,
     #[serde(default)]
     pub may_stall: bool,
 }
@@ -48,6 +50,8 @@ impl PhaseEntry {
             min_rate,
             min_fair_share,
             max_refused,
+            p99_back_s,
+            max_message_growth,
             may_stall,
         } = self;
         let mut keys = common.clone();
@@ -67,6 +71,8 @@ impl PhaseEntry {
             min_rate,
             min_fair_share,
             max_refused,
+            p99_back_s,
+            max_message_growth,
             may_stall,
         };
         phase.check().context(place)?;
@@ -99,6 +105,8 @@ impl Phase {
             ("rate_to", self.rate_to),
             ("p99_s", self.p99_s),
             ("min_rate", self.min_rate),
+            ("p99_back_s", self.p99_back_s),
+            ("max_message_growth", self.max_message_growth),
         ] {
             check_amount(name, amount.unwrap_or(0.0))?;
         }

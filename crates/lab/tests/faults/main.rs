@@ -5,3 +5,4 @@ mod cut_off_nodes_stall;
 mod killed_nodes_come_back;
 mod liars_cost_only_time;
 mod run;
+mod short_nodes_come_back;

@@ -103,7 +103,7 @@ pub(crate) struct LinkTable {
     pub(super) upload: Option<TokenBucket>,
     links: RwLock<HashMap<PublicKey, Arc<Link>>>,
     inbox: Arc<Inbox>,
-    interceptor: Option<Arc<dyn Interceptor>>,
+    pub(super) interceptor: Option<Arc<dyn Interceptor>>,
     /// To the threads of votes and of lanes, so that a broadcast wakes its thread once and not once a peer.
     posts: [mpsc::Sender<Outgoing>; 2],
 }

@@ -47,7 +47,17 @@ async fn write(
     mut writer: WriteHalf<Stream>,
 ) -> Result<Infallible, LinkError> {
     loop {
-        let (bytes, frames) = link.outbox(channel).next().await;
+        let (mut bytes, frames) = link.outbox(channel).next().await;
+        table.metrics.sent_bytes.add(channel, bytes.len());
+        table.metrics.sent_messages.add(channel, frames);
+        while let Some(interceptor) = table.interceptor.as_ref().filter(|_| !bytes.is_empty())
+            && let Some((length, wait)) = interceptor.pace(bytes.len())
+        {
+            if !wait.is_zero() {
+                tokio::time::sleep(wait).await;
+            }
+            writer.write_all(&bytes.split_to(length)).await?;
+        }
         match &table.upload {
             Some(upload) if channel != Channel::Votes => {
                 for turn in bytes.chunks(UPLOAD_TURN_BYTES) {
@@ -64,8 +74,6 @@ async fn write(
             }
         }
         writer.flush().await?;
-        table.metrics.sent_bytes.add(channel, bytes.len());
-        table.metrics.sent_messages.add(channel, frames);
     }
 }
 

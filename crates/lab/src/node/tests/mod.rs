@@ -1,2 +1,3 @@
+mod a_ration_stops_a_process_most_of_the_time;
 mod conditions_change_under_traffic;
 mod unsynced_writes_are_lost;
