@@ -134,10 +134,9 @@ impl Report {
             (
                 "next",
                 format!(
-                    "{}, round {}, ballot {}, led by {}",
+                    "{}, round {}, led by {}",
                     slot.phase,
                     slot.round,
-                    slot.ballot_counter,
                     slot.leader.as_deref().unwrap_or("nobody yet")
                 ),
             ),

@@ -119,7 +119,7 @@ fn use_message(message: Message) {
     let state = &FOUNDED.2;
     let network = &state.network();
     match message {
-        Message::Statement(said) if said.statement.check().is_ok() => {
+        Message::Statement(said) if said.statement.is_well_formed() => {
             assert!(!said.statement.contradicts(&said.statement));
             _ = said.is_signed(network);
         }

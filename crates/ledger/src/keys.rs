@@ -57,6 +57,12 @@ impl PublicKey {
     }
 }
 
+/// What [`PublicKey::verifies`] would say of each, at a fraction of the cost.
+pub fn verify_each(signed: impl Iterator<Item = (PublicKey, Hash, Signature)>) -> Vec<bool> {
+    let claims = signed.map(|(key, digest, signature)| key.claim(&digest, &signature));
+    trellis_ed25519::check(&Vec::from_iter(claims))
+}
+
 #[derive(Clone)]
 pub struct SecretKey(ed25519_zebra::SigningKey);
 

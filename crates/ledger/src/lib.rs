@@ -45,7 +45,7 @@ pub use header::{Header, Seal};
 pub use hex_text::HexError;
 pub use junk::JunkRules;
 pub use key_set::{KeySet, KeySetError};
-pub use keys::{PublicKey, SecretKey, Signature};
+pub use keys::{PublicKey, SecretKey, Signature, verify_each};
 pub use ledger::{Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
 pub use payment::{
@@ -53,7 +53,9 @@ pub use payment::{
     PaymentView, Span, SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;
-pub use proposal::{BatchRef, InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, SlotId, Value};
+pub use proposal::{
+    Advice, BatchRef, InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, SlotId, Value,
+};
 pub use receipt::{Receipt, ReceiptError};
 pub use replay::{Diverged, Summary};
 pub use rulebook::{Amendment, AssetRules, MAX_ASSETS, Rulebook, RulebookError};

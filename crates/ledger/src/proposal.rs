@@ -34,6 +34,17 @@ impl SlotId {
     }
 }
 
+/// A proposer's opinion on how the coming slots should run. No rule of the ledger depends on it.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Advice {
+    /// How far apart proposals should be.
+    pub interval_ms: u32,
+    /// The validators that should not lead, by their numbers in the trust map of the slot.
+    pub avoid: Vec<u16>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Value {
     pub network: Hash,
@@ -41,8 +52,7 @@ pub struct Value {
     pub sequence: u64,
     /// The proposer's clock. See [`State::close_time_of`] for the ledger's.
     pub close_time_ms: u64,
-    /// How far apart the proposer suggests that the next proposals be. It is advice, and no rule depends on it.
-    pub interval_ms: u32,
+    pub advice: Advice,
     pub manifest: Hash,
     pub proposer: PublicKey,
     pub signature: Signature,
@@ -72,7 +82,7 @@ impl Value {
             trust_map,
             sequence,
             close_time_ms,
-            interval_ms,
+            advice,
             manifest,
             proposer,
             ..
@@ -82,7 +92,7 @@ impl Value {
             trust_map,
             sequence,
             close_time_ms,
-            interval_ms,
+            advice,
             manifest,
             proposer,
         ))
@@ -109,17 +119,17 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// With no advice on the pace.
+    /// With no advice.
     pub fn sign(
         proposer: &SecretKey,
         slot: SlotId,
         close_time_ms: u64,
         manifest: Vec<BatchRef>,
     ) -> Proposal {
-        Proposal::sign_with_interval(proposer, slot, close_time_ms, 0, manifest)
+        Proposal::sign_with_advice(proposer, slot, close_time_ms, Advice::default(), manifest)
     }
 
-    pub fn sign_with_interval(
+    pub fn sign_with_advice(
         proposer: &SecretKey,
         SlotId {
             network,
@@ -127,7 +137,7 @@ impl Proposal {
             sequence,
         }: SlotId,
         close_time_ms: u64,
-        interval_ms: u32,
+        advice: Advice,
         manifest: Vec<BatchRef>,
     ) -> Proposal {
         let mut value = Value {
@@ -135,7 +145,7 @@ impl Proposal {
             trust_map,
             sequence,
             close_time_ms,
-            interval_ms,
+            advice,
             manifest: MANIFEST.hash_of(&manifest),
             proposer: proposer.public(),
             signature: Signature([0; 64]),
@@ -227,6 +237,9 @@ impl State {
         roster
             .validator(&value.proposer)
             .ok_or(InvalidProposal::UnknownProposer)?;
+        if value.advice.avoid.len() > roster.node_count() {
+            return Err(InvalidProposal::TooLarge);
+        }
         let mut last_numbers = vec![0; roster.node_count()];
         for entry in manifest {
             let last = last_numbers.get_mut(usize::from(entry.lane));

@@ -109,6 +109,23 @@ impl Fbas {
         reached
     }
 
+    /// The nodes that are depended on by everyone whom they depend on, directly or not. These are the sinks among the
+    /// strongly connected components of the trust graph. If all quorums intersect there is one such component, and every
+    /// minimal quorum lies inside it.
+    pub fn core(&self) -> NodeSet {
+        let closures = self.distinct_quorum_sets();
+        let closures = closures.filter_map(|(_, it)| Some((it, self.closure(it.iter().next()?))));
+        let closures = Vec::from_iter(closures);
+        let is_sink = |reached: &NodeSet| {
+            let mut within = closures
+                .iter()
+                .filter(|(holders, _)| holders.meets(reached));
+            within.all(|(_, theirs)| theirs == reached)
+        };
+        let sinks = closures.iter().map(|(_, reached)| *reached).filter(is_sink);
+        sinks.fold(NodeSet::EMPTY, |all, sink| all | sink)
+    }
+
     pub(crate) fn circuit(&self) -> &Circuit {
         &self.circuit
     }

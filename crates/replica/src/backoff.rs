@@ -46,6 +46,12 @@ impl Penalties {
         self.0.insert(peer, Penalty { until, relapses });
         length
     }
+
+    /// The penalties that are running at `now`, each with its end.
+    pub fn ends_after(&self, now: u64) -> impl Iterator<Item = (&PublicKey, u64)> {
+        let ends = self.0.iter().map(|(peer, it)| (peer, it.until));
+        ends.filter(move |(_, until)| now < *until)
+    }
 }
 
 #[cfg(test)]

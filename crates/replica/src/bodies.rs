@@ -3,7 +3,7 @@
 //! Consensus agrees on the hash of a [`Value`]. The *body* behind that hash is a proposal and the batches that it
 //! lists. Consensus says which bodies it needs, and availability says which are here.
 
-use trellis_ledger::{Hash, Value};
+use trellis_ledger::{Advice, Hash, Value};
 use trellis_quorum::NodeSet;
 
 /// Consensus cannot go on with `value` until its body is here. It says so again in every turn.
@@ -20,13 +20,10 @@ pub(crate) struct Want {
 pub(crate) struct ProposalRequest {
     pub slot: u64,
     pub close_time_ms: u64,
-    pub interval_ms: u32,
-    /// Values that we signed in this slot before a restart, and can still stand by. One of them is proposed again if
-    /// its body is here, since a second proposal would look like equivocation.
-    pub earlier: Vec<Hash>,
+    pub advice: Advice,
 }
 
-/// A round has ended with nothing to vote for.
+/// We have left a round because we lacked its leader's body.
 pub(crate) struct FailedRound {
     pub slot: u64,
     pub next_leaders: NodeSet,

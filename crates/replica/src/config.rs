@@ -2,7 +2,6 @@
 
 use trellis_ledger::SecretKey;
 use trellis_ledger::trust::Restarts;
-use trellis_scp::Timing;
 
 #[derive(Clone)]
 pub struct Config {
@@ -21,7 +20,8 @@ pub struct Config {
 
 #[derive(Clone, Copy)]
 pub struct Tuning {
-    pub timing: Timing,
+    /// A round's timeouts leave at least this much to spare, beyond what recent slots have taken.
+    pub timeout_margin_ms: u64,
     /// A lane cuts a batch once it holds this much.
     pub cut_bytes: usize,
     /// A lane cuts a batch once its oldest payment has waited this long, unless ledgers are less than a second apart.
@@ -39,21 +39,14 @@ pub struct Tuning {
     /// The driver begins at most this many turns from one overlapping slot to the next, so that votes which arrive close
     /// together share a sync and a packet. With 0 it takes a turn for each.
     pub ticks_per_slot: u64,
-    /// About this share of the firms, those nearest to all others, lead the first rounds of overlapping slots. With 0 all do.
-    pub central_firms_percent: u64,
+    /// We advise that about this share of the voting firms lead, those nearest to the others. With 100 all do.
+    pub central_firms_percent: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            timing: Timing {
-                led_rounds: 6,
-                first_round_ms: 400,
-                round_increment_ms: 50,
-                first_ballot_ms: 800,
-                ballot_increment_ms: 100,
-                max_ms: 10_000,
-            },
+            timeout_margin_ms: 120,
             cut_bytes: 64 << 10,
             cut_age_ms: 1_000,
             cut_margin_ms: 20,

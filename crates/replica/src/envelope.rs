@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Domain, Hash, PublicKey, SecretKey, Signature};
-use trellis_scp::Statement;
+use trellis_quorum::NodeId;
+use trellis_scp::{Signed, Statement};
 
 const SIGNED: Domain = Domain::new("trellis/statement");
 
@@ -71,6 +72,48 @@ impl Envelope {
     pub fn is_signed(&self, network: &Hash) -> bool {
         self.node
             .verifies(&self.signed_digest(network), &self.signature)
+    }
+
+    /// What [`Envelope::is_signed`] would say of each, at a fraction of the cost.
+    pub fn are_signed(network: &Hash, envelopes: impl Iterator<Item = Envelope>) -> Vec<bool> {
+        trellis_ledger::verify_each(
+            envelopes.map(|it| (it.node, it.signed_digest(network), it.signature)),
+        )
+    }
+
+    /// All that a certificate must keep beside the statement and its signer: the position and the signature.
+    pub fn detached_signature(&self) -> trellis_scp::Signature {
+        let mut bytes = [self.lead; 69];
+        bytes[1..5].copy_from_slice(&self.serial.to_le_bytes());
+        bytes[5..].copy_from_slice(&self.signature.0);
+        trellis_scp::Signature(bytes)
+    }
+
+    /// The reverse of [`Envelope::detached_signature`].
+    pub fn rejoin(
+        node: PublicKey,
+        slot: u64,
+        statement: Statement,
+        detached: trellis_scp::Signature,
+    ) -> Envelope {
+        let [lead, a, b, c, d, signature @ ..] = detached.0;
+        Envelope {
+            node,
+            slot,
+            lead,
+            serial: u32::from_le_bytes([a, b, c, d]),
+            statement,
+            signature: Signature(signature),
+        }
+    }
+
+    /// As SCP takes it, where its node has the number `node`.
+    pub fn signed_by(&self, node: NodeId) -> Signed {
+        Signed {
+            node,
+            statement: self.statement,
+            signature: self.detached_signature(),
+        }
     }
 
     pub fn frontier(&self) -> u64 {

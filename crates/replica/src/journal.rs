@@ -15,6 +15,16 @@ pub struct Vote {
     pub saved: Saved,
 }
 
+impl Vote {
+    /// The node's newest statement of each kind in the slot.
+    pub fn envelopes(&self) -> impl Iterator<Item = Envelope> {
+        let Envelope { node, slot, .. } = self.envelope;
+        let statements = self.saved.statements.iter();
+        statements
+            .map(move |(statement, signature)| Envelope::rejoin(node, slot, *statement, *signature))
+    }
+}
+
 /// Proof that the ledger has forked: seals that convince this node, on a header of another chain than its own.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fork {
@@ -74,8 +84,8 @@ pub struct Journal {
     pub evidence: BTreeMap<PublicKey, Evidence>,
     /// By sequence, for a window of ledgers at least.
     pub closed: BTreeMap<u64, Header>,
-    /// By slot, for two windows at least.
-    pub forgotten: BTreeMap<u64, Envelope>,
+    /// By slot, for two windows at least: the newest of each kind.
+    pub forgotten: BTreeMap<u64, Vec<Envelope>>,
     pub fork: Option<Fork>,
 }
 
@@ -90,15 +100,17 @@ impl Journal {
 
     pub fn apply(&mut self, entry: JournalEntry) {
         match entry {
+            JournalEntry::Forgotten(envelope) => {
+                let of_slot = self.forgotten.entry(envelope.slot).or_default();
+                of_slot.retain(|it| it.statement.kind() != envelope.statement.kind());
+                of_slot.push(envelope);
+                keep_last(&mut self.forgotten, 2 * MAX_WINDOW);
+            }
             JournalEntry::Vote(vote) => {
                 self.forgotten
                     .retain(|slot, _| slot.saturating_add(MAX_WINDOW) > vote.envelope.slot);
                 self.votes.insert(vote.envelope.slot, *vote);
                 keep_last(&mut self.votes, MAX_WINDOW);
-            }
-            JournalEntry::Forgotten(envelope) => {
-                self.forgotten.insert(envelope.slot, envelope);
-                keep_last(&mut self.forgotten, 2 * MAX_WINDOW);
             }
             JournalEntry::Heard(envelope) => drop(self.heard.insert(envelope.node, envelope)),
             JournalEntry::Amnesia => self.amnesia = true,

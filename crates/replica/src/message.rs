@@ -5,7 +5,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::trust::SignedEdit;
-use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Value};
+use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal};
+use trellis_scp::{Certificate, Progress};
 
 use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, ShortIds};
 
@@ -50,12 +51,20 @@ pub enum Message {
     /// The sender's own statement, or one that it relays.
     Statement(Envelope),
     Proposal(Proposal),
-    /// The sender has applied this ledger. A watcher seals it only when asked. `leads_from` is the first slot that
-    /// it is willing to lead. There is none until a validator votes and has followed the lanes for a whole slot.
+    /// A quorum's statements in `slot`, from anyone who holds them.
+    Certificate {
+        slot: u64,
+        certificate: Certificate,
+    },
+    /// Asks for the certificates that would take the sender further, given its `progress` in the slots from `slot` on.
+    WantCertificates {
+        slot: u64,
+        progress: Vec<Progress>,
+    },
+    /// The sender has applied this ledger. A watcher seals it only when asked.
     Closed {
         header: Header,
         seal: Option<Seal>,
-        leads_from: Option<u64>,
     },
     /// Seals that were asked for, or are relayed.
     Seals {
@@ -109,12 +118,11 @@ pub enum Message {
         slot: u64,
         batches: Vec<ShortHash>,
     },
-    /// Two proposals of one leader for one slot.
-    Equivocated(Box<[Value; 2]>),
+    /// The sender's round trip to each voter in milliseconds, in the order of their numbers.
+    RoundTrips(Vec<u16>),
     Overload(OverloadReport),
     /// For a node that asks for headers: the edit by which its own firm has since chosen another quorum set.
     NewerSet(Box<SignedEdit>),
-    Place(Place),
     /// The sender is far behind, at ledger `tip`.
     WantSnapshots {
         tip: u64,
@@ -162,16 +170,6 @@ pub struct SnapshotOffer {
     /// The sender's own header there, if it holds that.
     pub at_your_tip: Option<Header>,
     pub snapshots: Vec<SealedSnapshot>,
-}
-
-/// Where a validator lies in the network, by its own measure.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Place {
-    /// The mean time that a message takes between it and another validator.
-    pub distance_ms: u32,
-    /// Whether it offers to lead first rounds from `from_slot` on. Before that slot the opposite holds.
-    pub is_central: bool,
-    pub from_slot: u64,
 }
 
 /// The sender's queues show an overload, or it has lately refused payments.

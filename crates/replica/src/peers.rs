@@ -32,7 +32,6 @@ struct Peer {
     moved_ms: u64,
     /// Of the last ledger that it announced.
     close_time_ms: u64,
-    leads_from: Option<u64>,
     /// The newest version of the protocol that it says it can run, or 0 until it has said.
     newest_protocol: u16,
     heard_ms: u64,
@@ -43,19 +42,10 @@ struct Peer {
     region: Option<Region>,
 }
 
-/// What the order of leaders depends on. It is read for every open slot whenever any peer closes a ledger.
-#[derive(Clone, Copy, Default)]
-struct Standing {
-    closed: u64,
-    leads_from: Option<u64>,
-}
-
 #[derive(Default)]
 pub(crate) struct Peers {
     by_key: BTreeMap<PublicKey, Peer>,
     linked: NodeSet,
-    /// A copy from `by_key`, by number in the map, since a row of small records is many times quicker to go through.
-    standings: Vec<Standing>,
     /// The furthest ledger that any peer claims.
     highest: u64,
 }
@@ -67,7 +57,6 @@ impl Peers {
             closed: 0,
             close_time_ms: 0,
             moved_ms: now.steady_ms,
-            leads_from: None,
             newest_protocol: 0,
             heard_ms: now.steady_ms,
             samples: [None; 2],
@@ -77,7 +66,6 @@ impl Peers {
         if let Some(id) = peer.id {
             self.linked.insert(id);
         }
-        self.copy_standing(&key);
     }
 
     pub fn link_down(&mut self, key: &PublicKey) {
@@ -96,9 +84,6 @@ impl Peers {
             .iter_mut()
             .for_each(|(key, peer)| peer.id = roster.id(key));
         self.linked = self.those(|_| true);
-        for key in Vec::from_iter(self.by_key.keys().copied()) {
-            self.copy_standing(&key);
-        }
     }
 
     pub fn heard_from(&mut self, now: Now, key: &PublicKey) {
@@ -113,16 +98,13 @@ impl Peers {
         {
             (peer.closed, peer.moved_ms) = (sequence, peer.heard_ms);
             self.highest = self.highest.max(sequence);
-            self.copy_standing(key);
         }
     }
 
-    pub fn closed(&mut self, key: &PublicKey, header: &Header, leads_from: Option<u64>) {
+    pub fn closed(&mut self, key: &PublicKey, header: &Header) {
         self.reached(key, header.sequence);
         if let Some(peer) = self.by_key.get_mut(key) {
-            (peer.leads_from, peer.close_time_ms) =
-                (leads_from, peer.close_time_ms.max(header.close_time_ms));
-            self.copy_standing(key);
+            peer.close_time_ms = peer.close_time_ms.max(header.close_time_ms);
         }
     }
 
@@ -198,7 +180,7 @@ impl Peers {
         if self.highest < sequence {
             NodeSet::EMPTY
         } else {
-            self.those_standing(|it| it.closed >= sequence)
+            self.those(|it| it.closed >= sequence)
         }
     }
 
@@ -223,8 +205,8 @@ impl Peers {
         self.those(|peer| peer.newest_protocol >= protocol)
     }
 
-    pub fn willing_to_lead(&self, slot: u64) -> NodeSet {
-        self.those_standing(|it| it.leads_from.is_some_and(|first| first <= slot))
+    pub fn was_heard_since(&self, key: &PublicKey, since_ms: u64) -> bool {
+        (self.by_key.get(key)).is_some_and(|peer| peer.heard_ms >= since_ms)
     }
 
     pub fn heard_since(&self, since_ms: u64) -> NodeSet {
@@ -260,25 +242,6 @@ impl Peers {
 
     pub fn willing_to_forward(&self) -> NodeSet {
         self.those(|peer| peer.region.is_some_and(|region| region.will_forward))
-    }
-
-    fn copy_standing(&mut self, key: &PublicKey) {
-        if let Some(&Peer {
-            id: Some(id),
-            closed,
-            leads_from,
-            ..
-        }) = self.by_key.get(key)
-        {
-            let count = self.standings.len().max(id.index() + 1);
-            self.standings.resize_with(count, Standing::default);
-            self.standings[id.index()] = Standing { closed, leads_from };
-        }
-    }
-
-    fn those_standing(&self, test: impl Fn(&Standing) -> bool) -> NodeSet {
-        let passing = (0..).zip(&self.standings).filter(|(_, it)| test(it));
-        self.linked & passing.map(|(id, _)| NodeId(id)).collect()
     }
 
     fn those(&self, test: impl Fn(&Peer) -> bool) -> NodeSet {

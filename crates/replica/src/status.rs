@@ -71,7 +71,6 @@ pub struct WrongClock {
 pub struct SlotStatus {
     pub phase: String,
     pub round: u32,
-    pub ballot_counter: u32,
     pub leader: Option<String>,
     /// How long ago its proposal was due.
     pub open_ms: u64,

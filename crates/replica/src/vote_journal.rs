@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Hash, Header, PublicKey};
-use trellis_scp::Saved;
 
 use crate::{Envelope, Evidence, Journal, JournalEntry, Position, Vote};
 
@@ -86,7 +85,7 @@ impl VoteJournal {
     }
 
     pub fn accepted_commit(&self, slot: u64) -> Option<trellis_scp::Value> {
-        self.vote_in(slot)?.envelope.statement.accepted_commit()
+        self.vote_in(slot)?.saved.accepted()
     }
 
     /// The header of a ledger that we had applied lately, whether or not our log still has it.
@@ -102,22 +101,34 @@ impl VoteJournal {
             .map(|(sequence, _)| sequence)
     }
 
-    /// Whether `shown`, a statement under our key, is newer than all that we know we said in its slot.
-    pub fn lacks(&self, shown: &Envelope) -> bool {
-        let remembered = self.vote_in(shown.slot).map(|vote| &vote.envelope);
-        let known = remembered
-            .into_iter()
-            .chain(self.journal.forgotten.get(&shown.slot));
-        known.map(Envelope::position).max() < Some(shown.position())
+    /// The statements of ours in `slot` that we remember, and those that peers have shown us.
+    fn known_in(&self, slot: u64) -> impl Iterator<Item = Envelope> {
+        let shown = self.journal.forgotten.get(&slot).into_iter().flatten();
+        let remembered = self.vote_in(slot).into_iter().flat_map(Vote::envelopes);
+        remembered.chain(shown.cloned())
     }
 
-    /// Makes the newest statement that peers have shown us in `slot` our vote again. They ignore any that is behind one
-    /// that they hold, so to begin the slot afresh would leave us unheard.
+    /// Whether `shown`, a statement under our key, is newer than all of its kind that we know we said in its slot.
+    pub fn lacks(&self, shown: &Envelope) -> bool {
+        self.known_in(shown.slot)
+            .filter(|it| it.statement.kind() == shown.statement.kind())
+            .all(|it| it.position() < shown.position())
+    }
+
+    /// Takes up again what peers have shown us in `slot`, so that we contradict only what nobody remembers.
     pub fn resume_forgotten(&mut self, slot: u64) {
-        let ours = self.vote_in(slot).map(|vote| vote.envelope.position());
-        let shown = self.journal.forgotten.get(&slot);
-        if let Some(envelope) = shown.filter(|shown| Some(shown.position()) > ours).cloned() {
-            let saved = Saved::recovered_from(envelope.statement.clone());
+        let mut known = Vec::from_iter(self.known_in(slot));
+        known.sort_by_key(Envelope::position);
+        let newest = known
+            .iter()
+            .map(|it| (it.statement.kind(), (it.statement, it.detached_signature())));
+        let mut saved = self
+            .vote_in(slot)
+            .map(|it| it.saved.clone())
+            .unwrap_or_default();
+        let statements = Vec::from_iter(BTreeMap::from_iter(newest).into_values());
+        if let Some(envelope) = known.pop().filter(|_| statements != saved.statements) {
+            saved.statements = statements;
             self.record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));
         }
     }

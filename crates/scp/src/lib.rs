@@ -1,36 +1,40 @@
-//! The Stellar Consensus Protocol for one slot, over opaque values, with no I/O and no clock.
+//! Federated voting for one slot, over opaque values, with no I/O and no clock.
 //!
-//! Everything rests on *federated voting*. A node votes for a claim; it *accepts* the claim once a quorum has
-//! voted for it or a blocking set has accepted it; it *confirms* the claim once a quorum has accepted it.
+//! This is the Stellar Consensus Protocol with the round change of IBFT (Moniz, 2020). Published SCP cannot pass proof
+//! from node to node, because nobody knows everyone's slices. Here the trust map is common knowledge, so the signed votes
+//! of any quorum are a *certificate* that every node can check.
 //!
-//! - **Nomination** narrows the field. Nodes echo their leaders' values, and the confirmed ones are *candidates*.
-//! - **Ballots** pick one. A ballot is first *prepared*, which aborts all lower ballots with other values, and then
-//!   *committed*. A ballot that hangs is left behind for one with a higher counter.
-//! - **Leader rotation** says when to leave a ballot, and which value to try next. It is what makes a slot end even
-//!   while liars choose their moments, which published SCP does not promise.
+//! A slot runs in rounds, each with one leader. A validator:
 //!
-//! A node accepts commit for one value at most, and externalizes only what a whole quorum has accepted. So two nodes
-//! whose quorums share an honest node never disagree. Preparing is there to keep honest nodes from accepting
-//! different values, which would leave the slot stuck.
+//! 1. **votes to prepare** the value that the round's leader nominates, if it holds the value's body and the value is
+//!    justified. In round 1 every valid value is. In a later round a quorum's requests must show that no other value can
+//!    have been committed;
+//! 2. **votes to commit** a value that has a prepare certificate in its current round;
+//! 3. **accepts** a value that has a commit certificate from any round, or that a blocking set has accepted. It does so
+//!    once in a slot;
+//! 4. **externalizes** that value once a quorum *of its own* has accepted it;
+//! 5. **requests** the next round when its timer fires or a blocking set has asked, and reports the round of its last
+//!    commit vote. It then votes in no earlier round, and enters the new one when a quorum has requested it.
 //!
-//! [`Slot`] is the way in. `journal/scp-rules.md` gives the reasons for each departure from the published protocol.
+//! Rules 3 and 4 alone keep nodes whose quorums share an honest node from disagreeing. The others keep honest nodes from
+//! accepting different values, which would leave the slot stuck. `docs/safety.md` has the arguments, and `proof/` has them
+//! checked by machine.
+//!
+//! [`Slot`] is the way in.
 
-mod balloting;
-mod ceiling;
-mod config;
-mod nominating;
-mod pacemaker;
+mod certificate;
+mod federation;
+mod host;
 mod paths;
-mod rotation;
-mod rounds;
 mod slot;
 mod statement;
-mod trust;
+mod tally;
+mod timer;
 
-pub use balloting::Phase;
-pub use config::{Config, Timing};
+pub use certificate::{Certificate, Claim, Progress};
+pub use federation::Federation;
+pub use host::{Audience, Host, Output, Validity};
 pub use paths::{Path, Paths};
-pub use slot::{Saved, Slot};
-pub use statement::{
-    Ballot, BallotStatement, INFINITY, Insane, MAX_NOMINATED, Nomination, Statement, Value,
-};
+pub use slot::{Config, Phase, Saved, Slot};
+pub use statement::{Ballot, Kind, Signature, Signed, Statement, Value};
+pub use timer::{QUICK_ROUNDS, Timing};

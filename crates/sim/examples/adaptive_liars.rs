@@ -111,7 +111,7 @@ fn slot_led_by_top_firms(args: &Args, plan: Plan, roster: &Roster) -> Result<(u6
     let top_leaders_of = |world: &World, sequence| {
         let slot = world.replica(0)?.slot(sequence)?;
         let top_firm =
-            |round| Some(roster.firm_index(slot.leader_of(round)?)).filter(|it| *it < args.among);
+            |round| Some(roster.firm_index(slot.leader_of(round))).filter(|it| *it < args.among);
         let firms: Option<Vec<usize>> = (1..=args.firms as u32).map(top_firm).collect();
         Some((sequence, firms?))
     };

@@ -1,7 +1,7 @@
 //! What can go wrong, other than lies. Machines are numbered as their nodes are, and second twins come last.
 
 use trellis_replica::{HistoryReply, Message};
-use trellis_scp::BallotStatement;
+use trellis_scp::Kind;
 
 use super::rng::SeededRng;
 
@@ -94,7 +94,7 @@ pub enum Topic {
     /// Requests for batches. To lose them all is as if the batches were too large to fetch in time.
     Fetches,
     Proposals,
-    AcceptedPrepares,
+    PrepareVotes,
     CommitVotes,
     AcceptedCommits,
     Seals,
@@ -111,7 +111,7 @@ pub enum Topic {
 }
 
 impl Topic {
-    /// A statement that is past a step counts as that step too, since it implies it.
+    /// A statement that is past a step counts as that step too, and a certificate as the statements in it.
     pub fn covers(self, message: &Message) -> bool {
         match (self, message) {
             (
@@ -127,6 +127,7 @@ impl Topic {
             | (Topic::RecoveryResponses, Message::RecoveryResponse(_))
             | (Topic::History, Message::HistoryReply(_)) => true,
             (Topic::Slot(slot), Message::Statement(said)) => said.slot == slot,
+            (Topic::Slot(slot), Message::Certificate { slot: its, .. }) => *its == slot,
             (Topic::Decision(slot), Message::Statement(said)) => {
                 said.slot == slot && Topic::AcceptedCommits.covers(message)
             }
@@ -141,18 +142,20 @@ impl Topic {
                     | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
                     | (Topic::SkippedLedgers, HistoryReply::EarlierLedgers(_))
             ),
-            (
-                Topic::AcceptedPrepares | Topic::CommitVotes | Topic::AcceptedCommits,
-                Message::Statement(said),
-            ) => said.statement.ballot.is_some_and(|ballot| match ballot {
-                BallotStatement::Prepare { prepared, .. } if self == Topic::AcceptedPrepares => {
-                    prepared.is_some()
+            (Topic::PrepareVotes | Topic::CommitVotes | Topic::AcceptedCommits, _) => {
+                let first = match self {
+                    Topic::PrepareVotes => Kind::Prepare,
+                    Topic::CommitVotes => Kind::Commit,
+                    _ => Kind::Accept,
+                };
+                match message {
+                    Message::Statement(said) => said.statement.kind() >= first,
+                    Message::Certificate { certificate, .. } => certificate
+                        .statements()
+                        .any(|it| it.statement.kind() >= first),
+                    _ => false,
                 }
-                BallotStatement::Prepare { commit_counter, .. } => {
-                    self == Topic::CommitVotes && commit_counter > 0
-                }
-                _ => true,
-            }),
+            }
             _ => false,
         }
     }
@@ -303,7 +306,7 @@ impl FaultKind {
                 let topics = [
                     Batches,
                     Proposals,
-                    AcceptedPrepares,
+                    PrepareVotes,
                     CommitVotes,
                     AcceptedCommits,
                     Seals,

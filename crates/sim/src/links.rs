@@ -1,6 +1,5 @@
 //! The network between machines: how long a message takes, if it arrives, and which links are up.
 
-use trellis_quorum::NodeId;
 use trellis_replica::Message;
 
 use super::fault::Fault;
@@ -44,12 +43,6 @@ impl Links {
     pub fn is_open(&self, from: usize, to: usize) -> bool {
         let link = &self.links[from * self.machine_count + to];
         link.cuts == 0 && link.known == Some(link.connection)
-    }
-
-    /// Where there is no fault.
-    pub fn longest_delay_ms(&self, from: NodeId, to: NodeId) -> u64 {
-        let link = &self.links[from.index() * self.machine_count + to.index()];
-        link.one_way_ms + link.most_jitter_ms()
     }
 
     /// Whatever connection there is between the two is over. Each has yet to learn of that.

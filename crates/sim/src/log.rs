@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::fmt::{self, Arguments};
 
 use trellis_replica::{HistoryReply, Message};
-use trellis_scp::{Ballot, BallotStatement, Statement};
 
 const REMEMBERED_LINES: usize = 60;
 
@@ -50,7 +49,7 @@ impl fmt::Display for Summary<'_> {
                     "Statement of {:?} {}.{}",
                     said.node, said.slot, said.serial
                 )?;
-                statement(f, &said.statement)
+                write!(f, " {:?}", said.statement)
             }
             Message::Proposal(proposal) => {
                 let value = &proposal.value;
@@ -62,15 +61,8 @@ impl fmt::Display for Summary<'_> {
                     proposal.manifest
                 )
             }
-            Message::Closed {
-                header, leads_from, ..
-            } => {
-                write!(
-                    f,
-                    "Closed {} {:?}, leads from: {leads_from:?}",
-                    header.sequence,
-                    header.hash()
-                )
+            Message::Closed { header, .. } => {
+                write!(f, "Closed {} {:?}", header.sequence, header.hash())
             }
             Message::Seals { header, seals } => {
                 write!(
@@ -89,6 +81,9 @@ impl fmt::Display for Summary<'_> {
                     told.responder, told.requester, told.height
                 )?;
                 write!(f, ", starting: {}, heard {heard:?}", told.starting)
+            }
+            Message::Certificate { slot, certificate } => {
+                write!(f, "Certificate in {slot}: {:?}", certificate.claim())
             }
             Message::Handoff(payments) => write!(f, "Handoff of {}", payments.len()),
             Message::HistoryReply(reply) => match &**reply {
@@ -114,56 +109,6 @@ impl fmt::Display for Summary<'_> {
                 other => write!(f, "{:.100}", format!("{other:?}")),
             },
             other => write!(f, "{other:?}"),
-        }
-    }
-}
-
-fn statement(f: &mut fmt::Formatter<'_>, statement: &Statement) -> fmt::Result {
-    if statement.round > 0 {
-        write!(f, " ROUND {}", statement.round)?;
-    }
-    if let Some(nomination) = &statement.nomination {
-        write!(
-            f,
-            " voted {:?} accepted {:?}",
-            nomination.voted, nomination.accepted
-        )?;
-    }
-    let short = |ballot: Option<Ballot>| {
-        ballot.map_or("-".into(), |it| format!("{}:{:?}", it.counter, it.value))
-    };
-    match statement.ballot {
-        None => Ok(()),
-        Some(BallotStatement::Prepare {
-            ballot,
-            prepared,
-            prepared_prime,
-            commit_counter,
-            high_counter,
-        }) => {
-            let [b, p, prime] = [Some(ballot), prepared, prepared_prime].map(short);
-            write!(
-                f,
-                " PREPARE b={b} p={p} p'={prime} c={commit_counter} h={high_counter}"
-            )
-        }
-        Some(BallotStatement::Confirm {
-            ballot,
-            prepared_counter,
-            commit_counter,
-            high_counter,
-        }) => {
-            write!(
-                f,
-                " CONFIRM b={} p={prepared_counter} c={commit_counter} h={high_counter}",
-                short(Some(ballot))
-            )
-        }
-        Some(BallotStatement::Externalize {
-            commit,
-            high_counter,
-        }) => {
-            write!(f, " EXTERNALIZE c={} h={high_counter}", short(Some(commit)))
         }
     }
 }

@@ -7,7 +7,6 @@ use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::trust::{EditSafety, Roster, TrustMap, Verdict};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Tuning;
-use trellis_scp::Timing;
 
 use super::capacity::Hardware;
 use super::fault::FaultKind;
@@ -301,19 +300,7 @@ fn draw_tuning(rng: &mut SeededRng) -> Tuning {
     };
     if rng.percent(50) {
         // Timeouts that are too short for the network make leaders and ballots compete.
-        let (first_round_ms, first_ballot_ms) = (rng.spread(20..=700), rng.spread(20..=1_000));
-        let (round_increment_ms, ballot_increment_ms) =
-            (rng.spread(50..=300), rng.spread(100..=500));
-        tuning.timing = Timing {
-            first_round_ms,
-            first_ballot_ms,
-            round_increment_ms,
-            ballot_increment_ms,
-            ..tuning.timing
-        };
-        // With fewer led rounds, more slots come to leaders that may be absent.
-        tuning.timing.led_rounds =
-            rng.one_of([1, 2, tuning.timing.led_rounds, tuning.timing.led_rounds]);
+        tuning.timeout_margin_ms = rng.spread(1..=700);
     }
     tuning
 }
@@ -406,14 +393,14 @@ impl fmt::Display for Plan {
             )?;
         }
         let Tuning {
-            timing,
+            timeout_margin_ms,
             cut_margin_ms,
             ..
         } = self.tuning;
         let (ledger_ms, window) = (self.charter.ledger_ms, self.charter.window());
         writeln!(
             f,
-            "a ledger every {ledger_ms} ms, {window} at a time, {timing:?}"
+            "a ledger every {ledger_ms} ms, {window} at a time, timeout margin {timeout_margin_ms} ms"
         )?;
         writeln!(
             f,

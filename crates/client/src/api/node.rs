@@ -146,7 +146,6 @@ pub enum Stage {
 pub struct SlotStatus {
     pub phase: String,
     pub round: u32,
-    pub ballot_counter: u32,
     pub leader: Option<String>,
     /// How long ago its proposal was due.
     pub open_ms: u64,

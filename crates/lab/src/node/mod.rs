@@ -42,7 +42,7 @@ pub struct Arguments {
     /// Hold unsynced writes in memory, so that they die with the process
     #[arg(long)]
     volatile_disk: bool,
-    /// Change the replica's tuning, such as first_round_ms=700,cut_age_ms=100
+    /// Change the replica's tuning, such as timeout_margin_ms=300,cut_age_ms=100
     #[arg(
         long,
         env = "TRELLIS_LAB_TUNE",

@@ -15,12 +15,7 @@ pub fn tuned(changes: &[String]) -> anyhow::Result<Tuning> {
 
 fn set(tuning: &mut Tuning, key: &str, value: &str) -> anyhow::Result<()> {
     match key {
-        "led_rounds" => tuning.timing.led_rounds = value.parse()?,
-        "first_round_ms" => tuning.timing.first_round_ms = value.parse()?,
-        "round_increment_ms" => tuning.timing.round_increment_ms = value.parse()?,
-        "first_ballot_ms" => tuning.timing.first_ballot_ms = value.parse()?,
-        "ballot_increment_ms" => tuning.timing.ballot_increment_ms = value.parse()?,
-        "max_ms" => tuning.timing.max_ms = value.parse()?,
+        "timeout_margin_ms" => tuning.timeout_margin_ms = value.parse()?,
         "slot_interval_percent" => tuning.slot_interval_percent = value.parse()?,
         "ticks_per_slot" => tuning.ticks_per_slot = value.parse()?,
         "central_firms_percent" => tuning.central_firms_percent = value.parse()?,

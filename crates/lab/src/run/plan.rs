@@ -42,7 +42,7 @@ pub struct Options {
     /// Replaces the workload's seed
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
-    /// Changes every replica's tuning, such as first_round_ms=700,cut_age_ms=100
+    /// Changes every replica's tuning, such as timeout_margin_ms=300,cut_age_ms=100
     #[arg(
         long,
         env = "TRELLIS_LAB_TUNE",

@@ -39,7 +39,6 @@ pub(super) fn slot(slot: replica::SlotStatus) -> SlotStatus {
     SlotStatus {
         phase: slot.phase,
         round: slot.round,
-        ballot_counter: slot.ballot_counter,
         leader: slot.leader,
         open_ms: slot.open_ms,
         waiting_for: slot.waiting_for,

@@ -1,6 +1,6 @@
 //! The bodies behind the hashes that SCP votes on. A body is a proposal and the batches that it lists.
 //!
-//! We nominate a value, or vote to commit it, only when its whole body is in our log, and synced. So whatever a quorum
+//! We vote to prepare a value only when its whole body is in our log, and synced. So whatever a quorum
 //! decides, some honest node can still supply after any power cut.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -219,10 +219,7 @@ impl Availability {
     /// Makes our proposal for an open slot, validates it like any other, and sends it to everyone. Returns its value.
     pub fn propose(&mut self, cx: &mut Context, request: ProposalRequest) -> Result<Hash, Halt> {
         self.verify_forwarded(cx)?;
-        let proposal = match self.earlier_proposal(cx, &request) {
-            Some(earlier) => earlier.clone(),
-            None => self.sign_proposal(cx, &request),
-        };
+        let proposal = self.sign_proposal(cx, &request);
         let (slot, hash) = (request.slot, proposal.value.hash());
         let message = match cx.spreads() {
             true => Message::Outline(Outline::of(&proposal)),
@@ -242,33 +239,17 @@ impl Availability {
         Ok(hash)
     }
 
-    /// One whose batches did not all reach our disk never left us, and nobody could supply them.
-    fn earlier_proposal(&self, view: &View, request: &ProposalRequest) -> Option<&Proposal> {
-        let bodies = request
-            .earlier
-            .iter()
-            .filter_map(|value| self.body(request.slot, value));
-        bodies.map(|body| &body.proposal).find(|earlier| {
-            earlier.value.slot() == view.state.slot(request.slot)
-                && self
-                    .pool
-                    .look_up(view.state, &earlier.manifest)
-                    .missing
-                    .is_empty()
-        })
-    }
-
     fn sign_proposal(&mut self, cx: &mut Context, request: &ProposalRequest) -> Proposal {
         let (slot, tie_break) = (request.slot, cx.rng.next_u64());
         let stops = self.slots[&slot]
             .holdings
             .first_scarce_batches(cx, &self.pool);
         let pool = self.pool.authenticate(cx.network);
-        Proposal::sign_with_interval(
+        Proposal::sign_with_advice(
             &cx.config.key,
             cx.state.slot(slot),
             request.close_time_ms,
-            request.interval_ms,
+            request.advice.clone(),
             pool.choose(cx.state, cx.charter(), slot, &stops, tie_break),
         )
     }

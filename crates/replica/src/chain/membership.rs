@@ -5,12 +5,13 @@ use std::sync::Arc;
 use trellis_ledger::trust::{Restart, Restarts, Roster, SignedEdit};
 use trellis_ledger::{PublicKey, State};
 use trellis_quorum::{Fbas, NodeId, NodeSet};
+use trellis_scp::Federation;
 
 pub(crate) struct Membership {
     /// While a restart is under way, its survivors are one more quorum of this.
     pub roster: Arc<Roster>,
     /// The quorum sets that we vote by. They are the roster's, unless a restart is under way.
-    pub voting_sets: Arc<Fbas>,
+    pub federation: Arc<Federation>,
     /// The restart that is under way, for us to carry to a ledger.
     pub restart: Option<SignedEdit>,
     /// `None` before the edit that admits this node, and after the one that retires it.
@@ -29,27 +30,38 @@ pub(crate) struct Membership {
     pub trusted_by: Vec<u64>,
 }
 
+fn federation(roster: &Roster, safety_margin: u32) -> Federation {
+    Federation::new(
+        roster.fbas().clone(),
+        roster.parties(),
+        safety_margin as usize,
+    )
+}
+
 impl Membership {
     /// Under the map that `state` has in force. A restart of that map is under way until a ledger has enacted it.
     pub fn of(state: &State, restarts: &Restarts, key: &PublicKey) -> Membership {
+        let margin = state.rulebook().charter.safety_margin;
         let roster = state.roster();
         let is_under_way = |(signed, _): &(&SignedEdit, &Restart)| {
             state.governance().can_restart(&state.network(), signed)
         };
         let Some((signed, restart)) = restarts.of_map(roster.hash()).rfind(is_under_way) else {
-            return Membership::new(roster.clone(), key);
+            return Membership::new(roster.clone(), margin, key);
         };
-        // If the old sets could satisfy us too, one survivor's word would not block us. It must: that one may be the only
-        // survivor to know that our lock was released, with the help of firms that are now gone.
+        // If the old sets could satisfy us too, one survivor's word would not block us. It must: a few survivors may be
+        // all that is left of the quorum that closed a slot.
         let survivors = vec![restart.quorum_set(roster); roster.node_count()];
+        let widened = restarts.widen(roster);
+        let federation = federation(&widened, margin).narrowed_to(Arc::new(Fbas::new(survivors)));
         Membership {
-            voting_sets: Arc::new(Fbas::new(survivors)),
+            federation: Arc::new(federation),
             restart: Some(signed.clone()),
-            ..Membership::new(restarts.widen(roster), key)
+            ..Membership::new(widened, margin, key)
         }
     }
 
-    pub fn new(roster: Arc<Roster>, key: &PublicKey) -> Membership {
+    pub fn new(roster: Arc<Roster>, safety_margin: u32, key: &PublicKey) -> Membership {
         let (fbas, me) = (roster.fbas(), roster.id(key));
         let firms: Vec<NodeSet> = (0..roster.map().firms.len())
             .map(|firm| roster.nodes_of(firm))
@@ -81,7 +93,7 @@ impl Membership {
             }
         }
         Membership {
-            voting_sets: fbas.clone(),
+            federation: Arc::new(federation(&roster, safety_margin)),
             restart: None,
             roster,
             me,

@@ -3,79 +3,74 @@
 use std::ops::Range;
 
 use trellis_ledger::Ledger;
+use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
-use super::open_slot::OpenSlot;
+use super::open_slot::{OpenSlot, begin_scp};
+use super::reputation::Offence;
 use crate::context::{Context, View};
 
-impl OpenSlot {
-    /// Says where the time went in a slot that needed a second leader or a second ballot.
-    fn log_if_slow(&self, view: &View, ledger: &Ledger, arrived_ms: u64) {
-        let (roster, proposer) = (view.roster(), ledger.proposal.value.proposer);
-        if !self.scp.decided_on_first_ballot() || proposer != view.key_of(self.leaders[0]) {
+impl Consensus {
+    /// Judges the leaders of the first open slot. Its `ledger` has been applied, but the membership is still that of the slot.
+    pub fn review_slot(&mut self, cx: &mut Context, ledger: &Ledger, has_left_out_much: bool) {
+        let open = &self.slots[0];
+        let (round, took_ms) = (open.scp.round(), open.took_ms.unwrap_or(0));
+        let proposer = cx.roster().id(&ledger.proposal.value.proposer);
+        let is_first_leaders = round == 1 && proposer == Some(open.scp.leader_of(1));
+        cx.counters.first_ballot_ledgers += u64::from(is_first_leaders);
+        let is_slow = took_ms > self.congestion.slow_ms(cx);
+        if is_slow || !is_first_leaders {
+            let leader = &cx.roster().node(open.scp.leader_of(1)).name;
             tracing::info!(
-                ledger = ledger.header.sequence,
-                expected = roster.node(self.leaders[0]).name,
-                proposer = roster.id(&proposer).map(|node| &roster.node(node).name),
-                proposals = self.proposals.len(),
-                round = self.scp.round(),
-                counter = self.scp.counter(),
-                proposal_after_due_ms = arrived_ms as i64 - self.due_ms as i64,
-                decided_after_due_ms = view.now.steady_ms as i64 - self.due_ms as i64,
+                ledger = open.sequence,
+                leader,
+                round,
+                took_ms,
                 "a slow slot"
             );
         }
-    }
-}
-
-impl Consensus {
-    /// Updates counters and leaders' reputations from the first open slot. Its `ledger` has been applied, but the
-    /// membership is still that of the slot.
-    pub fn review_slot(
-        &mut self,
-        cx: &mut Context,
-        ledger: &Ledger,
-        arrived_ms: u64,
-        has_left_out_much: bool,
-    ) {
-        cx.counters.first_ballot_ledgers += u64::from(self.first().scp.decided_on_first_ballot());
-        self.first().log_if_slow(cx, ledger, arrived_ms);
-        self.judge_leaders(cx, ledger, arrived_ms, has_left_out_much);
-        // Peers must hear of it before they order that slot's leaders. So it is past those that are open, and those that
-        // may open while the news is on its way.
-        let soonest = ledger.header.sequence + cx.windows(2) - 1;
-        self.leads_from = self
-            .first()
-            .voting
-            .then(|| self.leads_from.unwrap_or(soonest));
+        // A slot that took very long lacked a quorum, which is no leader's fault.
+        if took_ms <= 2 * self.congestion.patience_ms(cx) {
+            let failed = (1..round).map(|it| (open.scp.leader_of(it), Offence::MissedTurn));
+            let slow = (is_slow && round == 1).then(|| (open.leader(), Offence::Slow));
+            for (leader, offence) in failed.take(QUICK_ROUNDS as usize).chain(slow) {
+                self.reputation.penalize(cx, leader, offence);
+            }
+        }
+        if let Some(leader) = proposer.filter(|_| has_left_out_much) {
+            self.reputation.penalize(cx, leader, Offence::LeftOutMuch);
+        }
     }
 
     /// Moves the window past a new tip. Returns the slots that this opens, for [`Consensus::restart_scp`].
     pub fn on_ledger(&mut self, view: &View, ledger: &Ledger) -> Range<u64> {
-        let closed = self
-            .slots
-            .pop_front()
-            .expect("the slot after the tip is always open");
+        let closed = (self.slots.pop_front()).expect("the slot after the tip is always open");
         self.paths = self.paths | closed.scp.paths();
-        let agreed = closed
-            .valid_proposal(&ledger.header.value)
-            .filter(|_| closed.scp.externalized().is_some());
-        self.pacer
-            .on_ledger(view, &ledger.proposal.value, agreed.map(|it| it.start));
-        self.are_leaders_stale = true;
-        let opened = self.fill_window(view);
-        self.suspect_the_silent(view, closed.due_ms);
-        opened
+        let agreed = closed.available(&ledger.header.value);
+        let agreed = agreed.filter(|_| closed.scp.externalized().is_some());
+        let schedule = agreed.map(|winner| {
+            let mut schedule = closed.schedule;
+            schedule.start_ms = schedule.start_ms.max(winner.proposed_ms);
+            schedule
+        });
+        self.advisers.on_ledger(view, &ledger.proposal.value);
+        let advised_ms = self.advisers.interval_ms(view);
+        let advised_ms = advised_ms.unwrap_or(self.congestion.aim_ms(view));
+        self.pacer.on_ledger(view, schedule, advised_ms);
+        self.fill_window(view)
     }
 
     pub(super) fn fill_window(&mut self, view: &View) -> Range<u64> {
         let opened = view.tip() + 1 + self.slots.len() as u64..view.state.last_open_slot() + 1;
         for sequence in opened.clone() {
-            let open = OpenSlot::new(view, sequence, self.journal.vote_in(sequence));
+            let passed_over = self.advisers.passed_over(view, sequence);
+            let scp = begin_scp(view, sequence, false, passed_over, &self.journal);
             if self.heard.statements(sequence).next().is_some() {
                 self.pacer.want(view, sequence);
             }
-            self.slots.push_back(open);
+            let longest_ms = self.congestion.longest_sample_ms(view);
+            self.slots
+                .push_back(OpenSlot::new(view, sequence, scp, longest_ms));
         }
         opened
     }

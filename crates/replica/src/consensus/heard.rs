@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
+use trellis_scp::Kind;
 
 use super::limits::HEARD_WINDOWS;
 use crate::Envelope;
 use crate::context::View;
 
+/// One validator's newest statement of each kind in each slot.
+type Said = BTreeMap<(u64, Kind), Envelope>;
+
 #[derive(Default)]
-pub(super) struct Heard {
-    /// For each validator, its newest statement in each slot.
-    statements: BTreeMap<PublicKey, BTreeMap<u64, Envelope>>,
-}
+pub(super) struct Heard(BTreeMap<PublicKey, Said>);
 
 /// Whether a statement in `slot` is worth keeping, from a node whose highest is in slot `last`.
 ///
@@ -27,53 +28,62 @@ fn is_in_last_window(slot: u64, last: u64, window: u64) -> bool {
     last.saturating_sub(slot) < window
 }
 
-fn last_slot(said: &BTreeMap<u64, Envelope>) -> u64 {
-    said.last_key_value().map_or(0, |(slot, _)| *slot)
+fn last_slot(said: &Said) -> u64 {
+    said.last_key_value().map_or(0, |((slot, _), _)| *slot)
+}
+
+fn in_slot(said: &Said, slot: u64) -> impl Iterator<Item = &Envelope> {
+    let of_slot = said.range((slot, Kind::Request)..=(slot, Kind::Accept));
+    of_slot.map(|(_, envelope)| envelope)
 }
 
 impl Heard {
-    /// Whether we would keep a statement of `node` in `slot`.
-    pub fn has_room_for(&self, view: &View, slot: u64, node: &PublicKey) -> bool {
-        is_worth_keeping(view, slot, self.statements.get(node).map_or(0, last_slot))
+    /// Whether we would keep `envelope`, since it says more than we hold.
+    pub fn is_news(&self, view: &View, envelope: &Envelope) -> bool {
+        let Envelope {
+            slot, statement, ..
+        } = envelope;
+        self.0.get(&envelope.node).is_none_or(|said| {
+            let held = said.get(&(*slot, statement.kind()));
+            is_worth_keeping(view, *slot, last_slot(said))
+                && held.is_none_or(|held| held.statement.round() < statement.round())
+        })
     }
 
-    pub fn statement(&self, slot: u64, node: &PublicKey) -> Option<&Envelope> {
-        self.statements.get(node)?.get(&slot)
+    pub fn statements_of(&self, node: &PublicKey, slot: u64) -> impl Iterator<Item = &Envelope> {
+        let said = self.0.get(node).into_iter();
+        said.flat_map(move |said| in_slot(said, slot))
+    }
+
+    pub fn statements_by(&self, node: &PublicKey) -> impl Iterator<Item = &Envelope> {
+        self.0.get(node).into_iter().flat_map(BTreeMap::values)
     }
 
     pub fn statements(&self, slot: u64) -> impl Iterator<Item = &Envelope> {
-        self.statements
-            .values()
-            .filter_map(move |said| said.get(&slot))
+        self.0.values().flat_map(move |said| in_slot(said, slot))
     }
 
-    /// In the order of their slots.
-    pub fn statements_by(&self, node: &PublicKey) -> impl Iterator<Item = &Envelope> {
-        self.statements
-            .get(node)
-            .into_iter()
-            .flat_map(BTreeMap::values)
-    }
-
-    pub fn keep_statement(&mut self, view: &View, envelope: Envelope) {
-        let said = self.statements.entry(envelope.node).or_default();
-        if said.insert(envelope.slot, envelope).is_none() {
+    pub fn keep(&mut self, view: &View, envelope: Envelope) {
+        let (said, slot) = (self.0.entry(envelope.node).or_default(), envelope.slot);
+        let opens_a_slot = in_slot(said, slot).next().is_none();
+        said.insert((slot, envelope.statement.kind()), envelope);
+        if opens_a_slot {
             let last = last_slot(said);
-            said.retain(|slot, _| is_worth_keeping(view, *slot, last));
+            said.retain(|(slot, _), _| is_worth_keeping(view, *slot, last));
         }
     }
 
     /// Drops the statements for slots after `last_slot`.
     pub fn forget_beyond(&mut self, last_slot: u64) {
-        for said in self.statements.values_mut() {
-            while let Some(last) = said.last_entry().filter(|last| *last.key() > last_slot) {
+        for said in self.0.values_mut() {
+            while let Some(last) = said.last_entry().filter(|last| last.key().0 > last_slot) {
                 last.remove();
             }
         }
     }
 
     pub fn forget_retired(&mut self, is_member: impl Fn(&PublicKey) -> bool) {
-        self.statements.retain(|key, _| is_member(key));
+        self.0.retain(|key, _| is_member(key));
     }
 }
 

@@ -9,8 +9,13 @@
 //!
 //! All that belongs to one slot is in [`OpenSlot`]. Of bodies, consensus knows only what [`crate::bodies`] carries.
 
+mod advice;
+mod audience;
 mod closing;
+mod congestion;
 mod heard;
+mod host;
+mod laggards;
 mod leaders;
 mod limits;
 mod open_slot;
@@ -27,20 +32,22 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use trellis_ledger::{Hash, PublicKey};
+use trellis_ledger::Hash;
+use trellis_quorum::NodeSet;
 use trellis_scp::Paths;
 
+use self::advice::Advisers;
+use self::congestion::Congestion;
 use self::heard::Heard;
 use self::open_slot::OpenSlot;
-use self::pacing::{Pacer, SlotStage};
+use self::pacing::Pacer;
 use self::placement::Placement;
 use self::reminders::Reminders;
-use self::reputation::LeaderReputation;
+use self::reputation::Reputation;
 use crate::context::{Context, View};
 use crate::progress::{ComingProposal, Forecast, SlotProgress};
-use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
-use crate::{JournalEntry, Message, SlotStatus};
+use crate::{JournalEntry, SlotStatus};
 
 pub(crate) struct Consensus {
     /// In sequence, from the slot after the tip. There is always that one.
@@ -48,13 +55,13 @@ pub(crate) struct Consensus {
     journal: VoteJournal,
     heard: Heard,
     pacer: Pacer,
+    congestion: Congestion,
+    advisers: Advisers,
+    reputation: Reputation,
     placement: Placement,
     reminders: Reminders,
-    reputation: LeaderReputation,
-    /// Whether something has happened that may change the order of leaders.
-    are_leaders_stale: bool,
-    /// The first slot that we will lead, once we have voted throughout one, and so have followed the lanes for long enough.
-    leads_from: Option<u64>,
+    /// A whole slot has been decided since this time, so every voter that is well has been heard since.
+    heard_since_ms: u64,
     /// The rare branches that SCP took in the slots that are over.
     paths: Paths,
 }
@@ -63,18 +70,23 @@ impl Consensus {
     pub fn new(view: &View, journal: VoteJournal) -> Consensus {
         let mut heard = Heard::default();
         for envelope in journal.heard().values() {
-            heard.keep_statement(view, envelope.clone());
+            heard.keep(view, envelope.clone());
         }
+        let (advisers, congestion) = (Advisers::load(view), Congestion::new());
+        let advised_ms = advisers
+            .interval_ms(view)
+            .unwrap_or(congestion.aim_ms(view));
         let mut consensus = Consensus {
             slots: VecDeque::new(),
             journal,
             heard,
-            pacer: Pacer::new(view),
+            pacer: Pacer::new(view, advised_ms),
+            congestion,
+            advisers,
+            reputation: Reputation::default(),
             placement: Placement::default(),
             reminders: Reminders::default(),
-            reputation: LeaderReputation::new(view.window()),
-            are_leaders_stale: true,
-            leads_from: None,
+            heard_since_ms: 0,
             paths: Paths::default(),
         };
         consensus.fill_window(view);
@@ -119,6 +131,10 @@ impl Consensus {
         self.find(slot).map(|open| &open.scp)
     }
 
+    pub fn has_begun(&self, view: &View, slot: u64) -> bool {
+        self.find(slot).is_some_and(|open| open.has_begun(view))
+    }
+
     /// The value that SCP has externalized in the slot after the tip.
     pub fn externalized(&self) -> Option<Hash> {
         self.first().scp.externalized().map(|value| Hash(value.0))
@@ -127,20 +143,18 @@ impl Consensus {
     /// `decided` is the value that the slot after the tip may be closed on, if there is one.
     pub fn progress(&self, decided: Option<Hash>) -> SlotProgress {
         SlotProgress {
-            due_ms: self.first().due_ms,
-            is_decided: decided.is_some_and(|value| self.first().valid_proposal(&value).is_some()),
+            due_ms: self.first().schedule.due_ms,
+            is_decided: decided.is_some_and(|value| self.first().available(&value).is_some()),
         }
     }
 
-    /// Settles who leads each slot, and when. `wants_ledgers` is whether other components have a use for them.
+    /// Settles when each slot begins. `wants_ledgers` is whether other components have a use for them.
     pub fn plan(&mut self, cx: &mut Context, wants_ledgers: bool) {
-        self.order_leaders(cx);
         // A fence is passed, and a change of map reached, only by closing ledgers.
         let wants_ledgers = wants_ledgers
             || cx.tip() <= self.journal.fence() && self.journal.fence() > 0
             || cx.state.governance().changes_at().is_some();
         self.pacer.plan(cx, &mut self.slots, wants_ledgers);
-        self.tell_scp_of_leaders(cx);
     }
 
     /// A peer has shown that it is in `slot`, or past it.
@@ -149,20 +163,19 @@ impl Consensus {
     }
 
     pub fn on_tick(&mut self, late: Duration) {
-        self.pacer.on_tick(late);
+        self.congestion.on_tick(late);
     }
 
     /// Whether the next slot to begin waits for something to do.
     pub fn is_resting(&self) -> bool {
-        self.slots
-            .iter()
-            .find(|open| open.stage != SlotStage::Begun)
-            .is_some_and(|open| open.stage == SlotStage::Resting)
+        let mut schedules = self.slots.iter().map(|open| &open.schedule);
+        let next = schedules.find(|it| it.released_ms.is_none());
+        next.is_some_and(|it| it.is_resting)
     }
 
     /// The time from one slot to the next while the network is busy.
-    pub fn interval_ms(&self, view: &View) -> u64 {
-        self.pacer.interval_ms(view, self.first().advice_ms)
+    pub fn interval_ms(&self) -> u64 {
+        self.pacer.interval_ms()
     }
 
     /// How long what is not urgent may wait for our next statement. While slots overlap, one comes in every interval.
@@ -170,7 +183,7 @@ impl Consensus {
         if view.window() == 1 || self.is_resting() {
             0
         } else {
-            self.interval_ms(view)
+            self.interval_ms()
         }
     }
 
@@ -178,26 +191,23 @@ impl Consensus {
         let awaited = self
             .slots
             .iter()
-            .filter(|open| open.stage != SlotStage::Resting && !open.has_valid_body());
+            .filter(|open| !open.schedule.is_resting && !open.has_valid_body());
         let mut proposals: Vec<_> = awaited
             .map(|open| ComingProposal {
-                due_ms: open.due_ms,
-                leader: open.leaders[0],
+                due_ms: open.schedule.due_ms,
+                leader: open.leader(),
             })
             .collect();
         // With no later slot to take them, batches that miss the first leader can still reach one that takes over.
-        if let (1, [coming], Some(leader)) =
-            (view.window(), &proposals[..], self.first().leaders.get(1))
-        {
-            let due_ms = coming.due_ms + view.config.tuning.timing.first_round_ms;
+        if let (1, [coming]) = (view.window(), &proposals[..]) {
             proposals.push(ComingProposal {
-                due_ms,
-                leader: *leader,
+                due_ms: coming.due_ms + self.congestion.step_ms(view),
+                leader: self.first().scp.leader_of(2),
             });
         }
         Forecast {
             proposals,
-            interval_ms: self.interval_ms(view),
+            interval_ms: self.interval_ms(),
             is_resting: self.is_resting(),
         }
     }
@@ -228,68 +238,20 @@ impl Consensus {
     }
 
     pub fn is_voting(&self, slot: u64) -> bool {
-        self.slot(slot).voting
+        self.slot(slot).may_sign
     }
 
-    pub fn leads_from(&self) -> Option<u64> {
-        self.leads_from
-    }
-
-    /// Until we have voted through a whole slot again.
-    pub fn stop_leading(&mut self) {
-        self.leads_from = None;
-    }
-
-    /// Begins SCP anew for `slot`, from our journal if we vote, and tells it all that we have heard.
-    pub fn restart_scp(&mut self, cx: &mut Context, slot: u64, voting: bool, seals: &SealBook) {
-        let is_overridden = voting && cx.overridden_slots().contains(&slot);
-        if is_overridden {
-            self.journal.resume_forgotten(slot);
-        }
-        let (index, vote) = (self.index(slot), self.journal.vote_in(slot));
-        let heard = self.heard.statements(slot);
-        self.slots[index].restart_scp(cx, voting, vote, heard, seals);
-        if is_overridden {
-            self.slots[index].scp.allow_for_forgotten_votes();
-        }
-        if let Some(vote) = vote.filter(|_| voting) {
-            // We may have stopped between syncing this and sending it.
-            cx.broadcast(Message::Statement(vote.envelope.clone()));
-            self.pacer.want(cx, slot);
-        }
-    }
-
-    pub fn advance_scp(&mut self, view: &View, slot: u64) {
-        let timeouts = self.pacer.timeouts(view, self.slot(slot));
-        let scp = &mut self.slot_mut(slot).scp;
-        scp.set_timeouts(timeouts);
-        scp.advance(view.now.steady_ms);
-    }
-
-    /// Says what we have to say once `slot` can go no further. `is_closing` is whether its ledger is about to be applied.
-    pub fn finish_step(&mut self, cx: &mut Context, slot: u64, is_closing: bool) {
-        if let Some(deadline) = self.slot(slot).scp.next_deadline() {
-            cx.wake_at(deadline);
-        }
-        // A seal says all that EXTERNALIZE would, so a node that can close soon saves a signature, a sync and a round of
-        // messages. Its journal must already hold its acceptance of the commit.
-        let may_close_soon = is_closing || self.has_just_externalized(cx, slot);
-        if !may_close_soon || self.journal.accepted_commit(slot).is_none() {
-            self.send_statement(cx, slot);
-        }
-    }
-
-    fn has_just_externalized(&mut self, cx: &mut Context, slot: u64) -> bool {
-        if self.slot(slot).scp.externalized().is_none() {
-            return false;
-        }
-        let until_ms = cx.now.steady_ms + self.piggyback_ms(cx);
-        !cx.is_due(
-            *self
-                .slot_mut(slot)
-                .externalize_due_ms
-                .get_or_insert(until_ms),
-        )
+    /// Those of `voters` that seem to be down, frozen, cut off from us or far behind.
+    fn absent(&self, view: &View, voters: NodeSet) -> NodeSet {
+        let level = view.tip().saturating_sub(view.windows(2));
+        let is_absent = |node: &_| {
+            let key = &view.key_of(*node);
+            let is_well = view.peers.has_reached(key, level)
+                && view.peers.was_heard_since(key, self.heard_since_ms);
+            !is_well && !self.reminders.is_relayed(view, key)
+        };
+        let others = voters - view.membership.only_me();
+        others.iter().filter(is_absent).collect()
     }
 
     pub fn paths(&self) -> Paths {
@@ -301,21 +263,12 @@ impl Consensus {
     pub fn slot_status(&self, view: &View) -> SlotStatus {
         let (open, roster) = (self.first(), view.roster());
         SlotStatus {
-            phase: open.scp.phase().to_string(),
-            round: open.scp.round(),
-            ballot_counter: open.scp.counter(),
-            leader: open
-                .leaders
-                .first()
-                .map(|leader| roster.node(*leader).name.clone()),
-            open_ms: view.now.steady_ms.saturating_sub(open.due_ms),
+            phase: format!("{:?}", open.scp.phase()).to_lowercase(),
+            round: open.scp.requested(),
+            leader: Some(roster.node(open.leader()).name.clone()),
+            open_ms: view.now.steady_ms.saturating_sub(open.schedule.due_ms),
             waiting_for: roster.names(&open.scp.waiting_for()),
             override_amnesia_from: None,
         }
-    }
-
-    /// The leaders that we pass over, and why.
-    pub fn passed_over(&self) -> impl Iterator<Item = (&PublicKey, &'static str)> {
-        self.reputation.penalized(self.open_slots().end - 1)
     }
 }

@@ -1,11 +1,11 @@
 //! The values that have been proposed in the open slots, and our own turn to propose.
 
-use trellis_ledger::{Hash, PublicKey, Value};
+use trellis_ledger::{Advice, Hash, Value};
+use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
-use super::limits::LEADERS_TOLD;
 use super::open_slot::OpenSlot;
-use super::pacing::{SlotStage, Start};
+use super::pacing::proposed_ms;
 use crate::bodies::{BodyEvent, FailedRound, ProposalRequest, Want};
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Context, View};
@@ -13,32 +13,36 @@ use crate::context::{Context, View};
 pub(super) struct Proposed {
     pub value: Value,
     pub arrived_ms: u64,
-    pub start: Start,
-    /// Whether its body is here.
-    is_available: bool,
-    /// Whether we have also accepted its close time, and so have told SCP that it is valid.
-    pub is_valid: bool,
+    /// When it was made, by our steady clock.
+    pub proposed_ms: u64,
+    /// Whether its body is here, and valid.
+    pub is_available: bool,
 }
 
 impl OpenSlot {
-    /// When the first leader proposed, if we know that it has.
-    pub(super) fn first_leaders_start(&self, view: &View) -> Option<Start> {
-        let own = self.proposals_by(view.key_of(self.leaders[0]));
-        own.min_by_key(|it| it.arrived_ms).map(|it| it.start)
-    }
-
-    pub(super) fn proposals_by(&self, proposer: PublicKey) -> impl Iterator<Item = &Proposed> {
-        self.proposals
-            .values()
-            .filter(move |it| it.value.proposer == proposer)
+    /// When the first leader or the present one proposed, if we know that either has.
+    pub(super) fn first_proposal_ms(&self, view: &View) -> Option<u64> {
+        let leaders = [self.scp.leader_of(1), self.leader()].map(|it| view.key_of(it));
+        let own = (self.proposals.values()).filter(|it| leaders.contains(&it.value.proposer));
+        own.min_by_key(|it| it.arrived_ms).map(|it| it.proposed_ms)
     }
 
     pub(super) fn has_valid_body(&self) -> bool {
-        self.proposals.values().any(|it| it.is_valid)
+        self.proposals.values().any(|it| it.is_available)
     }
 
-    pub(super) fn valid_proposal(&self, value: &Hash) -> Option<&Proposed> {
-        self.proposals.get(value).filter(|it| it.is_valid)
+    pub(super) fn available(&self, value: &Hash) -> Option<&Proposed> {
+        self.proposals.get(value).filter(|it| it.is_available)
+    }
+
+    /// Asks for a turn at the moment when our clock will allow the nominated value.
+    pub(super) fn await_close_time(&self, cx: &mut Context) {
+        let nominated = self.scp.nominated();
+        if let Some(it) = nominated.and_then(|value| self.available(&Hash(value.0))) {
+            let latest_ms = cx.chain.clock().latest_acceptable_ms(cx.now);
+            let too_early_ms = it.value.close_time_ms.saturating_sub(latest_ms);
+            cx.is_due(cx.now.steady_ms.saturating_add(too_early_ms));
+        }
     }
 }
 
@@ -49,19 +53,16 @@ impl Consensus {
                 self.pacer.want(view, value.sequence);
                 if let Some(open) = self.find_mut(value.sequence) {
                     open.proposals.entry(value.hash()).or_insert(Proposed {
-                        start: Start::of(view, &value),
+                        proposed_ms: proposed_ms(view, &value),
                         value,
                         arrived_ms,
                         is_available: false,
-                        is_valid: false,
                     });
                 }
             }
             BodyEvent::Available { slot, hash } => {
-                if let Some(it) = self
-                    .find_mut(slot)
-                    .and_then(|it| it.proposals.get_mut(&hash))
-                {
+                let open = self.find_mut(slot);
+                if let Some(it) = open.and_then(|it| it.proposals.get_mut(&hash)) {
                     it.is_available = true;
                 }
             }
@@ -71,103 +72,60 @@ impl Consensus {
     /// The bodies that SCP is waiting for in `slot`.
     pub fn wants(&self, view: &View, slot: u64) -> Vec<Want> {
         let open = self.slot(slot);
-        let is_available =
-            |value: &Hash| open.proposals.get(value).is_some_and(|it| it.is_available);
-        let wanted = open.scp.wanted().into_iter().map(|value| Hash(value.0));
-        let want = |value: Hash| Want {
+        let mut wanted = open.scp.wanted();
+        wanted.retain(|value| open.available(&Hash(value.0)).is_none());
+        let want = |value: trellis_scp::Value| Want {
             slot,
-            value,
-            holders: (self.heard.statements(slot))
-                .filter(|envelope| envelope.statement.values().any(|named| named.0 == value.0))
-                .filter_map(|envelope| view.roster().id(&envelope.node))
-                .collect(),
+            value: Hash(value.0),
+            holders: open.scp.voters_for(value),
             // Those who are this far ahead have the body in their history alone, and are not about to send it.
             is_past: self.reminders.has_missed(slot) || view.is_behind_by(LAST_WINDOWS),
         };
-        wanted
-            .filter(|value| !is_available(value))
-            .map(want)
-            .collect()
-    }
-
-    /// Tells SCP of each value that it is waiting for, whose body is here and whose close time has come. Returns
-    /// whether there was any.
-    pub fn accept_timely_values(&mut self, cx: &mut Context, slot: u64) -> bool {
-        let (open, mut any) = (self.slot_mut(slot), false);
-        for value in open.scp.wanted() {
-            let proposed = open.proposals.get_mut(&Hash(value.0));
-            let Some(proposed) = proposed.filter(|it| it.is_available && !it.is_valid) else {
-                continue;
-            };
-            let latest_ms = cx.chain.clock().latest_acceptable_ms(cx.now);
-            let too_early_ms = proposed.value.close_time_ms.saturating_sub(latest_ms);
-            // If a quorum's clocks have passed it, it may be the only value that the slot can still decide.
-            if open.scp.is_backed_by_quorum(value)
-                || open.scp.is_stuck_on(value)
-                || cx.is_due(cx.now.steady_ms.saturating_add(too_early_ms))
-            {
-                (proposed.is_valid, any) = (true, true);
-                open.scp.validated(value);
-            }
-        }
-        any
+        wanted.into_iter().map(want).collect()
     }
 
     /// What to propose in `slot`, if it is time. [`Consensus::on_own_proposal`] must follow.
-    pub fn proposal_request(&mut self, view: &View, slot: u64) -> Option<ProposalRequest> {
-        self.withdraw_untimely_proposal(view, slot);
-        let (open, round) = (self.slot(slot), self.slot(slot).scp.round());
-        // SCP would also let us lead if we once took those ahead of us for absent, and they have since turned up.
-        let is_time = (round != 1 || open.stage == SlotStage::Begun)
-            && open.proposed.is_none()
-            && open.is_leader_in(view, 0..round)
-            && open.scp.wants_proposal();
-        is_time.then(|| ProposalRequest {
-            slot,
-            close_time_ms: view.chain.clock().now_ms(view.now),
-            interval_ms: self.pacer.next_advice_ms(view, open.advice_ms) as u32,
-            earlier: (open.proposals_by(view.key))
-                .filter(|it| view.is_timely(&it.value))
-                .map(|it| it.value.hash())
-                .collect(),
-        })
-    }
-
-    /// If our clock has been put back since we proposed, nobody can vote for that proposal. Were it so for every
-    /// leader, the slot could not end without new ones.
-    fn withdraw_untimely_proposal(&mut self, view: &View, slot: u64) {
-        let open = self.slot_mut(slot);
+    pub fn proposal_request(&self, view: &View, slot: u64) -> Option<ProposalRequest> {
+        let open = self.slot(slot);
+        // One proposal serves for all our turns, unless our clock has been put back since. Nobody could vote for it then.
         let own = open.proposed.and_then(|value| open.proposals.get(&value));
-        if own.is_some_and(|it| !view.is_timely(&it.value)) {
-            (open.proposed, open.announced) = (None, false);
-            open.scp.withdraw_proposal();
-        }
+        let is_time = open.scp.wants_proposal()
+            && open
+                .scp
+                .has_started(view.now.steady_ms, &self.timing(view, slot))
+            && own.is_none_or(|it| !view.is_timely(&it.value));
+        is_time.then(|| {
+            let voters = view.membership.federation.voters();
+            let failing = self.reputation.avoided(view, self.absent(view, voters));
+            let avoided = failing | self.placement.remote(view, voters - failing);
+            ProposalRequest {
+                slot,
+                close_time_ms: view.chain.clock().now_ms(view.now),
+                advice: Advice {
+                    interval_ms: self.congestion.aim_ms(view) as u32,
+                    avoid: avoided.iter().map(|node| node.0).collect(),
+                },
+            }
+        })
     }
 
     pub fn on_own_proposal(&mut self, slot: u64, value: Hash) {
         let open = self.slot_mut(slot);
         open.proposed = Some(value);
-        if let Some(own) = open.proposals.get_mut(&value).filter(|it| it.is_available) {
-            own.is_valid = true;
-            open.scp.validated(trellis_scp::Value(value.0));
-            open.scp.propose(trellis_scp::Value(value.0));
-        }
+        open.scp.propose(trellis_scp::Value(value.0));
     }
 
-    /// Reports once each round of `slot` that has left us with no ballot.
-    pub fn take_failed_round(&mut self, view: &View, slot: u64) -> Option<FailedRound> {
+    /// Reports once each of the first rounds that we have left for want of its leader's body.
+    pub fn take_failed_round(&mut self, slot: u64) -> Option<FailedRound> {
         let open = self.slot_mut(slot);
-        let round = open.scp.round();
-        let has_failed = round > open.reported_round.max(1)
-            && round < view.config.tuning.timing.led_rounds
-            && open.voting
-            && open.scp.needs_a_leader();
+        let round = open.scp.requested();
+        let has_failed = (2..=QUICK_ROUNDS).contains(&round) && open.lacked_body_in + 1 == round;
         has_failed.then(|| {
-            open.reported_round = round;
-            let coming = open.leaders.iter().copied().skip(round as usize);
+            open.lacked_body_in = 0;
+            let next_leaders = [round, round + 1].map(|it| open.scp.leader_of(it));
             FailedRound {
                 slot,
-                next_leaders: coming.take(LEADERS_TOLD).collect(),
+                next_leaders: next_leaders.into_iter().collect(),
             }
         })
     }

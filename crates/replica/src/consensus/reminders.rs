@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
+use trellis_scp::Progress;
 
 use super::Consensus;
-use super::limits::{LEFT_BEHIND_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
+use super::limits::{HEARD_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
 use crate::Message;
 use crate::context::{Cause, Context, Cost, OVERDUE_MS, View};
 
@@ -33,6 +34,12 @@ impl Reminders {
         slot <= self.missed_up_to
     }
 
+    /// Whether we have lately heard `node` through a relay.
+    pub fn is_relayed(&self, view: &View, node: &PublicKey) -> bool {
+        let relayed_ms = self.relayed_ms.get(node);
+        relayed_ms.is_some_and(|at_ms| view.now.steady_ms < at_ms + 2 * OVERDUE_MS)
+    }
+
     pub fn note_relayed_news(&mut self, node: PublicKey, now_ms: u64) {
         self.relayed_ms.insert(node, now_ms);
     }
@@ -52,26 +59,30 @@ impl Consensus {
         // have to agree on each slot in turn, faster than the others go on. Lockstep keeps slots from ever being
         // overdue, so this is also what gets such a node its relays.
         if self.is_left_behind(cx) || in_lockstep {
-            self.reminders.missed_up_to = cx.tip() + cx.windows(LEFT_BEHIND_WINDOWS);
+            self.reminders.missed_up_to = cx.tip() + cx.windows(HEARD_WINDOWS);
         }
         let (open, reminders) = (self.first(), &self.reminders);
         let first_ms = open.opened_ms + if in_lockstep { LOCKSTEP_REMINDER_MS } else { 0 };
         let must_ask_at_once = open.sequence > reminders.covered_up_to
             && reminders.has_missed(open.sequence)
             && cx.is_due(first_ms);
-        if must_ask_at_once || cx.is_due(open.due_ms.max(reminders.last_ms) + OVERDUE_MS) {
+        if must_ask_at_once
+            || cx.is_due(open.schedule.due_ms.max(reminders.last_ms) + self.overdue_ms(cx))
+        {
             self.slots[0].reminders += 1;
             self.remind(cx);
         }
     }
 
+    /// A network that is slow is not asked to repeat itself, which would make it slower.
+    fn overdue_ms(&self, view: &View) -> u64 {
+        self.congestion.patience_ms(view).max(OVERDUE_MS)
+    }
+
     /// Like [`View::is_behind_by`], but it counts those whom we hear only through a relay, and any quorum will do:
     /// those who went on may be unable to block us without a node that is as far behind as we are.
     pub fn is_left_behind(&self, view: &View) -> bool {
-        let (roster, far) = (
-            view.roster(),
-            view.tip() + view.windows(LEFT_BEHIND_WINDOWS),
-        );
+        let (roster, far) = (view.roster(), view.tip() + view.windows(HEARD_WINDOWS));
         let linked = view.peers.at_least(far);
         if linked.is_empty() && self.reminders.highest_relayed_slot <= far {
             return false;
@@ -90,15 +101,9 @@ impl Consensus {
 
     /// The validators that we have lately heard through a relay.
     pub fn heard_through_relays(&self, view: &View) -> NodeSet {
-        let is_recent = |at_ms: u64| view.now.steady_ms < at_ms + 2 * OVERDUE_MS;
-        let recent = self
-            .reminders
-            .relayed_ms
-            .iter()
-            .filter(|(_, at_ms)| is_recent(**at_ms));
-        recent
-            .filter_map(|(node, _)| view.roster().id(node))
-            .collect()
+        let relayed = self.reminders.relayed_ms.keys();
+        let recent = relayed.filter(|node| self.reminders.is_relayed(view, node));
+        recent.filter_map(|node| view.roster().id(node)).collect()
     }
 
     /// Tells every peer that we are waiting in the slot after our tip.
@@ -117,17 +122,18 @@ impl Consensus {
                 unheard: Vec::new(),
             },
         );
-        self.slots[0].spoke = NodeSet::EMPTY;
+        let progress = self.slots.iter().map(|it| it.scp.progress()).collect();
+        cx.send_to(relays, Message::WantCertificates { slot, progress });
     }
 
-    /// Validators that we need, and that no longer repeat their statements when reminded. One that has lost its journal still
+    /// Validators that we still wait for, though we have reminded them. One that has lost its journal still
     /// answers on its link, but what it said before may be all that we lack, and only other peers hold that.
     fn silent_in_slot(&self, view: &View) -> NodeSet {
         let first = self.first();
         if first.reminders < 2 || self.reminders.has_missed(first.sequence) {
             return NodeSet::EMPTY;
         }
-        view.membership.closure - first.spoke - view.peers.at_least(first.sequence)
+        first.scp.waiting_for() - view.peers.at_least(first.sequence)
     }
 
     /// Asks a few peers to relay between us and the validators that we do not hear. Returns whom it asked.
@@ -149,6 +155,26 @@ impl Consensus {
             .collect();
         cx.send_to(relays, Message::Waiting { slot, unheard });
         relays
+    }
+
+    /// Sends a peer the certificates that we hold and it lacks, in the slots from `first` on. Our journal still has those
+    /// of slots that we have lately closed.
+    pub fn serve_certificates(
+        &self,
+        cx: &mut Context,
+        to: PublicKey,
+        first: u64,
+        progress: &[Progress],
+    ) {
+        for (slot, theirs) in cx.window_from(first).zip(progress) {
+            let closed = || self.journal.vote_in(slot).map(|vote| vote.saved.clone());
+            let saved = self.find(slot).map(|open| open.scp.saved()).or_else(closed);
+            for certificate in saved.unwrap_or_default().certificates {
+                if certificate.claim().is_some_and(|claim| theirs.lacks(claim)) {
+                    cx.send(to, Message::Certificate { slot, certificate });
+                }
+            }
+        }
     }
 
     /// Relays between a peer whose `slot` is overdue and those whom it cannot hear. Returns whether we agreed to.
@@ -180,7 +206,7 @@ impl Consensus {
             let newest = self.journal.heard().get(node);
             let of_window = cx
                 .window_from(slot)
-                .filter_map(|slot| self.heard.statement(slot, node));
+                .flat_map(|slot| self.heard.statements_of(node, slot));
             for envelope in of_window.chain(newest.filter(|it| it.slot >= cx.window_from(slot).end))
             {
                 if cx.subscriptions().pay(now, &from) {

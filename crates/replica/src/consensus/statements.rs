@@ -1,13 +1,16 @@
-//! Receiving peers' statements, and making our own.
+//! Giving SCP what peers send, and sending what it says.
 
 use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
+use trellis_scp::{Certificate, Kind, Output, QUICK_ROUNDS, Timing, Value};
 
 use super::Consensus;
-
+use super::host::Host;
+use super::open_slot::begin_scp;
 use crate::context::{Cause, Context, Cost, View};
+use crate::seal_book::SealBook;
 use crate::{Envelope, Evidence, JournalEntry, Message, Vote};
 
 impl Consensus {
@@ -16,33 +19,20 @@ impl Consensus {
         let Some(node) = cx.roster().validator(&envelope.node) else {
             return;
         };
-        let is_direct = envelope.node == *from;
-        if let Some(open) = self.find_mut(envelope.slot).filter(|_| is_direct) {
-            open.spoke.insert(node);
-        }
         let (slot, newest) = (envelope.slot, self.journal.heard().get(&envelope.node));
-        let rival = self.heard.statement(slot, &envelope.node);
-        let is_newer_than =
-            |held: Option<&Envelope>| held.is_none_or(|held| held.position() < envelope.position());
-        let (is_newest, is_newest_in_slot) = (
-            is_newer_than(newest),
-            self.heard.has_room_for(cx, slot, &envelope.node) && is_newer_than(rival),
-        );
-        let is_open = self.open_slots().contains(&slot);
-        if rival == Some(&envelope)
-            || !(is_newest || is_newest_in_slot || is_open || rival.is_some())
-        {
-            return;
-        }
-        let rival = rival.filter(|rival| Evidence::is_between(rival, &envelope));
+        let is_newest = newest.is_none_or(|held| held.position() < envelope.position());
+        let is_news = self.heard.is_news(cx, &envelope);
+        let rival = (self.heard.statements_of(&envelope.node, slot))
+            .find(|held| Evidence::is_between(held, &envelope));
         let evidence =
-            rival.map(|rival| Evidence::Statements(Box::new([rival.clone(), envelope.clone()])));
-        if envelope.statement.check().is_err() {
+            rival.map(|it| Evidence::Statements(Box::new([it.clone(), envelope.clone()])));
+        if !(is_newest || is_news || evidence.is_some()) || !envelope.statement.is_well_formed() {
             return;
         }
         // The link has already proved who sent a statement of its own. Its signature matters only to third parties,
-        // and is checked by whoever gets it relayed, or keeps it as evidence.
-        if !is_direct {
+        // and is checked by whoever gets it relayed, or puts it in a certificate or in evidence.
+        let is_relayed = envelope.node != *from;
+        if is_relayed {
             if !cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
                 || !envelope.is_signed(cx.network)
             {
@@ -50,40 +40,64 @@ impl Consensus {
             }
             self.reminders.note_relayed(envelope.frontier());
             if is_newest {
-                self.reminders
-                    .note_relayed_news(envelope.node, cx.now.steady_ms);
+                (self.reminders).note_relayed_news(envelope.node, cx.now.steady_ms);
             }
         }
         if let Some(evidence) = evidence {
             self.weigh_evidence(cx, from, evidence);
         }
         self.pacer.want(cx, slot);
-        if let Some(open) = self.find_mut(slot) {
-            open.scp.receive(node, &envelope.statement).ok();
+        if is_newest || is_news {
+            let message = || Message::Statement(envelope.clone());
+            cx.relay(from, &envelope.node, 0, message);
         }
-        if is_newest || is_newest_in_slot {
-            cx.relay(from, &envelope.node, 0, || {
-                Message::Statement(envelope.clone())
-            });
-        }
-        if is_newest_in_slot {
-            self.heard.keep_statement(cx, envelope.clone());
+        if is_news {
+            if let Some(open) = self.find_mut(slot) {
+                open.scp.receive(envelope.signed_by(node), is_relayed);
+            }
+            self.heard.keep(cx, envelope.clone());
         }
         if is_newest {
             self.journal.hear(envelope);
         }
     }
 
+    pub fn on_certificate(
+        &mut self,
+        cx: &mut Context,
+        from: &PublicKey,
+        slot: u64,
+        certificate: Certificate,
+    ) {
+        let position = self.journal.next_position(slot);
+        let cost = Cost::of_checking(certificate.statements().count());
+        if let Some(open) = self.find_mut(slot)
+            && open.scp.wants(&certificate)
+            && cx.charge(from, cost, Cause::Sender)
+        {
+            let (view, proposals) = (**cx, &open.proposals);
+            let host = &mut Host {
+                view,
+                slot,
+                proposals,
+                position,
+            };
+            open.scp.receive_certificate(certificate, host);
+            self.pacer.want(cx, slot);
+        }
+    }
+
     pub fn on_seal(&mut self, view: &View, header: &Header, seal: &Seal) {
-        if let Some(open) = self.find_mut(header.sequence) {
-            open.count_seal(view, header, seal);
+        let signer = view.roster().validator(&seal.signer);
+        if let Some((open, signer)) = self.find_mut(header.sequence).zip(signer) {
+            open.scp.receive_seal(signer, Value(header.value.0));
         }
     }
 
     /// `nodes` have sealed a later header, which descends from a ledger that gives `slot` this value.
     pub fn count_as_externalized(&mut self, slot: u64, nodes: NodeSet, value: Hash) {
         for node in nodes.iter() {
-            self.slot_mut(slot).count_as_externalized(node, value);
+            self.slot_mut(slot).scp.receive_seal(node, Value(value.0));
         }
     }
 
@@ -101,38 +115,122 @@ impl Consensus {
         }
     }
 
-    /// Signs our statement if it has changed. It reaches the journal at the end of the turn, before it leaves.
-    pub(super) fn send_statement(&mut self, cx: &mut Context, slot: u64) {
-        let index = self.index(slot);
-        let open = &mut self.slots[index];
-        let Some(saved) = open.scp.take_statement() else {
+    /// Begins SCP anew for `slot` from our journal, and tells it all that we have heard.
+    pub fn restart_scp(&mut self, cx: &mut Context, slot: u64, may_sign: bool, seals: &SealBook) {
+        if may_sign && cx.overridden_slots().contains(&slot) {
+            self.journal.resume_forgotten(slot);
+        }
+        let passed_over = self.advisers.passed_over(cx, slot);
+        let mut scp = begin_scp(cx, slot, may_sign, passed_over, &self.journal);
+        for envelope in self.heard.statements(slot) {
+            if let Some(node) = cx.roster().validator(&envelope.node) {
+                scp.receive(envelope.signed_by(node), false);
+            }
+        }
+        let open = self.slot_mut(slot);
+        (open.scp, open.may_sign, open.proposed) = (scp, may_sign, None);
+        for (header, seal) in seals.on(slot) {
+            self.on_seal(cx, header, &seal);
+        }
+        // We may have stopped between syncing these and sending them.
+        if let Some(vote) = self.journal.vote_in(slot).filter(|_| may_sign) {
+            vote.envelopes()
+                .for_each(|it| cx.broadcast(Message::Statement(it)));
+            self.pacer.want(cx, slot);
+        }
+    }
+
+    /// Runs SCP's rules in `slot`. What we sign reaches the journal at the end of the turn, before it leaves.
+    pub fn advance_scp(&mut self, cx: &mut Context, slot: u64) {
+        if self.slot(slot).scp.externalized().is_some() {
             return;
-        };
-        let position = self.journal.next_position(slot);
-        let envelope = Envelope::sign_at(
-            cx.network,
-            &cx.config.key,
+        }
+        let (timing, position) = (self.timing(cx, slot), self.journal.next_position(slot));
+        let open = self.slot_mut(slot);
+        let nominated = open.scp.nominated().map(|value| Hash(value.0));
+        if nominated.is_some_and(|value| open.available(&value).is_none()) {
+            open.lacked_body_in = open.scp.round();
+        }
+        let had_accepted = open.scp.accepted().is_some();
+        let (view, proposals) = (**cx, &open.proposals);
+        let host = &mut Host {
+            view,
             slot,
+            proposals,
             position,
-            saved.statement.clone(),
-        );
-        // Anyone may be following us as a leader: in our first statement after proposing, or in a later round.
-        let is_announcing =
-            open.proposed.is_some() && !std::mem::replace(&mut open.announced, true);
-        let leads_later_round = open.is_leader_in(cx, 1..open.scp.round());
-        let (at_once, later) = if is_announcing || leads_later_round || open.is_troubled() {
-            (cx.peers.linked(), NodeSet::EMPTY)
-        } else {
-            let near = cx.membership.near_audience;
-            (near, cx.membership.audience - near)
         };
-        let (message, wait_ms) = (Message::Statement(envelope.clone()), self.piggyback_ms(cx));
-        cx.send_to(at_once, message.clone());
-        cx.piggyback_to(later, message, wait_ms);
-        self.record_last_headers(cx);
-        self.journal
-            .record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));
-        cx.counters.statements_signed += 1;
+        let outputs = open.scp.advance(cx.now.steady_ms, &timing, host);
+        open.await_close_time(cx);
+        if let Some(deadline_ms) = open.scp.deadline(&timing) {
+            cx.wake_at(deadline_ms);
+        }
+        let newest = outputs.into_iter().filter_map(|it| self.send(cx, slot, it));
+        if let Some(envelope) = newest.last() {
+            self.record_last_headers(cx);
+            let saved = self.slot(slot).scp.saved();
+            (self.journal).record(JournalEntry::Vote(Box::new(Vote { envelope, saved })));
+        }
+        let has_made_room = !had_accepted && self.slot(slot).scp.accepted().is_some();
+        if has_made_room && self.slots.iter().any(|it| it.schedule.is_held_back(cx)) {
+            cx.wake_at(cx.now.steady_ms);
+        }
+        if self.slot(slot).scp.externalized().is_some() {
+            self.time_slot(cx, slot);
+        }
+    }
+
+    /// When SCP will give up on its round in `slot`.
+    pub fn deadline_in(&self, view: &View, slot: u64) -> Option<u64> {
+        self.find(slot)?.scp.deadline(&self.timing(view, slot))
+    }
+
+    pub(super) fn timing(&self, view: &View, slot: u64) -> Timing {
+        let open = self.slot(slot);
+        let (schedule, step_ms) = (&open.schedule, self.congestion.step_ms(view));
+        let start_ms =
+            Some(schedule.due_ms).filter(|_| !schedule.is_resting && !schedule.is_held_back(view));
+        let is_near = start_ms.is_some_and(|at_ms| at_ms <= view.now.steady_ms + step_ms);
+        let is_awaited = is_near && open.scp.nominated().is_none();
+        let first_leaders = (1..=QUICK_ROUNDS).filter(|_| is_awaited);
+        Timing {
+            start_ms,
+            step_ms,
+            absent: self.absent(
+                view,
+                first_leaders.map(|it| open.scp.leader_of(it)).collect(),
+            ),
+        }
+    }
+
+    /// Takes the measure of a slot that we have just externalized.
+    fn time_slot(&mut self, cx: &mut Context, slot: u64) {
+        let open = self.slot_mut(slot);
+        let start_ms = open.schedule.due_ms.min(open.schedule.start_ms);
+        // One that we only caught up with has no start to go by.
+        if open.schedule.released_ms.is_some() && !open.proposals.is_empty() {
+            let took_ms = cx.now.steady_ms.saturating_sub(start_ms);
+            let sample_ms = took_ms.min(open.longest_sample_ms);
+            open.took_ms = Some(took_ms);
+            self.congestion.on_decided(sample_ms);
+            let since_ms = start_ms.saturating_sub(self.congestion.step_ms(cx));
+            self.heard_since_ms = self.heard_since_ms.max(since_ms);
+        }
+    }
+
+    /// Returns the output if it is a statement.
+    fn send(&self, cx: &mut Context, slot: u64, output: Output) -> Option<Envelope> {
+        let (to, message, envelope) = match output {
+            Output::Certificate(to, certificate) => {
+                (to, Message::Certificate { slot, certificate }, None)
+            }
+            Output::Statement(to, signed) => {
+                cx.counters.statements_signed += 1;
+                let envelope = Envelope::rejoin(cx.key, slot, signed.statement, signed.signature);
+                (to, Message::Statement(envelope.clone()), Some(envelope))
+            }
+        };
+        self.send_to_audience(cx, slot, to, message);
+        envelope
     }
 
     /// Records the headers of the last window that the journal lacks. Peers may still be in any of those slots.
@@ -156,16 +254,15 @@ impl Consensus {
         }
     }
 
-    /// Sends one peer again all that we have said in those of `slots` that are open.
+    /// Sends one peer again what we have said in those of `slots` that are open, as far as it is of use to that peer.
     pub fn repeat_to(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
-        for open in self
-            .slots
-            .iter()
-            .filter(|open| slots.contains(&open.sequence))
-        {
-            if let Some(vote) = self.journal.vote_in(open.sequence).filter(|_| open.voting) {
-                cx.send(to, Message::Statement(vote.envelope.clone()));
-            }
+        let voters = cx.membership.federation.voters();
+        let is_voter = cx.roster().id(&to).is_some_and(|it| voters.contains(it));
+        let is_of_use = |it: &Envelope| is_voter || it.statement.kind() >= Kind::Commit;
+        let open = (self.slots.iter()).filter(|it| it.may_sign && slots.contains(&it.sequence));
+        for vote in open.filter_map(|open| self.journal.vote_in(open.sequence)) {
+            let envelopes = vote.envelopes().filter(is_of_use);
+            envelopes.for_each(|it| cx.send(to, Message::Statement(it)));
         }
     }
 
@@ -181,6 +278,7 @@ impl Consensus {
     }
 
     pub fn on_map_change(&mut self, view: &View) {
+        self.placement = Default::default();
         self.heard.forget_retired(|key| view.chain.is_member(key));
         self.journal
             .forget_retired(view.tip(), |key| view.chain.is_member(key));

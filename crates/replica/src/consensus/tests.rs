@@ -1,5 +1,5 @@
 use trellis_ledger::{Hash, Proposal};
-use trellis_scp::{Ballot, BallotStatement, Nomination, Statement};
+use trellis_scp::{Ballot, Kind, Statement};
 
 use super::Consensus;
 use crate::bodies::BodyEvent;
@@ -25,7 +25,7 @@ impl Voter {
         Voter { node, consensus }
     }
 
-    /// Delivers a proposal in `slot`, and the statements of all peers that it is prepared. Returns its value.
+    /// Delivers a proposal in `slot`, and the votes of all peers to prepare it. Returns its value.
     fn hear_prepared(&mut self, slot: u64) -> Hash {
         let view = self.node.view();
         let (id, now) = (view.state.slot(slot), view.now);
@@ -41,21 +41,7 @@ impl Voter {
 
     fn hear(&mut self, peer: &str, slot: u64, value: Hash) {
         let value = trellis_scp::Value(value.0);
-        let ballot = Ballot { counter: 1, value };
-        let statement = Statement {
-            nomination: Some(Nomination {
-                voted: vec![value],
-                accepted: Vec::new(),
-            }),
-            ballot: Some(BallotStatement::Prepare {
-                ballot,
-                prepared: Some(ballot),
-                prepared_prime: None,
-                commit_counter: 0,
-                high_counter: 0,
-            }),
-            round: 0,
-        };
+        let statement = Statement::Prepare(Ballot { round: 1, value });
         let envelope = Envelope::sign(&self.node.network(), &secret(peer), slot, 0, statement);
         self.consensus
             .on_statement(&mut self.node.cx(), &key(peer), envelope);
@@ -66,9 +52,6 @@ impl Voter {
         let (cx, consensus) = (&mut self.node.cx(), &mut self.consensus);
         consensus.plan(cx, true);
         consensus.advance_scp(cx, slot);
-        consensus.accept_timely_values(cx, slot);
-        consensus.advance_scp(cx, slot);
-        consensus.finish_step(cx, slot, false);
         self.node.sent().into_iter().map(|it| it.message).collect()
     }
 
@@ -78,37 +61,28 @@ impl Voter {
     }
 }
 
-fn commit_vote(sent: &[Message]) -> Option<&Envelope> {
-    let mut statements = sent.iter().filter_map(|message| match message {
-        Message::Statement(envelope) => Some(envelope),
+fn vote(sent: &[Message], kind: Kind) -> Option<&Envelope> {
+    sent.iter().find_map(|message| match message {
+        Message::Statement(envelope) if envelope.statement.kind() == kind => Some(envelope),
         _ => None,
-    });
-    statements.find(|it| {
-        matches!(
-            it.statement.ballot,
-            Some(BallotStatement::Prepare {
-                commit_counter: 1..,
-                ..
-            })
-        )
     })
 }
 
 #[test]
-fn a_value_is_wanted_and_gets_no_commit_vote_until_its_body_is_available() {
+fn a_value_is_wanted_and_gets_no_prepare_vote_until_its_body_is_available() {
     let mut voter = Voter::new(Some(Journal::default()));
     let value = voter.hear_prepared(1);
-    assert_eq!(commit_vote(&voter.step(1)), None);
+    assert_eq!(vote(&voter.step(1), Kind::Prepare), None);
     let wants = voter.consensus.wants(&voter.node.view(), 1);
     assert!(
         wants
             .iter()
             .map(|it| (it.value, it.holders.len()))
-            .eq([(value, PEERS.len())])
+            .eq([(value, PEERS.len() + 1)])
     );
 
     voter.make_available(1, value);
-    assert!(commit_vote(&voter.step(1)).is_some());
+    assert!(vote(&voter.step(1), Kind::Prepare).is_some());
 }
 
 #[test]
@@ -117,14 +91,14 @@ fn a_vote_in_the_windows_last_slot_waits_for_no_other_and_is_repeated_after_a_re
     let value = voter.hear_prepared(WINDOW);
     voter.make_available(WINDOW, value);
     let before = voter.step(WINDOW);
-    assert!(commit_vote(&before).is_some());
+    assert!(vote(&before, Kind::Commit).is_some());
 
     let mut journal = Journal::default();
     for entry in voter.consensus.take_unwritten() {
         journal.apply(entry);
     }
     let after = Voter::new(Some(journal)).step(WINDOW);
-    assert_eq!(commit_vote(&after), commit_vote(&before));
+    assert_eq!(vote(&after, Kind::Commit), vote(&before, Kind::Commit));
 }
 
 #[test]

@@ -85,26 +85,16 @@ impl Context<'_> {
     pub fn piggyback_to(&mut self, nodes: NodeSet, message: Message, wait_ms: u64) {
         let until_ms = self.now.steady_ms + wait_ms;
         match wait_ms {
-            0 => {
-                self.outbox.piggyback.drop_replaced_by(&message);
-                self.send_to(nodes, message)
-            }
+            0 => self.send_to(nodes, message),
             _ => self.outbox.piggyback.hold(nodes, message, until_ms),
         }
     }
 
-    /// Queues the piggybacked messages that may leave by `by_ms`. They go ahead of this turn's, which are newer, but for a
-    /// statement of a slot that this turn has spoken in: that one was held later, or it would have been replaced.
+    /// Queues the piggybacked messages that may leave by `by_ms`. They go ahead of this turn's, which are newer.
     fn release_piggybacked(&mut self, by_ms: u64) {
         let (view, released) = (self.view, self.outbox.piggyback.release(by_ms));
-        let effects = &mut self.outbox.effects;
-        let (later, earlier): (Vec<_>, Vec<_>) = released.into_iter().partition(|(_, held)| {
-            let is_replaced = |it: &Effect| matches!(it, Effect::Send { message, .. } if piggyback::replaces(held, message));
-            effects.iter().any(is_replaced)
-        });
         let address = |(nodes, message)| view.addressed(nodes, message);
-        effects.splice(..0, earlier.into_iter().filter_map(address));
-        effects.extend(later.into_iter().filter_map(address));
+        (self.outbox.effects).splice(..0, released.into_iter().filter_map(address));
         if let Some(deadline_ms) = self.outbox.piggyback.next_deadline() {
             self.wake_at(deadline_ms);
         }

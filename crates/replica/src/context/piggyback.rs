@@ -22,15 +22,9 @@ pub(super) struct Piggyback {
 impl Piggyback {
     /// Holds one of our own messages for `to`, until `until_ms` at the latest.
     pub fn hold(&mut self, to: NodeSet, message: Message, until_ms: u64) {
-        self.drop_replaced_by(&message);
         self.held.push((to, message));
         let due = self.deadlines.entry(until_ms).or_default();
         *due = *due | to;
-    }
-
-    /// For all its peers, since those that do not wait for `newer` are sent it at once.
-    pub fn drop_replaced_by(&mut self, newer: &Message) {
-        self.held.retain(|(_, older)| !replaces(newer, older));
     }
 
     /// `message` goes to `to` in this turn.
@@ -66,32 +60,14 @@ impl Piggyback {
     }
 }
 
-/// A statement says all that its node's earlier ones in the slot did.
-pub(super) fn replaces(newer: &Message, older: &Message) -> bool {
-    matches!((newer, older), (Message::Statement(newer), Message::Statement(older)) if (newer.node, newer.slot) == (older.node, older.slot))
-}
-
 #[cfg(test)]
 mod tests {
-    use trellis_ledger::{Hash, SecretKey};
     use trellis_quorum::NodeId;
 
     use super::*;
-    use crate::Envelope;
 
     fn nodes(ids: &[u16]) -> NodeSet {
         ids.iter().map(|id| NodeId(*id)).collect()
-    }
-
-    fn statement(slot: u64, serial: u32) -> Message {
-        let (network, key) = (Hash([0; 32]), SecretKey::from_seed([1; 32]));
-        Message::Statement(Envelope::sign(
-            &network,
-            &key,
-            slot,
-            serial,
-            Default::default(),
-        ))
     }
 
     #[test]
@@ -106,25 +82,5 @@ mod tests {
         assert_eq!(piggyback.next_deadline(), Some(100));
         assert_eq!(piggyback.release(100), [(nodes(&[2]), Message::Due(7))]);
         assert_eq!(piggyback.next_deadline(), None);
-    }
-
-    #[test]
-    fn a_held_statement_never_leaves_after_a_newer_one_that_went_to_everyone_at_once() {
-        let mut piggyback = Piggyback::default();
-        piggyback.hold(nodes(&[1]), statement(5, 0), 100);
-        piggyback.hold(NodeSet::EMPTY, statement(5, 1), 150);
-        assert_eq!(piggyback.release(200), []);
-    }
-
-    #[test]
-    fn a_newer_statement_replaces_one_of_its_slot_and_keeps_its_deadline() {
-        let mut piggyback = Piggyback::default();
-        piggyback.hold(nodes(&[1]), statement(5, 0), 100);
-        piggyback.hold(nodes(&[1]), statement(6, 0), 150);
-        piggyback.hold(nodes(&[1]), statement(5, 1), 190);
-        assert_eq!(
-            piggyback.release(100),
-            [statement(6, 0), statement(5, 1)].map(|it| (nodes(&[1]), it))
-        );
     }
 }

@@ -35,9 +35,10 @@ impl Cost {
             // We asked for these, and they are checked against headers that we trust.
             Message::HistoryReply(_) => 0,
             Message::Batch(_)
+            | Message::Certificate { .. }
+            | Message::RoundTrips(_)
             | Message::Handoff(_)
             | Message::Ping(_)
-            | Message::Place(_)
             | Message::HistoryRequest(_)
             | Message::Spread { .. }
             | Message::Region(_)
@@ -51,8 +52,7 @@ impl Cost {
             Message::Proposal(_)
             | Message::RecoveryResponse(_)
             | Message::RecoveryRequest { .. }
-            | Message::Snapshots(_)
-            | Message::Equivocated(_) => 2,
+            | Message::Snapshots(_) => 2,
             Message::Forwarded(batches) => batches.len().max(1) as u64,
             Message::Outline(outline) => 5 + outline.batches.len() as u64 / 256,
             Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
@@ -62,7 +62,13 @@ impl Cost {
             | Message::WantSeals(_)
             | Message::WantSnapshots { .. }
             | Message::Waiting { .. } => 5,
+            Message::WantCertificates { progress, .. } => 5 + progress.len() as u64,
         })
+    }
+
+    /// Signatures that are checked together cost a fraction of what they do one by one.
+    pub fn of_checking(signatures: usize) -> Cost {
+        Cost(signatures.div_ceil(2) as u64)
     }
 
     pub fn of_passing_on(messages: usize) -> Cost {

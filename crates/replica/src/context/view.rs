@@ -91,7 +91,7 @@ impl<'a> View<'a> {
         self.present_for(self.tip() + 1)
     }
 
-    /// Those that are near enough to `slot` to take part. Every validator tells every node of its tip twice in a window,
+    /// Those that are near enough to `slot` to take part. Every validator tells every node of its tip once in a window,
     /// and going back two windows leaves time for that to arrive, so that nodes agree on the answer.
     pub fn present_for(&self, slot: u64) -> NodeSet {
         let others = self.peers.at_least(slot.saturating_sub(self.windows(2)));

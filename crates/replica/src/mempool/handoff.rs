@@ -60,9 +60,7 @@ impl Mempool {
 
     /// The validator that gets our next handoff.
     pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
-        let fit = self.fit_packers(view);
-        let voting = fit & view.peers.willing_to_lead(u64::MAX);
-        let able = if voting.is_empty() { fit } else { voting };
+        let able = self.fit_packers(view);
         let turn = (self.packers.handed_bytes / BYTES_PER_PACKER).checked_rem(able.len())?;
         able.iter()
             .nth(turn)

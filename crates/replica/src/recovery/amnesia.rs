@@ -27,7 +27,7 @@ impl Recovery {
             || shown.frontier() <= journal.fence().max(self.handshake.forgotten_slot);
         // Should the operator override our amnesia, we go on from the newest statement in each slot.
         let is_silent = !is_known || journal.has_amnesia() || journal.fence() > cx.tip();
-        let is_wanted = is_silent && journal.lacks(shown) && shown.statement.check().is_ok();
+        let is_wanted = is_silent && journal.lacks(shown) && shown.statement.is_well_formed();
         if (is_known && !is_wanted)
             || self.handshake.is_impossible_slot(cx, shown.frontier())
             || !shown.is_signed(cx.network)

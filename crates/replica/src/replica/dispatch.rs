@@ -31,9 +31,8 @@ impl Replica {
     /// Whatever we sent while the link was down is lost, so the peer gets all that still matters.
     fn on_link_up(&mut self, peer: PublicKey) {
         self.shared.link_up(peer);
-        self.consensus.reconsider_leaders();
         let cx = &mut self.shared.context();
-        self.seals.send_tip(cx, peer, self.consensus.leads_from());
+        self.seals.send_tip(cx, peer);
         cx.send(peer, Message::Ping(cx.now.wall_ms));
         cx.send(peer, Message::CanRun(cx.config.newest_protocol));
         self.recovery.on_link_up(cx, self.consensus.journal(), peer);
@@ -41,14 +40,12 @@ impl Replica {
             .repeat_proposals(cx, peer, self.consensus.open_slots());
         self.consensus
             .repeat_to(cx, peer, self.consensus.open_slots());
-        self.consensus.tell_place(cx, peer);
         self.availability.on_link_up(cx, peer);
     }
 
     fn on_link_down(&mut self, peer: &PublicKey) {
         self.shared.link_down(peer);
         self.liveness.on_link_down(peer);
-        self.consensus.reconsider_leaders();
         self.recovery.on_link_down(peer);
         self.availability.on_link_down(peer);
         self.mempool.on_link_down(&self.shared.view(), peer);
@@ -87,25 +84,24 @@ impl Replica {
             | Message::WantBatches(_)
             | Message::WantOutlined(_)
             | Message::WantDirect { .. } => availability.on_message(cx, from, message)?,
-            Message::Equivocated(pair) => consensus.on_equivocated(cx, &pair),
+            Message::Certificate { slot, certificate } => {
+                consensus.on_certificate(cx, &from, slot, certificate)
+            }
+            Message::RoundTrips(each) => consensus.on_round_trips(cx, &from, each),
+            Message::WantCertificates { slot, progress } => {
+                consensus.serve_certificates(cx, from, slot, &progress)
+            }
             Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,
 
-            Message::Closed {
-                header,
-                seal,
-                leads_from,
-            } => {
-                consensus.reconsider_leaders();
+            Message::Closed { header, seal } => {
                 seals.compare_tips(cx, from, &header)?;
                 consensus.on_activity(cx, header.sequence);
-                self.shared.peers_mut().closed(&from, &header, leads_from);
+                self.shared.peers_mut().closed(&from, &header);
                 self.on_seals(&from, &header, seal.as_slice())?;
             }
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
             Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
-            Message::WantSeal(sequence) => {
-                seals.serve_own(cx, from, sequence, consensus.leads_from())?
-            }
+            Message::WantSeal(sequence) => seals.serve_own(cx, from, sequence)?,
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
@@ -128,7 +124,6 @@ impl Replica {
             }
 
             Message::CanRun(protocol) => self.shared.peers_mut().can_run(&from, protocol),
-            Message::Place(place) => consensus.on_place(cx, from, place),
             Message::Ping(sent_ms) => {
                 self.clock_monitor.on_report(cx, from, sent_ms);
                 cx.send(
@@ -291,8 +286,7 @@ impl Replica {
             return Ok(());
         }
         self.consensus.on_activity(cx, slot);
-        self.seals
-            .on_waiting(cx, from, slot, self.consensus.leads_from())?;
+        self.seals.on_waiting(cx, from, slot)?;
         self.seals
             .seal_from_journal(cx, self.consensus.journal(), from, slot);
         self.availability

@@ -28,7 +28,7 @@ use crate::seals::Seals;
 use crate::vote_journal::VoteJournal;
 use crate::{
     Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Now, Recovered, Stage, Status,
-    Storage, TryLater,
+    Storage, TryLater, Vote,
 };
 
 pub struct Replica {
@@ -278,7 +278,7 @@ impl Replica {
     /// delay is always a small share of a slot's time, and machines that fall behind take fewer and larger turns.
     pub fn tick(&self) -> Duration {
         let view = &self.shared.view();
-        let interval = Duration::from_millis(self.consensus.interval_ms(view));
+        let interval = Duration::from_millis(self.consensus.interval_ms());
         let ticks = if view.window() > 1 {
             view.config.tuning.ticks_per_slot
         } else {
@@ -301,11 +301,8 @@ impl Replica {
     }
 
     /// What our journal holds for `slot`.
-    pub fn vote_in(&self, slot: u64) -> Option<&Envelope> {
-        self.consensus
-            .journal()
-            .vote_in(slot)
-            .map(|vote| &vote.envelope)
+    pub fn vote_in(&self, slot: u64) -> Option<&Vote> {
+        self.consensus.journal().vote_in(slot)
     }
 
     /// The newest statement in our journal.
@@ -324,6 +321,16 @@ impl Replica {
     /// SCP's state in a slot that is open, for a simulated liar to watch.
     pub fn slot(&self, sequence: u64) -> Option<&trellis_scp::Slot> {
         self.consensus.scp_of(sequence)
+    }
+
+    /// Whether the first leader of that slot should have proposed by now.
+    pub fn has_begun(&self, sequence: u64) -> bool {
+        self.consensus.has_begun(&self.shared.view(), sequence)
+    }
+
+    /// When SCP will give up on its round in that slot, by our steady clock.
+    pub fn deadline_in(&self, sequence: u64) -> Option<u64> {
+        self.consensus.deadline_in(&self.shared.view(), sequence)
     }
 
     /// The rarely taken branches of SCP that have run since the start.
@@ -351,7 +358,7 @@ impl Replica {
                 .slot_to_override(view, self.consensus.journal(), self.slot_progress());
         let passed_over = self
             .consensus
-            .passed_over()
+            .passed_over(view)
             .chain(self.availability.passed_over())
             .chain(self.recovery.passed_over(now));
         Status {

@@ -32,7 +32,8 @@ impl Replica {
             .gather_on_map_changes(&mut self.shared.context())?;
         self.step_reminders();
         if self.clock_monitor.step(&mut self.shared.context()) {
-            self.consensus.report_place(&mut self.shared.context());
+            self.consensus
+                .report_round_trips(&mut self.shared.context());
             self.availability.repeat_region(&mut self.shared.context());
         }
         self.seals.save(&mut self.shared.context())?;
@@ -120,7 +121,6 @@ impl Replica {
         let view = &self.shared.view();
         if let Some(count) = self.recovery.proved_count(view, self.records()) {
             self.recovery.begin_replay(view, count);
-            self.consensus.stop_leading();
         }
     }
 
@@ -191,7 +191,7 @@ impl Replica {
 
     fn step_slot(&mut self, slot: u64) -> Result<Option<Decided>, Halt> {
         loop {
-            self.consensus.advance_scp(&self.shared.view(), slot);
+            self.consensus.advance_scp(&mut self.shared.context(), slot);
             if !(self.gather_bodies(slot)? || self.propose(slot)?) {
                 break;
             }
@@ -199,12 +199,10 @@ impl Replica {
         let is_next = slot == self.consensus.open_slots().start;
         let value = is_next.then(|| self.decided_value()).flatten();
         let cx = &mut self.shared.context();
-        if let Some(failed) = self.consensus.take_failed_round(cx, slot) {
+        if let Some(failed) = self.consensus.take_failed_round(slot) {
             self.availability.on_failed_round(cx, failed);
         }
-        let decided = value.and_then(|value| self.availability.decided_body(cx, &value));
-        self.consensus.finish_step(cx, slot, decided.is_some());
-        Ok(decided)
+        Ok(value.and_then(|value| self.availability.decided_body(cx, &value)))
     }
 
     fn restart_scp(&mut self, slot: u64) {
@@ -231,9 +229,10 @@ impl Replica {
         self.availability
             .gather(cx, &wants, self.recovery.is_in_lockstep())?;
         self.pass_on_body_events();
-        Ok(self
-            .consensus
-            .accept_timely_values(&mut self.shared.context(), slot))
+        Ok(
+            !wants.is_empty()
+                && self.consensus.wants(&self.shared.view(), slot).len() < wants.len(),
+        )
     }
 
     /// Returns whether we proposed.
@@ -275,15 +274,12 @@ impl Replica {
         let (ledger, applied) = self.shared.apply_agreed(proposal, batches, &checked)?;
         let cx = &mut self.shared.context();
         let has_left_out_much = self.availability.review_slot(cx, &ledger, arrived_ms);
-        self.consensus
-            .review_slot(cx, &ledger, arrived_ms, has_left_out_much);
+        self.consensus.review_slot(cx, &ledger, has_left_out_much);
         let passed_over = self.availability.passed_over().map(|(lane, _)| *lane);
         self.mempool.avoid_lanes(passed_over.collect());
         self.append(ledger, applied, Some(arrived_ms))?;
         let piggyback_ms = self.consensus.piggyback_ms(&self.shared.view());
-        self.announce_tip(|seals, cx, leads_from| {
-            seals.announce_agreed(cx, leads_from, piggyback_ms)
-        })?;
+        self.announce_tip(|seals, cx| seals.announce_agreed(cx, piggyback_ms))?;
         // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
         self.halt_if_forked(self.state().tip().sequence + 1)?;
         let cx = &mut self.shared.context();
@@ -334,18 +330,11 @@ impl Replica {
     }
 
     /// Seals the tip, and has `announce` tell peers of it.
-    fn announce_tip(
-        &mut self,
-        announce: impl FnOnce(&mut Seals, &mut Context, Option<u64>),
-    ) -> Result<(), Halt> {
+    fn announce_tip(&mut self, announce: impl FnOnce(&Seals, &mut Context)) -> Result<(), Halt> {
         let (key, tip) = (self.shared.key(), self.state().tip().clone());
         let own = self.seals.own_seal(&self.shared.view(), &tip);
         self.on_seals(&key, &tip, own.as_slice())?;
-        announce(
-            &mut self.seals,
-            &mut self.shared.context(),
-            self.consensus.leads_from(),
-        );
+        announce(&self.seals, &mut self.shared.context());
         Ok(())
     }
 

@@ -27,8 +27,6 @@ pub(crate) struct Seals {
     saved_ms: u64,
     /// When clients may next make us ask our peers for seals.
     next_receipt_request_ms: u64,
-    /// What we last told every peer about our readiness to lead.
-    announced_leads_from: Option<u64>,
 }
 
 /// What a seal from a peer turned out to be.
@@ -47,7 +45,6 @@ impl Seals {
             map_changes: MapChanges::load(view),
             saved_ms: 0,
             next_receipt_request_ms: 0,
-            announced_leads_from: None,
         }
     }
 

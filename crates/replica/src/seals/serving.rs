@@ -6,39 +6,32 @@ use trellis_quorum::{MAX_NODES, NodeSet};
 use super::Seals;
 use crate::context::{Context, View};
 use crate::vote_journal::VoteJournal;
-use crate::{Effect, Halt, Message};
+use crate::{Halt, Message};
 
 impl Seals {
-    fn tip_message(&self, view: &View, leads_from: Option<u64>) -> Message {
+    fn tip_message(&self, view: &View) -> Message {
         let header = view.state.tip().clone();
         Message::Closed {
             seal: self.own_seal(view, &header),
             header,
-            leads_from,
         }
     }
 
-    pub fn send_tip(&self, cx: &mut Context, to: PublicKey, leads_from: Option<u64>) {
-        cx.send(to, self.tip_message(cx, leads_from));
+    pub fn send_tip(&self, cx: &mut Context, to: PublicKey) {
+        cx.send(to, self.tip_message(cx));
     }
 
     /// Sends our seal on a new tip to the near audience of our statements. The others need only know that we keep up, and
-    /// hear of that twice in a window, at a ledger that differs from node to node. Peers can close the ledger without
+    /// hear of that once in a window, at a ledger that differs from node to node. Peers can close the ledger without
     /// the seal, so it may wait up to `piggyback_ms` for our next statement.
-    pub fn announce_agreed(
-        &mut self,
-        cx: &mut Context,
-        leads_from: Option<u64>,
-        piggyback_ms: u64,
-    ) {
-        let (membership, every) = (cx.membership, cx.window().div_ceil(2));
+    pub fn announce_agreed(&self, cx: &mut Context, piggyback_ms: u64) {
+        let (membership, every) = (cx.membership, cx.window());
         let is_our_turn =
             (cx.tip() + membership.me.map_or(0, |me| me.0.into())).is_multiple_of(every);
-        if is_our_turn || cx.chain.has_just_changed_map() || leads_from != self.announced_leads_from
-        {
-            return self.announce_tip(cx, leads_from);
+        if is_our_turn || cx.chain.has_just_changed_map() {
+            return self.announce_tip(cx);
         }
-        let message = self.tip_message(cx, leads_from);
+        let message = self.tip_message(cx);
         cx.piggyback_to(
             membership.near_audience | membership.colleagues,
             message,
@@ -47,13 +40,13 @@ impl Seals {
     }
 
     /// Tells every linked peer, in our map or not.
-    pub fn announce_tip(&mut self, cx: &mut Context, leads_from: Option<u64>) {
-        self.announced_leads_from = leads_from;
-        let (to, message) = (
-            cx.peers.keys_at_least(0).collect(),
-            self.tip_message(cx, leads_from),
-        );
-        cx.emit(Effect::Send { to, message });
+    pub fn announce_tip(&self, cx: &mut Context) {
+        let message = self.tip_message(cx);
+        let linked = cx.peers.keys_at_least(0);
+        for stranger in Vec::from_iter(linked.filter(|key| cx.roster().id(key).is_none())) {
+            cx.send(stranger, message.clone());
+        }
+        cx.broadcast(message);
     }
 
     /// A receipt needs a whole quorum, and after keys have changed only each signer has its seal on an old ledger. With
@@ -72,25 +65,12 @@ impl Seals {
 
     /// Sends our own seal on a ledger. A watcher seals it too: it may have been a validator then, and one that the peer
     /// cannot do without. If it was not, its seal counts for nothing.
-    pub fn serve_own(
-        &self,
-        cx: &mut Context,
-        to: PublicKey,
-        sequence: u64,
-        leads_from: Option<u64>,
-    ) -> Result<(), Halt> {
+    pub fn serve_own(&self, cx: &mut Context, to: PublicKey, sequence: u64) -> Result<(), Halt> {
         if sequence <= cx.tip()
             && let Some(header) = cx.chain.header(sequence)?
         {
             let seal = Some(self.sign(cx, &header));
-            cx.send(
-                to,
-                Message::Closed {
-                    header,
-                    seal,
-                    leads_from,
-                },
-            );
+            cx.send(to, Message::Closed { header, seal });
         }
         Ok(())
     }
@@ -107,19 +87,13 @@ impl Seals {
     }
 
     /// Answers a peer whose `slot` is overdue with our tip, and with our seals on the ledgers of its window.
-    pub fn on_waiting(
-        &self,
-        cx: &mut Context,
-        from: PublicKey,
-        slot: u64,
-        leads_from: Option<u64>,
-    ) -> Result<(), Halt> {
+    pub fn on_waiting(&self, cx: &mut Context, from: PublicKey, slot: u64) -> Result<(), Halt> {
         // Everyone who asks gets some answer, so that a node with nothing to say still shows that its link works.
         if slot != cx.tip() {
-            self.send_tip(cx, from, leads_from);
+            self.send_tip(cx, from);
         }
         cx.window_from(slot)
-            .try_for_each(|sequence| self.serve_own(cx, from, sequence, leads_from))
+            .try_for_each(|sequence| self.serve_own(cx, from, sequence))
     }
 
     /// Sends our seals on those ledgers of a peer's window that our log has lost, but whose headers our journal has. The peer

@@ -184,9 +184,7 @@ impl TestNode {
             .apply_agreed(proposal, batches, &checked)
             .unwrap();
         for peer in PEERS {
-            self.shared
-                .peers_mut()
-                .closed(&key(peer), &ledger.header, Some(0));
+            self.shared.peers_mut().closed(&key(peer), &ledger.header);
         }
         self.shared.append(ledger, applied, None).unwrap()
     }

@@ -66,7 +66,7 @@ impl Liar for Equivocator {
                 voice.send(to, message);
             }
             Message::Statement(said) if said.node == voice.me() => {
-                let first = said.statement.values().next();
+                let first = said.statement.value();
                 let Some(Pair { first, rival, .. }) =
                     first.and_then(|first| self.pair(voice, said.slot, first, None))
                 else {

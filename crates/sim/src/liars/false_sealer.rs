@@ -51,7 +51,6 @@ impl Liar for FalseSealer {
                 Message::Closed {
                     header: header.clone(),
                     seal: Some(seal),
-                    leads_from: Some(0),
                 },
             );
             voice.send(

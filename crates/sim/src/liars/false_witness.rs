@@ -32,7 +32,7 @@ impl Liar for FalseWitness {
             })),
         );
         let slot = truth.height.unwrap_or(0).saturating_add(1);
-        let made_up = Statement::externalized(Value(voice.made_up_hash().0));
+        let made_up = Statement::Accept(Value(voice.made_up_hash().0));
         let never_said = Envelope {
             node: truth.requester,
             ..Envelope::sign(&voice.network, &voice.key, slot, 9, made_up)

@@ -31,7 +31,7 @@ impl Liar for Flatterer {
                 if said.node == from && self.echoed.get(&from) < Some(&said.position()) =>
             {
                 self.echoed.insert(from, said.position());
-                let echo = voice.instead_of(said, said.statement.clone());
+                let echo = voice.instead_of(said, said.statement);
                 voice.send(&[from], echo);
             }
             Message::Closed { header, .. } if self.sealed.get(&from) < Some(&header.sequence) => {
@@ -42,7 +42,6 @@ impl Liar for Flatterer {
                     Message::Closed {
                         header: header.clone(),
                         seal,
-                        leads_from: None,
                     },
                 );
             }

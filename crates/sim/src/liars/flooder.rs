@@ -29,8 +29,7 @@ impl Liar for Flooder {
             let made_up = voice.made_up_hash();
             let first = said
                 .statement
-                .values()
-                .next()
+                .value()
                 .unwrap_or(trellis_scp::Value(made_up.0));
             let statement = exchanged(&said.statement, first, trellis_scp::Value(made_up.0));
             let slots = [

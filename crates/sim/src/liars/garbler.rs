@@ -1,13 +1,13 @@
-//! Sends each peer a well-formed statement with some counter, value or phase changed.
+//! Sends each peer a well-formed statement with some round, value or kind changed, and half of them a bad signature.
 
 use std::collections::VecDeque;
 
 use rand::RngExt;
 use trellis_ledger::PublicKey;
 use trellis_replica::Message;
-use trellis_scp::{Ballot, BallotStatement, INFINITY, Statement, Value};
+use trellis_scp::{Ballot, Statement, Value};
 
-use super::swap::{ballots_of, exchanged};
+use super::swap::exchanged;
 use super::voice::remember;
 use super::{Liar, Voice};
 
@@ -19,7 +19,7 @@ pub(super) struct Garbler {
 
 impl Garbler {
     fn garble(&self, voice: &mut Voice, statement: &Statement) -> Statement {
-        let own = statement.values().last().unwrap_or(Value([0; 32]));
+        let own = statement.value().unwrap_or(Value([0; 32]));
         let value = self
             .values
             .iter()
@@ -27,47 +27,17 @@ impl Garbler {
             .nth(voice.rng.random_range(0..3))
             .copied()
             .unwrap_or(own);
-        let counter = [1, 1, 2, 2, 3, 5, 900, INFINITY - 1, INFINITY][voice.rng.random_range(0..9)];
-        let (ballot, low) = (
-            Ballot { counter, value },
-            voice.rng.random_range(1..=counter.min(3)),
-        );
-        let mut garbled = statement.clone();
+        let round = [1, 1, 2, 2, 3, 5, 900, u32::MAX - 1, u32::MAX][voice.rng.random_range(0..9)];
+        let locked_in = voice.rng.random_range(0..round.min(4));
         match voice.rng.random_range(0..7) {
-            0 => garbled = exchanged(statement, own, value),
-            1 => garbled = exchanged(statement, own, Value(voice.made_up_hash().0)),
-            2 => garbled
-                .ballot
-                .iter_mut()
-                .flat_map(ballots_of)
-                .take(1)
-                .for_each(|first| first.counter = counter),
-            3 | 4 => {
-                garbled.ballot = Some(BallotStatement::Prepare {
-                    ballot,
-                    prepared: Some(ballot),
-                    prepared_prime: Some(Ballot {
-                        counter: low,
-                        value: own,
-                    })
-                    .filter(|prime| *prime < ballot),
-                    commit_counter: low * voice.rng.random_range(0..2),
-                    high_counter: counter,
-                });
-            }
-            5 => {
-                let (prepared_counter, high_counter) = (counter, counter);
-                let confirm = BallotStatement::Confirm {
-                    ballot,
-                    prepared_counter,
-                    commit_counter: low,
-                    high_counter,
-                };
-                garbled.ballot = Some(confirm);
-            }
-            _ => garbled = Statement::externalized(value),
+            0 => exchanged(statement, own, value),
+            1 => exchanged(statement, own, Value(voice.made_up_hash().0)),
+            2 => Statement::Request { round, locked_in },
+            3 => Statement::Prepare(Ballot { round, value }),
+            4 => Statement::Commit(Ballot { round, value }),
+            5 => Statement::Accept(value),
+            _ => *statement,
         }
-        garbled
     }
 }
 
@@ -84,6 +54,7 @@ impl Liar for Garbler {
             // What it relays, it garbles under the name of the true sender.
             if let Message::Statement(forgery) = &mut forgery {
                 forgery.node = said.node;
+                forgery.signature.0[0] ^= u8::from(voice.rng.random::<bool>());
             }
             voice.send(&peers, forgery);
         }
@@ -93,10 +64,12 @@ impl Liar for Garbler {
         let Message::Statement(said) = message else {
             return;
         };
-        for value in said.statement.values() {
-            if !self.values.contains(&value) {
-                remember(&mut self.values, value);
-            }
+        if let Some(value) = said
+            .statement
+            .value()
+            .filter(|it| !self.values.contains(it))
+        {
+            remember(&mut self.values, value);
         }
     }
 }

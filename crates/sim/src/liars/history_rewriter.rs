@@ -51,7 +51,7 @@ impl Attack {
     fn must_withhold(&self, message: &Message) -> bool {
         match message {
             Message::Statement(said) => {
-                said.slot >= self.slot && said.statement.accepted_commit().is_some()
+                said.slot >= self.slot && said.statement.accepted().is_some()
             }
             Message::Closed { header, .. } | Message::Seals { header, .. } => {
                 header.sequence >= self.slot
@@ -62,7 +62,7 @@ impl Attack {
     }
 
     fn strike_if_ready(&mut self, voice: &mut Voice, said: &Envelope) {
-        let is_ready = !self.waits_for_commit || said.statement.accepted_commit().is_some();
+        let is_ready = !self.waits_for_commit || said.statement.accepted().is_some();
         if is_ready && said.slot == self.slot && self.forgery.is_none() {
             self.forgery = voice
                 .header_before(self.slot)

@@ -1,8 +1,8 @@
-//! Goes along until its peers vote to commit, and then claims that their ballot was aborted.
+//! Votes to commit, and then tells half of its peers that it never did, and the rest that it is locked by a later round.
 
 use trellis_ledger::PublicKey;
 use trellis_replica::Message;
-use trellis_scp::{Ballot, BallotStatement, Value};
+use trellis_scp::Statement;
 
 use super::{Liar, Voice};
 
@@ -12,26 +12,16 @@ impl Liar for Recanter {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], message: Message) {
         if let Message::Statement(said) = &message
             && said.node == voice.me()
-            && let Some(BallotStatement::Prepare {
-                ballot,
-                commit_counter: 1..,
-                ..
-            }) = said.statement.ballot
+            && let Statement::Commit(ballot) = said.statement
         {
-            let rival = Ballot {
-                counter: ballot.counter.saturating_add(1),
-                value: Value(voice.made_up_hash().0),
-            };
-            let mut recanted = said.statement.clone();
-            recanted.ballot = Some(BallotStatement::Prepare {
-                ballot: rival,
-                prepared: Some(rival),
-                prepared_prime: None,
-                commit_counter: 0,
-                high_counter: 0,
-            });
-            let forgery = voice.instead_of(said, recanted);
-            return voice.send(to, forgery);
+            let (some, others) = voice.halves(to, said.slot);
+            voice.send(&some, message.clone());
+            for (peers, locked_in) in [(some, ballot.round + 1), (others, 0)] {
+                let round = ballot.round + 2;
+                let forgery = voice.instead_of(said, Statement::Request { round, locked_in });
+                voice.send(&peers, forgery);
+            }
+            return;
         }
         voice.send(to, message);
     }

@@ -19,19 +19,16 @@ pub(super) struct Scrambler {
 fn signed_anew(voice: &Voice, message: Message) -> Option<Message> {
     Some(match message {
         Message::Statement(said) if said.node == voice.me() => {
-            voice.instead_of(&said, said.statement.clone())
+            voice.instead_of(&said, said.statement)
         }
         Message::Proposal(proposal) => Message::Proposal(voice.proposal(
             proposal.value.sequence,
             proposal.value.close_time_ms,
             proposal.manifest,
         )?),
-        Message::Closed {
-            header, leads_from, ..
-        } => Message::Closed {
+        Message::Closed { header, .. } => Message::Closed {
             seal: Some(Seal::sign(&voice.network, &voice.key, &header)),
             header,
-            leads_from,
         },
         Message::Batch(batch) => {
             let payments = batch

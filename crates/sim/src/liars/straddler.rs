@@ -20,17 +20,9 @@ impl Liar for Straddler {
                     Message::Closed {
                         header: header.clone(),
                         seal,
-                        leads_from: Some(0),
                     },
                 );
-                voice.send(
-                    &others,
-                    Message::Closed {
-                        header,
-                        seal,
-                        leads_from: None,
-                    },
-                );
+                voice.send(&others, Message::Closed { header, seal });
             }
             _ if !message.batches().is_empty() => voice.send(to, message),
             _ => self.0.say(voice, to, message),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use trellis_ledger::{Proposal, PublicKey};
 use trellis_replica::Message;
-use trellis_scp::{Ballot, BallotStatement, Statement, Value};
+use trellis_scp::{Ballot, Statement, Value};
 
 use super::Voice;
 use super::voice::remember;
@@ -13,41 +13,17 @@ pub(super) fn value_of(proposal: &Proposal) -> Value {
     Value(proposal.value.hash().0)
 }
 
-/// `statement` with `a` and `b` exchanged. Unless their order mattered, it is as well formed as before.
+/// `statement` with `a` and `b` exchanged.
 pub(super) fn exchanged(statement: &Statement, a: Value, b: Value) -> Statement {
-    let mut statement = statement.clone();
-    let nominated = statement
-        .nomination
-        .iter_mut()
-        .flat_map(|lists| lists.voted.iter_mut().chain(&mut lists.accepted));
-    let balloted = statement
-        .ballot
-        .iter_mut()
-        .flat_map(ballots_of)
-        .map(|ballot| &mut ballot.value);
-    for value in nominated
-        .chain(balloted)
-        .filter(|value| [a, b].contains(value))
+    let mut statement = *statement;
+    if let Statement::Prepare(Ballot { value, .. })
+    | Statement::Commit(Ballot { value, .. })
+    | Statement::Accept(value) = &mut statement
+        && [a, b].contains(value)
     {
         *value = if *value == a { b } else { a };
     }
     statement
-}
-
-pub(super) fn ballots_of(statement: &mut BallotStatement) -> Vec<&mut Ballot> {
-    match statement {
-        BallotStatement::Prepare {
-            ballot,
-            prepared,
-            prepared_prime,
-            ..
-        } => [Some(ballot), prepared.as_mut(), prepared_prime.as_mut()]
-            .into_iter()
-            .flatten()
-            .collect(),
-        BallotStatement::Confirm { ballot, .. }
-        | BallotStatement::Externalize { commit: ballot, .. } => vec![ballot],
-    }
 }
 
 /// Replaces the replica's own proposal with a forged one, and has its statements back the forgery instead.
@@ -82,11 +58,9 @@ impl Substitute {
                 None => voice.send(to, message),
             },
             Message::Statement(said) if said.node == voice.me() => {
-                let swap = said.statement.values().find_map(swap_of);
+                let swap = said.statement.value().and_then(swap_of);
                 match swap {
-                    Some(&Swap { real, forged })
-                        if said.statement.values().all(|value| value != forged) =>
-                    {
+                    Some(&Swap { real, forged }) => {
                         let message =
                             voice.instead_of(said, exchanged(&said.statement, real, forged));
                         voice.send(to, message);

@@ -65,7 +65,7 @@ impl Votes {
             return Ok(false);
         }
         ensure!(
-            envelope.statement.check().is_ok(),
+            envelope.statement.is_well_formed(),
             Consistency,
             "it made the ill-formed {envelope:?}"
         );
@@ -76,9 +76,7 @@ impl Votes {
             ..
         } in earlier.iter()
         {
-            let commit = before.statement.accepted_commit();
-            let consistent = before.position() < envelope.position()
-                && commit.is_none_or(|value| envelope.statement.accepted_commit() == Some(value))
+            let consistent = before.position() != envelope.position()
                 && !before.statement.contradicts(&envelope.statement);
             let unaware = *memory == Memory::RolledBack && !self.exposed;
             ensure!(
@@ -99,7 +97,7 @@ impl Votes {
 
     pub fn accepted_commit(&self, slot: u64, value: Value) -> bool {
         let mut said = self.said.get(&slot).into_iter().flatten();
-        said.any(|said| said.envelope.statement.accepted_commit() == Some(value))
+        said.any(|said| said.envelope.statement.accepted() == Some(value))
     }
 
     pub fn lose(&mut self) {

@@ -53,16 +53,10 @@ impl World {
 
     /// Whether any of `nodes` is waiting for the slot's first leader, or is past that.
     fn has_begun(&self, nodes: NodeSet, slot: u64) -> bool {
-        let first_round_ends_ms = self.now_ms + self.plan.tuning.timing.first_round_ms;
-        let mut victims = nodes.iter().filter_map(|node| self.victim(node, slot));
-        victims.any(
-            |Victim {
-                 slot, deadline_ms, ..
-             }| {
-                let is_timed = deadline_ms.is_some_and(|at_ms| at_ms <= first_round_ends_ms);
-                is_timed || slot.counter() > 0 || slot.round() > 1
-            },
-        )
+        let mut replicas = nodes.iter().filter_map(|node| self.replica(node.index()));
+        replicas.any(|it| {
+            it.has_begun(slot) || it.slot(slot).is_some_and(|it| it.nominated().is_some())
+        })
     }
 
     pub(super) fn adaptive_liars(&self) -> NodeSet {
@@ -80,6 +74,7 @@ impl World {
             Message::Statement(said) => (said.node, said.slot),
             Message::Proposal(proposal) => (proposal.value.proposer, proposal.value.sequence),
             Message::Outline(outline) => (outline.value.proposer, outline.value.sequence),
+            Message::Certificate { slot, .. } => (machine.public, *slot),
             _ => return false,
         };
         author == machine.public
@@ -137,7 +132,6 @@ impl World {
             },
             tip_close_time_ms: self.chain.tip().close_time_ms,
             fbas: self.roster.fbas(),
-            links: &self.links,
             running: honest.iter().filter(is_up).collect(),
             victims: victims.collect(),
             work_ms: self.plan.work_ms,
@@ -147,8 +141,10 @@ impl World {
 
     fn victim(&self, node: NodeId, slot: u64) -> Option<Victim<'_>> {
         let process = self.machines[node.index()].process.as_ref()?;
-        let slot = process.replica.slot(slot)?;
-        let deadline_ms = slot.next_deadline();
+        let (slot, deadline_ms) = (
+            process.replica.slot(slot)?,
+            process.replica.deadline_in(slot),
+        );
         Some(Victim {
             node,
             slot,

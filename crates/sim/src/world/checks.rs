@@ -215,7 +215,7 @@ impl World {
         {
             let accepted = replica
                 .vote_in(header.sequence)
-                .and_then(|vote| vote.statement.accepted_commit());
+                .and_then(|vote| vote.saved.accepted());
             // A vote that is a whole window later shows that the ledger was applied, and closes its slot for good.
             let is_shut = |vote: &Envelope| vote.frontier() >= header.sequence + state.window();
             ensure!(

@@ -46,14 +46,3 @@ fn as_many_as_the_network_can_bear_keep_no_slot_open_for_ten_seconds() {
         }
     }
 }
-
-/// The control. About one seed in ten gives the liars a turn to lead with the right tactics.
-#[test]
-fn the_same_liars_halt_scp_as_published() {
-    let halts = |seed| {
-        let mut plan = plan(seed, 5, 7);
-        plan.tuning.timing.led_rounds = 0;
-        slowest_slot_ms(plan) >= 60_000
-    };
-    assert!((0..200).any(halts));
-}

@@ -13,8 +13,6 @@ fn in_a_row() -> Plan {
     let mut plan = overlapping(Plan::calm(0, Graph::flat(6, 10)));
     let from = |a: u64| (0..10).map(|b: u64| 5 + 15 * a.abs_diff(b)).collect();
     plan.graph.one_way_ms = (0..10).map(from).collect();
-    // The first round then chooses among all ten, as in a large network it chooses among dozens.
-    plan.tuning.timing.led_rounds = 1;
     plan
 }
 

@@ -16,7 +16,7 @@ fn signed_by_node_0(world: &World, slot: u64) -> Envelope {
         &test_key("f0-1"),
         slot,
         0,
-        Statement::externalized(Value([0; 32])),
+        Statement::Accept(Value([0; 32])),
     )
 }
 
@@ -163,7 +163,7 @@ fn a_watcher_drops_a_forgery_for_good_though_it_has_no_vote_to_write_that_with()
                 &test_key("f0-1"),
                 far.slot,
                 1,
-                Statement::externalized(Value([1; 32])),
+                Statement::Accept(Value([1; 32])),
             );
             world.forge(0, &[WATCHER], Message::Statement(far));
             world.run_for(20)?;

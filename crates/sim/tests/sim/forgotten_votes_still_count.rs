@@ -31,7 +31,7 @@ fn the_last_statement_of_a_linked_node_that_lost_its_disk_is_relayed() {
 #[test]
 fn a_node_whose_amnesia_is_overridden_goes_on_from_what_its_peers_remember_of_it() {
     for (seed, step) in (0..).zip([
-        Topic::AcceptedPrepares,
+        Topic::PrepareVotes,
         Topic::CommitVotes,
         Topic::AcceptedCommits,
     ]) {

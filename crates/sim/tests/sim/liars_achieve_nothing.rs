@@ -105,7 +105,7 @@ fn a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for() {
             );
             for serial in 0..flood {
                 let (statement, signature) =
-                    (Statement::externalized(Value([0; 32])), Signature([0; 64]));
+                    (Statement::Accept(Value([0; 32])), Signature([0; 64]));
                 let said = Envelope {
                     node: keys[6],
                     slot: u64::MAX,

@@ -5,7 +5,7 @@ use trellis_ledger::{
     Batch, Hash, Output, PaymentBuilder, Proposal, PublicKey, SecretKey, Signature,
 };
 use trellis_replica::{Envelope, Message, RecoveryResponse};
-use trellis_scp::{Nomination, Statement, Value};
+use trellis_scp::{Ballot, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Graph, Plan, World};
@@ -97,19 +97,13 @@ fn propose(world: &mut World, leader: usize, batches: &[Batch]) {
         tip.close_time_ms + 1,
         manifest,
     );
-    let nomination = Some(Nomination {
-        voted: vec![Value(proposal.value.hash().0)],
-        accepted: Vec::new(),
-    });
+    let value = Value(proposal.value.hash().0);
     let vote = Envelope::sign(
         &network(world),
         &key(leader),
         tip.sequence + 1,
         0,
-        Statement {
-            nomination,
-            ..Statement::default()
-        },
+        Statement::Prepare(Ballot { round: 1, value }),
     );
     world.forge(leader, &HONEST, Message::Proposal(proposal));
     world.forge(leader, &HONEST, Message::Statement(vote));
@@ -421,7 +415,7 @@ fn the_statements_of_retired_keys_do_not_pile_up_in_the_vote_journal() {
                 key,
                 1,
                 0,
-                Statement::externalized(Value([0; 32])),
+                Statement::Accept(Value([0; 32])),
             );
             world.forge(LIARS[0], &[0], Message::Statement(said));
             world.run_for(50)?;

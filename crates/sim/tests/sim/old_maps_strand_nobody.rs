@@ -139,14 +139,14 @@ fn a_firm_that_edits_out_a_liar_gets_past_the_value_that_the_liar_made_it_accept
             &test_key("f3-1"),
             slot,
             99,
-            Statement::externalized(made_up),
+            Statement::Accept(made_up),
         );
         world.forge(3, &[4], Message::Statement(lie));
         world.wait_for("the slot", |world| world.tip_of(4) == Some(slot - 1))?;
         world.begin(crash([3], Aftermath::Synced));
         world.close_ledgers(10)?;
         let vote = world.replica(4).unwrap().vote_in(slot).unwrap();
-        assert_eq!(vote.statement.accepted_commit(), Some(made_up));
+        assert_eq!(vote.saved.accepted(), Some(made_up));
 
         let edit = world.sign_edit(4, Change::Trust(firms(3, 4)), 600_000);
         assert!(world.submit_edit(0, edit));

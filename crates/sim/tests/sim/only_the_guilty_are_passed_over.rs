@@ -5,7 +5,7 @@
 
 use trellis_ledger::{Batch, Proposal};
 use trellis_replica::{Envelope, Message};
-use trellis_scp::{Nomination, Statement, Value};
+use trellis_scp::{Ballot, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
@@ -42,27 +42,6 @@ fn liars_proposal(world: &World, after_ms: u64, batches: &[Batch]) -> Proposal {
         tip.close_time_ms + after_ms,
         world.manifest(1, batches),
     )
-}
-
-#[test]
-fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
-    for seed in 0..6 {
-        play(plan(seed, 5, 7), |world| {
-            world.run_for(500)?;
-            let pair = [1, 2].map(|after_ms| liars_proposal(world, after_ms, &[]).value);
-            world.forge(0, &[1, 2, 3], Message::Equivocated(Box::new(pair)));
-            world.time_a_slot()?;
-            world.run_for(500)?;
-            (1..7).for_each(|at| {
-                assert_eq!(
-                    passed_over(world, at, "two proposals"),
-                    ["f0-1"],
-                    "seed {seed}"
-                )
-            });
-            Ok(())
-        });
-    }
 }
 
 /// An honest key may have signed it on another network, and those who were not shown it would refuse it as proof.
@@ -138,7 +117,7 @@ fn a_leader_that_restarts_in_its_slot_makes_no_second_proposal() {
                     to: Topic::Proposals,
                 });
                 let has_proposed =
-                    |world: &World, at| world.status(at).unwrap().slot.ballot_counter > 0;
+                    |world: &World, at| world.status(at).unwrap().slot.phase == "prepare";
                 world.wait_for("a proposal", |world| {
                     (0..4).any(|at| has_proposed(world, at))
                 })?;
@@ -192,14 +171,10 @@ fn listing_a_lanes_old_batches_does_not_make_it_a_withholder() {
                 continue;
             }
             let proposal = liars_proposal(world, LEDGER_MS, std::slice::from_ref(&old));
-            let nomination = Nomination {
-                voted: vec![Value(proposal.value.hash().0)],
-                accepted: Vec::new(),
-            };
-            let statement = Statement {
-                nomination: Some(nomination),
-                ..Statement::default()
-            };
+            let statement = Statement::Prepare(Ballot {
+                round: 2,
+                value: Value(proposal.value.hash().0),
+            });
             let envelope = Envelope::sign(
                 &network,
                 &test_key("f0-1"),

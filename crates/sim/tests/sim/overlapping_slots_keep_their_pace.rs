@@ -34,7 +34,7 @@ fn nodes_that_start_together_pass_over_nobody() {
 fn a_dead_leader_holds_up_the_window_for_about_one_timeout_and_is_then_passed_over() {
     for seed in 0..4 {
         let plan = far_apart(never_resting(Plan::calm(seed, Graph::flat(3, 4))));
-        let timeout_ms = plan.tuning.timing.first_round_ms;
+        let timeout_ms = 400;
         play(plan, |world| {
             world.close_ledgers(3 * WINDOW)?;
             world.begin(Fault::Pause(seed as usize));

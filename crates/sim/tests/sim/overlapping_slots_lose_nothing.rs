@@ -25,7 +25,7 @@ fn coming_slot(world: &World) -> u64 {
 
 fn accepted(world: &World, machine: usize, slot: u64) -> Option<Value> {
     let vote = world.replica(machine)?.vote_in(slot)?;
-    vote.statement.accepted_commit()
+    vote.saved.accepted()
 }
 
 pub fn has_voted(world: &World, machine: usize, slot: u64) -> bool {
@@ -156,7 +156,7 @@ fn a_node_that_lost_a_window_of_ledgers_still_helps_its_peers_to_close_them() {
 #[test]
 fn an_override_goes_on_from_the_forgotten_vote_in_every_open_slot() {
     let steps = [
-        Topic::AcceptedPrepares,
+        Topic::PrepareVotes,
         Topic::CommitVotes,
         Topic::AcceptedCommits,
     ];

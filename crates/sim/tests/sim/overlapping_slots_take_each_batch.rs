@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::{Batch, BatchRef, Hash, Payment, Proposal, SlotId};
 use trellis_replica::{Answer, Envelope, Message};
-use trellis_scp::{Nomination, Statement, Value};
+use trellis_scp::{Ballot, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
@@ -19,7 +19,7 @@ const HONEST: [usize; 3] = [0, 1, 2];
 pub fn with_a_liar(seed: u64) -> Plan {
     let mut plan = with_liars(seed, Graph::flat(3, 4), &[(LIAR as u16, Lie::BadHistory)]);
     // `liars_slot` reads the leader off the schedule, so place must give nobody else the first round.
-    plan.tuning.central_firms_percent = 0;
+    plan.tuning.central_firms_percent = 100;
     overlapping(Plan {
         payment_gap_ms: None,
         ..plan
@@ -62,14 +62,10 @@ fn propose_early(world: &mut World, slot: u64, manifest: Vec<BatchRef>) -> Resul
     })?;
     let proposal = liars_proposal(world, slot, manifest);
     let value = proposal.value.hash();
-    let statement = Statement {
-        nomination: Some(Nomination {
-            voted: vec![Value(value.0)],
-            accepted: Vec::new(),
-        }),
-        ballot: None,
-        round: 0,
-    };
+    let statement = Statement::Prepare(Ballot {
+        round: 1,
+        value: Value(value.0),
+    });
     let vote = Envelope::sign(&network(world), &test_key("f3-1"), slot, 0, statement);
     world.forge(LIAR, &HONEST, Message::Proposal(proposal));
     world.forge(LIAR, &HONEST, Message::Statement(vote));

@@ -38,7 +38,7 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
                 &requester,
                 height + 2,
                 0,
-                Statement::externalized(Value([0; 32])),
+                Statement::Accept(Value([0; 32])),
             );
             let response = RecoveryResponse {
                 gaps: Vec::new(),

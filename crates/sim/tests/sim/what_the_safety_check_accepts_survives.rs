@@ -70,7 +70,7 @@ fn a_liar_that_alone_satisfies_a_needed_node_cannot_make_it_decide_a_made_up_val
             world.replica(0).unwrap().state().network(),
             world.height() + 1,
         );
-        let claim = Statement::externalized(Value([7; 32]));
+        let claim = Statement::Accept(Value([7; 32]));
         let claim = Envelope::sign(&network, &test_key("f1-1"), slot, 9, claim);
         world.forge(1, &[0], Message::Statement(claim));
         world.close_ledgers(3)

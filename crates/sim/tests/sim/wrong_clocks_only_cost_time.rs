@@ -1,7 +1,7 @@
 //! Four firms that each need three, of which some take their time from one bad source.
 
 use trellis_replica::{Answer, WrongClock};
-use trellis_scp::BallotStatement;
+use trellis_scp::Kind;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
 use crate::stage::{Scene, crash, play, schedule};
@@ -78,16 +78,9 @@ fn a_ballot_that_wrong_clocks_left_half_done_is_finished_after_they_are_mended()
     }
 }
 
-fn has_early_vote(world: &World, machine: usize, slot: u64) -> bool {
+fn is_locked(world: &World, machine: usize, slot: u64) -> bool {
     let vote = world.replica(machine).and_then(|it| it.vote_in(slot));
-    matches!(
-        vote.and_then(|vote| vote.statement.ballot),
-        Some(BallotStatement::Prepare {
-            commit_counter: 1,
-            high_counter: 0,
-            ..
-        })
-    )
+    vote.is_some_and(|it| it.envelopes().any(|it| it.statement.kind() == Kind::Commit))
 }
 
 /// Node 0 alone sees a quorum stand on the first ballot, and nobody hears it. Later every quorum needs it.
@@ -96,7 +89,7 @@ fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
     play(plan(0), |world| {
         let network = world.replica(0).unwrap().state().network();
         let slot = (world.height() + 3..)
-            .find(|slot| schedule(&network, *slot, 4)[..2] == [3, 1])
+            .find(|slot| schedule(&network, *slot, 4)[..3] == [3, 0, 1])
             .unwrap();
         world.wait_for("the slot", |world| {
             (0..4).all(|machine| world.tip_of(machine) == Some(slot - 1))
@@ -109,7 +102,7 @@ fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
                 noticed: false,
             }),
         ];
-        world.wait_for("the early vote", |world| has_early_vote(world, 0, slot))?;
+        world.wait_for("the early vote", |world| is_locked(world, 0, slot))?;
 
         // With right clocks, node 3 helps the others into a later round. It gets no value to vote for there.
         let outage = world.begin(crash([0], Aftermath::Synced));
@@ -120,11 +113,7 @@ fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
         });
         faults.into_iter().for_each(|fault| world.end(fault));
         world.wait_for("their later ballots", |world| {
-            (1..3).all(|machine| {
-                world
-                    .status(machine)
-                    .is_some_and(|it| it.slot.ballot_counter > 1)
-            })
+            (1..3).all(|machine| world.status(machine).is_some_and(|it| it.slot.round > 1))
         })?;
         world.begin(crash([3], Aftermath::Synced));
         world.end(outage);

@@ -14,7 +14,7 @@ fn statement(author: u8, slot: u64, serial: u32) -> Message {
         &key(author),
         slot,
         serial,
-        Statement::externalized(Value([0; 32])),
+        Statement::Accept(Value([0; 32])),
     ))
 }
 

@@ -182,6 +182,7 @@ impl Search {
             sequence: header.sequence,
             membership: Membership::new(
                 cx.config.restarts.widen(&Arc::new(Roster::new(map))),
+                cx.charter().safety_margin,
                 &cx.key,
             ),
         });

@@ -22,7 +22,7 @@ export function show({ status }) {
     ["API", h("a", { href: "/openapi.json" }, "OpenAPI document")],
   );
   const next = facts(
-    ["Phase", `${slot.phase}, round ${slot.round}, ballot ${slot.ballot_counter}`],
+    ["Phase", `${slot.phase}, round ${slot.round}`],
     ["Leader", slot.leader ?? "none"],
     ["Open for", slot.open_ms ? seconds(slot.open_ms) : "not due yet"],
     (slot.open_ms > 0 || !status.serving) && ["Waiting for", list(slot.waiting_for)],

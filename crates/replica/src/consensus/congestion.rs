@@ -1,0 +1,101 @@
+//! The congestion controller. It is TCP's, with a slot in the place of a packet.
+//!
+//! | TCP | Here |
+//! | --- | --- |
+//! | The round-trip time | The *latency*: how long a slot takes from its start until we externalize it |
+//! | Pacing | Slots begin an *interval* apart, which is a fixed share of the latency |
+//! | The retransmission timeout | The *step* by which rounds are timed: half the latency, and a margin for its spread |
+//! | The congestion window | No slot begins while too many rounds are undecided, so each timeout leaves room for one slot fewer |
+//! | Explicit congestion notification | A node that is short of processors sees that in how late its ticks are |
+//!
+//! So whatever slows slots down makes them fewer and their timeouts longer. Where TCP takes means, this takes medians,
+//! since some of the samples come from slots that liars led.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::limits::{
+    AVERAGED_TICKS, FIRST_LATENCY_MS, LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS,
+    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US,
+};
+use crate::context::View;
+
+pub(super) struct Congestion {
+    /// The latencies of the last few slots, newest first.
+    samples_ms: VecDeque<u64>,
+    /// Their median, and their median distance from that.
+    latency_ms: u64,
+    spread_ms: u64,
+    /// A running mean of how late our ticks are.
+    lateness_us: u64,
+}
+
+fn median(values: impl Iterator<Item = u64>) -> u64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values[values.len() / 2]
+}
+
+impl Congestion {
+    pub fn new() -> Congestion {
+        Congestion {
+            samples_ms: VecDeque::new(),
+            latency_ms: FIRST_LATENCY_MS,
+            spread_ms: 0,
+            lateness_us: 0,
+        }
+    }
+
+    /// The most that a slot which opens now will count for. Several slots may sit out one partition, and that says little
+    /// about the next. So like TCP's timeout, the step about doubles for each window that outlasts it.
+    pub fn longest_sample_ms(&self, view: &View) -> u64 {
+        3 * self.step_ms(view)
+    }
+
+    pub fn on_decided(&mut self, sample_ms: u64) {
+        self.samples_ms.push_front(sample_ms);
+        self.samples_ms.truncate(LATENCY_SAMPLES);
+        let samples = self.samples_ms.iter();
+        self.latency_ms = median(samples.clone().copied());
+        self.spread_ms = median(samples.map(|ms| ms.abs_diff(self.latency_ms)));
+    }
+
+    pub fn on_tick(&mut self, late: Duration) {
+        let late_us = late.as_micros().min(u128::from(MOST_COUNTED_LATENESS_US)) as u64;
+        self.lateness_us = (self.lateness_us * (AVERAGED_TICKS - 1) + late_us) / AVERAGED_TICKS;
+    }
+
+    /// Full processors delay each tick many times over before they add much to a slot among distant firms.
+    fn load_ms(&self, view: &View) -> u64 {
+        self.lateness_us * view.config.tuning.lateness_factor / 1_000
+    }
+
+    /// The interval that we advise. It goes by the quickest of the newest slots: a standing queue slows them all, and a
+    /// failed leader only one. It is never longer than that slot took, which would leave machines idle.
+    pub fn aim_ms(&self, view: &View) -> u64 {
+        let newest = self.samples_ms.iter().take(LATENCY_SAMPLES / 2);
+        let latency_ms = newest.copied().min().unwrap_or(self.latency_ms);
+        let share_ms = latency_ms * view.config.tuning.slot_interval_percent / 100;
+        // Slots that a narrow window cannot hold would only bunch up behind it.
+        let aim_ms =
+            (share_ms.max(latency_ms / view.window())).max(self.load_ms(view).min(latency_ms));
+        aim_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
+    }
+
+    /// A slot takes four message delays, so this is two, and a margin.
+    pub fn step_ms(&self, view: &View) -> u64 {
+        let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 2);
+        let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
+        (self.latency_ms / 2 + margin_ms.max(self.load_ms(view))).min(MAX_STEP_MS)
+    }
+
+    /// A slot that takes longer than this was slow, though no round of it need have timed out.
+    pub fn slow_ms(&self, view: &View) -> u64 {
+        self.latency_ms + self.step_ms(view) / 2
+    }
+
+    /// A slot that takes longer than this has outlasted its first leaders, and lacks a quorum or a lost message.
+    pub fn patience_ms(&self, view: &View) -> u64 {
+        (u64::from(trellis_scp::QUICK_ROUNDS) + 2) * self.step_ms(view)
+    }
+}

@@ -1,0 +1,107 @@
+//! The questions that voting asks of the trust map.
+
+use std::sync::Arc;
+
+use trellis_quorum::analysis::Parties;
+use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
+
+/// One trust map, as every slot under it uses it.
+#[derive(Debug)]
+pub struct Federation {
+    slices: Arc<Fbas>,
+    voters: NodeSet,
+    /// The quorum sets by which certificates are judged. Only those of the core are kept, since they are evaluated often.
+    certifying: Fbas,
+    signers: NodeSet,
+    firms: Parties,
+    safety_margin: usize,
+}
+
+impl Federation {
+    /// `safety_margin` is how many of the `firms` may be lying.
+    pub fn new(map: Arc<Fbas>, firms: Parties, safety_margin: usize) -> Federation {
+        let signers = map.core();
+        let unsatisfiable = QuorumSet::flat(1, []);
+        let set_of = |node| match signers.contains(node) {
+            true => map.quorum_set(node).clone(),
+            false => unsatisfiable.clone(),
+        };
+        Federation {
+            certifying: Fbas::new(map.nodes().iter().map(set_of).collect()),
+            slices: map,
+            voters: signers,
+            signers,
+            firms,
+            safety_margin,
+        }
+    }
+
+    /// For a restart, in which nodes vote by `slices` alone. The certificates of the old quorums still count, since
+    /// survivors may be locked by them.
+    pub fn narrowed_to(self, slices: Arc<Fbas>) -> Federation {
+        Federation {
+            voters: slices.core(),
+            slices,
+            ..self
+        }
+    }
+
+    /// The validators that lead, prepare, commit and request. Every quorum holds a smaller one of voters alone, so no
+    /// other node's vote could complete a certificate. The others only accept and externalize.
+    pub fn voters(&self) -> NodeSet {
+        self.voters
+    }
+
+    /// Those whose signatures can be part of a certificate. Outside a restart they are the voters.
+    pub(crate) fn signers(&self) -> NodeSet {
+        self.signers
+    }
+
+    /// The nodes whose acceptance can matter to `node`.
+    pub(crate) fn closure(&self, node: NodeId) -> NodeSet {
+        self.slices.closure(node)
+    }
+
+    pub(crate) fn knows(&self, node: NodeId) -> bool {
+        node.index() < self.slices.node_count()
+    }
+
+    /// Whether the votes of `nodes` would make a certificate.
+    pub fn holds_a_quorum(&self, nodes: &NodeSet) -> bool {
+        !self.greatest_quorum(nodes).is_empty()
+    }
+
+    /// A quorum among `nodes` that needs all of its members, so that no signature is checked or stored in vain.
+    pub(crate) fn least_quorum(&self, nodes: &NodeSet) -> Option<NodeSet> {
+        let mut quorum = Some(self.greatest_quorum(nodes)).filter(|it| !it.is_empty())?;
+        for node in quorum.iter() {
+            if quorum.contains(node) {
+                let smaller = self.greatest_quorum(&quorum.without(node));
+                quorum = if smaller.is_empty() { quorum } else { smaller };
+            }
+        }
+        Some(quorum)
+    }
+
+    fn greatest_quorum(&self, nodes: &NodeSet) -> NodeSet {
+        self.certifying.greatest_quorum(nodes, &NodeSet::EMPTY)
+    }
+
+    /// Whether `nodes` cannot all be lying, unless more firms lie than the safety margin allows.
+    pub fn includes_an_honest_node(&self, nodes: &NodeSet) -> bool {
+        self.firms.among(nodes).len() > self.safety_margin || self.holds_a_quorum(nodes)
+    }
+
+    /// Whether `node` should take the word of `others` without a certificate. They must block or satisfy its quorum set,
+    /// as in published SCP. They must also be too many to lie, since a safe map can have a node that one liar blocks.
+    pub(crate) fn convinces(&self, node: NodeId, others: &NodeSet) -> bool {
+        !others.is_empty()
+            && (self.slices.blocks(node, others) || self.slices.satisfies(node, others))
+            && self.includes_an_honest_node(others)
+    }
+
+    /// Whether `nodes` hold a quorum of `node`'s own. The members of `settled` have found theirs, and need nobody.
+    pub(crate) fn is_quorum_of(&self, node: NodeId, nodes: &NodeSet, settled: &NodeSet) -> bool {
+        self.slices.has_quorum_for(node, nodes, settled)
+    }
+}

@@ -1,0 +1,262 @@
+//! The five rules. Each function takes its step if it can, and returns whether it did.
+
+use trellis_quorum::NodeSet;
+
+use super::Slot;
+use crate::tally::Forged;
+use crate::timer::Leader;
+use crate::{
+    Audience, Ballot, Host, Kind, Output, Path, QUICK_ROUNDS, Statement, Timing, Validity, Value,
+};
+
+impl Slot {
+    /// Runs the rules until nothing changes, and returns what there is to send. What has arrived is counted first, and
+    /// may spare a timer that is due.
+    pub fn advance(&mut self, now_ms: u64, timing: &Timing, host: &mut impl Host) -> Vec<Output> {
+        while !self.is_externalized
+            && (self.certify(host)
+                || self.accept(host)
+                || self.externalize()
+                || self.enter_round(now_ms, host)
+                || self.vote_to_commit(host)
+                || self.has_started(now_ms, timing) && self.nominate(host)
+                || self.vote_to_prepare(host)
+                || self.join_request(host)
+                || self.time_out(now_ms, timing, host))
+        {}
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// When we will give up on our round, if we are giving it a chance.
+    pub fn deadline(&self, timing: &Timing) -> Option<u64> {
+        let has_work = match self.certificates.committed {
+            Some(_) => self.is_voter() && !self.has_shared_commit,
+            None => self.may_vote(),
+        };
+        let deadline = self.timer.deadline(timing, self.leader(timing));
+        deadline.filter(|_| has_work && !self.is_externalized)
+    }
+
+    /// Whether the leader of our round may nominate by now. If a quorum has gone on to a later round, we do not hold it up
+    /// for want of a start of our own.
+    pub fn has_started(&self, now_ms: u64, timing: &Timing) -> bool {
+        (timing.start_ms).map_or(self.round > 1, |start_ms| start_ms <= now_ms)
+    }
+
+    fn certify(&mut self, host: &mut impl Host) -> bool {
+        for kind in [Kind::Commit, Kind::Prepare, Kind::Request] {
+            let (tally, held) = (&mut self.tallies[kind as usize], &mut self.certificates);
+            if held.committed.is_none() && tally.take_change() {
+                match tally.certify(&self.config.federation, host, |it| held.is_news(it)) {
+                    Ok(None) => continue,
+                    Ok(Some(certificate)) => held.admit(certificate),
+                    Err(Forged) => self.paths.insert(Path::ForgedVoteDropped),
+                }
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Whether we still take part in rounds. A node that accepted a value without a certificate does, since it has no
+    /// proof to give to those who need it.
+    fn is_in_rounds(&self) -> bool {
+        self.is_voter() && self.certificates.committed.is_none()
+    }
+
+    /// Whether we have not left our round.
+    fn may_vote(&self) -> bool {
+        self.is_in_rounds() && self.requested() == self.round
+    }
+
+    fn may_prepare(&self) -> bool {
+        self.may_vote() && self.last_round_of(Kind::Prepare) < self.round
+    }
+
+    pub(super) fn is_turn_to_nominate(&self) -> bool {
+        self.may_prepare() && self.leader_of(self.round) == self.config.node
+    }
+
+    fn ballot(&self, value: Value) -> Ballot {
+        let round = self.round;
+        Ballot { round, value }
+    }
+
+    /// Rule 1's condition.
+    fn is_justified(&self, value: Value, host: &impl Host) -> bool {
+        match host.validity(value) {
+            Validity::Unusable => false,
+            Validity::Valid if self.certificates.is_free(self.round) => true,
+            Validity::Valid | Validity::Early => self.certificates.carries_over(self.ballot(value)),
+        }
+    }
+
+    /// Rule 1 for the leader, who chooses the value and sends the certificates that justify it.
+    fn nominate(&mut self, host: &mut impl Host) -> bool {
+        let is_free = self.certificates.is_free(self.round);
+        let value = match is_free {
+            true => self.proposal,
+            false => self.prepared().map(|ballot| ballot.value),
+        };
+        let Some(value) =
+            value.filter(|it| self.is_turn_to_nominate() && self.is_justified(*it, host))
+        else {
+            return false;
+        };
+        let justification = self.certificates.iter().cloned();
+        (self.outputs).extend(justification.map(|it| Output::Certificate(Audience::Everyone, it)));
+        if !is_free {
+            self.paths.insert(Path::ValueCarriedOver);
+        }
+        let nomination = Statement::Prepare(self.ballot(value));
+        self.say(nomination, Audience::Everyone, host);
+        true
+    }
+
+    /// Rule 1 for the others.
+    fn vote_to_prepare(&mut self, host: &mut impl Host) -> bool {
+        let nominated = self.nominated().filter(|_| self.may_prepare());
+        let Some(value) = nominated.filter(|it| self.is_justified(*it, host)) else {
+            return false;
+        };
+        self.say(Statement::Prepare(self.ballot(value)), self.voters(), host);
+        true
+    }
+
+    /// Rule 2. It needs no body, since the signers of the certificate hold that.
+    fn vote_to_commit(&mut self, host: &mut impl Host) -> bool {
+        let may_commit = self.may_vote() && self.last_round_of(Kind::Commit) < self.round;
+        let Some(ballot) = self
+            .prepared()
+            .filter(|it| may_commit && it.round == self.round)
+        else {
+            return false;
+        };
+        self.say(Statement::Commit(ballot), Audience::Everyone, host);
+        true
+    }
+
+    /// Rule 3. Peers that closed the slot long ago no longer have its certificate, so their word must do too.
+    fn accept(&mut self, host: &mut impl Host) -> bool {
+        if self.accepted.is_some() {
+            return false;
+        }
+        let (federation, me) = (&self.config.federation, self.config.node);
+        let certified = self.certificates.committed_value();
+        let vouched = || {
+            let accepted = self.tally(Kind::Accept).values();
+            let mut claimed = accepted.chain(self.sealed.keys().copied());
+            claimed.find(|it| federation.convinces(me, &self.acceptors(*it)))
+        };
+        let Some(value) = certified.or_else(vouched) else {
+            return false;
+        };
+        if certified.is_none() {
+            self.paths.insert(Path::AcceptedWithoutCertificate);
+        }
+        self.accepted = Some(value);
+        if self.config.may_sign {
+            self.say(Statement::Accept(value), Audience::Dependents, host);
+        }
+        true
+    }
+
+    /// Rule 4. Whoever has sealed the value needs no slice of its own. But a liar can say that it has, so we go by seals
+    /// only once they are enough to convince the nodes that we leave behind.
+    fn externalize(&mut self) -> bool {
+        let Some(value) = self.accepted else {
+            return false;
+        };
+        let (federation, sealers) = (&self.config.federation, self.sealers(value));
+        let settled = match federation.includes_an_honest_node(&sealers) {
+            true => sealers,
+            false => NodeSet::EMPTY,
+        };
+        self.is_externalized =
+            federation.is_quorum_of(self.config.node, &self.acceptors(value), &settled);
+        self.is_externalized
+    }
+
+    /// Rule 5: follows a quorum into a later round. Its leader may need our request, so we make that too.
+    fn enter_round(&mut self, now_ms: u64, host: &mut impl Host) -> bool {
+        let round = self.certificates.round();
+        if round <= self.round {
+            return false;
+        }
+        if self.is_in_rounds() && self.requested() < round {
+            self.request(round, host);
+        }
+        self.round = round;
+        self.timer.enter_round(now_ms);
+        self.paths.insert(Path::RoundAboveOne);
+        true
+    }
+
+    /// Rule 5: joins a blocking set, but only as far as the next round. However far ahead they claim to be, no node gets
+    /// out of the others' reach.
+    fn join_request(&mut self, host: &mut impl Host) -> bool {
+        let ahead = self
+            .tally(Kind::Request)
+            .those(|it| it.round() > self.round);
+        let is_joining =
+            self.may_vote() && self.config.federation.convinces(self.config.node, &ahead);
+        if is_joining {
+            self.paths.insert(Path::RequestJoined);
+            self.request(self.round + 1, host);
+        }
+        is_joining
+    }
+
+    /// Rule 5: gives up on our round. With a commit certificate we need no other round, and pass that on instead.
+    fn time_out(&mut self, now_ms: u64, timing: &Timing, host: &mut impl Host) -> bool {
+        if self.deadline(timing).is_none_or(|at_ms| now_ms < at_ms) {
+            return false;
+        }
+        if let Some((certificate, value)) = self.certificates.committed.clone().zip(self.accepted) {
+            let unaware = self.config.federation.voters() - self.acceptors(value);
+            (self.outputs).push(Output::Certificate(Audience::Only(unaware), certificate));
+            self.has_shared_commit = true;
+            return true;
+        }
+        let leader = self.leader(timing);
+        self.timer.expire(leader);
+        self.paths.insert(match leader {
+            Leader::Absent => Path::AbsentLeaderSkipped,
+            _ => Path::TimedOut,
+        });
+        self.request(self.round + 1, host);
+        true
+    }
+
+    /// The round's leader cannot use our request without the certificate behind our lock, so it gets that too.
+    fn request(&mut self, round: u32, host: &mut impl Host) {
+        // Only a node that lost its journal, and was made to vote regardless, can have a lock without its certificate.
+        let certified_in = self.prepared().map_or(0, |ballot| ballot.round);
+        let locked_in = self.last_round_of(Kind::Commit).min(certified_in);
+        if let Some(certificate) = self.certificates.prepared.clone().filter(|_| locked_in > 0) {
+            let leader = Audience::one(self.leader_of(round));
+            self.outputs.push(Output::Certificate(leader, certificate));
+        }
+        self.say(Statement::Request { round, locked_in }, self.voters(), host);
+    }
+
+    fn leader(&self, timing: &Timing) -> Leader {
+        let is_prepared = self.prepared().is_some_and(|it| it.round == self.round);
+        if self.nominated().is_some() || is_prepared || self.accepted.is_some() {
+            Leader::HasNominated
+        } else if self.round <= QUICK_ROUNDS && timing.absent.contains(self.leader_of(self.round)) {
+            Leader::Absent
+        } else {
+            Leader::Silent
+        }
+    }
+
+    fn voters(&self) -> Audience {
+        Audience::Only(self.config.federation.voters())
+    }
+
+    fn say(&mut self, statement: Statement, to: Audience, host: &mut impl Host) {
+        let signed = self.record_own(statement, host.sign(statement));
+        self.outputs.push(Output::Statement(to, signed));
+    }
+}
