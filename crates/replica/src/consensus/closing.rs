@@ -18,7 +18,7 @@ impl Consensus {
         let proposer = cx.roster().id(&ledger.proposal.value.proposer);
         let is_first_leaders = round == 1 && proposer == Some(open.scp.leader_of(1));
         cx.counters.first_ballot_ledgers += u64::from(is_first_leaders);
-        let is_slow = took_ms > self.congestion.slow_ms(cx);
+        let is_slow = self.congestion.is_slow(cx, took_ms);
         if is_slow || !is_first_leaders {
             let leader = &cx.roster().node(open.scp.leader_of(1)).name;
             tracing::info!(
@@ -30,11 +30,15 @@ impl Consensus {
             );
         }
         // A slot that took very long lacked a quorum, which is no leader's fault.
-        if took_ms <= 2 * self.congestion.patience_ms(cx) {
-            let failed = (1..round).map(|it| (open.scp.leader_of(it), Offence::MissedTurn));
-            let slow = (is_slow && round == 1).then(|| (open.leader(), Offence::Slow));
-            for (leader, offence) in failed.take(QUICK_ROUNDS as usize).chain(slow) {
-                self.reputation.penalize(cx, leader, offence);
+        if is_slow && took_ms <= 3 * open.longest_sample_ms {
+            let offence = if round > 1 {
+                Offence::MissedTurn
+            } else {
+                Offence::Slow
+            };
+            for failed in 1..=(round - 1).clamp(1, QUICK_ROUNDS) {
+                self.reputation
+                    .penalize(cx, open.scp.leader_of(failed), offence);
             }
         }
         if let Some(leader) = proposer.filter(|_| has_left_out_much) {

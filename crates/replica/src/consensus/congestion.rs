@@ -89,9 +89,11 @@ impl Congestion {
         (self.latency_ms / 2 + margin_ms.max(self.load_ms(view))).min(MAX_STEP_MS)
     }
 
-    /// A slot that takes longer than this was slow, though no round of it need have timed out.
-    pub fn slow_ms(&self, view: &View) -> u64 {
-        self.latency_ms + self.step_ms(view) / 2
+    /// Whether a slot took clearly longer than most, though no round of it need have timed out. The first few after a start
+    /// never did, since there is nothing to judge them by.
+    pub fn is_slow(&self, view: &View, took_ms: u64) -> bool {
+        self.samples_ms.len() == LATENCY_SAMPLES
+            && took_ms > self.latency_ms + self.step_ms(view) / 2
     }
 
     /// A slot that takes longer than this has outlasted its first leaders, and lacks a quorum or a lost message.
