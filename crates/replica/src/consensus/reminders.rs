@@ -108,13 +108,13 @@ impl Consensus {
 
     /// Tells every peer that we are waiting in the slot after our tip.
     pub fn remind(&mut self, cx: &mut Context) {
-        self.reminders.last_ms = cx.now.steady_ms;
         self.reminders
             .relayed_ms
             .retain(|node, _| cx.roster().id(node).is_some());
         self.reminders.covered_up_to = self.open_slots().end - 1;
-        cx.wake_at(cx.now.steady_ms + OVERDUE_MS);
+        cx.wake_at(cx.now.steady_ms + self.overdue_ms(cx));
         let (slot, relays) = (self.first().sequence, self.ask_for_relays(cx));
+        self.reminders.last_ms = cx.now.steady_ms;
         cx.send_to(
             cx.peers.linked() - relays,
             Message::Waiting {
@@ -126,11 +126,14 @@ impl Consensus {
         cx.send_to(relays, Message::WantCertificates { slot, progress });
     }
 
-    /// Validators that we still wait for, though we have reminded them. One that has lost its journal still
+    /// Validators whose acceptance we still wait for, though we have reminded them. One that has lost its journal still
     /// answers on its link, but what it said before may be all that we lack, and only other peers hold that.
     fn silent_in_slot(&self, view: &View) -> NodeSet {
         let first = self.first();
-        if first.reminders < 2 || self.reminders.has_missed(first.sequence) {
+        if first.reminders < 2
+            || first.scp.accepted().is_none()
+            || self.reminders.has_missed(first.sequence)
+        {
             return NodeSet::EMPTY;
         }
         first.scp.waiting_for() - view.peers.at_least(first.sequence)
@@ -138,14 +141,17 @@ impl Consensus {
 
     /// Asks a few peers to relay between us and the validators that we do not hear. Returns whom it asked.
     pub fn ask_for_relays(&self, cx: &mut Context) -> NodeSet {
-        let (slot, heard) = (self.first().sequence, cx.recently_heard());
-        // Those outside our closure send us nothing between two seals. They are silent only once they ignore a reminder.
-        let is_first = self.first().reminders == 1 && !self.reminders.has_missed(slot);
-        let quiet = if is_first {
-            cx.peers.at_least(slot.saturating_sub(cx.window())) - cx.membership.closure
-        } else {
-            NodeSet::EMPTY
+        let (slot, reminders) = (self.first().sequence, self.first().reminders);
+        // Nodes that are far from us in the trust graph, or whose slots are slow, may just have had nothing to say. A peer
+        // is silent only once it has ignored a reminder.
+        let quiet = match reminders {
+            1 if !self.reminders.has_missed(slot) => {
+                cx.peers.at_least(slot.saturating_sub(cx.windows(2))) - cx.membership.trusted()
+            }
+            2.. => cx.peers.heard_since(self.reminders.last_ms),
+            _ => NodeSet::EMPTY,
         };
+        let heard = cx.recently_heard();
         let unheard = (cx.roster().validators() - heard - quiet) | self.silent_in_slot(cx);
         let unheard = unheard - cx.membership.only_me();
         let unheard = unheard.iter().map(|node| cx.key_of(node)).collect();
