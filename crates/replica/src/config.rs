@@ -51,7 +51,7 @@ impl Default for Tuning {
             cut_age_ms: 1_000,
             cut_margin_ms: 20,
             spread_from_nodes: 24,
-            slot_interval_percent: 40,
+            slot_interval_percent: 30,
             lateness_factor: 200,
             rest_ms: 8_000,
             ticks_per_slot: 24,
