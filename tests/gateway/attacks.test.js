@@ -43,7 +43,7 @@ test("a node that holds back true ledgers holds up no payment", async () => {
   // It is never silent for long enough to seem dead. A gateway that starts reads from its first node.
   const [gateway] = north.gateways;
   await gateway.kill();
-  [liar.lie, liar.lies, liar.streamed] = [LIES["slow and ahead"], 0, 0];
+  [liar.lie, liar.lies, liar.streamed] = [LIES.slow, 0, 0];
   gateway.start();
   await north.ready();
   for (let paid = 0; paid < 10; paid++) await north.settle("/v1/payments", { from: "ann", to: "ann", amount: "1", asset: "USD" });

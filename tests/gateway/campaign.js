@@ -1,7 +1,7 @@
-// Remittances among three firms while gateways, nodes and databases are killed at random. It records all that clients
-// send and hear, and check.js holds that record against the ledger.
+// Remittances among three firms while gateways, nodes and databases are killed at random, a node and a partner lie, and
+// databases are restored from backups. It records all that clients send and hear, and check.js holds that record against the ledger.
 //
-//   node gateway/campaign.js --remittances 100000 --per-second 300 --customers 3000 --seed 1
+//   node gateway/campaign.js --remittances 100000 --per-second 300 --customers 3000 --seed 1 --restores 3
 
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -9,6 +9,9 @@ import { parseArgs } from "node:util";
 
 import { RATES, check, gatherEvidence, summarize } from "./check.js";
 import { Firm } from "./firms.js";
+import { LIES, LyingNode } from "./lying_node.js";
+import { CHEATS, LyingPartner } from "./lying_partner.js";
+import { restore } from "./restore.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 
 const DESK = "south";
@@ -28,20 +31,26 @@ function seeded(seed) {
 
 const phoneOf = (firm, number) => `+${firm.name.length}${firm.name.charCodeAt(0)}${String(number).padStart(7, "0")}`;
 
-/** Three firms with two gateways each. With `sqlite`, one firm's share a file instead of a server. */
-export async function setUp(site, { customers, sqlite, ledgerMs }) {
-  const network = await startNetwork(site, { charter: { ledger_ms: ledgerMs } });
+/** Three firms with two gateways each. With `sqlite`, one firm's share a file instead of a server. Each firm's first
+ * node can be made to lie, and each deals with a fourth firm that always does. */
+export async function setUp(site, { customers, sqlite, ledgerMs, lifetimeMs }) {
+  const network = await startNetwork(site, { charter: { ledger_ms: ledgerMs, max_lifetime_ms: lifetimeMs } });
+  const partner = new LyingPartner();
+  await partner.setUp(site, network);
   const firm = async (name) => {
     const database = sqlite && name === "east" ? sqliteFile(site, name) : await startPostgres(site, `${name}-postgres`);
     const remittances = `default_desk = "${DESK}"\n${name === DESK ? 'desk_customer = "desk"' : ""}`;
-    return new Firm(site, network, name, database, { gateways: 2, remittances });
+    const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
+    const liar = await LyingNode.before(site, ownFirst[0]);
+    const nodes = [liar.url, ...ownFirst.map(({ api }) => api)];
+    return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes }), { liar });
   };
   const firms = await Promise.all(["north", "east", DESK].map(firm));
-  await Promise.all(firms.map((firm) => firm.setUp(firms).then(() => openAccounts(firm, customers))));
+  await Promise.all(firms.map((firm) => firm.setUp([...firms, partner]).then(() => openAccounts(firm, customers))));
   const desk = firms.at(-1);
   await desk.addCustomer("desk", {}, { USD: "1000000000", KES: "100000000000" });
   for (const [pair, rate] of Object.entries(RATES)) await desk.call("PUT", `/v1/rates/${pair}`, { rate });
-  return { network, firms };
+  return { network, firms, partner };
 }
 
 async function openAccounts(firm, count) {
@@ -83,13 +92,14 @@ function plan(number, firms, customers, random) {
 function remit(firms, remittance) {
   const { key, request, copies, gateway, heard } = remittance;
   const firm = firms.find(({ name }) => name === remittance.sender);
-  const copy = (_, place) => firm.settle("/v1/remittances", request, { key, gateway: gateway + place, heard: (body) => heard.push(body) });
+  const options = { key, heard: (body) => heard.push(body), isGivenUp: () => remittance.isGivenUp };
+  const copy = (_, place) => firm.settle("/v1/remittances", request, { ...options, gateway: gateway + place });
   // One that never gets a final answer is for the check to report.
   return Promise.allSettled(Array.from({ length: copies }, copy));
 }
 
 /** Each kind of fault comes once in a round, in a random order, at a random victim that is not down already. */
-async function injectFaults({ network, firms }, random, isOver, counts) {
+async function injectFaults({ network, firms }, random, isOver, counts, down) {
   const crash = async (victim, downMs) => {
     await victim.kill();
     await sleep(downMs);
@@ -114,7 +124,7 @@ async function injectFaults({ network, firms }, random, isOver, counts) {
     ["database killed", firms.map(({ database }) => database).filter(({ kill }) => kill), crash],
     ["webhooks refused", firms.map(({ receiver }) => receiver), refuse],
   ];
-  const [down, all, round] = [new Set(), [], []];
+  const [all, round] = [[], []];
   while (!isOver()) {
     if (round.length === 0) round.push(...kinds);
     const [[kind, victims, fault]] = round.splice(Math.floor(random() * round.length), 1);
@@ -129,20 +139,68 @@ async function injectFaults({ network, firms }, random, isOver, counts) {
   await Promise.all(all);
 }
 
+/** Like `injectFaults`, for what a node or a partner can say. A remittance through the lying desk is a `trap`. */
+async function injectLies({ firms, partner }, customers, random, isOver, start, counts) {
+  const mislead = (lie) => async () => {
+    const { liar } = random.pick(firms);
+    const before = liar.lies;
+    liar.lie = LIES[lie];
+    await sleep(1_000 + 3_000 * random());
+    liar.lie = {};
+    if (liar.lies > before) counts[`node: ${lie}`] = (counts[`node: ${lie}`] ?? 0) + 1;
+  };
+  const desk = firms.at(-1);
+  const cheat = (kind) => () => partner.cheat(kind, desk, random.pick(desk.gateways)).catch(() => {});
+  const trap = () => {
+    const [planned, units] = [plan(0, firms, customers, random), partner.senders.size + 1];
+    if (planned.mustFail || units >= 1_000) return;
+    const request = { ...planned.request, amount: (units / 100).toFixed(2), asset: "USD", payee_asset: "KES", desk: partner.name };
+    partner.senders.set(units, firms.find(({ name }) => name === planned.sender).customers.get(request.from));
+    start({ ...planned, key: `trap${units}`, request, isTrap: true });
+  };
+  const kinds = [...Object.keys(LIES).map(mislead), ...Object.keys(CHEATS).map(cheat), trap, trap];
+  const [all, round] = [[], []];
+  while (!isOver()) {
+    if (round.length === 0) round.push(...kinds);
+    all.push(round.splice(Math.floor(random() * round.length), 1)[0]());
+    await sleep(400 * random());
+  }
+  await Promise.all(all);
+}
+
+/** The firms take turns in a random order, each once the one before pays again. */
+async function injectRestores(world, count, random, campaign) {
+  const [restores, round] = [[], []];
+  while (restores.length < count) {
+    if (round.length === 0) round.push(...world.firms);
+    restores.push(await restore(round.splice(Math.floor(random() * round.length), 1)[0], random, campaign));
+  }
+  return restores;
+}
+
 /** Faults go on for as long as remittances are being started. */
-export async function runCampaign(world, { remittances: count, perSecond, customers, seed }) {
-  const [random, faults, underWay] = [seeded(seed), {}, new Set()];
-  const remittances = Array.from({ length: count }, (_, number) => plan(number, world.firms, customers, random));
+export async function runCampaign(world, { remittances: count, perSecond, customers, seed, restores: restoreCount = 0 }) {
+  const [random, faults, lies, underWay, down] = [seeded(seed), {}, {}, new Set(), new Set()];
+  const planned = Array.from({ length: count }, (_, number) => plan(number, world.firms, customers, random));
   let [isOver, began] = [false, Date.now()];
-  const chaos = injectFaults(world, seeded(seed + 1), () => isOver, faults);
-  for (const [number, remittance] of remittances.entries()) {
-    // A back end has only so many workers.
-    while (Date.now() < began + (1_000 * number) / perSecond || underWay.size >= 10 * perSecond) await sleep(5);
+  const remittances = [];
+  const send = (remittance) => {
     const done = remit(world.firms, remittance).then(() => underWay.delete(done));
     underWay.add(done);
+    return done;
+  };
+  const start = (remittance) => (remittances.push(remittance), send(remittance));
+  const chaos = injectFaults(world, seeded(seed + 1), () => isOver, faults, down);
+  const lying = injectLies(world, customers, seeded(seed + 2), () => isOver, start, lies);
+  const restoring = injectRestores(world, restoreCount, seeded(seed + 3), { remittances, send, down });
+  for (const [number, remittance] of planned.entries()) {
+    // A back end has only so many workers.
+    while (Date.now() < began + (1_000 * number) / perSecond || underWay.size >= 10 * perSecond) await sleep(5);
+    start(remittance);
   }
   isOver = true;
-  await Promise.all([chaos, ...underWay]);
+  const [restores] = await Promise.all([restoring, chaos, lying]);
+  await Promise.all(underWay);
   const seconds = (Date.now() - began) / 1_000;
   const latest = async () => (await (await fetch(`${world.network.nodes[0].api}/v1/ledgers/latest`)).json()).header;
   const header = await eventually("the first node is in sync", latest);
@@ -151,13 +209,14 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
     const isDone = (status) => isIdle(status) && status.ledger >= header.sequence;
     await eventually(`${firm.name} has nothing pending`, async () => isDone(await firm.call("GET", "/v1/status")), 300_000);
   }
-  return { remittances, faults, seconds };
+  for (const { kind } of world.partner.thefts) lies[`partner: ${kind}`] = (lies[`partner: ${kind}`] ?? 0) + 1;
+  return { remittances, faults, lies, restores, seconds };
 }
 
 if (process.argv[1] === new URL(import.meta.url).pathname) {
-  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", "ledger-ms": "0" };
+  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", restores: "0", "ledger-ms": "0" };
   const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
-  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, ledgerMs: +values["ledger-ms"] };
+  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, restores: +values.restores, ledgerMs: +values["ledger-ms"] };
   const site = await Site.open();
   try {
     const world = await setUp(site, sizes);

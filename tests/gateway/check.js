@@ -1,5 +1,5 @@
-// Holds a campaign's record against the ledger. It reads the ledger from a node and the books through their documented
-// views, and shares no code with the gateway.
+// Holds a campaign's record against the ledger. It reads the ledger from a node, and the books through their documented
+// views and their table of outputs. It shares no code with the gateway.
 
 import { isDeepStrictEqual } from "node:util";
 
@@ -12,9 +12,9 @@ const LEAST_CONFIRMED = 0.9;
 const unitsOf = (amount) => Number(amount.replace(".", ""));
 const add = (totals, key, units) => totals.set(key, (totals.get(key) ?? 0) + units);
 const append = (lists, key, item) => lists.get(key)?.push(item) ?? lists.set(key, [item]);
-const isFinal = (body) => !body.retry && body.status !== "pending";
+export const isFinal = (body) => !body.retry && body.status !== "pending";
 
-/** Every applied payment, with what it did to each address's balance of each asset. */
+/** Every applied payment, with what it did to each address's balance of each asset, and the outputs that they left unspent. */
 async function readLedger(url) {
   const get = async (path) => (await fetch(url + path)).json();
   const [outputs, payments, tip] = [new Map(), [], (await get("/v1/ledgers/latest")).header.sequence];
@@ -26,6 +26,7 @@ async function readLedger(url) {
         for (const output of created) outputs.set(output.number, output);
         // An input from the genesis is no customer's.
         const spent = inputs.map((number) => outputs.get(number)).filter(Boolean);
+        for (const number of inputs) outputs.delete(number);
         for (const [list, sign] of [[created, 1], [spent, -1]]) {
           for (const { owner, asset, amount } of list) add(nets, `${owner} ${ASSETS[asset]}`, sign * Number(amount));
         }
@@ -33,37 +34,51 @@ async function readLedger(url) {
       }
     }
   }
-  return payments;
+  return { ledger: payments, unspent: [...outputs.values()] };
 }
 
 export async function readBooks(firm) {
   const { query } = firm.database;
   return {
     balances: await query("SELECT customer, asset, amount, held FROM balances"),
-    history: await query("SELECT customer, asset, amount, ledger, ledger_payment FROM history"),
+    history: await query("SELECT customer, asset, amount, ledger, ledger_payment, firm FROM history"),
+    outputs: await query("SELECT number, customer, asset, amount FROM outputs"),
     positions: await query("SELECT firm, asset, SUM(net) AS net FROM net_positions GROUP BY firm, asset"),
     reconciliation: await firm.reconcile(),
   };
 }
 
-export async function gatherEvidence({ network, firms }, { remittances }) {
+export async function gatherEvidence({ network, firms, partner }, { remittances, restores }) {
   const ofFirm = async (firm) => {
     const { events, faults } = firm.receiver;
     return [firm.name, { customers: firm.customers, events: [...events.values()], faults, books: await readBooks(firm) }];
   };
-  return { remittances, ledger: await readLedger(network.nodes[0].api), firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
+  const liar = { address: partner.address, thefts: partner.thefts };
+  return { remittances, restores, liar, ...(await readLedger(network.nodes[0].api)), firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
 }
 
 /** Returns a line for each broken promise. */
 export function check(evidence) {
   const violations = [];
   const require = (holds, rule, about) => void (holds || violations.push(`${rule}: ${about}`));
+  checkThefts(evidence, require);
   const paid = checkRemittances(evidence, require);
   for (const name of Object.keys(evidence.firms)) {
     checkWebhooks(evidence, name, paid, require);
     checkBooks(evidence, name, paid, require);
   }
   return violations;
+}
+
+/** Restored books know what such a ledger paid, but may have forgotten why. Nothing else is excused by a restore. */
+const mayBeForgotten = (restores, name, ledger) => restores.some(({ firm, after, until }) => firm === name && after < ledger && ledger <= until);
+
+/** The lying partner never makes a fair trade, so the cent that it began with is all that it may ever have. */
+function checkThefts({ liar, ledger, unspent }, require) {
+  const applied = new Set(ledger.map(({ id }) => id));
+  for (const { kind, id } of liar.thefts) require(!applied.has(id), "robbed", `${kind} ${id}`);
+  const holdings = unspent.filter(({ owner }) => owner === liar.address).map(({ asset, amount }) => [asset, amount]);
+  require(isDeepStrictEqual(holdings, [[0, "1"]]), "robbed", `the liar holds ${holdings}`);
 }
 
 function receivedFor({ amount, asset, payee_asset }) {
@@ -87,36 +102,38 @@ function checkRemittances({ remittances, ledger, firms }, require) {
     const [payment, ...others] = byDebit.get(debit) ?? [];
     byDebit.delete(debit);
     const [answer] = finals;
-    require(answer !== undefined, "no final answer", key);
-    if (answer === undefined) continue;
     require(others.length === 0, "paid more than once", key);
+    require(answer !== undefined || remittance.isGivenUp, "no final answer", key);
     require(finals.every((other) => isDeepStrictEqual(other, answer)), "final answers differ", key);
-    require(heard.every((other) => other.status !== "pending" || other.ledger_payment === answer.ledger_payment), "signed twice", key);
-    require(answer.code === mustFail || (answer.code === "quote_expired" && !mustFail), "refused wrongly, or not refused", `${key} ${answer.code}`);
-    if (answer.status === "confirmed") require(payment?.id === answer.ledger_payment && payment.ledger === answer.ledger, "confirmed but not paid", key);
-    else require(payment === undefined, "paid but not confirmed", key);
+    require(heard.every((other) => other.status !== "pending" || other.ledger_payment === (answer ?? heard.find(({ status }) => status)).ledger_payment), "signed twice", key);
+    require(!answer || answer.code === mustFail || (answer.code === "quote_expired" && !mustFail), "refused wrongly, or not refused", `${key} ${answer?.code}`);
+    if (answer?.status === "confirmed") require(payment?.id === answer.ledger_payment && payment.ledger === answer.ledger, "confirmed but not paid", key);
+    else if (answer || mustFail) require(payment === undefined, "paid but not confirmed", key);
     if (!payment) continue;
     paid.set(remittance, payment);
     const [price, received] = [unitsOf(request.amount), receivedFor(request)];
     const expected = new Map([[account, -price], [`${firms[request.firm].customers.get(remittance.payee)} ${request.payee_asset}`, received]]);
     if (request.asset !== request.payee_asset) expected.set(`${desk} ${request.asset}`, price).set(`${desk} ${request.payee_asset}`, -received);
     require(isDeepStrictEqual(payment.nets, expected), "moved other amounts than agreed", key);
-    require(answer.status !== "confirmed" || unitsOf(answer.received_amount) === received, "told another amount", key);
+    require(answer?.status !== "confirmed" || unitsOf(answer.received_amount) === received, "told another amount", key);
     require(payment.reference.length === 32 && !/remit|Custom/.test(Buffer.from(payment.reference, "hex").toString("latin1")), "details on the ledger", key);
   }
   for (const [{ id }] of byDebit.values()) require(false, "paid but never asked for", id);
-  const valid = remittances.filter(({ mustFail }) => !mustFail).length;
-  require(paid.size >= LEAST_CONFIRMED * valid, "too few went through", `${paid.size} of ${valid}`);
+  const valid = remittances.filter(({ mustFail, isTrap, isGivenUp }) => !mustFail && !isTrap && !isGivenUp);
+  const through = valid.filter((remittance) => paid.has(remittance)).length;
+  require(through >= LEAST_CONFIRMED * valid.length, "too few went through", `${through} of ${valid.length}`);
   return paid;
 }
 
-function checkWebhooks({ remittances, ledger, firms }, name, paid, require) {
+function checkWebhooks({ remittances, restores, ledger, firms }, name, paid, require) {
   const { events, faults, customers } = firms[name];
   for (const fault of faults) require(false, "bad webhook", fault);
   const [arrived, applied] = [new Map(), new Set(ledger.map(({ id }) => id))];
   for (const { type, data } of events) {
     append(arrived, `${type} ${data.kind} ${data.ledger_payment}`, data);
-    require(applied.has(data.ledger_payment) === (type !== "payment.expired") && type !== "spend.unknown", "false webhook", `${type} ${data.ledger_payment}`);
+    if (type.endsWith(".received")) append(arrived, `credit ${data.customer} ${data.ledger_payment}`, data);
+    const isPossible = type !== "spend.unknown" || mayBeForgotten(restores, name, data.ledger);
+    require(applied.has(data.ledger_payment) === (type !== "payment.expired") && isPossible, "false webhook", `${type} ${data.ledger_payment}`);
   }
   const expect = (what, test = () => true) => {
     const found = arrived.get(what) ?? [];
@@ -125,9 +142,11 @@ function checkWebhooks({ remittances, ledger, firms }, name, paid, require) {
   for (const remittance of remittances) {
     const { key, sender, request, payee, heard } = remittance;
     const [answer, payment] = [heard.find(isFinal), paid.get(remittance)];
-    if (sender === name && answer?.status) expect(`payment.${answer.status} remittance ${answer.ledger_payment}`, (data) => data.idempotency_key === key);
-    if (payment && customers.has("desk") && request.asset !== request.payee_asset) expect(`payment.confirmed exchange ${payment.id}`);
-    if (payment && request.firm === name) {
+    const isHazy = payment && mayBeForgotten(restores, name, payment.ledger);
+    if (sender === name && answer?.status && !remittance.isGivenUp) expect(`payment.${answer.status} remittance ${answer.ledger_payment}`, (data) => data.idempotency_key === key);
+    if (payment && !isHazy && customers.has("desk") && request.asset !== request.payee_asset) expect(`payment.confirmed exchange ${payment.id}`);
+    if (payment && request.firm === name) expect(`credit ${payee} ${payment.id}`, ({ amount }) => unitsOf(amount) === receivedFor(request));
+    if (payment && !isHazy && request.firm === name) {
       const isRight = ({ customer, firm, amount, details }) =>
         customer === payee && firm === sender && unitsOf(amount) === receivedFor(request) && details.purpose === request.details.purpose;
       expect(`remittance.received remittance_received ${payment.id}`, isRight);
@@ -135,7 +154,7 @@ function checkWebhooks({ remittances, ledger, firms }, name, paid, require) {
   }
 }
 
-function checkBooks({ ledger, firms }, name, paid, require) {
+function checkBooks({ ledger, unspent, restores, firms }, name, paid, require) {
   const { customers, books } = firms[name];
   const compare = (rule, found, expected) => {
     for (const key of new Set([...found.keys(), ...expected.keys()])) {
@@ -155,8 +174,15 @@ function checkBooks({ ledger, firms }, name, paid, require) {
   compare("history differs", total(books.history, (row) => `${accountOf(row)} ${row.ledger} ${row.ledger_payment}`, "amount"), entries);
   compare("money still held", total(books.balances, accountOf, "held"), new Map());
 
-  const positions = new Map();
-  for (const { sender, request } of paid.keys()) {
+  const inBooks = books.outputs.map(({ number, customer, asset, amount }) => [`${number} ${customers.get(customer)} ${asset}`, String(amount)]);
+  const onLedger = unspent.filter(({ owner }) => ours.has(owner)).map(({ number, owner, asset, amount }) => [`${number} ${owner} ${asset}`, amount]);
+  compare("outputs differ", new Map(inBooks), new Map(onLedger));
+
+  // Where the books may have forgotten the other firm, their own word is taken.
+  const hazy = books.history.filter(({ firm, ledger }) => firm && mayBeForgotten(restores, name, ledger));
+  const positions = total(hazy, ({ firm, asset }) => `${firm} ${asset}`, "amount");
+  for (const [{ sender, request }, payment] of paid) {
+    if (mayBeForgotten(restores, name, payment.ledger)) continue;
     const [price, received] = [unitsOf(request.amount), receivedFor(request)];
     if (sender === name) add(positions, `${request.firm} ${request.asset}`, -price);
     if (request.firm === name) add(positions, `${sender} ${request.payee_asset}`, received);
@@ -167,12 +193,12 @@ function checkBooks({ ledger, firms }, name, paid, require) {
   require(exitCode === 0 && customers_checked === customers.size, "reconciliation fails", `${name} ${JSON.stringify(differences[0])}`);
 }
 
-export function summarize({ remittances, faults, seconds }) {
+export function summarize({ remittances, faults, lies, restores, seconds }) {
   const [outcomes, retries] = [new Map(), new Map()];
   for (const { heard } of remittances) {
     const answer = heard.find(isFinal);
     add(outcomes, answer?.status ?? answer?.code ?? "none", 1);
     for (const body of heard.filter((body) => !isFinal(body))) add(retries, body.status ?? body.code, 1);
   }
-  return { remittances: remittances.length, seconds, faults, outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
+  return { remittances: remittances.length, seconds, faults, lies, restores, outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
 }

@@ -1,4 +1,4 @@
-// A small campaign of random kills, and proof that its check can fail.
+// A small campaign of random kills and lies, and proof that its check can fail.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -21,9 +21,10 @@ after(() => site?.close());
 
 const rulesBroken = (evidence) => new Set(check(evidence).map((line) => line.split(":")[0]));
 
-test("under random kills each remittance is paid once or not at all, each webhook arrives, and the books match", (t) => {
+test("under random kills and lies each remittance is paid once or not at all, each webhook arrives, and the books match", (t) => {
   t.diagnostic(JSON.stringify(summarize(record)));
   assert.equal(Object.keys(record.faults).length, 5, "each kind of fault happened");
+  assert.equal(Object.keys(record.lies).length, 9, "each kind of lie was told");
   assert.deepEqual(check(evidence).slice(0, 20), []);
 });
 
@@ -39,6 +40,8 @@ test("the check fails on a doctored record", () => {
     "final answers differ": (copy) => confirmed(copy).heard.push({ code: "insufficient_funds", retry: false }),
     "signed twice": (copy) => confirmed(copy).heard.push({ status: "pending", ledger_payment: "another" }),
     "moved other amounts than agreed": (copy) => paymentOf(copy).nets.set("thief USD", 1),
+    robbed: (copy) => copy.ledger.push({ ...paymentOf(copy), id: copy.liar.thefts[0].id }),
+    "outputs differ": (copy) => copy.firms.north.books.outputs[0].number++,
     "details on the ledger": (copy) => (paymentOf(copy).reference = Buffer.from("Customer 1 of ea").toString("hex")),
     "webhook missing, wrong or under two ids": (copy) => drop(copy.firms.north.events, ({ type }) => type === "remittance.received"),
     "false webhook": (copy) => (copy.firms.east.events.find(({ type }) => type === "payment.confirmed").type = "payment.expired"),
@@ -57,9 +60,9 @@ for (const name of ["north", "east"]) {
     const entry = (customer) => `customer = '${customer}' AND kind = 'deposit' AND asset = 0`;
     // Each is done with a sign, and undone with the other. The last keeps all totals, and the two tables, in agreement.
     const doctors = [
-      [["balance differs"], (sign) => `UPDATE outputs SET amount = amount + ${sign} WHERE ${output("c1")}`],
+      [["balance differs", "outputs differ"], (sign) => `UPDATE outputs SET amount = amount + ${sign} WHERE ${output("c1")}`],
       [["history differs"], (sign) => `UPDATE entries SET amount = amount + ${sign} WHERE ${entry("c1")}`],
-      [["balance differs", "history differs"], (sign) => `
+      [["balance differs", "history differs", "outputs differ"], (sign) => `
         UPDATE outputs SET amount = amount + ${sign} WHERE ${output("c1")}; UPDATE entries SET amount = amount + ${sign} WHERE ${entry("c1")};
         UPDATE outputs SET amount = amount - ${sign} WHERE ${output("c2")}; UPDATE entries SET amount = amount - ${sign} WHERE ${entry("c2")}`],
     ];

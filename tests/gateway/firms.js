@@ -39,6 +39,8 @@ export class Receiver {
   /** Deliveries with a bad signature, or that differ from an earlier one with the same id. */
   faults = [];
   answer = () => 204;
+  /** Whether an event may come again in other words. The first is kept, as by a back end that goes by the id. */
+  mayDiffer = () => false;
 
   async listen(site) {
     const [port, verifier] = [site.ports(1), new Webhook(this.secret)];
@@ -47,9 +49,10 @@ export class Receiver {
       if (body === undefined) return;
       try {
         const [event, id] = [verifier.verify(body, call.headers), call.headers["webhook-id"]];
-        if (this.events.has(id) && JSON.stringify(this.events.get(id)) !== JSON.stringify(event)) throw new Error(`${id} has changed`);
+        const first = this.events.get(id) ?? event;
+        if (JSON.stringify(first) !== JSON.stringify(event) && !this.mayDiffer(first, event)) throw new Error(`${id} has changed`);
         reply.statusCode = this.answer(event);
-        if (reply.statusCode < 300 && call.url === "/events") this.events.set(id, event);
+        if (reply.statusCode < 300 && call.url === "/events") this.events.set(id, first);
       } catch (error) {
         this.faults.push(error.message);
         reply.statusCode = 400;
@@ -141,8 +144,8 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   }
 
   /** As a careful back end does: the same request and key, to one gateway after another, until the answer is final. */
-  async settle(path, body, { key = randomBytes(12).toString("hex"), gateway = 0, heard = () => {} } = {}) {
-    for (const deadline = Date.now() + 300_000; Date.now() < deadline; gateway++) {
+  async settle(path, body, { key = randomBytes(12).toString("hex"), gateway = 0, heard = () => {}, isGivenUp = () => false } = {}) {
+    for (const deadline = Date.now() + 300_000; Date.now() < deadline && !isGivenUp(); gateway++) {
       const options = { key, gateway: gateway % this.gateways.length, timeoutMs: 30_000 };
       const reply = await this.send("POST", path, body, options).catch(() => undefined);
       if (reply) heard(reply.body);

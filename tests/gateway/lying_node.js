@@ -11,13 +11,15 @@ const inJson = (change) => (bytes) => {
   return JSON.stringify(reply);
 };
 
-/** Each may replace the body of a reply, by the last word of its path. `gapMs` is the time between streamed ledgers. */
+const ahead = { latest: inJson(({ header }) => (header.sequence += 1_000)) };
+
+/** Each may replace the body of a reply, by the last word of its path. `gapMs` is the time between streamed ledgers.
+ * All claim to be ahead, so that a gateway reads from them. */
 export const LIES = {
-  slow: { gapMs: 3_500 },
-  ahead: { latest: inJson(({ header }) => (header.sequence += 1_000)) },
-  "slow and ahead": { gapMs: 3_500, latest: inJson(({ header }) => (header.sequence += 1_000)) },
-  "forged seals": { seals: inJson(({ seals }) => seals.forEach((seal) => (seal.signature = seals[0].signature))) },
-  "other payments": { raw: (bytes) => Buffer.from(bytes).fill(1, bytes.length - 150, bytes.length - 149) },
+  ahead,
+  slow: { ...ahead, gapMs: 3_500 },
+  "forged seals": { ...ahead, seals: inJson(({ seals }) => seals.forEach((seal) => (seal.signature = seals[0].signature))) },
+  "other payments": { ...ahead, raw: (bytes) => Buffer.from(bytes).fill(1, bytes.length - 150, bytes.length - 149) },
 };
 
 export class LyingNode {

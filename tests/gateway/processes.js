@@ -3,7 +3,7 @@
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { openSync, readFileSync, readdirSync } from "node:fs";
-import { chmod, chown, mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { chmod, chown, mkdir, mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -101,7 +101,8 @@ export async function startNetwork(site, { file = "quick.toml", charter = {}, op
     await wallet("sign", draft, "mint");
     await wallet("send", draft);
   };
-  return { dir, hash: network, nodes: nodes.map(control), gateways, wallet, printed, amend, addAsset, issueAdded };
+  const lifetimeMs = Number((await readFile(description, "utf8")).match(/^max_lifetime_ms = (\d+)/m)?.[1]);
+  return { dir, hash: network, lifetimeMs, nodes: nodes.map(control), gateways, wallet, printed, amend, addAsset, issueAdded };
 }
 
 /** One process, with its output in a file. */
@@ -190,5 +191,13 @@ export async function startPostgres(site, name, settings = []) {
 export function sqliteFile(site, name) {
   const location = join(site.folder, `${name}.sqlite`);
   const execute = (sql) => run("sqlite3", ["-json", "-bail", "-cmd", ".timeout 30000", location, sql]);
-  return { name, location, execute, query: async (sql) => JSON.parse((await execute(sql)) || "[]") };
+  /** Makes a backup, and returns the function that restores it. No gateway may run during that. */
+  const dump = async () => {
+    await execute(`.backup '${location}.dump'`);
+    return async () => {
+      for (const suffix of ["-wal", "-shm"]) await rm(location + suffix, { force: true });
+      await rename(`${location}.dump`, location);
+    };
+  };
+  return { name, location, execute, dump, query: async (sql) => JSON.parse((await execute(sql)) || "[]") };
 }

@@ -1,0 +1,50 @@
+// One restore from a backup, in the middle of a campaign. The operator is careless at first: it starts the gateways again at
+// once, and the back end sends its keys again. Only then does it follow "After a restore" in docs/gateway.md.
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { isFinal } from "./check.js";
+import { eventually, trellis } from "./processes.js";
+
+/** Books that have forgotten a remittance's announcement report the same credit, under the same id, as a deposit. */
+function isRetoldAsDeposit(first, again) {
+  const isSame = (field) => first.data[field] === again.data[field];
+  return first.type === "remittance.received" && again.type === "deposit.received" && ["customer", "asset", "amount", "ledger", "ledger_payment"].every(isSame);
+}
+
+/** Returns the ledgers whose payments the firm's books may have forgotten. `down` keeps other faults off its machines. */
+export async function restore(firm, random, { remittances, send, down }) {
+  const { name, network, database, gateways } = firm;
+  const newest = async ({ api }) => (await (await fetch(`${api}/v1/ledgers/latest`)).json()).header;
+  const tip = () => eventually("a node answers", () => Promise.any(network.nodes.map(newest)));
+  const unsettled = () => remittances.filter(({ sender, heard }) => sender === name && !heard.some(isFinal));
+  const claim = (machine) => eventually(`${machine.name} is up`, () => !down.has(machine) && down.add(machine));
+
+  await sleep(1_000 * random());
+  await claim(database);
+  const [after, startedBefore, open] = [(await tip()).sequence, remittances.length, unsettled()];
+  const putBack = await database.dump();
+  for (const gateway of gateways) await claim(gateway);
+  const newcomer = `after-${after}`;
+  await firm.addCustomer(newcomer, {}, { KES: "1000" });
+  await sleep(1_000 + 2_000 * random());
+
+  await Promise.all(gateways.map((gateway) => gateway.kill()));
+  const [restoredMs, doubtful] = [Date.now(), [...open, ...remittances.slice(startedBefore).filter(({ sender }) => sender === name)]];
+  firm.receiver.mayDiffer = (first, again) => first.data.ledger > after && isRetoldAsDeposit(first, again);
+  await putBack();
+  for (const gateway of gateways) gateway.start();
+  const resent = doubtful.map(send);
+
+  await eventually("all that was signed has expired", async () => (await tip()).close_time_ms > restoredMs + network.lifetimeMs);
+  const until = (await tip()).sequence;
+  for (const remittance of doubtful) remittance.isGivenUp = true;
+  await Promise.all(resent);
+  await eventually(`${name} has caught up`, async () => (await firm.call("GET", "/v1/status")).ledger >= until);
+  await firm.importCustomers([`${newcomer},,`]);
+  await eventually(`${name} has read the ledgers again`, () => trellis("gateway", "rescan", firm.config, "--after", after));
+  await eventually(`${name} has cleared its alarms`, () => firm.resume().then(() => true));
+  await firm.ready();
+  for (const machine of [database, ...gateways]) down.delete(machine);
+  return { firm: name, after, until, keys: doubtful.length };
+}
