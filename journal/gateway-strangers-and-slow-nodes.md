@@ -42,3 +42,12 @@ busy with other work, so only the comparison counts. The rows ran in this order,
 | 16,384 idle connections, at the partners' port | 234 | 411 | 131 to 141 |
 | The same at the back end's port | 236 | 437 | 52 to 112 |
 | The first of four nodes gives a ledger every 3.5 s | 271 | 419 | 48, after a restart |
+
+## Lies and restores in the fault test
+
+The campaign drew only kills. It now also draws four lies by nodes and five thefts by a partner, from a random stream of their own, so the kills and the
+remittances of a seed are as before. Restores have a second campaign, because restored books may forget *why* money moved, and the first is not to be excused from that.
+
+The first campaign with restores never ended. Its receiver refused a known webhook id with another body, and restored books call a forgotten remittance a deposit.
+`docs/gateway.md` says so, and the receiver now allows exactly that change. A later run stopped at a real fault: `payment.expired` bore the time of the last ledger
+that was posted together with it, which differs when ledgers are posted again. It now bears the expiry.

@@ -243,7 +243,7 @@ impl<'a> Posting<'a> {
         }
         for row in &mut own {
             (row.status, row.ledger) = (PaymentStatus::Confirmed, Some(header.sequence));
-            self.settle(row.clone(), "payment.confirmed", header);
+            self.settle(row.clone(), "payment.confirmed", header.close_time_ms);
         }
         own
     }
@@ -307,14 +307,9 @@ impl<'a> Posting<'a> {
         self.report(kind, &subject, entry.close_time_ms, shown);
     }
 
-    fn settle(&mut self, row: PaymentRow, event: &'static str, header: &Header) {
+    fn settle(&mut self, row: PaymentRow, event: &'static str, time_ms: u64) {
         let subject = format!("{event} {} {}", row.id, row.ledger_payment);
-        self.report(
-            event,
-            &subject,
-            header.close_time_ms,
-            row.show(&self.books.assets),
-        );
+        self.report(event, &subject, time_ms, row.show(&self.books.assets));
         self.settled.push(row);
     }
 
@@ -383,13 +378,15 @@ impl<'a> Posting<'a> {
             .select(PAYMENT_ID, expired.iter().map(|row| &row.id).collect())
             .await?;
         for row in rows {
+            // Not the time of `last`, which would differ if the same ledgers were posted again in other runs.
+            let expired_ms = row.expires_ms;
             self.settle(
                 PaymentRow {
                     status: PaymentStatus::Expired,
                     ..row
                 },
                 "payment.expired",
-                last,
+                expired_ms,
             );
         }
         Ok(())

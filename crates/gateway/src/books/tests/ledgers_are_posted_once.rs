@@ -141,3 +141,21 @@ async fn one_days_closing_balance_opens_the_next() {
         assert!(totals.differences.is_empty());
     }
 }
+
+#[tokio::test]
+async fn an_expiry_is_reported_alike_whichever_ledger_shows_it() {
+    let mut bodies = Vec::new();
+    for close_time_ms in [EXPIRY_MS + 1, EXPIRY_MS + 500] {
+        let mut fixture = Fixture::new().await;
+        fixture.deposit("ann", USD, &[10]).await;
+        fixture.decide(Order::Pay(pay("key", 1))).await;
+        fixture.post(close_time_ms, &[]).await;
+        let events = fixture
+            .books
+            .lease_events(2 * EXPIRY_MS, 3 * EXPIRY_MS, 10)
+            .await;
+        let mut all = events.unwrap().into_iter().map(|event| event.body);
+        bodies.push(all.find(|body| body.contains("payment.expired")).unwrap());
+    }
+    assert_eq!(bodies[0], bodies[1]);
+}
