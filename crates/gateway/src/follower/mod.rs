@@ -41,8 +41,8 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const DOWNLOADS_AT_ONCE: usize = 8;
 const READ_AHEAD_LEDGERS: usize = 32;
-/// A transaction takes no more ledgers once it has this many payments, so that it stays short while catching up.
-const POSTING_PAYMENTS: usize = 2_000;
+/// A transaction takes no more ledgers once they make this many outputs, so that it stays short and small while catching up.
+const POSTING_OUTPUTS: usize = 4_000;
 const FEED_LENGTH: usize = 256;
 
 /// Says that the books have moved on.
@@ -238,10 +238,12 @@ impl Follower {
                 .ok_or(FollowError::Overtaken);
         }
         while !rest.is_empty() {
-            let mut payments = 0;
+            let mut outputs = 0;
             let is_full = |ledger: &AppliedLedger| {
-                payments += ledger.payments.len();
-                payments >= POSTING_PAYMENTS
+                for applied in &ledger.payments {
+                    outputs += applied.payment.view().outputs().len().max(1);
+                }
+                outputs >= POSTING_OUTPUTS
             };
             let length = rest
                 .iter()
