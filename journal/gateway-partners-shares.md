@@ -46,3 +46,26 @@ gateway. So those requests are encrypted to a key that the certified gateway has
 The desk sees the reference, so it could pay the payee out of its own money and let the sender's payment expire. The payee's firm then
 reported a remittance from someone who was told that nothing had moved. An announcement now names the payer's address. The rule uses only
 what is in the ledger, so it also holds in books that have forgotten their own trades.
+
+## Measurements
+
+`node gateway/abuse.js`, on PostgreSQL, for 15 s each. The machine had 32 cores and a load of 70 to 170 from other work, so the times show only
+that nothing is badly wrong: the quiet p99 itself ranged from 120 to 2,111 ms. Repeat them on a quiet machine.
+
+| Attack | What it achieved | p99 of local payments, quiet → attacked (ms) | Of remittances | Memory |
+| --- | --- | --- | --- | --- |
+| Crumbs | None of 600 trades got its 253 pieces | 223 → 297 | 264 → 389 | +19 MB |
+| Leases, replayed and fresh | The replay held one output at a time | 133 → 165 | 178 → 217 | +17 MB |
+| One cent, 100 remittances at once | 28 cents were sent | 139 → 135 | 194 → 198 | +20 MB |
+| 5,000 copies of a trade that must wait | | **120 → 265** | 167 → 226 | +88 MB |
+| The same, three more times | | 162 → 181, 127 → 165, 135 → 171 | 217 → 221, 168 → 193, 160 → 235 | +72 to 104 MB |
+| Harvesting | 1,007 of 10,000 names, all recorded | 2,111 → 1,066 | 2,395 → 1,213 | +2 MB |
+| Dust, 20,000 outputs a second | | 358 → 616 | 418 → 476 | +16 MB |
+
+The first flood of copies more than doubled the p99. Nothing was changed before the other three, so that is either the machine or a real
+tail. A signature must be checked before a request can be charged to a partner, and those checks share the processor with local payments.
+
+**Dust in a burst is not solved.** 508,000 outputs in one second delayed another customer by 7.3 s on PostgreSQL, and 1.4 s on SQLite. Peak memory
+was 217 and 286 MB while a posting transaction was bounded by its payments, and is 115 and 136 MB now that it is bounded by its outputs.
+Packing a payment's small outputs into one row would help with one victim. It was not built: coin selection, rescans and the search for unknown spends would all have to
+look inside such rows, and dust spread over many customers would get round it. The ledger's junk rules bound the cause for every reader at once.

@@ -40,21 +40,19 @@ async fn a_partner_cannot_cut_a_desks_money_into_crumbs() {
 
 #[tokio::test]
 async fn a_desk_stops_cutting_its_change_once_it_has_plenty_of_outputs() {
-    let mut fixture = Fixture::new().await;
-    fixture.deposit("desk", KES, &[1 << 50]).await;
-    let mut pieces = Vec::new();
-    for number in 0..60 {
-        let quote = number.to_string();
-        let leg = fixture.lease("desk", "east", &quote, GIVES).await.unwrap();
-        fixture.countersign("desk", &quote, &trade(&leg)).await;
-        fixture.post(10, &[fixture.signed.clone().unwrap()]).await;
-        pieces.push(leg.change.len());
+    for (outputs, amount, pieces) in [(126, 1_000, 8), (127, 1_000, 1), (127, 99, 8)] {
+        let mut fixture = Fixture::new().await;
+        fixture.deposit("desk", KES, &[1_000]).await;
+        fixture
+            .deposit("desk", KES, &vec![amount; outputs - 1])
+            .await;
+        let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+        assert_eq!(
+            leg.change.len(),
+            pieces,
+            "{outputs} outputs, most of {amount}"
+        );
     }
-    assert_eq!(pieces[0], 8);
-    assert!(
-        pieces.iter().sum::<usize>() - (pieces.len() - 1) < 127 + 8,
-        "{pieces:?}"
-    );
 }
 
 #[tokio::test]
