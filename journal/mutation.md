@@ -41,3 +41,19 @@ closing, replaying and restoring with a model that holds only a map of unspent o
 
 When later leaders came to name ballots, `succession.rs`, `counter.rs`, `slot.rs` and `rounds.rs` were run again. Of 207
 mutants, 185 failed a test, 11 hung and 11 survived. Each survivor now fails a test in `scenarios/succession.rs`.
+
+## Motions and restarts
+
+    cargo mutants --profile release --timeout 60 -p trellis-ledger -C --lib -C --test=ledger \
+        -f '**/trust/governance.rs' -f '**/trust/restart.rs' -f '**/trust/edit.rs' -f '**/trust/change.rs'
+
+Of 225 mutants that compile, the `ledger` crate's own tests at first caught 176. That crate did not test the quorum sets that a restart proposes, which restarts a
+node may act on or vote for, that a restart goes before other edits, or the text that a signer is shown. The survivors were run again with tests for those, in
+`src/trust/tests/`, and one is left.
+
+| Mutant | Why no test can see it |
+| --- | --- |
+| `judge_new_map`: `liveness_margin: 0` deleted | That is the default too. The line says that a restart does not depend on the default |
+
+A node has three checks against a restart that it was not given: on a fetched ledger, on a change of map on the way to a snapshot, and on the state that
+it starts from. Each was taken out by hand, and each time a scenario of `halted_networks_restart` failed. The `recover` and `trust` commands were not mutated.

@@ -1,7 +1,7 @@
 //! Signatures that were given on one occasion are worth nothing once the firms have decided anything else.
 
 use super::*;
-use crate::{Amendment, AssetRules, KeySet};
+use crate::{Amendment, AssetRules, KeySet, MAX_SIGNERS};
 
 fn keys(need: u8, names: &[&str]) -> KeySet {
     KeySet::new(need, names.iter().map(|name| key(name).public()).collect()).unwrap()
@@ -105,4 +105,28 @@ fn no_drafter_can_use_up_the_serials_of_the_firm_that_it_names_as_sponsor() {
         check(165_537),
         Err(EditError::SerialTooHigh { .. })
     ));
+}
+
+#[test]
+fn each_new_key_of_an_issuer_must_sign_and_they_may_be_no_more_than_a_payment_can_have() {
+    let small = Small::new();
+    let unsigned_by = |count| {
+        let issuer = KeySet {
+            need: 1,
+            keys: vec![key("ann").public(); count],
+        };
+        let asset = Amendment::AddAsset(AssetRules {
+            code: "USD".into(),
+            decimals: 2,
+            issuer,
+        });
+        small
+            .check(&small.motion("m01", 1, Change::Amend(asset)))
+            .unwrap_err()
+    };
+    let missing = format!("the new issuer key {}", key("ann").public().address());
+    assert_eq!(
+        [MAX_SIGNERS, MAX_SIGNERS + 1].map(unsigned_by),
+        [EditError::Unsigned(missing), EditError::TooLarge]
+    );
 }

@@ -258,3 +258,56 @@ fn a_firm_that_keeps_changing_the_map_gets_one_change_a_minute_and_holds_up_no_o
         );
     }
 }
+
+#[test]
+fn an_edit_is_taken_and_enacted_up_to_the_very_moment_of_its_expiry() {
+    let mut small = Small::new();
+    let last_moment = Edit {
+        expiry_ms: small.now_ms,
+        ..edit("m10", 1, trust(6, &TOP)).edit
+    };
+    small.enact(&approved(last_moment.unsigned(), &["m10"]));
+}
+
+#[test]
+fn validators_see_the_pending_edits_oldest_first_and_a_firms_last_chosen_set() {
+    let mut small = Small::new();
+    let [enacted, older, younger] = ["m08", "m10", "m09"].map(|firm| edit(firm, 1, trust(6, &TOP)));
+    small.enact(&enacted);
+    small.submit(&older);
+    small.submit(&younger);
+    let pending = small
+        .governance
+        .pending()
+        .into_iter()
+        .map(|motion| motion.id);
+    assert_eq!(
+        Vec::from_iter(pending),
+        [older.edit.id(), younger.edit.id()]
+    );
+    assert_eq!(*small.governance.chosen_set("m08").unwrap().edit, enacted);
+}
+
+#[test]
+fn an_edit_may_be_as_large_as_the_limit_and_no_larger() {
+    let small = Small::new();
+    let named = |bytes| edit("m10", 1, Change::RetireNode("x".repeat(bytes)));
+    let room = MAX_EDIT_BYTES - encode(&named(0).edit).len();
+    assert_eq!(
+        [room, room + 1].map(|bytes| small.check(&named(bytes))),
+        [Ok(()), Err(EditError::TooLarge)]
+    );
+}
+
+#[test]
+fn a_signer_is_shown_every_name_key_and_address_that_it_admits() {
+    let shown = admit("m11", NamedQuorumSet::of_firms(2, &TOP[..3])).to_string();
+    let [admin, node] = ["m11", "m11-1"].map(|name| key(name).public());
+    assert_eq!(
+        shown,
+        format!(
+            "admit m11, with admin key {admin}, to rely on 2 of (m01, m02, m03) and run validator m11-1 at \
+             localhost:1 with key {node}"
+        )
+    );
+}

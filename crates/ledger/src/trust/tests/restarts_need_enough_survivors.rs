@@ -1,4 +1,5 @@
 use super::*;
+use crate::{Amendment, AssetRules, KeySet};
 
 fn meridian() -> (Roster, u32) {
     let file = NetworkFile::parse(include_str!("../../../../../networks/meridian.toml")).unwrap();
@@ -75,4 +76,147 @@ fn a_restart_needs_every_survivor_and_no_endorsement_and_is_enacted_once() {
         small.check(&signed),
         Err(EditError::Serial { .. })
     ));
+}
+
+fn altered(signed: &SignedEdit, alter: impl FnOnce(&mut Edit)) -> SignedEdit {
+    let mut edit = signed.edit.clone();
+    alter(&mut edit);
+    approved(edit.unsigned(), &TOP[..5])
+}
+
+#[test]
+fn a_node_acts_only_on_a_restart_that_a_ledger_would_take() {
+    let small = Small::new();
+    let sound = signed_restart(&small, &TOP[..5]);
+    let with = |safety_margin, map| {
+        let restart = sound.edit.restart().unwrap().clone();
+        let restart = Restart {
+            safety_margin,
+            map,
+            ..restart
+        };
+        altered(&sound, |edit| edit.change = Change::Restart(restart))
+    };
+    let can_restart = |signed: &SignedEdit| small.governance.can_restart(&NETWORK, signed);
+    let map = small.roster().hash();
+    assert!(can_restart(&sound) && can_restart(&with(2, map)));
+    for unsound in [
+        with(0, map),
+        with(1, NETWORK),
+        altered(&sound, |edit| edit.firm = "m01".into()),
+        altered(&sound, |edit| edit.serial = u64::MAX),
+        altered(&sound, |edit| edit.expiry_ms -= 1),
+    ] {
+        assert!(!can_restart(&unsound), "{:?}", unsound.edit);
+    }
+}
+
+/// The endorsed edit is scheduled before the restart arrives, or else in the same ledger.
+#[test]
+fn a_restart_goes_before_any_other_edit_and_is_under_way_until_it_is_in_force() {
+    for is_late in [true, false] {
+        let mut small = Small {
+            window: 3,
+            ..Small::new()
+        };
+        let (other, restart) = (
+            edit("m10", 1, trust(6, &TOP)),
+            signed_restart(&small, &TOP[..5]),
+        );
+        small.submit(&other);
+        let mut notices = small.endorsements(&other, &TOP);
+        if is_late {
+            small.close(notices.drain(..));
+        }
+        notices.push(("m01-1".into(), Notice::Edit(restart.clone().into())));
+        small.close(notices);
+        small.now_ms += MAX_PENDING_MS / 2;
+        while small.sequence < 4 {
+            assert!(small.governance.can_restart(&NETWORK, &restart));
+            small.close([]);
+        }
+        assert_eq!(small.stage(&restart), Some(Stage::Enacted { ledger: 4 }));
+        assert_eq!(small.governance.last_decision(), Some(restart.edit.id()));
+        assert!(!small.governance.can_restart(&NETWORK, &restart));
+    }
+}
+
+#[test]
+fn only_the_very_restart_that_was_installed_is_allowed_in_a_batch() {
+    let installed = signed_restart(&Small::new(), &TOP[..5]);
+    let (other, plain) = (
+        altered(&installed, |edit| edit.serial = 2),
+        edit("m10", 1, trust(6, &TOP)),
+    );
+    let restarts = Restarts::new(vec![installed.clone()]);
+    let is_allowed = |signed: SignedEdit| {
+        let notices = vec![Notice::Edit(signed.into())];
+        restarts.allow_batch(&Batch::sign(&NETWORK, &key("m01-1"), 1, notices, Vec::new()).unwrap())
+    };
+    assert_eq!(
+        [installed, plain, other].map(is_allowed),
+        [true, true, false]
+    );
+}
+
+/// Ten firms each need eight, but for m10. Returns what a restart without the first `lost` has m10 and m09 rely on.
+fn proposed(of_m10: NamedQuorumSet, margin: u32, lost: usize) -> [String; 2] {
+    let mut map = Small::new().roster().map().clone();
+    let names = Vec::from_iter(map.firms.iter().map(|firm| firm.name.clone()));
+    for firm in &mut map.firms {
+        firm.trusts = NamedQuorumSet::of_firms(8, &names);
+    }
+    map.firms[9].trusts = of_m10;
+    let (halted, (gone, survivors)) = (Roster::new(map), names.split_at(lost));
+    let restart = Restart::propose(&halted, margin, survivors.into(), gone.into(), &|| true);
+    let map = restart.applied_to(halted.map()).unwrap();
+    ["m10", "m09"].map(|firm| map.firm(firm).unwrap().trusts.to_string())
+}
+
+#[test]
+fn a_proposal_keeps_each_firms_partners_and_the_share_of_them_that_it_needs() {
+    let mut own = NamedQuorumSet::of_firms(3, &TOP[2..]);
+    let all_gone = NamedQuorumSet::of_firms(1, &TOP[..2]);
+    own.members.push(Member::Group(all_gone));
+    assert_eq!(
+        proposed(own, 1, 3),
+        [
+            "2 of (m04, m05, m06, m07)",
+            "6 of (m04, m05, m06, m07, m08, m09, m10)"
+        ]
+    );
+}
+
+#[test]
+fn where_that_is_unsafe_all_firms_need_over_two_thirds_of_the_survivors_or_what_the_margin_takes() {
+    for (margin, lost, need) in [(1, 1, 7), (5, 1, 8), (4, 2, 7)] {
+        let [lax, other] = proposed(NamedQuorumSet::of_firms(1, ["m05"]), margin, lost);
+        assert!(
+            lax == other && lax.starts_with(&format!("{need} of")),
+            "{lax}"
+        );
+    }
+}
+
+/// An amendment of the assets is enacted at once. A restart in its place would change the map under open slots.
+#[test]
+fn a_restart_waits_for_the_open_slots_even_beside_an_edit_that_need_not() {
+    let mut small = Small {
+        window: 3,
+        ..Small::new()
+    };
+    let asset = Amendment::AddAsset(AssetRules {
+        code: "USD".into(),
+        decimals: 2,
+        issuer: KeySet::single(key("m01").public()),
+    });
+    let (prompt, restart) = (
+        small.motion("m01", 1, Change::Amend(asset)),
+        signed_restart(&small, &TOP[..5]),
+    );
+    small.submit(&prompt);
+    let mut notices = small.endorsements(&prompt, &TOP);
+    notices.push(("m01-1".into(), Notice::Edit(restart.into())));
+    small.close(notices);
+    assert_eq!(small.governance.changes_at(), Some(4));
 }
