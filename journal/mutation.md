@@ -57,3 +57,46 @@ node may act on or vote for, that a restart goes before other edits, or the text
 
 A node has three checks against a restart that it was not given: on a fetched ledger, on a change of map on the way to a snapshot, and on the state that
 it starts from. Each was taken out by hand, and each time a scenario of `halted_networks_restart` failed. The `recover` and `trust` commands were not mutated.
+
+## Snapshots' proofs, the handshake and pruning
+
+A review planted twelve bugs, and six of them passed every test. Each was planted again, alone, and now fails the test beside it.
+
+| Planted bug | Test that fails |
+| --- | --- |
+| `search.rs` takes a change of the map without proof | `a_change_of_the_map_is_followed_only_with_the_valid_seals_of_a_quorum`, and in the simulator `a_liar_that_alone_is_heard_cannot_bring_in_a_map_under_which_its_snapshot_is_proved` |
+| It does not check the seals on a change | The same two |
+| It judges a snapshot under the old map, either before or after it has followed the change | `a_snapshot_is_judged_under_the_map_of_its_own_ledger` |
+| The fence ignores a change of the map | `a_quorum_of_a_new_map_does_not_bound_what_was_signed_under_the_old_one` |
+| One segment too many is pruned | `a_ledger_that_is_not_archived_yet_stays_however_far_the_archive_lags` |
+| What a start reads is pruned | `the_ledgers_that_a_start_reads_stay_in_the_folder` |
+
+The simulator's `Usurp` liar offers changes under which it alone is trusted, and a snapshot that only it has signed. Drawn runs do not pick it, since it needs a victim that hears nobody else.
+Our first test for one segment too many passed with the bug. Its segments held three ledgers, and a batch that no ledger takes keeps a checkpoint's tail eight ledgers back, so the extra
+segment was always archived. It now runs with segments of about twenty ledgers too.
+
+Recovery had no tests of its own for proofs or the handshake, only simulated networks. It now has 28, which run in under a tenth of a second, and the mutants were run against those alone.
+
+    export CARGO_PROFILE_DEV_OPT_LEVEL=0
+    cargo mutants --timeout 20 -p trellis-replica -f search.rs -f proof.rs -f crates/replica/src/recovery/handshake.rs \
+        -C --lib -- -- recovery::s recovery::a_
+    cargo mutants --timeout 12 -p trellis-store -f archiver.rs -f pruning.rs -f identity.rs -f catalog.rs -f crates/store/src/log/scan.rs \
+        -E 'Window::|scan_segment|Found::|replace scan ' -C --test=store -- -- archive prun --skip no_crash --skip is_rebuilt
+
+| Code | Mutants | Failed a test | Hung | Survived | Survive the tests added since |
+| --- | --- | --- | --- | --- | --- |
+| `replica`: `search.rs`, `proof.rs` and `handshake.rs` | 175 | 169 | 0 | 6 | 1 |
+| `store`: archiving and pruning | 122 | 97 | 10 | 15 | 8 |
+
+The survivors were planted by hand to try the added tests, and the whole run was not repeated. One of them, a catalog that is never synced, fails the crash test that the run skips.
+The machine was very busy, but the store's tests took 1 to 4 s against the limit of 12,
+and each hang is in code that ends the loop of archiving.
+
+| Mutant | Why it survives |
+| --- | --- |
+| `ask_again`: the time to wake, `+` to `*` | An idle replica wakes after the same second anyway |
+| `put_bundle`: three in the sum of a bundle's bytes | They change only where a bundle of about 16 MB is cut, and no quick test has that much. This is a gap: bundles of the wrong size would be sound, but could be too large |
+| `forget_lost_bundles`: the window is added, or divided by | The store's tests have a window of one ledger, so neither shortens the search. This is a gap too |
+| `Horizons::add`: `<` to `<=` | It keeps later horizons for the same segment, and only the first is ever used |
+| `ledgers_using`: every batch counts toward how far to read | It reads further in the log, and finds the same ledgers |
+| `scan.rs`: `WINDOW_BYTES` to zero | It reads a record at a time, which is only slower |

@@ -1,6 +1,9 @@
 //! Recovery. A node cannot tell an old disk from a current one, so every start goes the same way: ask a quorum how
 //! far it has come and what it last heard from us, catch up, and only then vote and answer.
 
+#[cfg(test)]
+#[path = "tests/a_start_waits_for_a_quorum.rs"]
+mod a_start_waits_for_a_quorum;
 mod amnesia;
 mod catch_up;
 mod downloads;
@@ -12,6 +15,9 @@ mod limits;
 mod no_peer_sets_the_pace;
 mod proof;
 mod repair;
+#[cfg(test)]
+#[path = "tests/seals_prove_only_what_they_must.rs"]
+mod seals_prove_only_what_they_must;
 mod snapshot;
 mod sources;
 

@@ -7,7 +7,7 @@ mod store;
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{NetworkFile, Notice, Restarts};
+use trellis_ledger::trust::{Change, Edit, NetworkFile, Notice, Restarts};
 use trellis_ledger::{
     Asset, Batch, Genesis, Hash, Ledger, NEWEST_PROTOCOL, Output, Payment, PaymentBuilder,
     PublicKey, SecretKey, State, check_batches,
@@ -22,6 +22,8 @@ pub const PEERS: [&str; 4] = ["b-1", "c-1", "d-1", "e-1"];
 pub const WINDOW: u64 = 4;
 /// Every payment expires this long after the network was founded.
 pub const LIFETIME_MS: u64 = 60_000;
+/// A firm's table in the usual network.
+pub const ALL_FIVE: &str = "validators = 1\ntrusts = ['a', 'b', 'c', 'd', 'e']\nneed = 4";
 const FOUNDED_MS: u64 = 1_800_000_000_000;
 
 /// The key of a node, of a firm's admin, or of a wallet.
@@ -43,20 +45,25 @@ fn coin(owner: &str) -> Output {
     }
 }
 
-fn genesis(outputs: &[Output]) -> Genesis {
-    let mut text = format!("[charter]\nmax_open_slots = {WINDOW}\nsafety_margin = 1\n");
+/// `own` is firm `a`'s table, and `others` that of each other firm.
+pub fn network_file(safety_margin: u32, own: &str, others: &str) -> NetworkFile {
+    let mut text =
+        format!("[charter]\nmax_open_slots = {WINDOW}\nsafety_margin = {safety_margin}\n");
     for firm in ["a", "b", "c", "d", "e"] {
-        text += &format!("[[firm]]\nname = '{firm}'\nvalidators = 1\n");
-        text += "trusts = ['a', 'b', 'c', 'd', 'e']\nneed = 4\n";
+        let table = if firm == "a" { own } else { others };
+        text += &format!("[[firm]]\nname = '{firm}'\n{table}\n");
     }
-    let file = NetworkFile::parse(&text).unwrap();
+    NetworkFile::parse(&text).unwrap()
+}
+
+fn genesis(file: &NetworkFile, outputs: &[Output]) -> Genesis {
     let mut genesis = Genesis {
         name: "test".into(),
         close_time_ms: FOUNDED_MS,
         map: file
             .to_map(secret, |node| format!("127.0.0.1:{}", 1 + node))
             .unwrap(),
-        charter: file.charter,
+        charter: file.charter.clone(),
         assets: vec![Asset {
             code: "USD".into(),
             decimals: 2,
@@ -84,8 +91,12 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn new() -> TestNode {
+        TestNode::of(&network_file(1, ALL_FIVE, ALL_FIVE))
+    }
+
+    pub fn of(file: &NetworkFile) -> TestNode {
         let outputs = vec![coin("alice"); 4];
-        let genesis = genesis(&outputs);
+        let genesis = genesis(file, &outputs);
         let now = Now {
             steady_ms: 10_000,
             wall_ms: FOUNDED_MS,
@@ -94,14 +105,20 @@ impl TestNode {
             State::at_genesis(&genesis),
             MemoryStore::new(genesis, outputs),
             now,
+            None,
         )
     }
 
-    fn start(state: State, store: MemoryStore, now: Now) -> TestNode {
+    fn start(
+        state: State,
+        store: MemoryStore,
+        now: Now,
+        override_amnesia_from: Option<u64>,
+    ) -> TestNode {
         let config = Config {
             key: secret(ME),
             seed: [1; 32],
-            override_amnesia_from: None,
+            override_amnesia_from,
             newest_protocol: NEWEST_PROTOCOL,
             restarts: Restarts::default(),
             tuning: Tuning::default(),
@@ -115,7 +132,18 @@ impl TestNode {
 
     /// Keeps only the state and the store.
     pub fn restarted(self) -> TestNode {
-        TestNode::start(self.view().state.clone(), self.store, self.now)
+        TestNode::start(self.view().state.clone(), self.store, self.now, None)
+    }
+
+    /// Restarts with that setting.
+    pub fn override_amnesia_from(&mut self, slot: u64) {
+        let (state, store) = (self.view().state.clone(), self.store.clone());
+        *self = TestNode::start(state, store, self.now, Some(slot));
+    }
+
+    /// `peer` says that it has applied this ledger.
+    pub fn reach(&mut self, peer: &str, sequence: u64) {
+        self.shared.peers_mut().reached(&key(peer), sequence);
     }
 
     pub fn view(&self) -> View<'_> {
@@ -135,6 +163,11 @@ impl TestNode {
         self.now.steady_ms += ms;
         self.now.wall_ms += ms;
         self.shared.begin_turn(self.now);
+    }
+
+    /// In how long the node wants its next turn.
+    pub fn next_turn_in_ms(&self) -> u64 {
+        self.shared.deadline() - self.now.steady_ms
     }
 
     /// Those since the last call of this or of [`TestNode::sent`].
@@ -170,6 +203,33 @@ impl TestNode {
         let number = self.view().state.lane_tip(&key(author)) + 1;
         let bytes = payments.iter().flat_map(|it| it.bytes().to_vec()).collect();
         Batch::sign(&self.network(), &secret(author), number, notices, bytes).unwrap()
+    }
+
+    /// The firm's first edit.
+    pub fn edit(&self, firm: &str, change: Change) -> Edit {
+        Edit {
+            network: self.network(),
+            firm: firm.into(),
+            serial: 1,
+            expiry_ms: u64::MAX,
+            follows: None,
+            change,
+        }
+    }
+
+    /// Closes ledgers until one has made this change to the map.
+    pub fn enact(&mut self, firm: &str, change: Change) {
+        let (edit, map) = (self.edit(firm, change), self.view().roster().hash());
+        let endorsement = Notice::Endorsement {
+            edit: edit.id(),
+            map,
+        };
+        let signed = Notice::Edit(Box::new(edit.unsigned().signed_by(&secret(firm))));
+        self.close(vec![self.batch(ME, vec![signed], &[])]);
+        let endorsed = PEERS.map(|peer| self.batch(peer, vec![endorsement.clone()], &[]));
+        self.close(endorsed.into());
+        (1..WINDOW).for_each(|_| drop(self.close(Vec::new())));
+        assert_ne!(self.view().roster().hash(), map);
     }
 
     /// Applies a ledger of these batches that closes now, and that every peer has applied too.

@@ -22,6 +22,7 @@ mod scrambler;
 mod straddler;
 mod stuffer;
 mod swap;
+mod usurper;
 mod voice;
 mod withholder;
 
@@ -65,6 +66,8 @@ pub enum Lie {
     Stuff,
     Straddle,
     Recant,
+    /// It is not among [`Lie::ALL`], since it needs a victim that is far behind and hears nobody else.
+    Usurp,
 }
 
 impl Lie {
@@ -104,6 +107,7 @@ impl Lie {
             Lie::Scramble => Box::new(scrambler::Scrambler::default()),
             Lie::Straddle => Box::new(straddler::Straddler::default()),
             Lie::Stuff => Box::new(stuffer::Stuffer::default()),
+            Lie::Usurp => Box::new(usurper::Usurper),
             Lie::Recant => Box::new(recanter::Recanter),
             Lie::ForgeHistory => Box::new(forger::Forger::default()),
             Lie::RewriteHistory => Box::new(history_rewriter::HistoryRewriter::default()),

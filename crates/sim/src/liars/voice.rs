@@ -85,6 +85,11 @@ impl Voice {
         self.key.public()
     }
 
+    /// The map that was in force when it began to lie.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
     /// Everyone that it has spoken with.
     pub fn peers(&self) -> Vec<PublicKey> {
         self.peers.iter().copied().collect()

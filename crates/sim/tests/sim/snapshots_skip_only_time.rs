@@ -1,7 +1,7 @@
 //! A node that is far behind goes on from a snapshot, and is then as good as one that replayed every ledger.
 
 use trellis_ledger::snapshot::Schedule;
-use trellis_replica::{Answer, HistoryRequest, Message, Stage, TryLater};
+use trellis_replica::{Answer, HistoryReply, HistoryRequest, Message, Stage, TryLater};
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
@@ -62,6 +62,25 @@ fn a_liar_can_neither_get_its_own_snapshot_fetched_nor_spoil_the_true_one() {
             world.heal()
         });
     }
+}
+
+/// The same oracle judges this.
+#[test]
+fn a_liar_that_alone_is_heard_cannot_bring_in_a_map_under_which_its_snapshot_is_proved() {
+    let plan = with_liars(0, Graph::flat(4, 6), &[(0, Lie::Usurp)]);
+    play(with_snapshots(plan), |world| {
+        let cut = world.begin(crate::stage::apart(LAGGARD, [1, 2, 4, 5], true));
+        stay_away(world, Aftermath::Synced)?;
+        world.overhear();
+        world.run_for(10_000)?;
+        let has_both_changes = |message: &Message| {
+            matches!(message, Message::HistoryReply(reply)
+                if matches!(&**reply, HistoryReply::MapChanges(changes) if changes.len() == 2))
+        };
+        assert!(world.overhear().iter().any(has_both_changes));
+        world.end(cut);
+        world.heal()
+    });
 }
 
 #[test]

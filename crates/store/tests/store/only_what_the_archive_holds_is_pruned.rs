@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use trellis_replica::{History, Storage};
+use trellis_replica::{History, LOOSE_BATCH_WINDOWS, Storage};
 use trellis_store::{ArchivedHistory, Options, Unfinished};
 
 use crate::archived_history_is_served::{MemoryArchive, run_to, segments};
 use crate::chain::{Chain, key};
 use crate::node::{Node, founded};
-use crate::tape::Tape;
+use crate::tape::{Crash, Tape};
 
 fn chain(ledgers: u64) -> Chain {
     Chain::with_pace(10, ledgers, 60_000)
@@ -36,18 +36,25 @@ fn unarchived(node: &Node) -> u64 {
 
 #[test]
 fn a_ledger_that_is_not_archived_yet_stays_however_far_the_archive_lags() {
-    let (chain, archive) = (chain(70), Arc::default());
-    let tape = founded(&chain);
-    let mut node = Node::open_with(&chain, &tape, options(&archive));
-    node.run_to(70).unwrap();
-    let before = segments(&tape);
-    for last in 1..=70 {
-        archive_up_to(&mut node, last);
-        assert_eq!(unarchived(&node), 70 - last);
-        prune(&mut node, u64::MAX);
-        node.assert_whole();
+    let chain = chain(70);
+    // One of the larger segments holds ledgers from both before a checkpoint and well after it.
+    for log_segment_bytes in [8 << 10, 48 << 10] {
+        let tape = founded(&chain);
+        let options = Options {
+            log_segment_bytes,
+            ..options(&Arc::default())
+        };
+        let mut node = Node::open_with(&chain, &tape, options);
+        node.run_to(70).unwrap();
+        let before = segments(&tape);
+        for last in 1..=70 {
+            archive_up_to(&mut node, last);
+            assert_eq!(unarchived(&node), 70 - last);
+            prune(&mut node, u64::MAX);
+            node.assert_whole();
+        }
+        assert!(segments(&tape) <= before / 2);
     }
-    assert!(segments(&tape) < before / 2);
 }
 
 #[test]
@@ -61,6 +68,10 @@ fn a_bundle_that_the_archive_has_lost_since_is_copied_again_before_its_ledgers_g
             ..options(&archive)
         };
         let mut node = Node::open_with(&chain, &tape, options);
+        // One batch arrives as long before its ledger as any can.
+        node.run_to(19 - LOOSE_BATCH_WINDOWS).unwrap();
+        let early = &chain.step(20).ledger.batches[1];
+        node.store.keep_batch(early).unwrap();
         node.run_to(70).unwrap();
         (1..=70).for_each(|last| archive_up_to(&mut node, last));
         for name in archive.bundles() {
@@ -69,7 +80,9 @@ fn a_bundle_that_the_archive_has_lost_since_is_copied_again_before_its_ledgers_g
             objects.retain(|held, _| !(is_removed && *held == name));
         }
         let before = segments(&tape);
-        while prune(&mut node, 1) > 0 || unarchived(&node) > 0 {
+        // Each round prunes a segment, or finds a bundle lost.
+        for _ in 0..before + 70 {
+            prune(&mut node, 1);
             archive_up_to(&mut node, 70);
         }
         node.assert_whole();
@@ -105,7 +118,11 @@ fn an_archive_that_takes_the_place_of_another_gets_all_history() {
     for archive in [&old, &new] {
         let mut node = Node::open_with(&chain, &tape, options(archive));
         node.run_to(30).unwrap();
-        archive_up_to(&mut node, 30);
+        archive_up_to(&mut node, 0);
+        let after_a_power_cut = tape.crashed(tape.moment(), Crash::PowerCut);
+        let restarted = Node::open_with(&chain, &after_a_power_cut, options(archive));
+        assert_eq!(unarchived(&restarted), 30);
+        (node.archiver.unwrap().finish(&Unfinished::default())).unwrap();
         let alone = ArchivedHistory::open(archive.clone()).unwrap();
         assert!((1..=30).all(|sequence| alone.ledger(sequence).unwrap().is_some()));
     }
@@ -122,10 +139,14 @@ fn a_node_that_has_pruned_takes_another_archive_only_at_its_operators_word() {
     let (chain, old, new) = (chain(90), Arc::default(), Arc::<MemoryArchive>::default());
     let tape = founded(&chain);
     run_to(&mut Node::open_with(&chain, &tape, options(&old)), 50);
+    // Another node's mark is no better than none.
+    let mut another = Node::open_with(&chain, &founded(&chain), options(&new));
+    run_to(&mut another, 1);
+    let objects = new.objects.lock().clone();
     let mut node = Node::open_with(&chain, &tape, options(&new));
     let refusal = node.archiver.as_mut().unwrap().archive_next(50);
     let refusal = refusal.unwrap_err().to_string();
-    assert!(refusal.contains("remove the file archive-identity") && new.objects.lock().is_empty());
+    assert!(refusal.contains("remove the file archive-identity") && *new.objects.lock() == objects);
 
     let mut image = tape.image();
     image.remove("archive-identity");

@@ -8,6 +8,8 @@
 
 mod fetch;
 mod search;
+#[cfg(test)]
+mod tests;
 
 use trellis_ledger::PublicKey;
 use trellis_ledger::snapshot::{Part, SealedSnapshot, Snapshot};
