@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { Firm } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 
-test("a running gateway takes deposits and makes payments in a new asset", async (context) => {
+test("a running gateway takes deposits and makes payments in a new asset, and keeps to its least amount", async (context) => {
   const site = await Site.open();
   context.after(() => site.close());
   const network = await startNetwork(site);
@@ -20,4 +20,10 @@ test("a running gateway takes deposits and makes payments in a new asset", async
   await eventually("ann is credited", async () => (await firm.balances("ann")).EUR);
   await firm.settle("/v1/payments", { from: "ann", to: "bea", amount: "1.5", asset: "EUR" });
   assert.deepEqual([await firm.balances("ann"), await firm.balances("bea")], [{ EUR: "3.500" }, { EUR: "1.500" }]);
+
+  await network.amend("--junk", "EUR=1000");
+  await network.issueAdded(ann, "2.001", "EUR");
+  await eventually("ann has the gift", async () => (await firm.balances("ann")).EUR === "5.501");
+  const pay = (amount) => firm.settle("/v1/payments", { from: "ann", to: "bea", amount, asset: "EUR" });
+  assert.deepEqual([(await pay("0.5")).code, (await pay("2")).status], ["below_least_amount", "confirmed"]);
 });

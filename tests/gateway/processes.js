@@ -90,10 +90,10 @@ export async function startNetwork(site, { file = "quick.toml", charter = {}, op
     signal: async (name) => process.kill(Number(await readFile(join(dir, "nodes", node.name, "pid"), "utf8")), name),
     start: () => trellis("devnet", "--dir", dir, "start", node.name),
   });
-  const keys = ["admin/north.key", "admin/east.key", "admin/south.key", "wallet/keys/mint.json"].flatMap((file) => ["--key", join(dir, file)]);
+  const keys = ["north", "east", "south"].flatMap((firm) => ["--key", join(dir, `admin/${firm}.key`)]);
   const amend = (...words) => trellis("trust", "propose", "--node", nodes[0].api, "--firm", "north", ...words, ...keys);
   const addAsset = async (code, decimals) =>
-    amend("--add-asset", code, "--decimals", decimals, "--issuer", (await wallet("list")).find(({ name }) => name === "mint").address);
+    amend("--add-asset", code, "--decimals", decimals, "--issuer", (await wallet("list")).find(({ name }) => name === "mint").address, "--key", join(dir, "wallet/keys/mint.json"));
   /** Issues an asset that was added after the genesis. */
   const issueAdded = async (address, amount, code) => {
     const draft = join(await mkdtemp(join(site.folder, "draft-")), "payment.json");

@@ -42,6 +42,8 @@ pub enum ErrorCode {
     InsufficientFunds,
     /// The amount needs more outputs than one payment can spend.
     TooFragmented,
+    /// The amount, or the change that it would leave, is below the network's least amount for the asset.
+    BelowLeastAmount,
     /// The payee's firm will not take the remittance.
     Declined,
     /// The desk does not make this exchange.
@@ -71,7 +73,7 @@ impl ErrorCode {
             MethodNotAllowed => 405,
             KeyReused | PhoneTaken | FundsInUse => 409,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
-            | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
+            | BelowLeastAmount | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
             PartnerUnavailable | TryLater | Paused => 503,
         }
     }

@@ -31,7 +31,10 @@ CREATE TABLE alarms (what TEXT COLLATE "C" PRIMARY KEY);
 CREATE TABLE assets (
     asset BIGINT PRIMARY KEY CHECK (asset BETWEEN 0 AND 65535),
     code TEXT COLLATE "C" NOT NULL UNIQUE,
-    decimals BIGINT NOT NULL CHECK (decimals BETWEEN 0 AND 18)
+    decimals BIGINT NOT NULL CHECK (decimals BETWEEN 0 AND 18),
+    -- The least that a new output may hold, which the firms can change, and the ledger as of which that is known.
+    least_amount BIGINT NOT NULL CHECK (least_amount >= 0),
+    as_of BIGINT NOT NULL CHECK (as_of >= 0)
 );
 
 CREATE TABLE customers (

@@ -25,7 +25,9 @@ CREATE TABLE alarms (what TEXT PRIMARY KEY) STRICT;
 CREATE TABLE assets (
     asset INTEGER PRIMARY KEY CHECK (asset BETWEEN 0 AND 65535),
     code TEXT NOT NULL UNIQUE,
-    decimals INTEGER NOT NULL CHECK (decimals BETWEEN 0 AND 18)
+    decimals INTEGER NOT NULL CHECK (decimals BETWEEN 0 AND 18),
+    least_amount INTEGER NOT NULL CHECK (least_amount >= 0),
+    as_of INTEGER NOT NULL CHECK (as_of >= 0)
 ) STRICT;
 
 CREATE TABLE customers (

@@ -1,12 +1,13 @@
 //! Coin selection: which of a customer's outputs a payment spends, and how its change is cut.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use serde::Serialize;
 use trellis_ledger::{AssetId, Output, PublicKey};
 
 use super::rows::{FOR_EVER, OutputRow};
-use crate::database::{Result, Session};
+use crate::database::{Cell, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::money::{Assets, Money};
 
@@ -35,6 +36,8 @@ pub enum Shortage {
     Held,
     Insufficient,
     Fragmented,
+    /// The payment or its change would be below this least amount, so no ledger would apply it.
+    BelowLeast(u64),
 }
 
 impl Shortage {
@@ -53,6 +56,10 @@ impl Shortage {
             Shortage::Fragmented => Some(ErrorCode::TooFragmented.because(format!(
                 "{customer}'s {MAX_INPUTS} largest outputs come to less than {money}; \
                  merge them with smaller payments from {customer} to {customer}"
+            ))),
+            Shortage::BelowLeast(least) => Some(ErrorCode::BelowLeastAmount.because(format!(
+                "{money}, or what it would leave to {customer}, is below the network's least amount of {}",
+                assets.format(price.asset, *least)
             ))),
         }
     }
@@ -95,6 +102,16 @@ pub struct Coins {
     all: HashMap<Account, Vec<OutputRow>>,
     /// For each account that began with [`MAX_INPUTS`] free outputs, the smallest amount among them.
     plenty_of: HashMap<Account, u64>,
+    /// The least that a new output may hold, for the assets that have such a rule.
+    least: HashMap<AssetId, u64>,
+}
+
+#[derive(sqlx::FromRow)]
+struct LeastRow {
+    #[sqlx(try_from = "Cell")]
+    asset: AssetId,
+    #[sqlx(try_from = "Cell")]
+    least_amount: u64,
 }
 
 impl Coins {
@@ -105,8 +122,16 @@ impl Coins {
         now_ms: u64,
     ) -> Result<Coins> {
         let free = largest(session, wanted.keys().collect(), now_ms).await?;
+        let rows: Vec<LeastRow> = session
+            .query(
+                "SELECT asset, least_amount FROM assets WHERE least_amount > 0",
+                vec![],
+            )
+            .await?;
+        let least = HashMap::from_iter(rows.into_iter().map(|row| (row.asset, row.least_amount)));
         let is_short = |(account, total): &(&Account, &u128)| {
-            free.get(*account).map_or(0, |rows| sum(rows)) < **total
+            let change = least.get(&account.asset).copied().unwrap_or(0);
+            free.get(*account).map_or(0, |rows| sum(rows)) < **total + u128::from(change)
         };
         let short = wanted
             .iter()
@@ -122,6 +147,7 @@ impl Coins {
             free,
             all,
             plenty_of,
+            least,
         })
     }
 
@@ -149,22 +175,26 @@ impl Coins {
         })
     }
 
-    /// The smallest output that is enough, or else the largest ones until they are. They are not offered again.
+    /// The outputs that it [chooses](choose) are not offered again.
     pub fn select(
         &mut self,
         customer: &str,
         price: Money,
     ) -> std::result::Result<Selection, Shortage> {
         let account = Account::new(customer, price.asset);
+        let least = self.least.get(&price.asset).copied().unwrap_or(0);
+        if price.units < least {
+            return Err(Shortage::BelowLeast(least));
+        }
         self.check_free(&account, price.units.into(), 0)?;
-        let free = self.free.entry(account).or_default();
-        let chosen = match free.iter().rposition(|row| row.amount >= price.units) {
-            Some(smallest) => smallest..smallest + 1,
-            None => {
-                0..(1..free.len())
-                    .find(|count| sum(&free[..*count]) >= price.units.into())
-                    .unwrap_or(free.len())
-            }
+        let free = self.free.entry(account.clone()).or_default();
+        let Some(chosen) = choose(free, price.units, least) else {
+            return Err(match self.all.get(&account) {
+                Some(all) if choose(all, price.units, least).is_none() => {
+                    Shortage::BelowLeast(least)
+                }
+                _ => Shortage::Held,
+            });
         };
         let rows = Vec::from_iter(free.drain(chosen));
         let change = (sum(&rows) - u128::from(price.units)) as u64;
@@ -194,6 +224,19 @@ impl Coins {
         let account = Account::new(&output.customer, output.asset);
         self.free.entry(account).or_default()
     }
+}
+
+/// The smallest output that can pay `units`, or else the largest ones until they can. They can if they leave no change,
+/// or at least `least`. `rows` are largest first.
+fn choose(rows: &[OutputRow], units: u64, least: u64) -> Option<Range<usize>> {
+    let can_pay = |places: &Range<usize>| {
+        let change = sum(&rows[places.clone()]).checked_sub(units.into());
+        change.is_some_and(|change| change == 0 || change >= least.into())
+    };
+    let singles = (0..rows.len()).rev().map(|place| place..place + 1);
+    singles
+        .chain((2..=rows.len()).map(|count| 0..count))
+        .find(can_pay)
 }
 
 fn sum(rows: &[OutputRow]) -> u128 {

@@ -43,7 +43,7 @@ pub use self::rows::{
 use crate::SetupError;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
-use crate::money::{AssetName, Assets};
+use crate::money::Assets;
 
 pub struct Books {
     database: Database,
@@ -219,9 +219,8 @@ async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<O
         genesis: to_text(&opening.genesis),
     };
     let rulebook = opening.genesis.rulebook();
-    let assets = AssetName::all_of(&rulebook);
     session.insert("owner", &[&row]).await?;
-    session.insert("assets", &assets).await?;
+    assets::save_assets(&mut session, &rulebook, 0).await?;
     session
         .insert(
             "progress",

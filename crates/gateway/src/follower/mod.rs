@@ -219,7 +219,7 @@ impl Follower {
         let last = run.ledgers.last().map(|ledger| &ledger.header);
         if let Some(last) = last.filter(|last| last.rulebook != *known) {
             self.books
-                .add_assets(&chain.rulebook_since(node, last).await?)
+                .learn_rulebook(&chain.rulebook_since(node, last).await?, last.sequence)
                 .await?;
             *known = last.rulebook;
         }

@@ -56,3 +56,28 @@ fn assets_with_18_decimals_can_be_exchanged() {
     let bought = assets.convert(assets.parse("2", "0").unwrap(), KES, 1_500_000_000);
     assert_eq!(bought, assets.parse("3", "1").ok());
 }
+
+#[tokio::test]
+async fn nothing_is_signed_that_has_an_output_below_the_least_amount() {
+    let mut fixture = Fixture::new().await;
+    let mut rulebook = fixture.books.genesis.rulebook();
+    for (least, ledger) in [(500, 2), (1, 1)] {
+        rulebook.junk.min_amounts = vec![least];
+        fixture
+            .books
+            .learn_rulebook(&rulebook, ledger)
+            .await
+            .unwrap();
+    }
+    fixture.deposit("ann", USD, &[2_501]).await;
+    for (key, units) in [("small payment", 499), ("small change", 2_500)] {
+        let refused = refusal(fixture.decide(Order::Pay(pay(key, units))).await);
+        assert_eq!(refused, ErrorCode::BelowLeastAmount);
+    }
+    fixture.deposit("ann", USD, &[10_000, 2_502]).await;
+    for (key, inputs) in [("one", vec![11]), ("two", vec![12, 10])] {
+        fixture.decide(Order::Pay(pay(key, 2_500))).await;
+        let signed = fixture.signed.clone().unwrap();
+        assert_eq!(Vec::from_iter(signed.view().inputs()), inputs);
+    }
+}
