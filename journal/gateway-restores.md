@@ -1,0 +1,66 @@
+# Books that the database checks, and that know when they are out of date
+
+**The problems.** Attacks on running gateways showed that the books were trusted too much. An issuer could overflow a firm's reports with
+five payments, and 0.01 of an asset with 18 decimals was never credited. A restored database reported a remittance again under a new id,
+and paid a forgotten key a second time. So did the documented way to make a twin, which copied the SQLite file. And `retry: false`, which
+the guide read as "no money moved", was said about paid keys by a twin that lacked an asset, and for a revoked token.
+
+Options without numbers were weighed by argument only.
+
+## Amounts
+
+An output holds up to 2⁶⁴ − 1 units, and a day's turnover has no bound.
+
+| Option | Against it |
+| --- | --- |
+| `BIGINT`, with a table of outputs that are too large (as before) | Money that is never credited, and sums that still overflow |
+| Padded text in both databases, added up in Rust | A day's report would read every entry out of the database. The firm's own SQL could not add |
+| Two integer columns in both | Every query and every tool has to know |
+| **`NUMERIC` on PostgreSQL; decimal text on SQLite, with two generated columns to add up** | Two migration files, which a test compares. SQLite's views are inexact beyond 2⁶³ |
+
+sqlx's `Any` driver cannot read `NUMERIC`, so the gateway now uses the two drivers directly. Batches still go *in* as one JSON parameter.
+As `jsonb` they were no quicker: 2.9 against 2.4 µs for an output, and 6.6 against 5.0 for an entry.
+
+## What foreign keys cost
+
+A payment causes about fourteen checks. We expected them to be lost in the noise, and the database's load rose by half. The gateway has
+PostgreSQL plan every statement anew, since its tables grow from nothing, and that setting applies to each check as well: 22 µs for a
+customer and 14 for an asset, against 9 and 3 with a cached plan. So the checks are deferred, and the commit runs with cached plans.
+
+| At 1,400 payments a second | Database, cores |
+| --- | --- |
+| No constraints | 0.60, 0.64, 0.67 |
+| Checked at once | 1.02 |
+| Checked at the commit | 0.75, 0.75, 0.76 |
+
+These are with 100,000 customers on a machine at load averages of 45 to 125, where waits could not be compared. What is left is 14% of the
+time that the database spends in statements. Leasing webhooks takes 10%, and planning 11%; those are where to win it back.
+
+Two tries at that failed on the same busy machine. Asking for seals every 2 ms instead of 10 took 1 to 4 ms off a median of about 100,
+which is within the noise. Keeping every plan for a second, by putting the time in each statement's text, made posting slower (54 and 62 ms
+against 29 and 33 without constraints), and one of its two runs fell behind.
+
+## Noticing a restore
+
+No one sign is enough, so each raises the same alarm.
+
+- **An unknown spend** is proof, but comes only once the follower has caught up. A backup that is ten seconds old counted as in sync, and
+  paid first. So after a start a gateway waits for a ledger that closed since, which takes about a second.
+- **An earlier ledger than before** catches a restore under a running gateway at once.
+- **Another file or table** catches a copy, and a restore after which the only lost payments are of lost customers. We left out
+  PostgreSQL's timeline, because failing over to a synchronous replica changes it too, and must not stop payments.
+
+A mark in a file beside the seed would also catch a disk image, or an empty database. But the systemd unit makes that folder read-only,
+and a twin has its own. Writing each key's tag into its payment would let restored books answer for forgotten keys by themselves, but
+`reference` belongs to the customer. So the operator is shown the forgotten payments, and clears exactly the list that was shown.
+
+## The rescan
+
+Winding the books back would need every spent output kept, at a cost to every payment. Taking a node's list of unspent outputs would
+believe one node. So the rescan reads old ledgers again, proves them by their hashes up to the books' own last ledger, and posts the
+difference in one transaction. It holds what it finds in memory, so it suits lost customers; lost books use `start_after_ledger`.
+
+## "No money moved"
+
+Making more errors `retry: true` was not enough: `key_reused` and `bad_request` are not worth retrying, and still say nothing about the
+key's first request. So the two questions have two fields, and `unpaid` is set in one place, from the refusal that the key has recorded.
