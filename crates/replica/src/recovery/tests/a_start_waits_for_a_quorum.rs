@@ -77,7 +77,7 @@ impl Starter {
 
     /// A peer shows it a statement of its own in `slot`.
     fn be_shown(&mut self, slot: u64) {
-        let said = Statement::default();
+        let said = Statement::Accept(trellis_scp::Value([0; 32]));
         let response = RecoveryResponse {
             heard: Some(Envelope::sign(
                 &self.node.network(),
