@@ -209,6 +209,8 @@ impl Slot {
 
     /// Rule 5: gives up on our round. With a commit certificate we need no other round, and pass that on instead.
     fn time_out(&mut self, now_ms: u64, timing: &Timing, host: &mut impl Host) -> bool {
+        let leader = self.leader(timing);
+        self.timer.observe(leader, now_ms);
         if self.deadline(timing).is_none_or(|at_ms| now_ms < at_ms) {
             return false;
         }
@@ -218,7 +220,6 @@ impl Slot {
             self.has_shared_commit = true;
             return true;
         }
-        let leader = self.leader(timing);
         self.timer.expire(leader);
         self.paths.insert(match leader {
             Leader::Absent => Path::AbsentLeaderSkipped,
@@ -242,7 +243,9 @@ impl Slot {
 
     fn leader(&self, timing: &Timing) -> Leader {
         let is_prepared = self.prepared().is_some_and(|it| it.round == self.round);
-        if self.nominated().is_some() || is_prepared || self.accepted.is_some() {
+        if is_prepared || self.accepted.is_some() {
+            Leader::IsPrepared
+        } else if self.nominated().is_some() {
             Leader::HasNominated
         } else if self.round <= QUICK_ROUNDS && timing.absent.contains(self.leader_of(self.round)) {
             Leader::Absent
