@@ -1,6 +1,7 @@
 //! Liars that see every ballot and timer. `examples/adaptive_liars.rs` does the same on a network of full size.
 
 use trellis_quorum::NodeId;
+use trellis_scp::Path;
 use trellis_sim::{Conduct, Graph, Plan, World};
 
 use crate::stage::nodes;
@@ -45,4 +46,23 @@ fn as_many_as_the_network_can_bear_keep_no_slot_open_for_ten_seconds() {
             );
         }
     }
+}
+
+/// The control. Liars that were merely silent would cost rounds too, but could leave no node locked.
+#[test]
+fn the_same_liars_do_slow_slots_down_and_leave_values_to_be_carried_over() {
+    let (mut slower, mut carried_over) = (0, 0);
+    for seed in 0..24 {
+        let mut calm = plan(seed, 5, 7);
+        calm.first_attacked_slot = u64::MAX;
+        let mut world = World::new(plan(seed, 5, 7));
+        let times = world.time_slots_at(nodes(2..7), 3..13).unwrap();
+        slower += u32::from(times.into_iter().max() > Some(2 * slowest_slot_ms(calm)));
+        let paths = &world.tally().paths;
+        carried_over += u32::from(paths.contains_key(Path::ValueCarriedOver.name()));
+    }
+    assert!(
+        slower >= 12 && carried_over >= 3,
+        "{slower}, {carried_over}"
+    );
 }

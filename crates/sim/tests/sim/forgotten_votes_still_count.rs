@@ -2,7 +2,7 @@
 
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, TWO_SEEDS, crash, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, crash, play};
 
 /// Node 0 can close the slot only with the acceptance of node 2, which only node 1 has heard.
 #[test]
@@ -11,18 +11,23 @@ fn the_last_statement_of_a_linked_node_that_lost_its_disk_is_relayed() {
         play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
             world.begin(crash([3], Aftermath::Kept));
             world.close_ledgers(2)?;
+            // The ledger before must have its seals, or node 2 could not prove it.
+            let slot = world.height() + WINDOW + 1;
+            let (machines, to) = (vec![0, 1, 2], Topic::Slot(slot));
+            let stall = world.begin(Fault::Deaf { machines, to });
+            world.wait_for("the stall", |world| world.height() == slot - 1)?;
             world.run_for(100)?;
-            let slot = world.height() + 1;
             let deafness = [
                 (vec![0], Topic::AcceptedCommits),
                 (vec![0, 1, 2], Topic::Seals),
             ]
             .map(|(machines, to)| world.begin(Fault::Deaf { machines, to }));
-            world.wait_for("node 1's ledger", |world| world.tip_of(1) == Some(slot))?;
+            world.end(stall);
+            world.wait_for("node 1's ledger", |world| world.tip_of(1) >= Some(slot))?;
             world.restart([2], Aftermath::Empty);
             world.wait_for("node 2's return", |world| world.tip_of(2) == Some(slot - 1))?;
             deafness.into_iter().for_each(|fault| world.end(fault));
-            world.wait_for("node 0's ledger", |world| world.tip_of(0) == Some(slot))
+            world.wait_for("node 0's ledger", |world| world.tip_of(0) >= Some(slot))
         });
     }
 }

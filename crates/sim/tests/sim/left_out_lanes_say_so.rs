@@ -142,6 +142,8 @@ fn one_firm_cannot_talk_a_node_into_turning_clients_away_however_often_it_says_s
 #[test]
 fn a_blocking_sets_word_releases_the_clients_that_wait_and_lapses_unless_it_is_repeated() {
     play(plan(), |world| {
+        // Turns come slowly until the pace has been measured.
+        world.close_ledgers(WINDOW)?;
         let waiting = pay(world, MENDED)?;
         assert_eq!(world.last_answer(MENDED, &waiting), Some(Answer::Pending));
         for peer in ONE_FIRM.into_iter().chain([ANOTHER_FIRM]) {

@@ -9,7 +9,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{play, spaced, with_liars};
+use crate::stage::{Scene, WINDOW, play, spaced, with_liars};
 
 const FIRMS: usize = 7;
 
@@ -54,7 +54,7 @@ fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
             .unwrap_or_default();
         passed_over
             .iter()
-            .any(|(name, why)| name == "f0-1" && why.contains("two proposals"))
+            .any(|(name, why)| name == "f0-1" && why.contains("missed its turn"))
     };
     for seed in 0..6 {
         let mut world = World::new(plan(seed, &[(0, Lie::Equivocate)]));
@@ -66,6 +66,12 @@ fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
             (1..FIRMS).all(|machine| passes_over_the_liar(&world, machine)),
             "seed {seed}"
         );
+        // Once most firms have said so in a ledger, it leads no first round.
+        world.close_ledgers(2 * WINDOW).unwrap();
+        for _ in 0..2 * WINDOW {
+            world.close_ledgers(1).unwrap();
+            assert_ne!(world.leader_of(world.height() + WINDOW - 1, 1), Some(0));
+        }
     }
 }
 

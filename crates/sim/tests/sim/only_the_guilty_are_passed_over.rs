@@ -3,14 +3,16 @@
 //!
 //! Ledgers are spaced, so that a scenario can act between one slot and the next.
 
+use std::collections::BTreeSet;
+
 use trellis_ledger::{Batch, Proposal};
 use trellis_replica::{Envelope, Message};
-use trellis_scp::{Ballot, Statement, Value};
+use trellis_scp::{Ballot, Kind, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, apart, play, with_liars};
+use crate::stage::{Scene, WINDOW, apart, declare, offer, play, prepare, with_liars};
 
 const LEDGER_MS: u64 = 3_000;
 
@@ -44,12 +46,47 @@ fn liars_proposal(world: &World, after_ms: u64, batches: &[Batch]) -> Proposal {
     )
 }
 
+fn convictions(world: &World) -> usize {
+    let replicas = (0..world.machine_count()).filter_map(|at| world.replica(at));
+    replicas.map(|it| it.evidence().count()).sum()
+}
+
+/// The liar shows half of the nodes two values for each slot, so that they alone hold proof against it. It also tells them
+/// alone that it is far from everyone.
+#[test]
+fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
+    for seed in 0..6 {
+        play(plan(seed, 5, 7), |world| {
+            for _ in 0..3 * WINDOW {
+                world.run_for(500)?;
+                let slot = world.height() + 1;
+                for after_ms in [1, 2] {
+                    let value = offer(world, 0, &[1, 2, 3], slot, after_ms);
+                    declare(world, 0, &[1, 2, 3], slot, prepare(1, value));
+                }
+                world.forge(0, &[1, 2, 3], Message::RoundTrips(vec![5_000; 7]));
+                for open in slot..slot + WINDOW {
+                    let leaders = |at| {
+                        let open = world.replica(at)?.slot(open)?;
+                        Some(Vec::from_iter((1..=8).map(|round| open.leader_of(round))))
+                    };
+                    let views = BTreeSet::from_iter((1..7).filter_map(leaders));
+                    assert!(views.len() <= 1, "seed {seed}: {views:?}");
+                }
+                world.close_ledgers(1)?;
+            }
+            assert!((1..4).all(|at| world.replica(at).unwrap().evidence().count() == 1));
+            Ok(())
+        });
+    }
+}
+
 /// An honest key may have signed it on another network, and those who were not shown it would refuse it as proof.
 #[test]
 fn a_proposal_for_another_network_convicts_nobody() {
     play(plan(0, 5, 7), |world| {
         world.run_for(500)?;
-        // In its own turn the liar would make one more proposal for this network, which would rightly convict it.
+        // In its own turn the liar would make one more proposal for this network.
         while world.status(1).unwrap().slot.leader.as_deref() == Some("f0-1") {
             world.time_a_slot()?;
             world.run_for(500)?;
@@ -67,7 +104,8 @@ fn a_proposal_for_another_network_convicts_nobody() {
         }
         world.time_a_slot()?;
         world.run_for(500)?;
-        (1..7).for_each(|at| assert_eq!(passed_over(world, at, "two proposals"), [""; 0]));
+        (1..7).for_each(|at| assert_eq!(passed_over(world, at, ""), [""; 0]));
+        assert_eq!(convictions(world), 0);
         Ok(())
     });
 }
@@ -103,7 +141,7 @@ fn no_leader_is_blamed_for_a_slot_that_had_no_quorum() {
 }
 
 #[test]
-fn a_leader_that_restarts_in_its_slot_makes_no_second_proposal() {
+fn a_leader_that_restarts_in_its_round_nominates_no_second_value() {
     for seed in 0..6 {
         play(
             Plan {
@@ -112,28 +150,29 @@ fn a_leader_that_restarts_in_its_slot_makes_no_second_proposal() {
             },
             |world| {
                 world.run_for(500)?;
+                world.overhear();
+                let slot = world.height() + 1;
                 let deafness = world.begin(Fault::Deaf {
                     machines: (0..4).collect(),
                     to: Topic::Proposals,
                 });
-                let has_proposed =
-                    |world: &World, at| world.status(at).unwrap().slot.phase == "prepare";
+                let leader = world.leader_of(slot, 1).unwrap();
                 world.wait_for("a proposal", |world| {
-                    (0..4).any(|at| has_proposed(world, at))
+                    world.said(leader, slot, Kind::Prepare).is_some()
                 })?;
-                let leader = (0..4).find(|at| has_proposed(world, *at)).unwrap();
                 world.run_for(50)?;
                 world.restart([leader], Aftermath::Synced);
                 world.run_for(6_000)?;
                 world.end(deafness);
                 world.close_ledgers(2)?;
-                (0..4).for_each(|at| {
-                    assert_eq!(
-                        passed_over(world, at, "two proposals"),
-                        [""; 0],
-                        "seed {seed}"
-                    )
+                let nominated = world.overhear().into_iter().filter_map(|it| match it {
+                    Message::Statement(said) if said.slot == slot => Some(said.statement),
+                    _ => None,
                 });
+                let nominated =
+                    nominated.filter(|it| (it.kind(), it.round()) == (Kind::Prepare, 1));
+                assert_eq!(BTreeSet::from_iter(nominated).len(), 1, "seed {seed}");
+                assert_eq!(convictions(world), 0, "seed {seed}");
                 Ok(())
             },
         );

@@ -1,12 +1,13 @@
 //! Dead leaders, liars and idle time, in a network that sets its own pace.
 
+use std::collections::BTreeSet;
+
 use trellis_replica::{Answer, Message, Stage, Tuning};
+use trellis_scp::Path;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
 
 use crate::overlapping_slots_take_each_batch::{liars_proposal, liars_slot, with_a_liar};
-use crate::stage::{
-    Scene, TWO_SEEDS, WINDOW, far_apart, never_resting, overlapping, play, schedule,
-};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, far_apart, never_resting, overlapping, play};
 
 /// The time that each of the next `count` ledgers comes after the one before.
 fn gaps_ms(world: &mut World, count: u64) -> Result<Vec<u64>, Broken> {
@@ -54,21 +55,26 @@ fn a_dead_leader_holds_up_the_window_for_about_one_timeout_and_is_then_passed_ov
 }
 
 /// A penalty for a missed turn begins only a window later, and presence lapses after two. Those alone waste about 200
-/// rounds in these runs.
+/// rounds in these runs. A round that is skipped ahead of its time costs nothing, so this counts the slots in which a
+/// timer fired.
 #[test]
 fn a_frozen_validator_is_suspected_before_it_is_penalized() {
     let mut wasted_rounds = 0;
     for seed in 0..60 {
         play(overlapping(Plan::calm(seed, Graph::flat(3, 4))), |world| {
-            let wasted = |world: &World| {
-                let counters = world.status(1).unwrap().counters;
-                counters.ledgers_agreed - counters.first_ballot_ledgers
-            };
             world.close_ledgers(4 * WINDOW)?;
-            let before = wasted(world);
             world.begin(Fault::Pause(0));
-            world.close_ledgers(3 * WINDOW)?;
-            wasted_rounds += wasted(world) - before;
+            let (last, mut wasted) = (world.height() + 3 * WINDOW, BTreeSet::new());
+            world.wait_for("the ledgers", |world| {
+                for slot in world.height()..=last {
+                    let mut open = (1..4).filter_map(|at| world.replica(at)?.slot(slot));
+                    if open.any(|it| it.paths().contains(Path::TimedOut)) {
+                        wasted.insert(slot);
+                    }
+                }
+                world.height() >= last
+            })?;
+            wasted_rounds += wasted.len();
             Ok(())
         });
     }
@@ -85,12 +91,14 @@ fn a_proposal_ahead_of_its_time_gets_no_honest_leader_passed_over() {
             .one_way_ms
             .iter_mut()
             .for_each(|from| from.fill(120));
-        play(plan, |world| {
+        play(plan.clone(), |world| {
             world.close_ledgers(3 * WINDOW)?;
-            let slot = liars_slot(world, world.height() + 2 * WINDOW);
+            let slot = liars_slot(&plan, world.height() + 2 * WINDOW);
             world.wait_for("the slot to open", |world| world.height() >= slot - WINDOW)?;
-            let network = world.slot_after(world.header(0)).network;
-            let victim = schedule(&network, slot + 1, 4)[0];
+            assert_eq!(world.leader_of(slot, 1), Some(3));
+            let mut rehearsal = World::new(plan.clone());
+            rehearsal.wait_for("the next slot", |it| it.leader_of(slot + 1, 1).is_some())?;
+            let victim = rehearsal.leader_of(slot + 1, 1).unwrap();
             let others = Vec::from_iter((0..3).filter(|machine| *machine != victim));
             let proposal = liars_proposal(world, slot, Vec::new());
             world.forge(3, &others, Message::Proposal(proposal));

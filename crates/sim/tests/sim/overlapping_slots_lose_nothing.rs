@@ -7,7 +7,7 @@ use trellis_scp::Value;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
 use crate::consortium::{Edit, play_among_with};
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, crash, overlapping, play};
+use crate::stage::{Scene, WINDOW, crash, offer, overlapping, play, prepare, whisper};
 
 fn flat(seed: u64, need: usize, count: usize) -> Plan {
     overlapping(Plan::calm(seed, Graph::flat(need, count)))
@@ -32,6 +32,14 @@ pub fn has_voted(world: &World, machine: usize, slot: u64) -> bool {
     world
         .replica(machine)
         .is_some_and(|replica| replica.vote_in(slot).is_some())
+}
+
+/// Has `machine` vote in a slot that the congestion window still holds back, as a lying first leader can at any time.
+fn lure(world: &mut World, machine: usize, slot: u64) -> Result<(), Broken> {
+    let leader = world.leader_of(slot, 1).unwrap();
+    let value = offer(world, leader, &[machine], slot, 1);
+    whisper(world, leader, &[machine], slot, prepare(1, value));
+    world.wait_for("its vote", |world| has_voted(world, machine, slot))
 }
 
 fn advice(world: &World, machine: usize) -> Option<u64> {
@@ -95,26 +103,38 @@ fn a_node_that_lost_its_disk_is_silent_at_each_place_in_the_window() {
         play(flat(offset, 3, 4), |world| {
             let first = coming_slot(world);
             let slot = first + offset;
-            let stalls = Vec::from_iter(
+            let mut stalls = Vec::from_iter(
                 (first..first + WINDOW).map(|it| deafen(world, 0..4, Topic::Slot(it))),
             );
-            world.wait_for("its votes", |world| {
-                (first..first + WINDOW).all(|slot| has_voted(world, 0, slot))
+            let last = first + WINDOW - 1;
+            world.wait_for("the stall", |world| {
+                (0..4).all(|machine| world.tip_of(machine) == Some(first - 1))
             })?;
+            let leads = |at, slot| world.leader_of(slot, 1) == Some(at);
+            let node = (0..4).find(|at| !leads(*at, slot) && !leads(*at, last));
+            let node = node.unwrap();
+            world.run_for(3_000)?;
+            // It alone hears the nominations in these two.
+            for it in [slot, last] {
+                world.end(stalls[(it - first) as usize]);
+                let others = (0..4).filter(|at| *at != node);
+                stalls[(it - first) as usize] = deafen(world, others, Topic::Slot(it));
+                lure(world, node, it)?;
+            }
 
-            world.restart([0], Aftermath::Empty);
-            let said = world.statements_of(0);
+            world.restart([node], Aftermath::Empty);
+            let said = world.statements_of(node);
             world.wait_for("the fence", |world| {
-                world.status(0).is_some_and(|status| status.fence > 0)
+                world.status(node).is_some_and(|status| status.fence > 0)
             })?;
             stalls[..offset as usize]
                 .iter()
                 .for_each(|fault| world.end(*fault));
             world.wait_for("the slots before", |world| {
-                world.tip_of(0) == Some(slot - 1)
+                world.tip_of(node) == Some(slot - 1)
             })?;
             world.run_for(3_000)?;
-            assert_eq!(world.statements_of(0), said, "at offset {offset}");
+            assert_eq!(world.statements_of(node), said, "at offset {offset}");
             world.heal()
         });
     }
@@ -135,14 +155,21 @@ fn every_node_in_turn_loses_its_disk_under_way() {
 /// The others accepted a window of commits, but never heard that the node with the rotten log had.
 #[test]
 fn a_node_that_lost_a_window_of_ledgers_still_helps_its_peers_to_close_them() {
-    for seed in TWO_SEEDS {
+    let mut staged = 0;
+    for seed in 0..6 {
         play(flat(seed, 4, 5), |world| {
             world.begin(crash([4], Aftermath::Synced));
-            world.close_ledgers(2 * WINDOW)?;
+            world.close_ledgers(2 * WINDOW + seed)?;
             let stalls = [Topic::AcceptedCommits, Topic::Seals].map(|to| deafen(world, 1..4, to));
-            world.wait_for("its vote two windows on", |world| {
-                has_voted(world, 0, world.tip_of(1).unwrap() + 2 * WINDOW)
+            world.wait_for("its window of ledgers", |world| {
+                world.tip_of(0) == world.tip_of(1).map(|tip| tip + WINDOW)
             })?;
+            world.run_for(3_000)?;
+            let last = world.tip_of(1).unwrap() + 2 * WINDOW;
+            if (1..4).any(|at| world.leader_of(last, 1) == Some(at)) {
+                lure(world, 0, last)?;
+                staged += 1;
+            }
             let outage = world.begin(crash(0..4, Aftermath::Synced));
             world.rot_log(0, 2_000);
             stalls.into_iter().for_each(|fault| world.end(fault));
@@ -150,6 +177,7 @@ fn a_node_that_lost_a_window_of_ledgers_still_helps_its_peers_to_close_them() {
             world.close_ledgers(2 * WINDOW)
         });
     }
+    assert!(staged >= 2, "it voted two windows on in {staged} runs");
 }
 
 /// Peers ignore a statement that is behind one that they hold, in whichever slot.

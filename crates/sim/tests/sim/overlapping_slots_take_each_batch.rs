@@ -10,16 +10,14 @@ use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
 use crate::overlapping_slots_lose_nothing::has_voted;
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play, schedule, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play, with_liars};
 
 /// It runs an honest replica, and the scenario speaks in its name too.
 const LIAR: usize = 3;
 const HONEST: [usize; 3] = [0, 1, 2];
 
 pub fn with_a_liar(seed: u64) -> Plan {
-    let mut plan = with_liars(seed, Graph::flat(3, 4), &[(LIAR as u16, Lie::BadHistory)]);
-    // `liars_slot` reads the leader off the schedule, so place must give nobody else the first round.
-    plan.tuning.central_firms_percent = 100;
+    let plan = with_liars(seed, Graph::flat(3, 4), &[(LIAR as u16, Lie::BadHistory)]);
     overlapping(Plan {
         payment_gap_ms: None,
         ..plan
@@ -35,9 +33,15 @@ fn liars_batch(world: &World, number: u64, payments: &[u8]) -> Batch {
     Batch::sign(&network(world), &key, number, Vec::new(), payments.to_vec()).unwrap()
 }
 
-/// The first slot from `from` on that the liar leads, and whose successor it does not.
-pub fn liars_slot(world: &World, from: u64) -> u64 {
-    let leads = |slot| schedule(&network(world), slot, 4)[0] == LIAR;
+/// The first slot from `from` on that the liar leads, and whose successor it does not. Leaders are known only once a slot
+/// is open, so this rehearses the run without faults. In that nobody is passed over, and the draw alone decides.
+pub fn liars_slot(plan: &Plan, from: u64) -> u64 {
+    let mut world = World::new(plan.clone());
+    let mut leads = |slot| {
+        let is_open = |world: &World| world.leader_of(slot, 1).is_some();
+        world.wait_for("the slot to open", is_open).unwrap();
+        world.leader_of(slot, 1) == Some(LIAR)
+    };
     (from..)
         .find(|slot| leads(*slot) && !leads(slot + 1))
         .unwrap()
@@ -133,7 +137,7 @@ fn a_batch_that_is_agreed_after_later_ones_of_its_lane_still_counts() {
 fn a_batch_that_was_voted_for_is_kept_until_its_slot_is_over() {
     for (seed, power_cut) in TWO_SEEDS.into_iter().zip([false, true]) {
         play(with_a_liar(seed), |world| {
-            let slot = liars_slot(world, world.height() + 11 * WINDOW);
+            let slot = liars_slot(&with_a_liar(seed), world.height() + 11 * WINDOW);
             let (payment, mut spoiled) = (
                 world.sound_payment(),
                 world.sound_payment().bytes().to_vec(),
@@ -180,7 +184,7 @@ fn a_stale_entry_keeps_no_batch_out_of_later_slots() {
     play(with_a_liar(0), |world| {
         let first = liars_batch(world, 1, &[]);
         world.forge(LIAR, &HONEST, Message::Batch(first.clone()));
-        let slot = liars_slot(world, world.height() + 3 * WINDOW);
+        let slot = liars_slot(&with_a_liar(0), world.height() + 3 * WINDOW);
         // While one slot is held up, others fill the window. So the liar's is the first that could take a new batch.
         let stall = |world: &mut World, slot| {
             let (machines, to) = ((0..4).collect(), Topic::Decision(slot));

@@ -1,9 +1,11 @@
 //! What the scenarios share.
 
-use trellis_ledger::{Domain, Hash};
+use trellis_ledger::{Proposal, SlotId};
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_replica::Stage;
+use trellis_replica::{Envelope, Message, Stage};
+use trellis_scp::{Ballot, Kind, Statement, Value};
 use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Conduct, Fault, Graph, Plan, World};
 
 /// For scenarios whose course depends on who leads, and on the order of messages.
@@ -99,6 +101,12 @@ pub trait Scene {
     fn restart(&mut self, machines: impl IntoIterator<Item = usize>, disk: Aftermath);
     fn tip_of(&self, machine: usize) -> Option<u64>;
     fn is_at(&self, machine: usize, stage: Stage) -> bool;
+    /// Who leads a round of `slot`, if that is open anywhere.
+    fn leader_of(&self, slot: u64, round: u32) -> Option<usize>;
+    /// Runs until a slot has just opened whose first leaders pass `test`, and returns it.
+    fn await_slot_led_by(&mut self, test: impl Fn([usize; 4]) -> bool) -> Result<u64, Broken>;
+    /// The machine's newest statement of a kind in `slot`.
+    fn said(&self, machine: usize, slot: u64, kind: Kind) -> Option<Statement>;
 }
 
 impl Scene for World {
@@ -130,20 +138,66 @@ impl Scene for World {
         self.status(machine)
             .is_some_and(|status| status.stage == stage)
     }
+
+    fn leader_of(&self, slot: u64, round: u32) -> Option<usize> {
+        let open = (0..self.machine_count()).find_map(|machine| self.replica(machine)?.slot(slot));
+        Some(open?.leader_of(round).index())
+    }
+
+    fn await_slot_led_by(&mut self, test: impl Fn([usize; 4]) -> bool) -> Result<u64, Broken> {
+        for slot in (self.height() + WINDOW + 1..).take(500) {
+            self.wait_for("the slot to open", |it| it.leader_of(slot, 1).is_some())?;
+            if test([1, 2, 3, 4].map(|round| self.leader_of(slot, round).unwrap())) {
+                return Ok(slot);
+            }
+        }
+        panic!("{}no slot had such leaders", self.account());
+    }
+
+    fn said(&self, machine: usize, slot: u64, kind: Kind) -> Option<Statement> {
+        let statements = self.replica(machine)?.vote_in(slot)?.envelopes();
+        statements
+            .map(|it| it.statement)
+            .find(|it| it.kind() == kind)
+    }
 }
 
-/// The public order of leaders, among firms of one validator and equal weight.
-pub fn schedule(network: &Hash, sequence: u64, firms: usize) -> Vec<usize> {
-    let (mut left, weight) = (Vec::from_iter(0..firms), firms as u64 + 1);
-    let draw = |place| {
-        Domain::new("trellis/leaders")
-            .hash_of(&(network, sequence, place as u64))
-            .0
+/// Says `statement` in the liar's name, with a bad signature. Its own link vouches for that, but nobody can relay it, put
+/// it in a certificate or keep it as evidence.
+pub fn whisper(world: &mut World, liar: usize, to: &[usize], slot: u64, statement: Statement) {
+    let network = world.slot_after(world.header(0)).network;
+    let said = Envelope::sign(&network, &test_key("junk"), slot, 0, statement);
+    let node = test_key(&name_of(world, liar)).public();
+    world.forge(liar, to, Message::Statement(Envelope { node, ..said }));
+}
+
+/// The same with a good signature.
+pub fn declare(world: &mut World, liar: usize, to: &[usize], slot: u64, statement: Statement) {
+    let network = world.slot_after(world.header(0)).network;
+    let (key, serial) = (test_key(&name_of(world, liar)), world.now_ms() as u32);
+    let said = Envelope::sign(&network, &key, slot, serial, statement);
+    world.forge(liar, to, Message::Statement(said));
+}
+
+/// Sends an empty proposal of the liar's, whose close time is `after_ms` past the tip's.
+pub fn offer(world: &mut World, liar: usize, to: &[usize], sequence: u64, after_ms: u64) -> Value {
+    let tip = world.header(world.height());
+    let slot = SlotId {
+        sequence,
+        ..world.slot_after(tip)
     };
-    let word = |place| u64::from_le_bytes(draw(place)[..8].try_into().unwrap());
-    (0..firms)
-        .map(|place| {
-            left.remove(((word(place) >> 16) % (weight * left.len() as u64) / weight) as usize)
-        })
-        .collect()
+    let key = test_key(&name_of(world, liar));
+    let proposal = Proposal::sign(&key, slot, tip.close_time_ms + after_ms, Vec::new());
+    let value = Value(proposal.value.hash().0);
+    world.forge(liar, to, Message::Proposal(proposal));
+    value
+}
+
+pub fn prepare(round: u32, value: Value) -> Statement {
+    Statement::Prepare(Ballot { round, value })
+}
+
+pub fn name_of(world: &World, machine: usize) -> String {
+    let mut nodes = world.map().firms.iter().flat_map(|firm| &firm.nodes);
+    nodes.nth(machine).unwrap().name.clone()
 }

@@ -44,7 +44,7 @@ fn two_of_three_go_on_when_the_third_dies_having_closed_a_ledger_with_only_one_o
             let (slot, said) = (world.height(), world.statements_of(2));
             // Its statement in the next slot replaces the one that could have been relayed.
             world.wait_for("the next slot", |world| {
-                world.tip_of(2) == Some(slot) && world.statements_of(2) > said
+                world.tip_of(2) >= Some(slot) && world.statements_of(2) > said
             })?;
             world.run_for(15)?;
             world.begin(crash([2], Aftermath::Synced));

@@ -4,7 +4,7 @@ use trellis_replica::{Answer, WrongClock};
 use trellis_scp::Kind;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, crash, play, schedule};
+use crate::stage::{Scene, crash, play};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -78,19 +78,11 @@ fn a_ballot_that_wrong_clocks_left_half_done_is_finished_after_they_are_mended()
     }
 }
 
-fn is_locked(world: &World, machine: usize, slot: u64) -> bool {
-    let vote = world.replica(machine).and_then(|it| it.vote_in(slot));
-    vote.is_some_and(|it| it.envelopes().any(|it| it.statement.kind() == Kind::Commit))
-}
-
 /// Node 0 alone sees a quorum stand on the first ballot, and nobody hears it. Later every quorum needs it.
 #[test]
 fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
     play(plan(0), |world| {
-        let network = world.replica(0).unwrap().state().network();
-        let slot = (world.height() + 3..)
-            .find(|slot| schedule(&network, *slot, 4)[..3] == [3, 0, 1])
-            .unwrap();
+        let slot = world.await_slot_led_by(|leaders| leaders[..3] == [3, 0, 1])?;
         world.wait_for("the slot", |world| {
             (0..4).all(|machine| world.tip_of(machine) == Some(slot - 1))
         })?;
@@ -102,7 +94,9 @@ fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
                 noticed: false,
             }),
         ];
-        world.wait_for("the early vote", |world| is_locked(world, 0, slot))?;
+        world.wait_for("the early vote", |world| {
+            world.said(0, slot, Kind::Commit).is_some()
+        })?;
 
         // With right clocks, node 3 helps the others into a later round. It gets no value to vote for there.
         let outage = world.begin(crash([0], Aftermath::Synced));
@@ -187,11 +181,7 @@ fn leaders_whose_proposals_were_all_made_by_wrong_clocks_propose_again() {
             world.restart(restarted, Aftermath::Kept);
             world.end(deaf);
             every_node_confirms_a_payment_within_30_s(world)?;
-            let passed_over = world.status(0).unwrap().passed_over;
-            let is_accused = passed_over
-                .iter()
-                .any(|(_, why)| why.contains("two proposals"));
-            assert!(!is_accused, "{passed_over:?}");
+            (0..4).for_each(|at| assert_eq!(world.replica(at).unwrap().evidence().count(), 0));
             Ok(())
         });
     }
