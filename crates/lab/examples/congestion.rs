@@ -126,14 +126,16 @@ fn print_nodes(readings: &Readings, seconds: u64) {
     ranked.sort_by_key(|traffic| messages(traffic));
     for (name, rank) in [("median", ranked.len() / 2), ("busiest", ranked.len() - 1)] {
         let traffic = ranked[rank];
+        let bytes: u64 = traffic.received.values().map(|flow| flow.bytes).sum();
         let mut kinds = Vec::from_iter(traffic.labelled.iter().zip(&readings.labels));
         kinds.retain(|(count, _)| **count >= seconds);
         kinds.sort_by(|a, b| b.cmp(a));
         let kinds = kinds.iter().take(KINDS_SHOWN);
         let kinds = kinds.map(|(count, label)| format!("{label} {}", *count / seconds));
         println!(
-            "      {name:>7}: {:.3} cores; a second {} packets, {} messages, {} dropped: {}",
+            "      {name:>7}: {:.3} cores, {:.1} Mbit/s; a second {} packets, {} messages, {} dropped: {}",
             traffic.cpu_us as f64 / 1e6 / seconds as f64,
+            bytes as f64 * 8e-6 / seconds as f64,
             traffic.packets / seconds,
             messages(traffic) / seconds,
             traffic.dropped / seconds,

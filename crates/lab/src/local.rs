@@ -102,7 +102,10 @@ pub fn run(
         Ok(record)
     })?;
 
-    let report = verdict::judge(&setting, vec![summary], &[])?;
+    let mut report = verdict::judge(&setting, vec![summary], &[])?;
+    for payment in &mut report.fields.slowest {
+        payment.read_spans(&logs);
+    }
     if keep {
         record.map(|record| record.write(&out)).transpose()?;
     } else if report.passed {

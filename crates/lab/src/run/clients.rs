@@ -12,7 +12,7 @@ use super::{Setting, Site};
 use crate::check::{self, Evidence, Findings};
 use crate::clock::{Clock, micros, seconds};
 use crate::load::{Habits, Load, Mint, Spender};
-use crate::measure::{Tally, cpu_s};
+use crate::measure::{SlowPayment, Tally, cpu_s};
 use crate::record::Record;
 
 /// How long after the load the nodes have to come level, unless a fault allows them longer.
@@ -115,6 +115,7 @@ pub async fn carry(
     let tips;
     (record.polls, tips) = watch.stop().await;
     summary.tally = Tally::new(&setting.network, &setting.workload, &record);
+    summary.slowest = SlowPayment::find(&setting.network, &record.exchanges);
     record
         .exchanges
         .retain(|exchange| !lied(setting, exchange.node, exchange.sent, exchange.heard));

@@ -18,7 +18,7 @@ use super::supervisor::Troubles;
 use crate::catch_up::Arrival;
 use crate::check::{Closed, Findings, Sighting};
 use crate::columns::{self, Row};
-use crate::measure::{Tally, Usage};
+use crate::measure::{SlowPayment, Tally, Usage};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
@@ -53,6 +53,7 @@ pub struct ClientSummary {
     #[serde(with = "columns::by_key")]
     pub sightings: BTreeMap<usize, Vec<Sighting>>,
     pub tally: Tally,
+    pub slowest: Vec<SlowPayment>,
     /// Of the whole process, while the load ran.
     pub cpu_s: f64,
 }

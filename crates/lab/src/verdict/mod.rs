@@ -23,7 +23,7 @@ use self::phases::PhaseFigures;
 use crate::catch_up;
 use crate::check::{CatchUp, Findings, Promise, Timeline};
 use crate::faults::Episode;
-use crate::measure::{Heard, TICK, Tally, Tick};
+use crate::measure::{Heard, SlowPayment, TICK, Tally, Tick};
 use crate::report::Report;
 use crate::run::{ClientSummary, EditOutcome, LedgerDigest, Options, Setting, Summary};
 use crate::workload::{Action, DiskFate};
@@ -41,6 +41,7 @@ pub struct Fields {
     pub validators: usize,
     pub wallets: u32,
     pub phases: Vec<PhaseFigures>,
+    pub slowest: Vec<SlowPayment>,
     pub faults_done: usize,
     pub faults_skipped: usize,
     pub skipped: Vec<String>,
@@ -173,6 +174,7 @@ pub fn judge(
                 / phases.iter().map(|phase| phase.due).sum::<u64>().max(1) as f64,
         },
         phases,
+        slowest: clients.slowest.clone(),
         answers: tally.answers.clone(),
         by_ledger: by_ledger(setting, &clients, &closed_s),
         by_second: by_second(tally),
@@ -203,8 +205,10 @@ fn merge(mut hosts: Vec<ClientSummary>) -> ClientSummary {
         all.unread.extend(host.unread);
         all.sightings.extend(host.sightings);
         all.tally.add(host.tally);
+        all.slowest.extend(host.slowest);
         all.cpu_s += host.cpu_s;
     }
+    SlowPayment::keep_slowest(&mut all.slowest);
     all
 }
 

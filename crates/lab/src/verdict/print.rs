@@ -2,6 +2,7 @@
 
 use super::Fields;
 use super::costs::Costs;
+use crate::measure::SlowPayment;
 use crate::report::Report;
 use crate::run::EditOutcome;
 
@@ -40,6 +41,8 @@ pub fn print(
     print_phases(fields);
     print_congestion(fields);
     print_parts_of_waits(fields);
+    println!("\nthe slowest payments, from their first try:");
+    fields.slowest.iter().for_each(SlowPayment::print);
     print_costs(&fields.costs);
     println!(
         "the load: {:.0} µs of CPU a payment; late by {:.3} s at p99, {:.3} s at most",

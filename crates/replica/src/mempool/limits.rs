@@ -44,3 +44,8 @@ pub(super) const LAST_PACKER_TRIES: u8 = 3;
 
 // A payment is not packed again later than the pool drops the batch that it is in.
 const _: () = assert!(LOST_CROWDED_WINDOWS <= LOOSE_BATCH_WINDOWS);
+
+/// A payment that has waited here for this long, beyond the charter's time between ledgers, is traced...
+pub(super) const SLOW_PAYMENT_MS: u64 = 1_500;
+/// ...if it is among this many of the slowest that are answered together.
+pub(super) const TRACES_AT_ONCE: usize = 8;

@@ -10,6 +10,7 @@ mod pending;
 mod settling;
 #[cfg(test)]
 mod tests;
+mod trace;
 
 use std::collections::BTreeSet;
 
@@ -87,7 +88,7 @@ impl Mempool {
             self.last_settled_ms = view.now.steady_ms;
         }
         self.lane.push(view.now, id, &payment);
-        self.pending.insert(id, payment);
+        self.pending.insert(view.now.steady_ms, id, payment);
     }
 
     pub fn pending_count(&self) -> usize {

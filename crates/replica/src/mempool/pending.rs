@@ -27,6 +27,9 @@ pub(super) struct Entry {
     /// The tip and the time when it came to this location.
     pub moved_at: u64,
     pub moved_ms: u64,
+    /// When we took it on, and when it first left in a batch or a handoff.
+    pub taken_ms: u64,
+    pub first_left_ms: Option<u64>,
     lost_handoffs: u8,
     /// We were cut off and sent its clients elsewhere, but told them that it is still pending here.
     is_kept: bool,
@@ -57,6 +60,10 @@ impl Pending {
         self.entries.iter()
     }
 
+    pub fn get(&self, id: &Hash) -> Option<&Entry> {
+        self.entries.get(id)
+    }
+
     pub fn contains(&self, id: &Hash) -> bool {
         self.entries.contains_key(id)
     }
@@ -76,7 +83,7 @@ impl Pending {
             .find(|input| self.inputs.contains(input))
     }
 
-    pub fn insert(&mut self, id: Hash, payment: Payment) {
+    pub fn insert(&mut self, now_ms: u64, id: Hash, payment: Payment) {
         self.inputs.extend(payment.view().inputs());
         self.bytes += payment.bytes().len() as u64;
         let entry = Entry {
@@ -84,6 +91,8 @@ impl Pending {
             location: Location::Queue,
             moved_at: 0,
             moved_ms: 0,
+            taken_ms: now_ms,
+            first_left_ms: None,
             lost_handoffs: 0,
             is_kept: false,
         };
@@ -134,6 +143,9 @@ impl Pending {
             entry.location = location;
             entry.moved_at = view.tip();
             entry.moved_ms = view.now.steady_ms;
+            if let Location::Batch(_) | Location::HandedTo(_) = location {
+                entry.first_left_ms.get_or_insert(view.now.steady_ms);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ use trellis_ledger::{Batch, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 use super::Mempool;
 use super::limits::{LAST_PACKER_TRIES, LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
 use super::pending::Location;
+use super::trace::trace_slowest;
 use crate::context::{Context, View};
 use crate::{Answer, Effect, Halt, TryLater};
 
@@ -103,6 +104,7 @@ impl Mempool {
 
     /// Gives these payments our last answer, and drops them.
     pub fn give_answers(&mut self, cx: &mut Context, answers: Vec<(Hash, Answer)>) {
+        trace_slowest(cx, &self.pending, &answers);
         for (id, answer) in &answers {
             self.pending.conclude(id, *answer);
         }
@@ -120,7 +122,9 @@ impl Mempool {
     /// Those who wait are told to try elsewhere. We keep their payments all the same, since some clients did not wait.
     pub fn release_clients(&mut self, cx: &mut Context, why: TryLater) {
         self.pending.keep_all();
-        cx.emit(Effect::Answers(self.pending.answer_all(why)));
+        let answers = self.pending.answer_all(why);
+        trace_slowest(cx, &self.pending, &answers);
+        cx.emit(Effect::Answers(answers));
     }
 }
 
