@@ -56,6 +56,15 @@ impl EventQueue {
         self.0.entry(at_ms).or_default().push_back(event);
     }
 
+    /// Moves each event to the time that `new_ms` gives for it and its present time. Ties keep their order.
+    pub fn reschedule(&mut self, new_ms: impl Fn(&Event, u64) -> u64) {
+        for (at_ms, events) in std::mem::take(&mut self.0) {
+            for event in events {
+                self.add(new_ms(&event, at_ms), event);
+            }
+        }
+    }
+
     pub fn next_by(&mut self, limit_ms: u64) -> Option<(u64, Event)> {
         let mut first = self
             .0

@@ -32,11 +32,16 @@ impl Processor {
         }
     }
 
-    /// What the checker has left to do goes at the new speed. A turn ends its step at the old one.
-    pub fn resize(&mut self, now_us: u64, millicores: u64) {
+    /// What the checker has left to do goes at the new speed. So does a step of a turn, if that is quicker: a starved
+    /// machine's step can take many seconds. Returns how many times as quick it is, as a fraction.
+    pub fn resize(&mut self, now_us: u64, millicores: u64) -> (u64, u64) {
+        let old = self.millicores.min(CORE);
+        let new = millicores.clamp(old, CORE);
+        self.turn_until_us = now_us + self.turn_until_us.saturating_sub(now_us) * old / new;
         let left_us = self.checks_until_us.saturating_sub(now_us);
         self.checks_until_us = now_us + left_us * self.millicores / millicores;
         self.millicores = millicores;
+        (new, old)
     }
 
     /// Returns when this step is done, after those before it.

@@ -40,7 +40,8 @@ impl World {
 
     /// Gives each of these machines the least that any fault leaves it.
     pub(super) fn resize(&mut self, resized: &[usize]) {
-        let now_us = self.now_us();
+        let (now_ms, now_us) = (self.now_ms, self.now_us());
+        let mut speed_ups = vec![(1, 1); self.machines.len()];
         for &at in resized {
             let mut left = self.capacity().hardware;
             for fault in self.faults.values() {
@@ -57,12 +58,29 @@ impl World {
                     _ => {}
                 }
             }
-            self.processor(at).resize(now_us, left.millicores);
-            self.events
-                .add(self.now_ms, Event::Checked(self.incarnation(at)));
+            speed_ups[at] = self.processor(at).resize(now_us, left.millicores);
             for direction in [Direction::Up, Direction::Down] {
                 self.capacity().pipe(at, direction).kbit_s = left.kbit_s;
                 self.drain_when_due(at, direction);
+            }
+        }
+        let sooner_ms = |at: usize, at_ms: u64| {
+            let (new, old) = speed_ups[at];
+            now_ms + at_ms.saturating_sub(now_ms) * old / new
+        };
+        self.events.reschedule(|event, at_ms| match event {
+            Event::Enter(Direction::Up, write) => sooner_ms(write.route.from.machine, at_ms),
+            Event::Serve { incarnation, .. } => sooner_ms(incarnation.machine, at_ms),
+            _ => at_ms,
+        });
+        for &at in resized {
+            let incarnation = self.incarnation(at);
+            if let Some(process) = self.process(incarnation) {
+                process.busy_until_ms = sooner_ms(at, process.busy_until_ms);
+                let free_ms = process.busy_until_ms;
+                self.wake(incarnation, free_ms);
+                self.check_by(incarnation, free_ms);
+                self.events.add(now_ms, Event::Checked(incarnation));
             }
         }
     }

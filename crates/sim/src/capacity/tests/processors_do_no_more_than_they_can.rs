@@ -20,3 +20,11 @@ fn turns_that_never_end_leave_the_checker_a_third() {
     assert_eq!(processor.checks_until_us(), 30_000);
     assert_eq!((ends_us[0], ends_us[29]), (1_500, 40_000));
 }
+
+#[test]
+fn a_step_that_began_in_a_shortage_does_not_outlast_it() {
+    let mut processor = Processor::new(1);
+    assert_eq!(processor.run(0, STEP), 1_000_000);
+    processor.resize(500_000, 1_000);
+    assert_eq!(processor.turn_until_us(), 500_500);
+}
