@@ -79,6 +79,14 @@ In the first minute of the left column, the replicas spent about 70% of their ti
 slower retries. After a pause of 80 s, with the load's two threads on other cores than the nodes, one run was back to its usual use of processors in 30 s, and in another ledgers were quick again but the load was still busy with retries when it was ended, after 45 s. On two shared cores neither priority recovered:
 the load spent itself on its own timers. Clients on machines of their own were not tried.
 
+**With clients on machines of their own,** in the simulator [with processors that fill](congestion-collapse.md), the standstill does not last. `small.toml` at 7,500 a second was all but stopped for 40 s, with 0.001 of a core for each node.
+The clients retried by the same rules, up to 90,000 times a second. Back on two cores, the network confirmed 200,000 payments in the first 5 s, and p99 was 1.2 s after 15 s.
+
+    congestion networks/small.toml --rate 7500 --starve 0.001 --fault-from-s 10 --fault-for-s 40 --until-s 90 --packet-bytes 60000
+
+So the loop ran through the shared processors. A stall of t seconds leaves 7,500 t payments waiting, and each is sent again every 5 s, which after two minutes is 24 times the load. The clients spent the nodes' processors on that, the nodes
+confirmed less than came in, and so the backlog stayed. Retries do cost the nodes something of their own: each node that is tried packs the payment again, and in those first 5 s a node was sent 57 times its usual bytes.
+
 Nothing was changed. Without its priority the load would time payments late in every other run, and fewer retries would make the fault tests easier.
 
 ## Left
