@@ -80,3 +80,8 @@ messages. The old p99 was not back 45 s after the fault. That was one run on a v
 
 Two earlier tries were stopped at 29 GB. A heap profile at 400 validators showed that the simulated disks took a quarter, and grew without bound: they kept each file twice, a genesis for each machine, and every file that had ever been removed.
 They now share pages and free those files. Most of the rest is the replicas' own, and grows as N²: a window of statements from each peer, three windows of seals, and a copy of the trust map.
+
+### Drawn runs
+
+A quarter of drawn runs have hardware, and may draw a shortage of processors or of bandwidth. None of seeds 0..2050 failed with that. Their networks are small and their load is light, and they get two minutes to recover, so they check
+safety under full queues and do not find the loops above. Only the `congestion` example and the lab's two workloads do.

@@ -181,9 +181,15 @@ pub enum FaultKind {
     Lag,
     Storm,
     Deaf,
+    Starve,
+    Throttle,
 }
 
 impl FaultKind {
+    /// These need a plan with hardware.
+    pub const SHORTAGES: [FaultKind; 2] = [FaultKind::Starve, FaultKind::Throttle];
+
+    /// All that any plan can have.
     pub const ALL: [FaultKind; 20] = {
         use FaultKind::*;
         [
@@ -297,6 +303,15 @@ impl FaultKind {
                 most_delay_ms: rng.spread(10..=3_000),
                 loss_percent: rng.one_of([0, 5, 30, 60]),
                 repeat_percent: rng.one_of([0, 10]),
+            },
+            // A calm node of a drawn network needs about ten millicores and a hundred kbit/s.
+            FaultKind::Starve => Fault::Starve {
+                machines: rng.one_of([some, all.collect()]),
+                millicores: rng.spread(1..=100),
+            },
+            FaultKind::Throttle => Fault::Throttle {
+                machines: rng.one_of([some, all.collect()]),
+                kbit_s: rng.spread(10..=2_000),
             },
             FaultKind::Deaf => {
                 use Topic::*;

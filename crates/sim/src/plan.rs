@@ -22,6 +22,8 @@ pub const MOST_UNRUN: usize = 3;
 const RECANTING_PERCENT: u64 = 5;
 /// Of the runs that have liars.
 const ADAPTIVE_PERCENT: u64 = 25;
+/// The runs whose processors and links fill. The rest try more orders of events, and lose single messages.
+const HARDWARE_PERCENT: u64 = 25;
 /// No drawn graph bears more.
 const HIGHEST_MARGIN: u32 = 2;
 /// How many firms have a spare machine in a run that changes its members.
@@ -186,7 +188,23 @@ impl Plan {
             outputs: rng.one_of([40, u64::MAX]),
             chunk_outputs: rng.one_of([3, 50]),
         });
+        if rng.percent(HARDWARE_PERCENT) {
+            plan.draw_hardware(rng);
+        }
         plan
+    }
+
+    /// Enough for a calm network, though in some runs with little to spare.
+    fn draw_hardware(&mut self, rng: &mut SeededRng) {
+        let nodes = self.graph.node_count() as u64;
+        self.hardware = Some(Hardware {
+            millicores: rng.one_of([2_000, 20 + nodes]),
+            kbit_s: rng.one_of([1_000_000, 200 * nodes]),
+            ..Hardware::default()
+        });
+        // Each is listed twice, or among twenty other kinds it would seldom come.
+        let shortages = FaultKind::SHORTAGES.into_iter().filter(|_| rng.percent(75));
+        self.faults.extend(shortages.flat_map(|kind| [kind; 2]));
     }
 
     fn draw_settings(&mut self, rng: &mut SeededRng) {
@@ -425,6 +443,7 @@ impl fmt::Display for Plan {
             "batches are spread from {} nodes",
             self.tuning.spread_from_nodes
         )?;
+        writeln!(f, "hardware: {:?}", self.hardware)?;
         writeln!(f, "snapshots: {:?}", self.snapshots)?;
         let (safety, liveness) = (self.charter.safety_margin, self.charter.liveness_margin);
         writeln!(
