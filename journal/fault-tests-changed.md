@@ -36,6 +36,8 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | Real processes: members, disasters, the API | `ledger_ms` went from 200 or 100 to 1. | The assertions are the same, with the shipped window. | not yet |
 | The two tests of upgrades on real processes | The newer program is a stand-in (`one-protocol.md`). | The outdated program is now the shipped one itself. | not yet |
 | `nothing_that_an_older_program_cannot_read_…`, `no_ledger_carries_these_rules_…` | Deleted. | The versions that they were about are gone. | not yet |
+| `a_firm_that_is_cut_off_or_unheard_says_so_…` | After the cut, its new payments avoid the inputs of its own payment that is still pending. | Refusing such a rival is the right answer. The assertions are the same. | not yet |
+| `left_out_lanes_say_so` | If a node has not had its turn 10 ms after a payment, the test waits for that turn. | It still judges the node's first answer. One turn in 176 came later. | not yet |
 
 ## Not yet strict
 

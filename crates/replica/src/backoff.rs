@@ -30,21 +30,49 @@ pub(crate) struct Penalties(BTreeMap<PublicKey, Penalty>);
 
 struct Penalty {
     until: u64,
+    remembered_until: u64,
     /// How often the peer has come back from a penalty, and failed again.
     relapses: u32,
 }
 
 impl Penalties {
     /// Begins a penalty, and returns its length. One fault often shows several times, so a penalty that is still running
-    /// only begins anew. A peer starts afresh once it has behaved for as long as the longest penalty lasts.
+    /// only begins anew.
     pub fn impose(&mut self, backoff: Backoff, peer: PublicKey, now: u64) -> u64 {
-        self.0.retain(|_, it| now < it.until + backoff.most);
+        self.impose_for(|relapses| backoff.wait(relapses), peer, now)
+    }
+
+    /// The same, with a `length` for each number of relapses.
+    pub fn impose_for(&mut self, length: impl Fn(u32) -> u64, peer: PublicKey, now: u64) -> u64 {
+        self.forget_the_reformed(now);
         let last = self.0.get(&peer);
         let relapses = last.map_or(0, |it| it.relapses + u32::from(it.until <= now));
-        let length = backoff.wait(relapses);
-        let until = now + length;
-        self.0.insert(peer, Penalty { until, relapses });
+        let (length, longest) = (length(relapses), length(u32::MAX));
+        let until = last.map_or(0, |it| it.until).max(now + length);
+        let remembered_until = until + longest;
+        self.0.insert(
+            peer,
+            Penalty {
+                until,
+                remembered_until,
+                relapses,
+            },
+        );
         length
+    }
+
+    /// A peer starts afresh once it has behaved for as long as the longest penalty lasts.
+    pub fn forget_the_reformed(&mut self, now: u64) {
+        self.0.retain(|_, it| now < it.remembered_until);
+    }
+
+    pub fn is_running(&self, peer: &PublicKey, now: u64) -> bool {
+        self.0.get(peer).is_some_and(|it| now < it.until)
+    }
+
+    /// Those whose penalty is running, or would grow if they failed again.
+    pub fn remembered(&self) -> impl Iterator<Item = &PublicKey> {
+        self.0.keys()
     }
 }
 

@@ -91,7 +91,7 @@ pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Vote};
 pub use map_history::MapHistory;
 pub use message::{
-    Channel, Message, OverloadReport, Place, Region, SnapshotOffer, Undecodable, WIRE_VERSION,
+    Channel, Message, OverloadReport, Ping, Place, Region, SnapshotOffer, Undecodable, WIRE_VERSION,
 };
 pub use outline::{Outline, ShortIds};
 pub use recovery::Fetched;

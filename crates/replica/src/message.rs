@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::trust::SignedEdit;
-use trellis_ledger::{Batch, Hash, Header, Payment, Proposal, PublicKey, Seal, Value};
+use trellis_ledger::{Batch, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal, Value};
 
 use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, ShortIds};
 
@@ -24,6 +24,23 @@ pub(crate) const MAX_OFFERED_SNAPSHOTS: usize = 2;
 
 /// Half of a batch's hash.
 pub type ShortHash = [u8; 16];
+
+/// Measures the round trip, and the difference between two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ping {
+    /// By the sender's wall clock.
+    pub sent_ms: u64,
+    /// Only the sender can work it out. So a peer cannot answer a ping before it arrives, and seem nearer than it is.
+    pub tag: [u8; 8],
+}
+
+impl Ping {
+    pub(crate) fn new(secret: &[u8; 32], sent_ms: u64) -> Ping {
+        let hash = Domain::new("trellis/ping").hash_parts(&[secret, &sent_ms.to_le_bytes()]);
+        let tag = hash.0.as_chunks().0[0];
+        Ping { sent_ms, tag }
+    }
+}
 
 /// Messages of one channel never wait behind those of a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,11 +100,9 @@ pub enum Message {
         unreached: Vec<PublicKey>,
     },
     RecoveryResponse(Box<RecoveryResponse>),
-    /// Measures the round trip and the difference between two clocks. It carries the sender's wall clock.
-    Ping(u64),
+    Ping(Ping),
     Pong {
-        /// What the ping carried.
-        sent_ms: u64,
+        ping: Ping,
         /// The wall clock of whoever answers.
         answered_ms: u64,
     },

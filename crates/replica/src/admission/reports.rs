@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
-use trellis_quorum::NodeSet;
+use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{INTERVAL_MS, SETTLING_MS};
 use crate::context::{Context, View};
@@ -46,6 +46,7 @@ impl Reports {
     }
 
     /// The least capacity that a blocking set reports no more than. Liars alone can neither begin it nor lower it.
+    /// Nor can they raise it above our own report: that takes a blocking set which reports at least as much.
     pub fn common_capacity(&mut self, view: &View) -> Option<u64> {
         self.0
             .retain(|_, kept| view.now.steady_ms <= kept.at_ms + SETTLING_MS);
@@ -54,10 +55,23 @@ impl Reports {
             .filter_map(|(key, kept)| Some((kept.capacity, view.roster().id(key)?)))
             .collect();
         reports.sort_unstable();
-        let mut slow = NodeSet::EMPTY;
-        reports.into_iter().find_map(|(capacity, node)| {
-            slow.insert(node);
-            view.membership.is_blocking(&slow).then_some(capacity)
-        })
+        let common = first_blocking(view, reports.iter())?;
+        let Some(own) = self.0.get(&view.key) else {
+            return Some(common);
+        };
+        let vouched = first_blocking(view, reports.iter().rev()).unwrap_or(0);
+        Some(common.min(vouched.max(own.capacity)))
     }
+}
+
+/// The capacity of the report with which those so far make a blocking set.
+fn first_blocking<'a>(
+    view: &View,
+    mut reports: impl Iterator<Item = &'a (u64, NodeId)>,
+) -> Option<u64> {
+    let mut so_far = NodeSet::EMPTY;
+    reports.find_map(|(capacity, node)| {
+        so_far.insert(*node);
+        view.membership.is_blocking(&so_far).then_some(*capacity)
+    })
 }

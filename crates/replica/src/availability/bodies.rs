@@ -11,8 +11,9 @@ use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
 use super::Availability;
 use super::fetching::Fetch;
 use super::holdings::Holdings;
-use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
+use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER, REPEAT_MS};
 use super::pool::{Lookup, Pool};
+use crate::backoff::Penalties;
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::context::{Context, View};
 use crate::{Effect, Halt, Message, Outline};
@@ -31,12 +32,14 @@ pub(super) struct SlotBodies {
     pub bodies: BTreeMap<Hash, Body>,
     /// The value of our own proposal.
     pub proposed: Option<Hash>,
+    /// The peers that have lately been sent it again.
+    repeated: Penalties,
     /// Our requests for what a value lacks, by its hash.
     pub fetches: BTreeMap<Hash, Fetch>,
     /// Batches that some wanted proposal names and that we lack.
     pub missing: BTreeSet<Hash>,
     /// Batches that our neighbours could not supply in time, so that they held up our vote.
-    pub hard_to_get: BTreeSet<Hash>,
+    pub late: BTreeSet<Hash>,
     pub holdings: Holdings,
     /// Whether the driver has been told that the decided ledger is waiting for signature checks.
     pub checks_hurried: bool,
@@ -94,7 +97,7 @@ impl Availability {
             .then_some(false);
         let (value, arrived_ms) = (proposal.value.clone(), view.now.steady_ms);
         self.events.push(BodyEvent::Proposed { value, arrived_ms });
-        open.fetches.remove(&hash);
+        self.budget.on_arrival(open.fetches.remove(&hash).is_some());
         open.bodies.insert(
             hash,
             Body {
@@ -120,10 +123,10 @@ impl Availability {
             cx.relay(from, from, bytes, || Message::Proposal(proposal.clone()));
         }
         let is_wanted = has_room || self.is_fetching(&proposal.value);
-        let hard_to_get = self.outlines.finish(&proposal, is_direct);
+        let late = self.outlines.finish(&proposal, is_direct);
         match self.slots.get_mut(&slot) {
             Some(open) if is_wanted => {
-                open.hard_to_get.extend(hard_to_get);
+                open.late.extend(late);
                 self.admit(cx, proposal)
             }
             None if has_room && is_direct => self.admit(cx, proposal),
@@ -273,14 +276,17 @@ impl Availability {
         )
     }
 
-    /// Sends one peer again what we have proposed in those of `slots` that are open.
-    pub fn repeat_proposals(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
-        for value in self
-            .slots
-            .range(slots)
-            .filter_map(|(_, open)| open.proposed)
-        {
-            self.serve_proposal(cx, to, &value);
+    /// Sends one peer again what we have proposed in those of `slots` that are open. However often it says that it is
+    /// waiting, it gets each proposal at the pace of the backoff.
+    pub fn repeat_proposals(&mut self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
+        let now_ms = cx.now.steady_ms;
+        for (_, open) in self.slots.range_mut(slots) {
+            if let Some(body) = open.proposed.and_then(|value| open.bodies.get(&value))
+                && !open.repeated.is_running(&to, now_ms)
+            {
+                open.repeated.impose(REPEAT_MS, to, now_ms);
+                cx.send(to, Message::Proposal(body.proposal.clone()));
+            }
         }
     }
 

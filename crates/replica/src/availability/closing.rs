@@ -43,10 +43,8 @@ impl Availability {
         let has_left_out_much = left_out_too_much(cx, &self.pool, ledger, arrived_ms);
         // Only the batches that held us up count against a lane, whether their proposal won or not. A lane that is merely
         // lossy costs a moment, while leaving it out would cost its clients seconds.
-        let hard_to_get = self.slots[&ledger.header.sequence].hard_to_get.iter();
-        let undelivered = self.pool.undelivered_lanes(hard_to_get);
-        let withholders = self.spreading.find_withholders(cx, undelivered);
-        self.pool.judge_lanes(cx.state, withholders);
+        let late = &self.slots[&ledger.header.sequence].late;
+        self.pool.judge_lanes(cx, late);
         has_left_out_much
     }
 

@@ -1,4 +1,8 @@
 //! Asking peers for the proposals and batches that open slots lack.
+//!
+//! A lost batch holds up every ledger after it, so we ask soon. But when links or processors are full everything looks
+//! lost, and asking for it all again would fill them further. So each wait for an answer is a measured round trip that
+//! doubles with every request, and requests that bring nothing new come out of a [`Budget`].
 
 use std::collections::BTreeSet;
 
@@ -7,39 +11,121 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
 use super::limits::{
-    FETCH_BACKOFF_MS, FETCH_DELAY_MS, MAX_FETCH_BACKOFF_MS, MAX_HEDGED_BATCHES, MAX_NEARBY_BATCHES,
-    NEARBY_FETCH_DELAY_MS, NEIGHBOURS_ASKED,
+    BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS, MAX_FETCH_WAIT_MS,
 };
+use super::pool::Pool;
+use crate::backoff::Backoff;
 use crate::bodies::Want;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Context, View};
 use crate::message::MAX_WANTED_BATCHES;
-use crate::{HistoryRequest, Message, Now};
+use crate::peers::NEAR_MS;
+use crate::rng::{first_u64, mix};
+use crate::{Effect, HistoryRequest, Message};
+
+/// Keeps the traffic that requests waste to a share of useful traffic, as a retry budget does in an RPC system.
+///
+/// Each copy of a batch that we ask for runs up a debt, which an answer that we needed pays back. What is left is waste,
+/// and only batches that come unasked pay that off.
+#[derive(Default)]
+pub(super) struct Budget {
+    /// A batch counts as [`BATCHES_PER_WASTED_REQUEST`].
+    debt: u64,
+}
+
+impl Budget {
+    /// How many peers we can afford to ask for so many batches. A second makes up for a silent first, but one of the two
+    /// answers is always wasted.
+    fn copies(&self, batches: usize) -> usize {
+        let debt = |copies| self.debt / BATCHES_PER_WASTED_REQUEST + copies * batches as u64;
+        usize::from(debt(1) <= FETCH_BUDGET) + usize::from(debt(2) <= FETCH_BUDGET / 4)
+    }
+
+    pub fn spend(&mut self, batches: usize) {
+        let debt = self.debt + batches as u64 * BATCHES_PER_WASTED_REQUEST;
+        self.debt = debt.min(FETCH_BUDGET * BATCHES_PER_WASTED_REQUEST);
+    }
+
+    pub fn on_arrival(&mut self, was_fetched: bool) {
+        let paid = if was_fetched {
+            BATCHES_PER_WASTED_REQUEST
+        } else {
+            1
+        };
+        self.debt = self.debt.saturating_sub(paid);
+    }
+}
 
 /// Our requests for what one value lacks.
 pub(super) struct Fetch {
-    /// When to ask our nearest peers, if we have yet to.
-    nearby_ms: Option<u64>,
+    began_ms: u64,
+    has_asked_neighbours: bool,
+    /// How often we have asked holders, and whom, since we last ran out of them.
+    attempts: u32,
+    asked: BTreeSet<PublicKey>,
+    /// How long the last of them get to answer, and until when.
+    wait_ms: u64,
     next_ms: u64,
-    attempts: u64,
     /// How many batches were missing when we last looked.
     lacking: usize,
 }
 
 impl Fetch {
-    /// Returns whether a request is due now, and if so counts it.
-    fn take_attempt(&mut self, now: Now, lacking: usize) -> bool {
-        if lacking < std::mem::replace(&mut self.lacking, lacking) && self.attempts > 0 {
+    fn new(now_ms: u64, first_wait_ms: u64) -> Fetch {
+        Fetch {
+            began_ms: now_ms,
+            has_asked_neighbours: false,
+            attempts: 0,
+            asked: BTreeSet::new(),
+            wait_ms: 0,
+            next_ms: now_ms + first_wait_ms,
+            lacking: 0,
+        }
+    }
+
+    /// Whether it is time to ask holders.
+    fn is_due(&mut self, cx: &mut Context, lacking: usize) -> bool {
+        if lacking < std::mem::replace(&mut self.lacking, lacking) {
             // Answers are coming in, and asking again would only have them sent twice.
-            self.next_ms = self.next_ms.max(now.steady_ms + FETCH_BACKOFF_MS);
+            self.next_ms = self.next_ms.max(cx.now.steady_ms + self.wait_ms);
         }
-        let is_due = self.next_ms <= now.steady_ms;
-        if is_due {
-            self.attempts += 1;
-            self.next_ms =
-                now.steady_ms + (self.attempts * FETCH_BACKOFF_MS).min(MAX_FETCH_BACKOFF_MS);
+        cx.is_due(self.next_ms)
+    }
+
+    /// Chooses whom to ask now: the first of `holders` who have not failed us yet. Once all have, they may be withholding
+    /// it or out of reach, so anyone is tried before we go through them again.
+    fn attempt(
+        &mut self,
+        cx: &mut Context,
+        holders: Vec<PublicKey>,
+        copies: usize,
+    ) -> Vec<PublicKey> {
+        let mut chosen = Vec::new();
+        if holders.iter().all(|it| self.asked.contains(it)) {
+            self.asked.clear();
+            let mut anyone = Vec::from_iter(cx.recently_heard().iter().map(|it| cx.key_of(it)));
+            if anyone.is_empty() {
+                anyone.extend(cx.peers.keys_at_least(0));
+            }
+            chosen.extend(cx.rng.pick(&anyone));
+            self.asked.extend(&chosen);
         }
-        is_due
+        chosen.extend(
+            holders
+                .into_iter()
+                .filter(|it| self.asked.insert(*it))
+                .take(copies),
+        );
+        let one_way_ms = chosen.iter().map(|it| cx.peers.one_way_ms(it)).max();
+        let backoff = Backoff {
+            first: 2 * one_way_ms.unwrap_or(0) + GRACE_MS,
+            factor: 2,
+            most: MAX_FETCH_WAIT_MS,
+        };
+        self.wait_ms = backoff.wait(self.attempts);
+        (self.attempts, self.next_ms) = (self.attempts + 1, cx.now.steady_ms + self.wait_ms);
+        cx.wake_at(self.next_ms);
+        chosen
     }
 }
 
@@ -53,30 +139,64 @@ fn neighbours(view: &View) -> NodeSet {
     let is_ours = |region: &NodeSet| nearest.first().is_some_and(|node| region.contains(*node));
     if let Some(region) = view.peers.by_region().into_values().find(is_ours)
         && let region = Vec::from_iter((region & fit).iter())
-        && region.len() >= NEIGHBOURS_ASKED
+        && region.len() >= 2
     {
         // A region is dealt out to its groups in turn, so the nodes on either side of us have another forwarder.
         let next = region.partition_point(|node| Some(*node) < view.membership.me);
         let around = region.iter().cycle().skip(next + region.len() - 1);
-        return around.take(NEIGHBOURS_ASKED).copied().collect();
+        return around.take(2).copied().collect();
     }
     let mut firms = BTreeSet::new();
     nearest.retain(|node| firms.insert(view.roster().firm_index(*node)));
-    nearest.into_iter().take(NEIGHBOURS_ASKED).collect()
+    nearest.into_iter().take(2).collect()
 }
 
-/// Where little is `lacking`, asking two peers makes up for a silent one cheaply.
-fn ask_holders(cx: &mut Context, holders: &[PublicKey], requests: Vec<Message>, lacking: usize) {
-    let copies = if lacking <= MAX_HEDGED_BATCHES { 2 } else { 1 };
-    for request in requests {
-        let mut unasked = holders.to_vec();
-        for _ in 0..copies {
-            if let Some(holder) = cx.rng.pick(&unasked) {
-                unasked.retain(|other| *other != holder);
-                cx.send(holder, request.clone());
-            }
-        }
+/// Asks a peer that no longer has the slot's ledger in memory. From the third attempt any peer that has applied it
+/// will do, since one that has restarted has it only in its history too.
+fn ask_history(cx: &mut Context, from: u64, attempts: u32) {
+    let ahead_by = if attempts < 3 {
+        cx.windows(LAST_WINDOWS)
+    } else {
+        0
+    };
+    let ahead: Vec<PublicKey> = cx.peers.keys_at_least(from + ahead_by).collect();
+    if let Some(peer) = cx.rng.pick(&ahead) {
+        cx.send(
+            peer,
+            Message::HistoryRequest(HistoryRequest::Ledgers { from, count: 1 }),
+        );
     }
+}
+
+/// Peers that should hold a body, since they voted for it or have applied it, in the order in which to ask them.
+fn holders(
+    cx: &mut Context,
+    pool: &Pool,
+    want: &Want,
+    proposer: Option<PublicKey>,
+) -> Vec<PublicKey> {
+    let (view, draw) = (**cx, cx.rng.next_u64());
+    let roster = view.roster();
+    // A voter that we hear only through a relay cannot hear us either, though its link may look up.
+    let known = (want.holders | view.peers.at_least(want.slot)) & view.recently_heard();
+    let of_later_maps = view
+        .peers
+        .keys_at_least(want.slot)
+        .filter(|it| roster.id(it).is_none());
+    let mut holders = Vec::from_iter(known.iter().map(|it| view.key_of(it)).chain(of_later_maps));
+    // While few have voted, they may all be liars but the proposer.
+    let first = proposer.filter(|_| !view.membership.is_blocking(&known));
+    holders.sort_by_cached_key(|peer| {
+        // The nearer the better, but by lot among those about as near, or a liar could always be asked first.
+        let distance_ms = view.peers.one_way_ms(peer) + NEAR_MS;
+        let drawn_ms = distance_ms + mix(draw ^ first_u64(&Hash(peer.0))) % distance_ms;
+        (
+            Some(*peer) != first,
+            pool.reputation().is_in_doubt(peer),
+            drawn_ms,
+        )
+    });
+    holders
 }
 
 impl Availability {
@@ -121,103 +241,63 @@ impl Availability {
             is_past,
             ..
         } = *want;
-        let delay_ms = if is_past && !in_lockstep {
-            0
-        } else {
-            FETCH_DELAY_MS
-        };
-        let first = Fetch {
-            nearby_ms: (!is_past && cx.window() > 1)
-                .then_some(cx.now.steady_ms + NEARBY_FETCH_DELAY_MS),
-            next_ms: cx.now.steady_ms + delay_ms,
-            attempts: 0,
-            lacking: missing.len(),
-        };
         let Some(open) = self.slots.get_mut(&slot) else {
             return;
         };
-        let fetch = open.fetches.entry(value).or_insert(first);
-        let (is_due, attempt) = (fetch.take_attempt(cx.now, missing.len()), fetch.attempts);
-        cx.wake_at(fetch.next_ms);
-        let is_nearby_due = missing.len() <= MAX_NEARBY_BATCHES
-            && fetch.nearby_ms.take_if(|at_ms| cx.is_due(*at_ms)).is_some();
+        // What a body lacks is usually on its way already.
+        let first_wait_ms = if is_past && !in_lockstep { 0 } else { LATE_MS };
+        let now_ms = cx.now.steady_ms;
+        let fetch = open
+            .fetches
+            .entry(value)
+            .or_insert(Fetch::new(now_ms, first_wait_ms));
+        let is_late = !is_past && now_ms >= fetch.began_ms + LATE_MS;
+        let outlined = self
+            .outlines
+            .lacking(slot, &value, is_late)
+            .filter(|_| missing.is_empty());
         open.missing.extend(&missing);
-        if is_due {
-            open.hard_to_get.extend(&missing);
-        }
-        if !is_nearby_due && !is_due {
-            return;
-        }
-        let chunks = missing.chunks(MAX_WANTED_BATCHES);
-        let mut requests = Vec::from_iter(chunks.map(|it| Message::WantBatches(it.to_vec())));
-        if missing.is_empty() {
-            let outlined = self.outlines.lacking(slot, &value, is_due);
-            requests.extend(outlined.map(Message::WantOutlined));
-            requests.push(Message::WantProposal(value));
-        }
-        if is_nearby_due {
-            let asked = neighbours(cx);
-            cx.send_to(asked, requests[0].clone());
-        }
-        if is_due {
-            self.ask_history(cx, slot, attempt);
-            let holders = self.holders(cx, want, attempt);
-            ask_holders(cx, &holders, requests, missing.len());
-        }
-    }
+        open.late.extend(missing.iter().filter(|_| is_late));
 
-    /// Asks a peer that no longer has the slot's ledger in memory. From the third attempt any peer that has applied it
-    /// will do, since one that has restarted has it only in its history too.
-    fn ask_history(&self, cx: &mut Context, sequence: u64, attempt: u64) {
-        let ahead_by = if attempt < 3 {
-            cx.windows(LAST_WINDOWS)
-        } else {
-            0
+        // A proposal counts as one batch.
+        let size = (outlined.as_ref()).map_or(missing.len().max(1), |ids| ids.count());
+        let (copies, is_oldest) = (self.budget.copies(size), slot == cx.tip() + 1);
+        let requests = || {
+            let chunks = missing.chunks(MAX_WANTED_BATCHES);
+            let batches = chunks.map(|it| Message::WantBatches(it.to_vec()));
+            let proposal = missing.is_empty().then_some(Message::WantProposal(value));
+            Vec::from_iter(
+                batches
+                    .chain(outlined.map(Message::WantOutlined))
+                    .chain(proposal),
+            )
         };
-        let ahead: Vec<PublicKey> = cx.peers.keys_at_least(sequence + ahead_by).collect();
-        if let Some(peer) = cx.rng.pick(&ahead) {
-            let request = HistoryRequest::Ledgers {
-                from: sequence,
-                count: 1,
-            };
-            cx.send(peer, Message::HistoryRequest(request));
-        }
-    }
-
-    /// Peers that should hold the body: those who voted for it, or have applied it. In case they all withhold it or
-    /// are out of reach, every third attempt goes to anyone that we hear.
-    fn holders(&self, view: &View, want: &Want, attempt: u64) -> Vec<PublicKey> {
-        let (roster, sequence, value) = (view.roster(), want.slot, &want.value);
-        let mut holders: Vec<PublicKey> = (want.holders & view.peers.linked())
-            .iter()
-            .map(|node| view.key_of(node))
-            .chain(view.peers.keys_at_least(sequence))
-            .collect();
-        // While few have voted, they may all be liars but the proposer.
-        let proposer = self.slots[&sequence]
-            .bodies
-            .get(value)
-            .map(|body| body.proposal.value.proposer)
-            .or_else(|| self.outlines.proposer_of(value));
-        let known = holders
-            .iter()
-            .filter_map(|holder| roster.id(holder))
-            .collect();
-        if let Some(proposer) = proposer.filter(|it| attempt == 1 && holders.contains(it))
-            && !view.membership.is_blocking(&known)
-        {
-            holders = vec![proposer];
-        }
-        // A voter that we hear only through a relay cannot hear us either, though its link may look up.
-        let heard = view.recently_heard();
-        holders.retain(|holder| roster.id(holder).is_none_or(|node| heard.contains(node)));
-        if holders.is_empty() || attempt.is_multiple_of(3) {
-            holders = heard.iter().map(|node| view.key_of(node)).collect();
-        }
-        if holders.is_empty() {
-            view.peers.keys_at_least(0).collect()
-        } else {
-            holders
+        // No ledger can close before the oldest slot's, so that one never waits for the budget.
+        if fetch.is_due(cx, size) && (copies > 0 || is_oldest) {
+            let proposer = open.bodies.get(&value).map(|it| it.proposal.value.proposer);
+            let holders = holders(
+                cx,
+                &self.pool,
+                want,
+                proposer.or_else(|| self.outlines.proposer_of(&value)),
+            );
+            let to = fetch.attempt(cx, holders, copies.max(1));
+            self.budget.spend(to.len() * size);
+            for message in requests() {
+                cx.emit(Effect::Send {
+                    to: to.clone(),
+                    message,
+                });
+            }
+            if is_past || is_oldest {
+                ask_history(cx, slot, fetch.attempts);
+            }
+        } else if !is_past && !fetch.has_asked_neighbours && cx.is_due(fetch.began_ms + GRACE_MS) {
+            fetch.has_asked_neighbours = true;
+            if copies > 1 {
+                self.budget.spend(copies * size);
+                cx.send_to(neighbours(cx), requests().swap_remove(0));
+            }
         }
     }
 }

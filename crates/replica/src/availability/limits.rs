@@ -2,7 +2,7 @@
 
 use trellis_ledger::MAX_MANIFEST_BATCHES;
 
-use crate::message::MAX_WANTED_BATCHES;
+use crate::backoff::Backoff;
 use crate::peers::NEAR_MS;
 
 // Proposals and their bodies.
@@ -14,20 +14,22 @@ pub(super) const OUTLINE_WINDOWS: u64 = 2;
 /// Liars that block everyone can have any value decided, whatever our clocks say. This leaves later close times room to rise.
 pub(super) const LAST_CLOSE_TIME_MS: u64 = u64::MAX / 2;
 /// A batch that goes by way of a forwarder arrives up to this long after a proposal that lists it. Then neighbours are
-/// asked for it...
-pub(super) const NEARBY_FETCH_DELAY_MS: u64 = 40;
-/// ...this many of them...
-pub(super) const NEIGHBOURS_ASKED: usize = 2;
-/// ...unless more than this many are missing, which is congestion rather than a lost message.
-pub(super) const MAX_NEARBY_BATCHES: usize = MAX_WANTED_BATCHES;
-/// What a body lacks is usually on its way already, so the first request to its voters waits this long.
-pub(super) const FETCH_DELAY_MS: u64 = 120;
-/// The backoff between further requests grows by this much each time...
-pub(super) const FETCH_BACKOFF_MS: u64 = 400;
-/// ...up to this.
-pub(super) const MAX_FETCH_BACKOFF_MS: u64 = 2_000;
-/// A request for no more batches than this goes to two peers at once.
-pub(super) const MAX_HEDGED_BATCHES: usize = 4;
+/// asked for it. A peer that is asked gets as long to answer, beyond the round trip to it.
+pub(super) const GRACE_MS: u64 = 2 * NEAR_MS;
+/// What a body still lacks after this long is late, and is asked of those who voted for it.
+pub(super) const LATE_MS: u64 = 2 * GRACE_MS + 2 * NEAR_MS;
+/// The wait for an answer doubles with each request, up to this.
+pub(super) const MAX_FETCH_WAIT_MS: u64 = 2_000;
+/// How soon we send a peer our proposal again. One that needs it sooner can ask for it.
+pub(super) const REPEAT_MS: Backoff = Backoff {
+    first: 250,
+    factor: 2,
+    most: MAX_FETCH_WAIT_MS,
+};
+/// Requests may have been in vain for this many batches before only the oldest slot may ask for more.
+pub(super) const FETCH_BUDGET: u64 = 256;
+/// It takes this many batches that come unasked to pay for one that was asked for in vain.
+pub(super) const BATCHES_PER_WASTED_REQUEST: u64 = 8;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
 /// A batch that we have held this long before a proposal came should have reached its leader too.
@@ -60,18 +62,7 @@ pub(super) const MAX_UNVERIFIED_BATCHES: usize = 64;
 pub(super) const MAX_UNVERIFIED_MS: u64 = 100;
 /// A batch of this size has forwarders of its own.
 pub(super) const LARGE_BATCH_BYTES: usize = 4 << 10;
-/// For how many windows a node that asked is sent to directly.
-pub(super) const DIRECT_WINDOWS: u64 = 32;
-/// We ask to be sent to directly after two missed batches this close together. One alone is often an author with a
-/// full uplink, which more copies would only make worse.
-pub(super) const MISSES_APART_WINDOWS: u64 = 4;
-/// Batches that were spread before the author heard our request can turn up in this many more windows.
-pub(super) const SPREAD_IN_FLIGHT_WINDOWS: u64 = 3;
 /// Peers repeat after each ledger that they leave our lane out, so a notice lapses once they have missed one.
 pub(super) const EXCLUSION_NOTICE_WINDOWS: u64 = 2;
 
-const _: () =
-    assert!(FETCH_DELAY_MS < FETCH_BACKOFF_MS && FETCH_BACKOFF_MS <= MAX_FETCH_BACKOFF_MS);
-// A lane that ignores our request is blamed before the request lapses.
-const _: () = assert!(SPREAD_IN_FLIGHT_WINDOWS < DIRECT_WINDOWS);
 const _: () = assert!(FIRM_POOL_LEDGERS <= POOL_LEDGERS);

@@ -28,6 +28,7 @@ use trellis_quorum::NodeSet;
 
 use self::bodies::SlotBodies;
 use self::exclusion::Exclusion;
+use self::fetching::Budget;
 use self::forwarding::Forwarding;
 use self::limits::MAX_UNVERIFIED_MS;
 use self::outlines::Outlines;
@@ -48,6 +49,7 @@ pub(crate) struct Availability {
     /// For each proposer, its proposals for slots that are not open yet: a window's worth at most.
     early: BTreeMap<PublicKey, BTreeMap<u64, Proposal>>,
     outlines: Outlines,
+    budget: Budget,
     /// What consensus has yet to be told.
     events: Vec<BodyEvent>,
     /// Batches from forwarders, whose signatures have yet to be checked, and when the first came.
@@ -131,8 +133,11 @@ impl Availability {
     ) -> Result<(), Halt> {
         cx.disk.keep_batch(&batch)?;
         self.survey.count(cx, &batch);
+        // A node that fails as an author would most likely fail as a forwarder too.
+        let offenders = self.pool.reputation().offenders();
+        let distrusted = offenders.filter_map(|lane| cx.roster().id(lane)).collect();
         self.spreading
-            .publish(cx, &batch, self.survey.region(), leaders);
+            .publish(cx, &batch, self.survey.region(), leaders, distrusted);
         self.pool.insert(Held {
             checked: Some(checked),
             authentic: Some(true),
@@ -159,7 +164,10 @@ impl Availability {
     /// The lanes that we leave out of our proposals, and why.
     pub fn passed_over(&self) -> impl Iterator<Item = (&PublicKey, &'static str)> {
         let why = "its lane carries bad signatures, or keeps batches from us";
-        self.pool.passed_over().map(move |lane| (lane, why))
+        self.pool
+            .reputation()
+            .passed_over()
+            .map(move |lane| (lane, why))
     }
 
     /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.

@@ -29,7 +29,7 @@ struct Unfilled {
     /// For more, we ask for the proposal, which says whose they are.
     missing: Option<ShortIds>,
     /// Those that our neighbours could not supply in time.
-    hard_to_get: Option<ShortIds>,
+    late: Option<ShortIds>,
 }
 
 impl Outlines {
@@ -68,13 +68,13 @@ impl Outlines {
     /// What to ask for, in the place of the proposal of `value`. `is_late` counts those batches against their lanes.
     pub fn lacking(&mut self, slot: u64, value: &Hash, is_late: bool) -> Option<ShortIds> {
         let unfilled = self.find(slot, value)?;
-        if is_late && unfilled.hard_to_get.is_none() {
-            unfilled.hard_to_get = unfilled.missing.clone();
+        if is_late && unfilled.late.is_none() {
+            unfilled.late = unfilled.missing.clone();
         }
         unfilled.missing.clone()
     }
 
-    /// Drops the outline of a proposal that has come whole. Returns the batches that were hard to get for it.
+    /// Drops the outline of a proposal that has come whole. Returns the batches that were late for it.
     /// A false manifest counts only from the proposer, or anyone could have us drop an honest outline.
     pub fn finish(&mut self, proposal: &Proposal, is_direct: bool) -> Vec<Hash> {
         let Proposal { value, manifest } = proposal;
@@ -83,7 +83,7 @@ impl Outlines {
         };
         let held = self.0.get_mut(&(value.sequence, value.proposer));
         let finished = held.and_then(|unfilled| unfilled.take_if(is_finished));
-        let Some(late) = finished.and_then(|unfilled| unfilled.hard_to_get) else {
+        let Some(late) = finished.and_then(|unfilled| unfilled.late) else {
             return Vec::new();
         };
         let listed = manifest.iter().map(|entry| entry.hash);
@@ -99,7 +99,7 @@ impl Unfilled {
             tried_at: 0,
             tried_under: view.roster().hash(),
             missing: None,
-            hard_to_get: None,
+            late: None,
         }
     }
 

@@ -97,7 +97,11 @@ impl Availability {
         // One that a relay brings before it is needed is as good as one from its author.
         let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
         if let Some(held) = self.pool.held_mut(&batch.hash()) {
-            held.delivered_ms = held.delivered_ms.or(delivered_ms);
+            if held.delivered_ms.is_none() && route != Route::Indirect {
+                // It was on its way after all, so our request for it was a waste.
+                self.budget.spend(1);
+                held.delivered_ms = delivered_ms;
+            }
             return Ok(());
         }
         let lane = batch.lane();
@@ -109,6 +113,7 @@ impl Availability {
             return Ok(());
         }
         cx.counters.batches_fetched += u64::from(delivered_ms.is_none());
+        self.budget.on_arrival(delivered_ms.is_none());
         if route != Route::Indirect {
             cx.relay(&lane, &lane, batch.size(), || Message::Batch(batch.clone()));
         }

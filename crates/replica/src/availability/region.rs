@@ -74,9 +74,14 @@ fn commonest_label(view: &View, own: PublicKey) -> PublicKey {
     let near = view.peers.ever_within(NEAR_MS);
     let mut regions = view.peers.by_region();
     regions.entry(own).or_default();
-    // Where nodes lie in a long chain, each near the next, one label would otherwise spread along all of it.
-    let far = view.peers.linked() - view.peers.ever_within(FARTHEST_ANCHOR_MS);
-    regions.retain(|label, _| view.roster().id(label).is_none_or(|it| !far.contains(it)));
+    // A label must be the key of a node that is near enough now. Otherwise one could spread along a chain of nodes, each
+    // near the next, and regions that had once come to share a label would keep it for good.
+    let anchors = view.peers.ever_within(FARTHEST_ANCHOR_MS) | view.membership.only_me();
+    regions.retain(|label, _| {
+        view.roster()
+            .id(label)
+            .is_some_and(|it| anchors.contains(it))
+    });
     let votes = |(label, nodes): (PublicKey, NodeSet)| {
         (
             (nodes & near).len() + usize::from(label == own),

@@ -6,14 +6,12 @@
 //!
 //! A node cannot tell its forwarder's fault from the author's, so before it blames a lane it asks to be sent to directly.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use trellis_ledger::{Batch, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::limits::{
-    DIRECT_WINDOWS, DUTY_MS, LARGE_BATCH_BYTES, MISSES_APART_WINDOWS, SPREAD_IN_FLIGHT_WINDOWS,
-};
+use super::limits::{DUTY_MS, LARGE_BATCH_BYTES};
 use crate::context::{Context, View};
 use crate::peers::NEAR_MS;
 use crate::rng::{first_u64, mix};
@@ -23,10 +21,6 @@ use crate::{Message, Region};
 pub(super) struct Spreading {
     /// Nodes that want our batches directly, and up to which ledger.
     direct_until: BTreeMap<PublicKey, u64>,
-    /// Lanes that we want directly, and the ledger at which we first said so.
-    asked_since: BTreeMap<PublicKey, u64>,
-    /// The last ledger in which each lane had a batch that we had to ask for.
-    last_missed: BTreeMap<PublicKey, u64>,
 }
 
 /// With groups of the square root of the network's size, authors and forwarders send about as many copies of a batch.
@@ -77,13 +71,21 @@ fn choose_forwarder(view: &View, fit: NodeSet, draw: u64) -> Option<NodeId> {
 
 impl Spreading {
     /// Sends out a batch of our own lane. The coming `leaders` get it directly, so no forwarder can keep it out of a
-    /// proposal. `own` is our region, if we have announced one.
-    pub fn publish(&self, cx: &mut Context, batch: &Batch, own: Option<Region>, leaders: NodeSet) {
+    /// proposal. `own` is our region, if we have announced one. The `distrusted` forward nothing for us.
+    pub fn publish(
+        &self,
+        cx: &mut Context,
+        batch: &Batch,
+        own: Option<Region>,
+        leaders: NodeSet,
+        distrusted: NodeSet,
+    ) {
         let mut unserved = cx.peers.linked();
         let mut spread = Vec::new();
         if let Some(own) = own {
             let direct = leaders | self.asking(cx) | cx.membership.only_me();
-            let fit = cx.present() & cx.recently_heard() & cx.peers.willing_to_forward();
+            let fit =
+                (cx.present() & cx.recently_heard() & cx.peers.willing_to_forward()) - distrusted;
             let draw = draw_for(cx, own, batch);
             for group in groups(cx, own) {
                 if let Some(forwarder) = choose_forwarder(cx, group & fit, draw)
@@ -113,48 +115,7 @@ impl Spreading {
 
     pub fn send_directly_to(&mut self, view: &View, node: PublicKey, until: u64) {
         if view.roster().id(&node).is_some() {
-            self.direct_until.insert(
-                node,
-                until.min(view.tip() + view.windows(2 * DIRECT_WINDOWS)),
-            );
+            self.direct_until.insert(node, until);
         }
-    }
-
-    /// `lanes` had a batch proposed in the tip's slot that we had to ask for. Returns those where no forwarder can be
-    /// to blame. Where one could be, this asks the author to go around it.
-    pub fn find_withholders(
-        &mut self,
-        cx: &mut Context,
-        mut lanes: BTreeSet<PublicKey>,
-    ) -> BTreeSet<PublicKey> {
-        let tip = cx.tip();
-        self.direct_until.retain(|_, until| *until > tip);
-        self.asked_since
-            .retain(|_, since| *since + cx.windows(DIRECT_WINDOWS) > tip);
-        self.last_missed
-            .retain(|_, last| *last + cx.windows(MISSES_APART_WINDOWS) >= tip);
-        lanes.retain(|lane| cx.peers.is_linked(lane));
-        if cx.spreads() {
-            lanes.retain(|lane| self.ask_for_direct(cx, *lane));
-        }
-        lanes
-    }
-
-    /// Returns whether `lane` has had the time to do as we asked.
-    fn ask_for_direct(&mut self, cx: &mut Context, lane: PublicKey) -> bool {
-        let tip = cx.tip();
-        let is_again = self.last_missed.insert(lane, tip).is_some();
-        if !is_again && !self.asked_since.contains_key(&lane) {
-            return false;
-        }
-        let since = *self.asked_since.entry(lane).or_insert(tip);
-        // Said at every miss, since the author may have restarted.
-        cx.send(
-            lane,
-            Message::WantDirect {
-                until: since + cx.windows(DIRECT_WINDOWS),
-            },
-        );
-        tip > since + cx.windows(SPREAD_IN_FLIGHT_WINDOWS)
     }
 }

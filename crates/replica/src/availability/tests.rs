@@ -2,9 +2,9 @@ use trellis_ledger::{Batch, Hash, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
-use super::limits::FETCH_DELAY_MS;
+use super::limits::LATE_MS;
 use crate::bodies::{BodyEvent, Want};
-use crate::test_node::{PEERS, TestNode, key, secret};
+use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
 use crate::{Message, Outline};
 
 /// Availability at the genesis.
@@ -69,7 +69,7 @@ fn a_missing_batch_is_fetched_and_its_body_is_not_available_until_it_will_be_on_
     let value = proposal.value.hash();
     it.hear(PEERS[0], Message::Proposal(proposal));
     assert!(!it.want(value));
-    it.node.wait(FETCH_DELAY_MS);
+    it.node.wait(LATE_MS);
     assert!(!it.want(value));
     let request = Message::WantBatches(vec![batch.hash()]);
     assert!(it.node.sent().iter().any(|sent| sent.message == request));
@@ -77,6 +77,33 @@ fn a_missing_batch_is_fetched_and_its_body_is_not_available_until_it_will_be_on_
     it.hear(PEERS[2], Message::Batch(batch));
     assert!(it.want(value));
     assert!(it.node.cx().disk.will_sync());
+}
+
+/// When links are full, everything that every slot lists looks lost.
+#[test]
+fn requests_that_go_unanswered_back_off_and_soon_only_the_oldest_slot_makes_any() {
+    let mut it = Holder::new();
+    let value_in = |slot| Hash([slot as u8; 32]);
+    let mut requests_in_ten_seconds = || {
+        for _ in 0..1_000 {
+            it.node.wait(10);
+            let cx = &mut it.node.cx();
+            let wants = (1..=WINDOW).map(|slot| Want {
+                slot,
+                value: value_in(slot),
+                holders: cx.peers.linked(),
+                is_past: false,
+            });
+            let wants = Vec::from_iter(wants);
+            it.availability.gather(cx, &wants, false).unwrap();
+        }
+        Vec::from_iter(it.node.sent().into_iter().map(|sent| sent.message))
+    };
+    let mut requests = Vec::new();
+    for _ in 0..20 {
+        requests = requests_in_ten_seconds();
+    }
+    assert_eq!(requests, vec![Message::WantProposal(value_in(1)); 5]);
 }
 
 /// The batches that an outline lacks get past every budget.

@@ -10,7 +10,7 @@ use trellis_ledger::PublicKey;
 
 use self::limits::{REPORT_INTERVAL_MS, REPORT_LIFETIME_MS, TOLERANCE_MS};
 use crate::context::{Context, View};
-use crate::{Message, Now, WrongClock};
+use crate::{Now, WrongClock};
 
 #[derive(Default)]
 pub(crate) struct ClockMonitor {
@@ -28,7 +28,7 @@ impl ClockMonitor {
         if is_due {
             self.next_report_ms = now.steady_ms + REPORT_INTERVAL_MS;
             self.reports.retain(|_, report| is_fresh(report, now));
-            cx.broadcast(Message::Ping(now.wall_ms));
+            cx.broadcast(cx.ping());
         }
         is_due
     }

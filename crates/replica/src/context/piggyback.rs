@@ -101,7 +101,7 @@ mod tests {
         piggyback.note_sent(nodes(&[1, 2]), &Message::Handoff(Vec::new()));
         assert_eq!(piggyback.release(10), []);
 
-        piggyback.note_sent(nodes(&[1, 3]), &Message::Ping(0));
+        piggyback.note_sent(nodes(&[1, 3]), &Message::Ping(Default::default()));
         assert_eq!(piggyback.release(20), [(nodes(&[1]), Message::Due(7))]);
         assert_eq!(piggyback.next_deadline(), Some(100));
         assert_eq!(piggyback.release(100), [(nodes(&[2]), Message::Due(7))]);

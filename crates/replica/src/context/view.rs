@@ -9,7 +9,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::limits::UNHEARD_MS;
 use crate::chain::{Chain, Membership};
 use crate::peers::Peers;
-use crate::{Config, Now};
+use crate::{Config, Message, Now, Ping};
 
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
@@ -68,6 +68,15 @@ impl<'a> View<'a> {
     /// Whether batches go by way of forwarders, and proposals as outlines. A small network would gain nothing by that.
     pub fn spreads(&self) -> bool {
         self.roster().node_count() >= self.config.tuning.spread_from_nodes
+    }
+
+    pub fn ping(&self) -> Message {
+        Message::Ping(Ping::new(&self.config.seed, self.now.wall_ms))
+    }
+
+    /// Whether a ping that has come back in a pong is one that we sent.
+    pub fn has_sent(&self, ping: &Ping) -> bool {
+        *ping == Ping::new(&self.config.seed, ping.sent_ms)
     }
 
     pub fn key_of(&self, node: NodeId) -> PublicKey {

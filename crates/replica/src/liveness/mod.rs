@@ -23,8 +23,8 @@ use self::limits::{
     MAX_STALLED_MS, PING_INTERVAL_MS, POLL_TIMEOUT_MS, PROBE_BACKOFF_MS, PROBE_TIMEOUT_MS,
     STALLED_MS,
 };
+use crate::Now;
 use crate::context::{Context, OVERDUE_MS, View};
-use crate::{Message, Now};
 
 /// What the other components know that bears on a poll.
 #[derive(Clone, Copy)]
@@ -244,7 +244,7 @@ impl Liveness {
         for node in nodes.iter() {
             self.unanswered.entry(cx.key_of(node)).or_insert(now_ms);
         }
-        cx.send_to(nodes, Message::Ping(cx.now.wall_ms));
+        cx.send_to(nodes, cx.ping());
         self.pinged_ms = now_ms;
         cx.wake_at(cx.now.steady_ms + PING_INTERVAL_MS);
     }

@@ -34,7 +34,7 @@ impl Replica {
         self.consensus.reconsider_leaders();
         let cx = &mut self.shared.context();
         self.seals.send_tip(cx, peer, self.consensus.leads_from());
-        cx.send(peer, Message::Ping(cx.now.wall_ms));
+        cx.send(peer, cx.ping());
         cx.send(peer, Message::CanRun(cx.config.newest_protocol));
         self.recovery.on_link_up(cx, self.consensus.journal(), peer);
         self.availability
@@ -129,25 +129,18 @@ impl Replica {
 
             Message::CanRun(protocol) => self.shared.peers_mut().can_run(&from, protocol),
             Message::Place(place) => consensus.on_place(cx, from, place),
-            Message::Ping(sent_ms) => {
-                self.clock_monitor.on_report(cx, from, sent_ms);
-                cx.send(
-                    from,
-                    Message::Pong {
-                        sent_ms,
-                        answered_ms: cx.now.wall_ms,
-                    },
-                );
+            Message::Ping(ping) => {
+                self.clock_monitor.on_report(cx, from, ping.sent_ms);
+                let answered_ms = cx.now.wall_ms;
+                cx.send(from, Message::Pong { ping, answered_ms });
             }
-            Message::Pong {
-                sent_ms,
-                answered_ms,
-            } => {
+            Message::Pong { ping, .. } if !cx.has_sent(&ping) => {}
+            Message::Pong { ping, answered_ms } => {
                 let now = cx.now;
                 self.liveness.on_pong(now, &from);
                 self.shared
                     .peers_mut()
-                    .measured(now, &from, sent_ms, answered_ms);
+                    .measured(now, &from, ping.sent_ms, answered_ms);
             }
 
             Message::RecoveryRequest {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use trellis_ledger::PublicKey;
-use trellis_replica::{HistoryRequest, Message, Position};
+use trellis_replica::{HistoryRequest, Message, Ping, Position};
 
 use super::swap::exchanged;
 use super::voice::remember;
@@ -53,7 +53,10 @@ impl Liar for Flooder {
                 Message::WantBatches(vec![made_up]),
                 Message::WantSeals(u64::MAX),
                 Message::Pong {
-                    sent_ms: u64::MAX,
+                    ping: Ping {
+                        sent_ms: u64::MAX,
+                        tag: [0; 8],
+                    },
                     answered_ms: far,
                 },
                 Message::Due(said.slot.saturating_add(1)),

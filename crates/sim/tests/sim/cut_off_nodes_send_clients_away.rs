@@ -35,8 +35,22 @@ fn pay(world: &mut World, machine: usize) -> Payment {
 
 /// Makes three payments at `machine`, one after another. None may be put off.
 fn assert_serves(world: &mut World, machine: usize) -> Result<(), Broken> {
+    assert_serves_beside(world, machine, &[])
+}
+
+/// The same while it may still hold `pending` payments, whose inputs it would rightly refuse to spend again.
+fn assert_serves_beside(
+    world: &mut World,
+    machine: usize,
+    pending: &[Payment],
+) -> Result<(), Broken> {
+    let taken = Vec::from_iter(pending.iter().flat_map(|it| it.view().inputs()));
     for _ in 0..3 {
-        let payment = pay(world, machine);
+        let mut payment = world.sound_payment();
+        while payment.view().inputs().any(|input| taken.contains(&input)) {
+            payment = world.sound_payment();
+        }
+        world.submit(machine, payment.clone());
         let answer = |world: &World| {
             world
                 .last_answer(machine, &payment)
@@ -85,7 +99,7 @@ fn a_firm_that_is_cut_off_or_unheard_says_so_before_the_next_ledger_and_serves_a
             assert_eq!(world.last_answer(machine, &late), STALLED);
             world.end(cut);
             world.close_ledgers(3)?;
-            assert_serves(world, machine)
+            assert_serves_beside(world, machine, &[waiting])
         });
     }
 }

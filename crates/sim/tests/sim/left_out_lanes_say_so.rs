@@ -55,7 +55,12 @@ fn send_bad_signature(world: &mut World, number: u64) {
 fn pay(world: &mut World, machine: usize) -> Result<Payment, Broken> {
     let payment = world.sound_payment();
     world.submit(machine, payment.clone());
-    world.run_for(10).map(|()| payment)
+    world.run_for(10)?;
+    // Now and then the turn before it has so many files to sync that it is still going on.
+    world.wait_for("a turn", |world| {
+        world.last_answer(machine, &payment).is_some()
+    })?;
+    Ok(payment)
 }
 
 fn first_answer(world: &mut World, machine: usize) -> Result<Option<Answer>, Broken> {

@@ -52,7 +52,7 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
             };
             // All of it is taken in at one instant, so that no credit is earned in between.
             let pause = world.begin(Fault::Pause(0));
-            (0..pings).for_each(|_| world.forge(1, &[0], Message::Ping(0)));
+            (0..pings).for_each(|_| world.forge(1, &[0], Message::Ping(Default::default())));
             world.run_for(50)?;
             world.forge(
                 1,

@@ -18,12 +18,16 @@ fn a_change_in_the_middle_of_a_send_does_not_freeze_the_node() {
         Arc::new(Weather::new(&network, Hash::default(), test_key("m01-1"), true).unwrap());
     let (peer, (done, delays)) = (test_key("m02-1").public(), mpsc::channel());
     thread::spawn(move || {
-        weather.outgoing(vec![peer], Message::Ping(0), &mut |_, _| {
-            let changing = weather.clone();
-            thread::spawn(move || changing.set(Conditions::default()));
-            thread::sleep(Duration::from_millis(100));
-            done.send(weather.delay(&peer)).unwrap();
-        });
+        weather.outgoing(
+            vec![peer],
+            Message::Ping(Default::default()),
+            &mut |_, _| {
+                let changing = weather.clone();
+                thread::spawn(move || changing.set(Conditions::default()));
+                thread::sleep(Duration::from_millis(100));
+                done.send(weather.delay(&peer)).unwrap();
+            },
+        );
     });
     assert_eq!(
         delays.recv_timeout(Duration::from_secs(20)),

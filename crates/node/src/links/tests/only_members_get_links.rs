@@ -11,9 +11,12 @@ use crate::links::handshake::{Handshaker, LinkError};
 #[test]
 fn a_message_comes_with_the_key_that_its_link_proved() {
     let (mut one, mut two) = linked_pair();
-    one.send(&two, Message::Ping(1));
+    one.send(&two, Message::Ping(Default::default()));
     two.send(&one, Message::Handoff(Vec::new()));
-    assert_eq!(two.next_message(), (one.key, Message::Ping(1)));
+    assert_eq!(
+        two.next_message(),
+        (one.key, Message::Ping(Default::default()))
+    );
     assert_eq!(one.next_message(), (two.key, Message::Handoff(Vec::new())));
 }
 
@@ -59,7 +62,7 @@ fn a_key_that_has_just_left_the_map_is_still_heard() {
     let began = Instant::now();
     one.links.follow(roster(&[(1, NOWHERE)]));
     std::thread::sleep(Duration::from_millis(200));
-    two.send(&one, Message::Ping(1));
+    two.send(&one, Message::Ping(Default::default()));
     let heard = one.until(|input| Some(matches!(input, Input::Message { .. })));
     assert!(heard || began.elapsed() > Duration::from_secs(5));
 }
@@ -73,8 +76,11 @@ fn a_node_with_no_map_gets_a_link_through_a_seed_and_keeps_it_under_an_old_map()
     seed.until_linked(newcomer.key);
 
     newcomer.links.follow(roster(&[(3, NOWHERE)]));
-    newcomer.send(&seed, Message::Ping(1));
-    assert_eq!(seed.next_message(), (newcomer.key, Message::Ping(1)));
+    newcomer.send(&seed, Message::Ping(Default::default()));
+    assert_eq!(
+        seed.next_message(),
+        (newcomer.key, Message::Ping(Default::default()))
+    );
 }
 
 #[test]
@@ -130,7 +136,7 @@ fn a_seed_that_was_retired_and_put_back_can_be_asked_for_the_ledgers_that_say_so
     let began = Instant::now();
     loop {
         node.send(&seed, Message::LeavingOut);
-        node.send(&seed, Message::Ping(1));
+        node.send(&seed, Message::Ping(Default::default()));
         if seed.next_message().1 == Message::LeavingOut {
             break;
         }
@@ -152,6 +158,9 @@ fn a_seed_outside_the_map_is_asked_and_never_told() {
             batches: Vec::new(),
         },
     );
-    node.send(&seed, Message::Ping(1));
-    assert_eq!(seed.next_message(), (node.key, Message::Ping(1)));
+    node.send(&seed, Message::Ping(Default::default()));
+    assert_eq!(
+        seed.next_message(),
+        (node.key, Message::Ping(Default::default()))
+    );
 }

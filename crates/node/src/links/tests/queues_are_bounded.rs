@@ -79,7 +79,7 @@ async fn a_full_outbox_drops_all_but_the_newest_own_statement() {
 #[test]
 fn a_flood_takes_a_bounded_part_of_each_turn_and_leaves_other_channels_open() {
     let (one, two) = linked_pair();
-    (0..1_000).for_each(|number| one.send(&two, Message::Ping(number)));
+    (0..1_000).for_each(|number| one.send(&two, Message::WantSeal(number)));
     one.send(&two, Message::Handoff(Vec::new()));
     // The entries are held and never handled, as by a replica that is stuck.
     let (deadline, mut held) = (Instant::now() + Duration::from_secs(60), Vec::new());

@@ -12,6 +12,7 @@ use trellis_ledger::{Batch, BatchRef, Checked, Hash, Ledger, PublicKey, State, c
 use self::limits::MIN_WEIGHT_BYTES;
 use self::reputation::LaneReputation;
 use crate::LOOSE_BATCH_WINDOWS;
+use crate::context::Context;
 
 /// What a batch counts as in budgets and shares.
 fn weight(batch: &Batch) -> u64 {
@@ -166,7 +167,7 @@ impl Pool {
         let waiting = self.held.values().filter(move |held| {
             held.kept_at >= new_since
                 && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms)
-                && !self.reputation.has_strikes(&held.batch.lane())
+                && !self.reputation.is_in_doubt(&held.batch.lane())
                 && held.is_current(state)
         });
         waiting.map(|held| &held.batch)
@@ -286,26 +287,18 @@ impl Pool {
         }
     }
 
-    /// The lanes of those `listed` batches that came only because we asked for them.
-    pub fn undelivered_lanes<'a>(
-        &self,
-        listed: impl Iterator<Item = &'a Hash>,
-    ) -> BTreeSet<PublicKey> {
-        let held = listed.filter_map(|hash| self.held.get(hash));
-        let undelivered = held.filter(|held| held.delivered_ms.is_none());
-        undelivered.map(|held| held.batch.lane()).collect()
+    pub fn reputation(&self) -> &LaneReputation {
+        &self.reputation
     }
 
-    /// Updates the lanes' reputations after a ledger.
-    pub fn judge_lanes(&mut self, state: &State, withholders: BTreeSet<PublicKey>) {
-        self.reputation.strike(withholders);
-        if state.tip().sequence.is_multiple_of(state.window()) {
-            self.reputation.end_window();
-        }
-    }
-
-    /// The lanes that we leave out of our proposals.
-    pub fn passed_over(&self) -> impl Iterator<Item = &PublicKey> {
-        self.reputation.passed_over()
+    /// Updates the lanes' reputations after a ledger, whose slot the `late` batches held up.
+    pub fn judge_lanes(&mut self, cx: &mut Context, late: &BTreeSet<Hash>) {
+        let lanes = late
+            .iter()
+            .filter_map(|hash| self.get(hash))
+            .map(Batch::lane);
+        // A lane cannot be expected to reach us without a link.
+        let lanes = lanes.filter(|lane| cx.peers.is_linked(lane)).collect();
+        self.reputation.judge(cx, lanes);
     }
 }

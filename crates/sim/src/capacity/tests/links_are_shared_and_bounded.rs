@@ -31,7 +31,10 @@ fn a_short_write_does_not_wait_for_another_connections_long_one() {
 #[test]
 fn a_peer_that_does_not_read_loses_only_what_the_queues_cannot_hold() {
     let mut connections = Connections::new(2);
-    let parcel = Rc::new(Parcel::new(Message::Ping(7).into(), &PublicKey::default()));
+    let parcel = Rc::new(Parcel::new(
+        Message::Ping(Default::default()).into(),
+        &PublicKey::default(),
+    ));
     let sends = std::iter::repeat_with(|| connections.send(route(1), parcel.clone()));
     let taken = sends.take(1 << 20).take_while(|fits| *fits).count();
     assert_eq!((taken as u64 * parcel.wire_bytes) >> 10, 256 + 1_024);
