@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Header, MAX_WINDOW, PublicKey, Seal};
 use trellis_scp::Saved;
 
-use crate::{Envelope, Evidence, Halt};
+use crate::{Envelope, Evidence};
 
 /// The newest statement that this node signed in a slot, and what SCP needs to go on from it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,21 +22,6 @@ pub struct Fork {
     /// It has the sequence of `ours`, or the next one and another parent.
     pub theirs: Header,
     pub seals: Vec<Seal>,
-}
-
-impl Fork {
-    pub(crate) fn halt(&self) -> Halt {
-        let Fork { ours, theirs, .. } = self;
-        Halt::Forked {
-            sequence: ours.sequence,
-            ours: ours.hash(),
-            theirs: if theirs.sequence == ours.sequence {
-                theirs.hash()
-            } else {
-                theirs.parent
-            },
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

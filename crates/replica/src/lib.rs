@@ -60,19 +60,23 @@ mod answer;
 mod config;
 mod envelope;
 mod evidence;
+mod halt;
 mod io;
 mod journal;
 mod message;
+mod now;
 mod outline;
 mod recovery_response;
 mod status;
 mod storage;
 
 // Work that runs apart from the replica.
+mod fetched;
 mod funding;
 mod history;
 mod joining;
 mod map_history;
+mod safety_check;
 
 #[cfg(test)]
 mod test_node;
@@ -83,20 +87,23 @@ pub use chain::{OutputState, is_read_at_start};
 pub use config::{Config, Tuning};
 pub use envelope::{Envelope, Position};
 pub use evidence::Evidence;
+pub use fetched::Fetched;
 pub use funding::mark_funded;
-pub use governance::{CheckTier, EditNotTaken, SafetyCheck, SafetyResult};
+pub use governance::EditNotTaken;
+pub use halt::Halt;
 pub use history::{HistoryReply, HistoryRequest, serve};
-pub use io::{Effect, Halt, Input, Now};
+pub use io::{Effect, Input};
 pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Vote};
 pub use map_history::MapHistory;
 pub use message::{
     Channel, Message, OverloadReport, Ping, Place, Region, SnapshotOffer, Undecodable, WIRE_VERSION,
 };
+pub use now::Now;
 pub use outline::{Outline, ShortIds};
-pub use recovery::Fetched;
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
+pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
 pub use status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
 };

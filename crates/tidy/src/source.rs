@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use syn::visit::{self, Visit};
-use syn::{Attribute, Item, ItemMod, UseTree, Visibility};
+use syn::{Attribute, Expr, ExprLit, Item, ItemMod, Lit, UseTree, Visibility};
 
 /// From the crate's root, which is the empty path.
 pub(crate) type ModulePath = Vec<String>;
@@ -69,9 +69,11 @@ impl Crate {
 
     fn add_child(&mut self, parent: &[String], child: &ItemMod, folder: &Path) {
         let name = child.ident.to_string();
+        let elsewhere = path_of(&child.attrs).map(|path| folder.join(path));
         let (flat, folder) = (folder.join(format!("{name}.rs")), folder.join(&name));
         let items = match &child.content {
             Some((_, items)) => items,
+            None if let Some(file) = elsewhere => &parse(&file),
             None if flat.exists() => &parse(&flat),
             None => &parse(&folder.join("mod.rs")),
         };
@@ -172,6 +174,18 @@ fn is_for_tests(attributes: &[Attribute]) -> bool {
         let list = attribute.meta.require_list();
         list.is_ok_and(|list| list.path.is_ident("cfg") && list.tokens.to_string() == "test")
     })
+}
+
+/// The file that a `#[path]` attribute names.
+fn path_of(attributes: &[Attribute]) -> Option<String> {
+    let attribute = attributes.iter().find(|it| it.path().is_ident("path"))?;
+    match &attribute.meta.require_name_value().ok()?.value {
+        Expr::Lit(ExprLit {
+            lit: Lit::Str(path),
+            ..
+        }) => Some(path.value()),
+        _ => None,
+    }
 }
 
 fn name_of(item: &Item) -> Option<String> {

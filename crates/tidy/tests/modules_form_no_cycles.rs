@@ -1,41 +1,42 @@
 //! A reader can understand each module from those below it alone.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
 use trellis_tidy::module_cycles;
 
-/// The others still have cycles. Add each once it has none.
-const CRATES: &[&str] = &[
-    "quorum", "client", "store", "net", "node", "gateway", "tidy",
-];
+/// These still have cycles. Any other crate, and any new one, may have none.
+const TANGLED: [&str; 4] = ["cli", "lab", "ledger", "scp"];
+
+/// Each of the simulator's liars uses the trait in the module that lists them all. Each of the replica's components is one
+/// struct, whose methods are spread over the files of its folder.
+fn is_by_design(name: &str, cycle: &str) -> bool {
+    let folders = BTreeSet::from_iter(cycle.split(" -> ").map(|it| it.split("::").nth(1)));
+    folders.len() == 1 && (name == "replica" || name == "sim" && folders.contains(&Some("liars")))
+}
 
 #[test]
-fn in_these_crates() {
+fn in_any_other_crate() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let mut found = String::new();
-    for name in CRATES {
-        for cycle in module_cycles(&crates.join(name).join("src/lib.rs")) {
-            found += &format!("{name}: {cycle}\n");
+    for entry in fs::read_dir(crates).unwrap() {
+        let folder = entry.unwrap().path();
+        if TANGLED.iter().any(|name| folder.ends_with(name)) {
+            continue;
+        }
+        let roots = ["src/lib.rs", "src/main.rs"].map(|root| folder.join(root));
+        for root in roots.iter().filter(|root| root.exists()) {
+            let name = folder.file_name().unwrap().to_string_lossy();
+            for cycle in module_cycles(root)
+                .iter()
+                .filter(|it| !is_by_design(&name, it))
+            {
+                found += &format!("{name}: {cycle}\n");
+            }
         }
     }
     assert!(found.is_empty(), "modules that use each other:\n{found}");
-}
-
-/// Each liar uses the trait in the module that lists them all.
-#[test]
-fn in_the_simulator_apart_from_among_its_liars() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sim/src/lib.rs");
-    let mut cycles = module_cycles(&root);
-    cycles.retain(|cycle| {
-        !cycle
-            .split(" -> ")
-            .all(|module| module.starts_with("crate::liars"))
-    });
-    assert!(
-        cycles.is_empty(),
-        "modules that use each other: {cycles:#?}"
-    );
 }
 
 fn cycles_in(source: &str) -> Vec<String> {

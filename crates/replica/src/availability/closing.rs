@@ -45,6 +45,7 @@ impl Availability {
         // lossy costs a moment, while leaving it out would cost its clients seconds.
         let late = &self.slots[&ledger.header.sequence].late;
         self.pool.judge_lanes(cx, late);
+        self.tell_lanes_left_out(cx);
         has_left_out_much
     }
 

@@ -27,7 +27,7 @@ impl Exclusion {
 }
 
 impl Availability {
-    pub fn tell_lanes_left_out(&self, cx: &mut Context) {
+    pub(super) fn tell_lanes_left_out(&self, cx: &mut Context) {
         let to: Vec<PublicKey> = self.pool.reputation().passed_over().copied().collect();
         if cx.membership.is_validator() && !to.is_empty() {
             cx.emit(Effect::Send {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use trellis_ledger::{Batch, Hash, Ledger, PublicKey, Value};
+use trellis_ledger::{Batch, Hash, PublicKey, Value};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
@@ -204,11 +204,6 @@ impl Availability {
         self.slots
             .get(&value.sequence)
             .is_some_and(|open| open.fetches.contains_key(&value.hash()))
-    }
-
-    /// Whether a ledger from a peer's history has a sound body that we are asking for.
-    pub fn is_fetching_body_of(&self, ledger: &Ledger) -> bool {
-        self.is_fetching(&ledger.proposal.value) && ledger.check_body().is_ok()
     }
 
     /// Whether a wanted proposal lists this batch and we lack it. Such a batch gets past every budget of the pool.

@@ -23,7 +23,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::{Batch, Checked, Hash, Proposal, PublicKey};
+use trellis_ledger::{Batch, Checked, Hash, Ledger, Proposal, PublicKey};
 use trellis_quorum::NodeSet;
 
 use self::bodies::SlotBodies;
@@ -37,7 +37,7 @@ use self::region::Survey;
 use self::spreading::Spreading;
 use crate::bodies::BodyEvent;
 use crate::context::{Context, View};
-use crate::{Effect, Halt, Message};
+use crate::{Effect, Halt, HistoryReply, Message};
 
 pub(crate) use closing::Decided;
 
@@ -104,6 +104,14 @@ impl Availability {
             Message::WantProposal(value) => self.serve_proposal(cx, from, &value),
             Message::WantBatches(hashes) => self.serve_batches(cx, from, &hashes),
             Message::WantOutlined(ids) => self.serve_outlined(cx, from, &ids),
+            Message::HistoryReply(reply) => {
+                if let Some(ledger) = single_ledger(&reply)
+                    && self.is_fetching(&ledger.proposal.value)
+                    && ledger.check_body().is_ok()
+                {
+                    self.take_body(cx, &from, ledger)?;
+                }
+            }
             Message::WantDirect { until } => self.spreading.send_directly_to(cx, from, until),
             _ => {}
         }
@@ -115,6 +123,9 @@ impl Availability {
         match message {
             Message::Proposal(proposal) => self.is_fetching(&proposal.value),
             Message::Batch(batch) => self.is_missing(batch),
+            Message::HistoryReply(reply) => {
+                single_ledger(reply).is_some_and(|it| self.is_fetching(&it.proposal.value))
+            }
             _ => false,
         }
     }
@@ -203,5 +214,13 @@ impl Availability {
 
     pub fn on_link_down(&mut self, peer: &PublicKey) {
         self.exclusion.forget(peer);
+    }
+}
+
+/// We ask history for one ledger at a time. Longer replies are for catching up.
+fn single_ledger(reply: &HistoryReply) -> Option<&Ledger> {
+    match reply {
+        HistoryReply::Ledgers(ledgers) if ledgers.len() == 1 => ledgers.first(),
+        _ => None,
     }
 }

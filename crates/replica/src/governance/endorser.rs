@@ -9,7 +9,7 @@ use trellis_ledger::trust::{Governance, Motion, Notice, Presence, Refusal, Stage
 use trellis_ledger::{Hash, MAX_NOTICES, PublicKey, State};
 
 use super::limits::{FIRST_CHECK_MS, MAX_CHECKS, RESEND_WINDOWS};
-use super::{CheckTier, SafetyCheck, SafetyResult};
+use crate::{CheckTier, SafetyCheck, SafetyResult};
 
 #[derive(Default)]
 pub(super) struct Endorser {

@@ -3,7 +3,6 @@
 mod edit_queue;
 mod endorser;
 mod limits;
-mod safety_check;
 #[cfg(test)]
 mod tests;
 
@@ -16,8 +15,8 @@ use self::limits::RESEND_WINDOWS;
 use crate::context::{Context, View};
 use crate::{Effect, Message};
 
+use crate::SafetyResult;
 pub use edit_queue::EditNotTaken;
-pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
 
 #[derive(Default)]
 pub(crate) struct Governance {
@@ -34,6 +33,15 @@ impl Governance {
     pub fn wants_ledgers(&self) -> bool {
         !self.queue.is_empty()
     }
+
+    /// The notices that should go out now, in groups that each fit a batch: each edit alone, and our endorsements.
+    pub fn step(&mut self, cx: &mut Context) -> Vec<Vec<Notice>> {
+        let edits = self.edits_to_send(cx).into_iter();
+        let mut groups = Vec::from_iter(edits.map(|it| vec![Notice::Edit(Box::new(it))]));
+        groups.extend(Some(self.review_pending(cx)).filter(|it| !it.is_empty()));
+        groups
+    }
+
     pub fn submit(&mut self, view: &View, signed: SignedEdit) -> Result<(), EditNotTaken> {
         if !view.config.restarts.allow(&signed.edit) {
             return Err(EditNotTaken::Restart);
@@ -42,7 +50,7 @@ impl Governance {
     }
 
     /// The submitted edits that should go into a batch now.
-    pub fn edits_to_send(&mut self, view: &View) -> Vec<SignedEdit> {
+    fn edits_to_send(&mut self, view: &View) -> Vec<SignedEdit> {
         if let Some(restart) = &view.membership.restart
             && self.offered_restart_under.replace(view.roster().hash())
                 != Some(view.roster().hash())
@@ -55,7 +63,7 @@ impl Governance {
 
     /// Starts safety checks of the ledger's pending edits, and returns the endorsements that should go into a batch now.
     /// Watchers check too, so that they can show why an edit is refused.
-    pub fn review_pending(&mut self, cx: &mut Context) -> Vec<Notice> {
+    fn review_pending(&mut self, cx: &mut Context) -> Vec<Notice> {
         if cx.state.governance().pending().is_empty() || cx.is_behind_by(RESEND_WINDOWS) {
             return Vec::new();
         }

@@ -1,9 +1,9 @@
 use trellis_ledger::trust::{Change, Edit, NamedQuorumSet, Notice, SignedEdit};
 
 use super::limits::RESEND_WINDOWS;
-use super::{CheckTier, EditNotTaken, Governance, SafetyCheck};
-use crate::Effect;
+use super::{EditNotTaken, Governance};
 use crate::test_node::{LIFETIME_MS, ME, TestNode, WINDOW, secret};
+use crate::{CheckTier, Effect, SafetyCheck};
 
 /// Firm `a` asks to need this many of these firms.
 fn edit(node: &TestNode, need: u32, firms: &[&str]) -> Edit {

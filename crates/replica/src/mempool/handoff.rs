@@ -90,7 +90,7 @@ impl Mempool {
     }
 
     /// Sends all queued payments to the packer.
-    pub fn hand_off(&mut self, cx: &mut Context, is_stalled: bool) {
+    pub(super) fn hand_off(&mut self, cx: &mut Context, is_stalled: bool) {
         let Some(packer) = self.packer(cx).filter(|_| !is_stalled) else {
             return self.do_without_packer(cx);
         };

@@ -24,7 +24,6 @@ use crate::context::{Context, View};
 use crate::{Answer, Halt, TryLater};
 
 pub(crate) use own_lane::Cut;
-pub(crate) use settling::Settlement;
 
 #[derive(Default)]
 pub(crate) struct Mempool {

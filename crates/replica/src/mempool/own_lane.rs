@@ -3,7 +3,7 @@
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
 //! proposal waits for the next. So a lane cuts just in time to reach each leader.
 
-use trellis_ledger::trust::{Notice, SignedEdit};
+use trellis_ledger::trust::Notice;
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
@@ -80,9 +80,24 @@ impl Lane {
 }
 
 impl Mempool {
-    /// Whether the queued payments should go out now: from a validator by [`Mempool::cut`], and from a watcher by
-    /// [`Mempool::hand_off`].
-    pub fn is_cut_due(&self, cx: &mut Context, forecast: impl FnOnce(&View) -> Forecast) -> bool {
+    /// Sends the queued payments on their way if it is time. A validator cuts them into batches, and a watcher hands
+    /// them off.
+    pub fn step(
+        &mut self,
+        cx: &mut Context,
+        is_stalled: bool,
+        forecast: impl FnOnce(&View) -> Forecast,
+    ) -> Vec<Cut> {
+        if self.is_cut_due(cx, forecast) {
+            if cx.membership.is_validator() {
+                return self.cut(cx);
+            }
+            self.hand_off(cx, is_stalled);
+        }
+        Vec::new()
+    }
+
+    fn is_cut_due(&self, cx: &mut Context, forecast: impl FnOnce(&View) -> Forecast) -> bool {
         let lane = &self.lane;
         if lane.queue.is_empty() {
             return false;
@@ -127,17 +142,16 @@ impl Mempool {
             .collect()
     }
 
-    /// A batch with no payments.
-    pub fn cut_notices(&mut self, cx: &mut Context, notices: Vec<Notice>) -> Cut {
-        self.cut_batch(cx, notices, &[])
-    }
-
-    /// Puts a trust edit in our lane, or if we are a watcher, sends it to a validator of our firm.
-    pub fn carry_edit(&mut self, cx: &mut Context, signed: SignedEdit) -> Option<Cut> {
+    /// Puts notices in a batch with no payments. A watcher has no lane, and sends its edits to a validator of its firm.
+    pub fn carry(&mut self, cx: &mut Context, notices: Vec<Notice>) -> Option<Cut> {
         if cx.membership.is_validator() {
-            return Some(self.cut_notices(cx, vec![Notice::Edit(Box::new(signed))]));
+            return Some(self.cut_batch(cx, notices, &[]));
         }
-        cx.send(self.packer(cx)?, Message::Edit(Box::new(signed)));
+        for notice in notices {
+            if let Notice::Edit(signed) = notice {
+                cx.send(self.packer(cx)?, Message::Edit(signed));
+            }
+        }
         None
     }
 

@@ -12,12 +12,11 @@ use crate::context::{Context, View};
 use crate::{Answer, Effect, Halt, TryLater};
 
 /// What a ledger has meant for the pending payments.
-pub(crate) struct Settlement {
-    /// For [`Mempool::give_answers`].
-    pub answers: Vec<(Hash, Answer)>,
+struct Settlement {
+    answers: Vec<(Hash, Answer)>,
     /// A batch of ours was lost although ledgers had room. They can come on time from leaders that we have no link
     /// with, and then no overdue slot will get us a relay.
-    pub wants_relays: bool,
+    wants_relays: bool,
 }
 
 /// A payment that the tip did not confirm, and that is lost or has lost an input to another.
@@ -28,8 +27,9 @@ struct Doubtful {
 }
 
 impl Mempool {
-    /// Finds the payments that the new tip has settled, and queues again those that it has passed over.
-    pub fn on_ledger(&mut self, cx: &mut Context, ledger: &Ledger) -> Result<Settlement, Halt> {
+    /// Answers the payments that the new tip has settled, and queues again those that it has passed over. Returns
+    /// whether we need relays to reach the leaders.
+    pub fn on_ledger(&mut self, cx: &mut Context, ledger: &Ledger) -> Result<bool, Halt> {
         self.reconsider_packers(cx, ledger);
 
         let is_crowded = is_crowded(cx, ledger);
@@ -56,7 +56,8 @@ impl Mempool {
         if !is_crowded {
             self.packers.back_off(failed_packers, cx);
         }
-        Ok(settlement)
+        self.give_answers(cx, settlement.answers);
+        Ok(settlement.wants_relays)
     }
 
     /// Finds the payments that the tip confirmed, and those that must be judged again.
@@ -103,7 +104,7 @@ impl Mempool {
     }
 
     /// Gives these payments our last answer, and drops them.
-    pub fn give_answers(&mut self, cx: &mut Context, answers: Vec<(Hash, Answer)>) {
+    pub(super) fn give_answers(&mut self, cx: &mut Context, answers: Vec<(Hash, Answer)>) {
         trace_slowest(cx, &self.pending, &answers);
         for (id, answer) in &answers {
             self.pending.conclude(id, *answer);
@@ -114,17 +115,17 @@ impl Mempool {
         }
     }
 
-    /// Drops every pending payment. They may still get into a ledger, which is why the answer is not final.
-    pub fn give_up(&mut self, cx: &mut Context, why: TryLater) {
-        self.give_answers(cx, self.pending.answer_all(why));
-    }
-
-    /// Those who wait are told to try elsewhere. We keep their payments all the same, since some clients did not wait.
-    pub fn release_clients(&mut self, cx: &mut Context, why: TryLater) {
-        self.pending.keep_all();
+    /// Tells those who wait to try elsewhere. Their payments may still get into a ledger, so the answer is not final.
+    pub fn turn_clients_away(&mut self, cx: &mut Context, why: TryLater) {
         let answers = self.pending.answer_all(why);
-        trace_slowest(cx, &self.pending, &answers);
-        cx.emit(Effect::Answers(answers));
+        if why == TryLater::Stalled {
+            // We keep them all the same, since a stall ends, and some clients did not wait.
+            self.pending.keep_all();
+            trace_slowest(cx, &self.pending, &answers);
+            cx.emit(Effect::Answers(answers));
+        } else {
+            self.give_answers(cx, answers);
+        }
     }
 }
 

@@ -3,7 +3,7 @@ use trellis_ledger::{Batch, Hash, Rejection};
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS};
 use crate::test_node::{PEERS, TestNode, WINDOW};
-use crate::{Answer, TryLater};
+use crate::{Answer, Effect, TryLater};
 
 /// A node that has taken on a payment of output 0.
 struct WithPending {
@@ -29,10 +29,14 @@ impl WithPending {
     /// Returns the answers that clients get.
     fn close(&mut self, batches: Vec<Batch>) -> Vec<(Hash, Answer)> {
         let ledger = self.node.close(batches);
-        let cx = &mut self.node.cx();
-        let answers = self.mempool.on_ledger(cx, &ledger).unwrap().answers;
-        self.mempool.give_answers(cx, answers.clone());
-        answers
+        self.mempool
+            .on_ledger(&mut self.node.cx(), &ledger)
+            .unwrap();
+        let answers = self.node.effects().into_iter().flat_map(|it| match it {
+            Effect::Answers(answers) => answers,
+            _ => Vec::new(),
+        });
+        answers.collect()
     }
 }
 

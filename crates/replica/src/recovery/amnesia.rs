@@ -62,7 +62,7 @@ impl Recovery {
     }
 
     /// The slot to give `override_amnesia_from`. There is none if our votes could replace a ledger.
-    pub fn slot_to_override(
+    pub(super) fn slot_to_override(
         &self,
         view: &View,
         journal: &VoteJournal,

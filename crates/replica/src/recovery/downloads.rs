@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 
 use trellis_ledger::{Batch, Header, Ledger, PublicKey};
 
-use super::fetched::Fetched;
 use super::limits::{
     BYTES_PER_PAYMENT, OVERTAKEN_TIMEOUT_MS, OVERTAKERS, PROMPT_LEAD, PROMPT_MS, REQUEST_BYTES,
     REST_MS, WINDOW_BYTES, WINDOW_REQUESTS,
@@ -14,7 +13,7 @@ use super::sources::Sources;
 use crate::history::MAX_LEDGERS;
 use crate::peers::Peers;
 use crate::rng::SeededRng;
-use crate::{HistoryRequest, Now};
+use crate::{Fetched, HistoryRequest, Now};
 
 struct Request {
     peer: PublicKey,

@@ -13,6 +13,7 @@ use trellis_quorum::{MAX_NODES, NodeSet};
 use super::Recovery;
 use super::limits::{ASK_AGAIN_MS, LINKS_UP_MS, MAX_HANDSHAKE_WAIT_MS};
 use crate::context::{Cause, Context, Cost, View};
+use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
 use crate::{Halt, JournalEntry, Message, Now, RecoveryResponse};
 
@@ -243,9 +244,15 @@ impl Recovery {
         self.handshake.heard_quorum
     }
 
+    /// Whether we have heard enough of our peers to vote in `slot`.
+    pub fn lets_us_vote_in(&self, view: &View, seals: &SealBook, slot: u64) -> bool {
+        self.has_heard_quorum()
+            || self.has_heard_all_but(view, self.lockstep_sealers(view, seals, slot))
+    }
+
     /// Whether a quorum lacks only the responses of `sealers`, who have closed a slot and may since have left for good.
     /// We may then vote in that slot: it is decided, and nodes that need us could not get past it otherwise.
-    pub fn has_heard_all_but(&self, view: &View, sealers: NodeSet) -> bool {
+    pub(super) fn has_heard_all_but(&self, view: &View, sealers: NodeSet) -> bool {
         let has_waited = view.now.steady_ms >= self.handshake.began_ms + MAX_HANDSHAKE_WAIT_MS;
         let (Some(me), true) = (view.membership.me, has_waited && !sealers.is_empty()) else {
             return false;
@@ -257,7 +264,7 @@ impl Recovery {
     }
 
     /// Until we have heard a quorum: those whose response could help.
-    pub fn awaited_responders(&self, view: &View) -> Option<NodeSet> {
+    pub(super) fn awaited_responders(&self, view: &View) -> Option<NodeSet> {
         (!self.has_heard_quorum()).then(|| self.handshake.unheard(view) & view.membership.closure)
     }
 
@@ -302,7 +309,7 @@ impl Recovery {
     }
 
     /// Responds, and passes the request on to those whom the requester cannot reach.
-    pub fn on_request(
+    pub(super) fn on_request(
         &self,
         cx: &mut Context,
         journal: &VoteJournal,
@@ -345,7 +352,7 @@ impl Recovery {
     }
 
     /// Returns entries for the journal if the response shows a statement that we have forgotten.
-    pub fn on_response(
+    pub(super) fn on_response(
         &mut self,
         cx: &mut Context,
         journal: &VoteJournal,

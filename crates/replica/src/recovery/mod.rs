@@ -7,7 +7,6 @@ mod a_start_waits_for_a_quorum;
 mod amnesia;
 mod catch_up;
 mod downloads;
-mod fetched;
 mod handshake;
 mod limits;
 #[cfg(test)]
@@ -15,6 +14,7 @@ mod limits;
 mod no_peer_sets_the_pace;
 mod proof;
 mod repair;
+mod resolver;
 #[cfg(test)]
 #[path = "tests/seals_prove_only_what_they_must.rs"]
 mod seals_prove_only_what_they_must;
@@ -22,6 +22,7 @@ mod snapshot;
 mod sources;
 
 use trellis_ledger::PublicKey;
+use trellis_quorum::NodeSet;
 
 use self::catch_up::CatchUp;
 use self::handshake::Handshake;
@@ -29,10 +30,11 @@ use self::repair::Repair;
 use self::snapshot::SnapshotSync;
 use self::sources::Sources;
 use crate::context::{Context, View};
-use crate::{HistoryRequest, Now};
+use crate::progress::SlotProgress;
+use crate::vote_journal::VoteJournal;
+use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message};
 
 pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted};
-pub use fetched::Fetched;
 pub(crate) use proof::Records;
 
 pub(crate) struct Recovery {
@@ -53,7 +55,7 @@ impl Recovery {
             handshake: Handshake::new(cx.rng.next_hash(), cx.now),
             catch_up: CatchUp::default(),
             snapshot: SnapshotSync::new(cx),
-            repair: Repair::default(),
+            repair: Repair::new(),
             sources: Sources::default(),
             header_sources: Sources::default(),
             advice_logged: None,
@@ -63,11 +65,76 @@ impl Recovery {
     pub fn on_link_down(&mut self, peer: &PublicKey) {
         self.catch_up.forget_requests_to(peer);
         self.snapshot.forget_requests_to(peer);
-        self.repair.forget_requests_to(peer);
+        self.repair.resolver.forget_requests_to(peer);
+    }
+
+    /// Takes a message of the handshake, of history or of snapshots. Returns what the journal must record, if anything.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        journal: &VoteJournal,
+        from: PublicKey,
+        message: Message,
+    ) -> Result<Vec<JournalEntry>, Halt> {
+        match message {
+            Message::RecoveryRequest {
+                requester,
+                nonce,
+                unreached,
+            } => self.on_request(cx, journal, from, requester, nonce, &unreached),
+            Message::RecoveryResponse(response) => {
+                return Ok(self.on_response(cx, journal, &from, *response));
+            }
+            Message::HistoryRequest(request) => {
+                if let HistoryRequest::Headers { from: next } = request {
+                    self.send_newer_set(cx, from, next);
+                }
+                cx.emit(Effect::Serve { to: from, request });
+            }
+            Message::HistoryReply(reply) => self.on_history(cx, journal, from, *reply)?,
+            Message::WantSnapshots { tip } => self.offer_snapshots(cx, from, tip)?,
+            Message::Snapshots(offer) => self.on_snapshots(cx, from, *offer)?,
+            Message::NewerSet(signed) => self.on_newer_set(cx, &from, *signed),
+            _ => {}
+        }
+        Ok(Vec::new())
+    }
+
+    fn on_history(
+        &mut self,
+        cx: &mut Context,
+        journal: &VoteJournal,
+        from: PublicKey,
+        reply: HistoryReply,
+    ) -> Result<(), Halt> {
+        match reply {
+            HistoryReply::Ledgers(ledgers) => {
+                if let [ledger] = &ledgers[..] {
+                    self.on_old_ledger(cx, from, ledger)?;
+                }
+                self.on_ledgers(cx, from, ledgers);
+            }
+            HistoryReply::Unavailable(request) => self.on_unavailable(cx, from, request),
+            HistoryReply::GenesisChunk(index, outputs) => {
+                self.on_chunk(cx, from, index, &outputs)?
+            }
+            HistoryReply::EarlierLedgers(ledgers) => self.on_earlier_ledgers(cx, from, &ledgers)?,
+            HistoryReply::MapChanges(changes) => {
+                self.on_map_changes(cx, journal, &from, &changes)?
+            }
+            HistoryReply::SnapshotPart {
+                sequence,
+                part,
+                bytes,
+            } => self.on_snapshot_part(cx, from, sequence, part, bytes)?,
+            // Headers come with seals, so the router passes them to [`Recovery::on_headers`] itself.
+            HistoryReply::Headers { .. } | HistoryReply::Genesis(_) => {}
+        }
+        Ok(())
     }
 
     /// `from` does not hold what we asked for, or is too busy.
-    pub fn on_unavailable(&mut self, view: &View, from: PublicKey, request: HistoryRequest) {
+    fn on_unavailable(&mut self, view: &View, from: PublicKey, request: HistoryRequest) {
         if let HistoryRequest::SnapshotPart { .. } | HistoryRequest::MapChanges { .. } = request {
             self.snapshot.forget_requests_to(&from);
         } else if !self.repair.refused(&from, request) {
@@ -76,14 +143,30 @@ impl Recovery {
         self.sources.rest(view.now, from);
     }
 
-    /// Chunks of the genesis and damaged ledgers that we are fetching.
-    pub fn missing_pieces(&self) -> u64 {
-        self.repair.pieces_left()
+    /// `slot` is how the slot after the tip stands.
+    pub fn status(&self, view: &View, journal: &VoteJournal, slot: SlotProgress) -> RecoveryStatus {
+        let passed_over = [&self.sources, &self.header_sources].into_iter();
+        RecoveryStatus {
+            catch_up: self.catch_up_status(view),
+            awaited: self.awaited_responders(view),
+            slot_to_override: self.slot_to_override(view, journal, slot),
+            missing_pieces: self.repair.resolver.pieces_left(),
+            passed_over: passed_over
+                .flat_map(|it| it.passed_over(view.now))
+                .map(|(peer, why)| (*peer, why))
+                .collect(),
+        }
     }
+}
 
+/// Recovery's part of the node's status.
+pub(crate) struct RecoveryStatus {
+    pub catch_up: Option<CatchUpStatus>,
+    /// Until we have heard a quorum: those whose response could help.
+    pub awaited: Option<NodeSet>,
+    pub slot_to_override: Option<u64>,
+    /// Chunks of the genesis and damaged ledgers that we are fetching.
+    pub missing_pieces: u64,
     /// The peers that we do not ask for history for now, and why.
-    pub fn passed_over(&self, now: Now) -> impl Iterator<Item = (&PublicKey, &'static str)> {
-        let for_headers = self.header_sources.passed_over(now);
-        self.sources.passed_over(now).chain(for_headers)
-    }
+    pub passed_over: Vec<(PublicKey, &'static str)>,
 }

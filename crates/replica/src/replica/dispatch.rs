@@ -7,10 +7,7 @@ use super::Replica;
 use crate::admission::Submitter;
 use crate::context::{Cause, Cost};
 use crate::seals::Received;
-use crate::{
-    Effect, Envelope, Halt, HistoryReply, HistoryRequest, Input, JournalEntry, Message, Now,
-    TryLater,
-};
+use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, TryLater};
 
 impl Replica {
     pub fn handle(&mut self, now: Now, input: Input) -> Result<(), Halt> {
@@ -111,7 +108,7 @@ impl Replica {
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
             Message::LeavingOut => {
                 if availability.on_leaving_out(cx, &from) {
-                    mempool.give_up(cx, TryLater::LeftOut);
+                    mempool.turn_clients_away(cx, TryLater::LeftOut);
                 }
             }
             Message::Handoff(payments) => {
@@ -143,29 +140,19 @@ impl Replica {
                     .measured(now, &from, ping.sent_ms, answered_ms);
             }
 
-            Message::RecoveryRequest {
-                requester,
-                nonce,
-                unreached,
-            } => {
-                recovery.on_request(cx, consensus.journal(), from, requester, nonce, &unreached);
-                if requester == from {
+            Message::HistoryReply(reply) => self.on_history(from, reply)?,
+            Message::RecoveryRequest { .. }
+            | Message::RecoveryResponse(_)
+            | Message::HistoryRequest(_)
+            | Message::WantSnapshots { .. }
+            | Message::Snapshots(_)
+            | Message::NewerSet(_) => {
+                let has_started = matches!(message, Message::RecoveryRequest { requester, .. } if requester == from);
+                consensus.record(recovery.on_message(cx, consensus.journal(), from, message)?);
+                if has_started {
                     consensus.show_own_statements(cx, from);
                 }
             }
-            Message::RecoveryResponse(response) => {
-                consensus.record(recovery.on_response(cx, consensus.journal(), &from, *response))
-            }
-            Message::HistoryRequest(request) => {
-                if let HistoryRequest::Headers { from: next } = request {
-                    recovery.send_newer_set(cx, from, next);
-                }
-                cx.emit(Effect::Serve { to: from, request });
-            }
-            Message::WantSnapshots { tip } => recovery.offer_snapshots(cx, from, tip)?,
-            Message::Snapshots(offer) => recovery.on_snapshots(cx, from, *offer)?,
-            Message::NewerSet(signed) => recovery.on_newer_set(cx, &from, *signed),
-            Message::HistoryReply(reply) => self.on_history(from, *reply)?,
         }
         Ok(())
     }
@@ -258,7 +245,7 @@ impl Replica {
     }
 
     fn halt_on(&mut self, fork: crate::Fork) -> Result<(), Halt> {
-        let halt = fork.halt();
+        let halt = Halt::from(&fork);
         self.consensus
             .record(Some(JournalEntry::Fork(Box::new(fork))));
         self.shared.context().disk.require_sync();
@@ -297,39 +284,18 @@ impl Replica {
         Ok(())
     }
 
-    fn on_history(&mut self, from: PublicKey, reply: HistoryReply) -> Result<(), Halt> {
-        let cx = &mut self.shared.context();
-        match reply {
-            HistoryReply::Headers { headers, seals } => self.on_headers(from, headers, &seals)?,
-            HistoryReply::Ledgers(ledgers) => {
-                if let [ledger] = &ledgers[..] {
-                    self.recovery.on_old_ledger(cx, from, ledger)?;
-                    if self.availability.is_fetching_body_of(ledger) {
-                        self.availability.take_body(cx, &from, ledger)?;
-                    }
-                }
-                self.recovery.on_ledgers(&self.shared.view(), from, ledgers);
-            }
-            HistoryReply::Unavailable(request) => self.recovery.on_unavailable(cx, from, request),
-            HistoryReply::GenesisChunk(index, outputs) => {
-                self.recovery.on_chunk(cx, from, index, &outputs)?
-            }
-            HistoryReply::EarlierLedgers(ledgers) => {
-                self.recovery.on_earlier_ledgers(cx, from, &ledgers)?
-            }
-            HistoryReply::MapChanges(changes) => {
-                self.recovery
-                    .on_map_changes(cx, self.consensus.journal(), &from, &changes)?
-            }
-            HistoryReply::SnapshotPart {
-                sequence,
-                part,
-                bytes,
-            } => self
-                .recovery
-                .on_snapshot_part(cx, from, sequence, part, bytes)?,
-            HistoryReply::Genesis(_) => {}
+    fn on_history(&mut self, from: PublicKey, reply: Box<HistoryReply>) -> Result<(), Halt> {
+        if let HistoryReply::Headers { headers, seals } = *reply {
+            return self.on_headers(from, headers, &seals);
         }
+        let (cx, message) = (&mut self.shared.context(), Message::HistoryReply(reply));
+        if self.availability.has_asked_for(&message) {
+            self.availability.on_message(cx, from, message.clone())?;
+        }
+        let entries = self
+            .recovery
+            .on_message(cx, self.consensus.journal(), from, message)?;
+        self.consensus.record(entries);
         Ok(())
     }
 

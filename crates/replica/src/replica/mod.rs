@@ -58,7 +58,7 @@ impl Replica {
             journal,
         } = recovered;
         if let Some(fork) = journal.as_ref().and_then(|journal| journal.fork.as_ref()) {
-            return Err(fork.halt());
+            return Err(fork.into());
         }
         check_protocol(&state, &config)?;
         // A snapshot can hold a restart that a ledger has taken, and that the next few would enact.
@@ -266,12 +266,9 @@ impl Replica {
     }
 
     fn may_vote_in(&self, slot: u64) -> bool {
-        let (view, recovery) = (&self.shared.view(), &self.recovery);
-        let is_settled = || {
-            let sealers = recovery.lockstep_sealers(view, self.seals.book(), slot);
-            recovery.has_heard_all_but(view, sealers)
-        };
-        (recovery.has_heard_quorum() || is_settled()) && self.consensus.may_vote(view, slot)
+        let view = &self.shared.view();
+        self.recovery.lets_us_vote_in(view, self.seals.book(), slot)
+            && self.consensus.may_vote(view, slot)
     }
 
     /// How long after the beginning of a turn the driver should let inputs gather. It follows the pace of slots, so the
@@ -334,26 +331,26 @@ impl Replica {
     pub fn status(&self, now: Now) -> Status {
         let view = &self.shared.view_at(now);
         let (membership, roster) = (view.membership, view.roster());
-        let catch_up = self.recovery.catch_up_status(view);
+        let recovery = self
+            .recovery
+            .status(view, self.consensus.journal(), self.slot_progress());
         let stage = match membership.validator() {
-            _ if catch_up.is_some() || !view.has_all_outputs => Stage::CatchingUp,
+            _ if recovery.catch_up.is_some() || !view.has_all_outputs => Stage::CatchingUp,
             _ if !self.recovery.has_heard_quorum() => Stage::Starting,
             None => Stage::Following,
             Some(_) if self.may_vote() => Stage::Voting,
             Some(_) => Stage::Amnesia,
         };
         let mut slot = self.consensus.slot_status(view);
-        if let Some(awaited) = self.recovery.awaited_responders(view) {
+        if let Some(awaited) = recovery.awaited {
             slot.waiting_for = roster.names(&awaited);
         }
-        slot.override_amnesia_from =
-            self.recovery
-                .slot_to_override(view, self.consensus.journal(), self.slot_progress());
+        slot.override_amnesia_from = recovery.slot_to_override;
         let passed_over = self
             .consensus
             .passed_over()
             .chain(self.availability.passed_over())
-            .chain(self.recovery.passed_over(now));
+            .chain(recovery.passed_over.iter().map(|(key, why)| (key, *why)));
         Status {
             name: membership.me.map(|me| roster.node(me).name.clone()),
             firm: membership.me.map(|me| roster.firm(me).name.clone()),
@@ -362,8 +359,8 @@ impl Replica {
             tip: view.state.tip().clone(),
             supplies: view.state.supplies().to_vec(),
             slot,
-            catch_up,
-            missing_pieces: self.recovery.missing_pieces(),
+            catch_up: recovery.catch_up,
+            missing_pieces: recovery.missing_pieces,
             gaps: view.chain.history().gaps(),
             snapshots: Vec::from_iter(
                 view.chain

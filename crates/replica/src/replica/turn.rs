@@ -4,9 +4,9 @@ use trellis_ledger::{Applied, Ledger};
 
 use super::{Replica, check_protocol};
 use crate::availability::Decided;
-use crate::context::Context;
+use crate::context::{Context, View};
 use crate::liveness::{Signs, Stall};
-use crate::mempool::{Cut, Settlement};
+use crate::mempool::Cut;
 use crate::recovery::{LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted};
 use crate::seals::Seals;
 use crate::{Effect, Halt, Now, TryLater};
@@ -53,14 +53,9 @@ impl Replica {
     }
 
     fn step_repair(&mut self) -> Result<(), Halt> {
-        if self
-            .recovery
-            .scan_store_if_due(&mut self.shared.context())?
-        {
+        if self.recovery.step_repair(&mut self.shared.context())? {
             self.shared.read_fetched_ledgers()?;
         }
-        self.recovery
-            .request_missing_pieces(&mut self.shared.context());
         Ok(())
     }
 
@@ -82,9 +77,11 @@ impl Replica {
             cx.wake_at(cx.now.steady_ms);
             self.announce_tip(Seals::announce_tip)?;
         }
-        self.recovery
-            .step_snapshot(&mut self.shared.context(), self.consensus.journal());
-        if self.recovery.must_replay_wait(&mut self.shared.context()) {
+        let journal = self.consensus.journal();
+        if self
+            .recovery
+            .step_snapshot(&mut self.shared.context(), journal)
+        {
             return Ok(());
         }
         if !self.recovery.is_replaying() {
@@ -92,7 +89,6 @@ impl Replica {
         }
         if self.recovery.is_replaying() {
             self.replay(Recovery::next_downloaded)?;
-            self.recovery.prepare_ahead(&mut self.shared.context());
             if !self.recovery.is_replaying() {
                 self.end_replay()?;
             }
@@ -102,24 +98,27 @@ impl Replica {
             let slot = self.slot_progress();
             let cx = &mut self.shared.context();
             let is_left_behind = self.consensus.is_left_behind(cx);
-            if let Some(SealsWanted(sequence)) =
-                self.recovery.step_headers(cx, slot, is_left_behind)
-            {
-                self.seals.request(cx, sequence);
-            }
             let records = Records {
                 seals: self.seals.book(),
                 journal: self.consensus.journal(),
             };
-            self.recovery.step_lockstep(cx, records);
+            let wanted = self
+                .recovery
+                .step_headers(cx, records, slot, is_left_behind);
+            if let Some(SealsWanted(sequence)) = wanted {
+                self.seals.request(cx, sequence);
+            }
         }
         Ok(())
     }
 
     pub(super) fn prove_headers(&mut self) {
         let view = &self.shared.view();
-        if let Some(count) = self.recovery.proved_count(view, self.records()) {
-            self.recovery.begin_replay(view, count);
+        let records = Records {
+            seals: self.seals.book(),
+            journal: self.consensus.journal(),
+        };
+        if self.recovery.replay_if_proved(view, records) {
             self.consensus.stop_leading();
         }
     }
@@ -290,8 +289,6 @@ impl Replica {
         if self.recovery.is_serving(cx) {
             self.consensus.forget_forgeries(cx);
         }
-        self.availability.tell_lanes_left_out(cx);
-
         Ok(())
     }
 
@@ -318,14 +315,9 @@ impl Replica {
         self.liveness.on_ledger(cx, &ledger);
         self.recovery.on_ledger(&ledger.header);
         self.availability.on_ledger(cx);
-        let Settlement {
-            answers,
-            wants_relays,
-        } = self.mempool.on_ledger(cx, &ledger)?;
-        if wants_relays {
+        if self.mempool.on_ledger(cx, &ledger)? {
             self.consensus.ask_for_relays(cx);
         }
-        self.mempool.give_answers(cx, answers);
         let opened = self.consensus.on_ledger(cx, &ledger);
         cx.emit(Effect::Closed(ledger));
         self.pass_on_body_events();
@@ -392,11 +384,11 @@ impl Replica {
         for event in self.liveness.step(&mut self.shared.context(), signs) {
             let cx = &mut self.shared.context();
             match event {
-                Stall::Found => self.mempool.release_clients(cx, TryLater::Stalled),
+                Stall::Found => self.mempool.turn_clients_away(cx, TryLater::Stalled),
                 Stall::SeekWayAround => {
                     self.consensus.ask_for_relays(cx);
-                    let cut = self.mempool.cut_notices(cx, Vec::new());
-                    self.publish([cut])?;
+                    let cut = self.mempool.carry(cx, Vec::new());
+                    self.publish(cut)?;
                 }
             }
         }
@@ -406,19 +398,9 @@ impl Replica {
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
         self.availability.step(cx)?;
-        if !self
-            .mempool
-            .is_cut_due(cx, |view| self.consensus.forecast(view))
-        {
-            return Ok(());
-        }
-        if cx.membership.is_validator() {
-            let cuts = self.mempool.cut(cx);
-            self.publish(cuts)?;
-        } else {
-            self.mempool.hand_off(cx, self.liveness.is_stalled());
-        }
-        Ok(())
+        let forecast = |view: &View| self.consensus.forecast(view);
+        let cuts = self.mempool.step(cx, self.liveness.is_stalled(), forecast);
+        self.publish(cuts)
     }
 
     fn step_governance(&mut self) -> Result<(), Halt> {
@@ -426,12 +408,8 @@ impl Replica {
         if !self.recovery.is_serving(cx) {
             return Ok(());
         }
-        let edits = self.governance.edits_to_send(cx).into_iter();
-        let mut cuts = Vec::from_iter(edits.filter_map(|it| self.mempool.carry_edit(cx, it)));
-        let endorsements = self.governance.review_pending(cx);
-        if !endorsements.is_empty() {
-            cuts.push(self.mempool.cut_notices(cx, endorsements));
-        }
+        let notices = self.governance.step(cx).into_iter();
+        let cuts = Vec::from_iter(notices.filter_map(|it| self.mempool.carry(cx, it)));
         self.publish(cuts)
     }
 }

@@ -17,10 +17,12 @@ use crate::{HistoryRequest, Message};
 pub(crate) struct SealsWanted(pub u64);
 
 impl Recovery {
-    /// Asks a peer for headers if we seem to be behind, and gives up on a run that was not proved in time.
+    /// Asks a peer for headers if we seem to be behind, and gives up on a run that was not proved in time. A run that
+    /// seals cannot prove may be followed in lockstep.
     pub fn step_headers(
         &mut self,
         cx: &mut Context,
+        records: Records,
         slot: SlotProgress,
         is_left_behind: bool,
     ) -> Option<SealsWanted> {
@@ -28,6 +30,7 @@ impl Recovery {
         if self.catch_up.unproved.is_none() && self.needs_headers(cx, slot, is_left_behind) {
             self.ask_for_headers(cx);
         }
+        self.step_lockstep(cx, records);
         wanted
     }
 
@@ -152,8 +155,16 @@ impl Recovery {
         (*step_back > 0).then(|| last - *step_back as u64)
     }
 
+    /// Begins to replay as much of the run as seals prove. Returns whether that is any.
+    pub fn replay_if_proved(&mut self, view: &View, records: Records) -> bool {
+        let count = self.proved_count(view, records);
+        count
+            .inspect(|count| self.begin_replay(view, *count))
+            .is_some()
+    }
+
     /// How many of the run's headers are proved, if any are.
-    pub fn proved_count(&self, view: &View, records: Records) -> Option<usize> {
+    pub(in crate::recovery) fn proved_count(&self, view: &View, records: Records) -> Option<usize> {
         let is_fallback =
             |run: &UnprovedRun| run.lockstep.as_ref().is_some_and(|it| it.is_fallback);
         let headers = &self
@@ -174,7 +185,7 @@ impl Recovery {
     }
 
     /// Begins to replay the first `count` of the run's headers.
-    pub fn begin_replay(&mut self, view: &View, count: usize) {
+    pub(in crate::recovery) fn begin_replay(&mut self, view: &View, count: usize) {
         let catch_up = &mut self.catch_up;
         let Some(UnprovedRun {
             mut headers,

@@ -44,7 +44,7 @@ impl Recovery {
         self.lockstep().is_some()
     }
 
-    pub fn step_lockstep(&mut self, cx: &mut Context, records: Records) {
+    pub(in crate::recovery) fn step_lockstep(&mut self, cx: &mut Context, records: Records) {
         let begins = !self.is_in_lockstep() && self.needs_lockstep(cx, records);
         let Some(UnprovedRun {
             headers, lockstep, ..
@@ -91,7 +91,12 @@ impl Recovery {
     }
 
     /// Those who have sealed `slot` or the run's last header, if that slot is the next in lockstep.
-    pub fn lockstep_sealers(&self, view: &View, seals: &SealBook, slot: u64) -> NodeSet {
+    pub(in crate::recovery) fn lockstep_sealers(
+        &self,
+        view: &View,
+        seals: &SealBook,
+        slot: u64,
+    ) -> NodeSet {
         let later = (slot == view.tip() + 1).then(|| self.later_seals(view, seals));
         later.flatten().map_or(NodeSet::EMPTY, |later| {
             later.sealers | seals.sealers_of_value(slot, later.value, view.roster())

@@ -115,12 +115,12 @@ impl Recovery {
     }
 
     /// Ledgers from a peer's history.
-    pub fn on_ledgers(&mut self, view: &View, from: PublicKey, ledgers: Vec<Ledger>) {
+    pub(super) fn on_ledgers(&mut self, view: &View, from: PublicKey, ledgers: Vec<Ledger>) {
         let (headers, downloads) = self.catch_up.active_downloads();
         downloads.receive(view.now, from, ledgers, headers, &mut self.sources);
     }
 
-    pub fn catch_up_status(&self, view: &View) -> Option<CatchUpStatus> {
+    pub(super) fn catch_up_status(&self, view: &View) -> Option<CatchUpStatus> {
         if let Some(status) = self.snapshot.status(view) {
             return Some(status);
         }

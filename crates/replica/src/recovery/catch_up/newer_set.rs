@@ -40,7 +40,7 @@ fn is_satisfied(set: &NamedQuorumSet, roster: &Roster, sealers: &NodeSet) -> boo
 
 impl Recovery {
     /// `peer` wants the headers from `next` on.
-    pub fn send_newer_set(&self, cx: &mut Context, peer: PublicKey, next: u64) {
+    pub(in crate::recovery) fn send_newer_set(&self, cx: &mut Context, peer: PublicKey, next: u64) {
         let roster = cx.roster();
         let chosen = roster
             .id(&peer)
@@ -55,7 +55,12 @@ impl Recovery {
         }
     }
 
-    pub fn on_newer_set(&mut self, view: &View, from: &PublicKey, signed: SignedEdit) {
+    pub(in crate::recovery) fn on_newer_set(
+        &mut self,
+        view: &View,
+        from: &PublicKey,
+        signed: SignedEdit,
+    ) {
         let (roster, edit) = (view.roster(), &signed.edit);
         let is_asked = self
             .catch_up

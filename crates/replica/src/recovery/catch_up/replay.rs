@@ -66,13 +66,6 @@ impl Recovery {
             }))
     }
 
-    /// Offers the ledgers that come next to other cores.
-    pub fn prepare_ahead(&mut self, cx: &mut Context) {
-        for fetched in self.catch_up.downloads.offer(cx.tip(), PREPARED_BYTES) {
-            cx.emit(Effect::Prepare(fetched));
-        }
-    }
-
     /// After a run has been replayed. Returns whether that was the last.
     pub fn finish_if_level(&mut self, view: &View) -> bool {
         let is_level = !view.is_behind_by(FAR_WINDOWS);
@@ -82,7 +75,11 @@ impl Recovery {
         is_level
     }
 
+    /// Offers the ledgers that come next to other cores, and asks peers for more.
     pub fn step_downloads(&mut self, cx: &mut Context) {
+        for fetched in self.catch_up.downloads.offer(cx.tip(), PREPARED_BYTES) {
+            cx.emit(Effect::Prepare(fetched));
+        }
         let CatchUp {
             proved, downloads, ..
         } = &mut self.catch_up;

@@ -1,24 +1,17 @@
 //! Fetching the parts of a proved snapshot: first its manifest, then its state, then the outputs that the store lacks.
 //! The hash of each is known before it is asked for, so a bad one names its sender.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use trellis_ledger::snapshot::{Manifest, Part, Snapshot, part_hash};
 use trellis_ledger::{PublicKey, State};
 
 use super::search::Search;
 use crate::context::{Context, View};
-use crate::recovery::limits::{
-    CHUNK_BYTES, MAX_ASKED, MAX_ASKED_OF_ONE, REST_MS, SNAPSHOT_STALL_MS,
-};
+use crate::recovery::limits::SNAPSHOT_STALL_MS;
+use crate::recovery::resolver::{Ask, Resolver};
 use crate::recovery::sources::Sources;
-use crate::{CatchUpStatus, Halt, HistoryRequest, Message, Now, SnapshotProgress};
-
-struct Request {
-    peer: PublicKey,
-    sent_ms: u64,
-    until_ms: u64,
-}
+use crate::{CatchUpStatus, Halt, HistoryRequest, Now, SnapshotProgress};
 
 pub(super) enum Outcome {
     Unfinished,
@@ -31,8 +24,7 @@ pub(super) struct Fetch {
     /// Empty until it has come.
     manifest: Manifest,
     pieces: BTreeMap<u32, Vec<u8>>,
-    wanted: BTreeSet<Part>,
-    asked: BTreeMap<Part, Request>,
+    parts: Resolver<Part>,
     parts_done: u64,
     from: u64,
     began_ms: u64,
@@ -41,12 +33,13 @@ pub(super) struct Fetch {
 
 impl Fetch {
     pub fn new(view: &View, snapshot: Snapshot) -> Fetch {
+        let mut parts = Resolver::new();
+        parts.want([Part::Manifest]);
         Fetch {
             snapshot,
             manifest: Manifest::default(),
             pieces: BTreeMap::new(),
-            wanted: BTreeSet::from([Part::Manifest]),
-            asked: BTreeMap::new(),
+            parts,
             parts_done: 0,
             from: view.tip(),
             began_ms: view.now.steady_ms,
@@ -63,48 +56,15 @@ impl Fetch {
     }
 
     pub fn forget_requests_to(&mut self, peer: &PublicKey) {
-        let forgotten = self
-            .asked
-            .extract_if(.., |_, request| request.peer == *peer);
-        self.wanted.extend(forgotten.map(|(part, _)| part));
+        self.parts.forget_requests_to(peer);
     }
 
-    /// Takes back the requests that have timed out, and sends as many more as there is room for.
     pub fn step(&mut self, cx: &mut Context, search: &Search, sources: &mut Sources) {
-        let now = cx.now;
-        for (part, late) in self
-            .asked
-            .extract_if(.., |_, it| it.until_ms <= now.steady_ms)
-        {
-            sources.timed_out(now, late.peer);
-            self.wanted.insert(part);
-        }
-        let holders = sources.usable(now, search.holders(&self.snapshot).copied());
-        while let Some(&part) = self.wanted.first()
-            && self.asked.len() < MAX_ASKED
-            && let Some(peer) = sources.quickest(now, &self.with_room(&holders), cx.rng)
-        {
-            self.wanted.remove(&part);
-            let request = Request {
-                peer,
-                sent_ms: now.steady_ms,
-                until_ms: sources.deadline_ms(now, CHUNK_BYTES * MAX_ASKED_OF_ONE as u64),
-            };
-            self.asked.insert(part, request);
-            let sequence = self.sequence();
-            cx.send(
-                peer,
-                Message::HistoryRequest(HistoryRequest::SnapshotPart { sequence, part }),
-            );
-        }
-        cx.wake_at(now.steady_ms + REST_MS);
-    }
-
-    /// Those of `peers` that can be asked for more, each with the number of our requests that it has open.
-    fn with_room(&self, peers: &[PublicKey]) -> Vec<(PublicKey, usize)> {
-        let open = |peer| self.asked.values().filter(|it| it.peer == peer).count();
-        let loads = peers.iter().map(|peer| (*peer, open(*peer)));
-        loads.filter(|(_, open)| *open < MAX_ASKED_OF_ONE).collect()
+        let sequence = self.sequence();
+        self.parts.step(cx, sources, |part| {
+            let holders = search.holders(&self.snapshot).copied().collect();
+            Ask::small(HistoryRequest::SnapshotPart { sequence, part }, holders)
+        });
     }
 
     pub fn receive(
@@ -115,30 +75,20 @@ impl Fetch {
         part: Part,
         bytes: Vec<u8>,
     ) -> Result<Outcome, Halt> {
-        // A late answer is as good as any.
-        if !self.asked.contains_key(&part) && !self.wanted.contains(&part) {
+        if !self.parts.pieces().any(|it| it == part) {
             return Ok(Outcome::Unfinished);
         }
         let expected = match part {
             Part::Manifest => Some(self.snapshot.manifest),
             _ => self.manifest.hash_of(part),
         };
-        if expected != Some(part_hash(&bytes)) {
-            self.forget_requests_to(&from);
-            sources.pass_over(
-                cx.now,
-                from,
-                "it sent a part of a snapshot that differs from its hash",
-            );
+        let is_sound = expected == Some(part_hash(&bytes));
+        if !self.parts.receive(cx.now, sources, from, part, is_sound) {
             return Ok(Outcome::Unfinished);
         }
-        self.wanted.remove(&part);
-        let request = self.asked.remove(&part).filter(|it| it.peer == from);
-        let took_ms = request.map(|it| cx.now.steady_ms.saturating_sub(it.sent_ms));
-        sources.answered(cx.now, from, took_ms);
         (self.parts_done, self.last_part_ms) = (self.parts_done + 1, cx.now.steady_ms);
         self.keep(cx, part, bytes)?;
-        if self.parts_left() > 0 {
+        if self.parts.pieces_left() > 0 {
             return Ok(Outcome::Unfinished);
         }
         cx.disk
@@ -153,8 +103,8 @@ impl Fetch {
             Part::Manifest => {
                 let manifest: Option<Manifest> = borsh::from_slice(&bytes).ok();
                 self.manifest = manifest.filter(|it| !it.pieces.is_empty()).ok_or(unsound)?;
-                self.wanted
-                    .extend((0..self.manifest.pieces.len() as u32).map(Part::Piece));
+                self.parts
+                    .want((0..self.manifest.pieces.len() as u32).map(Part::Piece));
             }
             Part::Piece(index) => {
                 self.pieces.insert(index, bytes);
@@ -162,7 +112,7 @@ impl Fetch {
                     let state = borsh::from_slice(&self.encoded_contents()).ok();
                     let state = state.filter(|it| self.fits(cx, it)).ok_or(unsound)?;
                     let chunks = cx.disk.begin_snapshot(&state, &self.manifest)?;
-                    self.wanted.extend(chunks.into_iter().map(Part::Chunk));
+                    self.parts.want(chunks.into_iter().map(Part::Chunk));
                 }
             }
             Part::Chunk(index) => cx.disk.keep_snapshot_chunk(index, &bytes)?,
@@ -188,10 +138,6 @@ impl Fetch {
         Vec::from_iter(self.pieces.values().map(Vec::as_slice)).concat()
     }
 
-    fn parts_left(&self) -> u64 {
-        (self.wanted.len() + self.asked.len()) as u64
-    }
-
     pub fn status(&self, view: &View) -> CatchUpStatus {
         let knows_its_size =
             !self.pieces.is_empty() && self.pieces.len() == self.manifest.pieces.len();
@@ -199,10 +145,11 @@ impl Fetch {
         CatchUpStatus {
             from: self.from,
             target: self.sequence(),
-            left_ms: knows_its_size.then(|| elapsed_ms * self.parts_left() / self.parts_done),
+            left_ms: knows_its_size
+                .then(|| elapsed_ms * self.parts.pieces_left() / self.parts_done),
             snapshot: Some(SnapshotProgress {
                 parts_done: self.parts_done,
-                parts_left: self.parts_left(),
+                parts_left: self.parts.pieces_left(),
             }),
         }
     }

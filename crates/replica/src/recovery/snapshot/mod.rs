@@ -67,16 +67,18 @@ impl SnapshotSync {
 }
 
 impl Recovery {
-    pub fn is_fetching_snapshot(&self) -> bool {
+    pub(super) fn is_fetching_snapshot(&self) -> bool {
         self.snapshot.fetch.is_some()
     }
 
-    pub fn must_replay_wait(&self, cx: &mut Context) -> bool {
+    /// Looks for a snapshot, or fetches it. Returns whether the replay must wait for that.
+    pub fn step_snapshot(&mut self, cx: &mut Context, journal: &VoteJournal) -> bool {
+        self.search_and_fetch(cx, journal);
         let head_start_ms = self.snapshot.head_start_ms;
         self.is_fetching_snapshot() || head_start_ms.is_some_and(|until_ms| !cx.is_due(until_ms))
     }
 
-    pub fn step_snapshot(&mut self, cx: &mut Context, journal: &VoteJournal) {
+    fn search_and_fetch(&mut self, cx: &mut Context, journal: &VoteJournal) {
         let Some(schedule) = cx.chain.history().snapshot_schedule() else {
             return;
         };
@@ -127,7 +129,12 @@ impl Recovery {
 
     /// Signs the snapshots that we hold beyond `tip`, which is the asker's. A watcher signs too, as it seals: it may be a
     /// validator under the map that the asker has.
-    pub fn offer_snapshots(&self, cx: &mut Context, to: PublicKey, tip: u64) -> Result<(), Halt> {
+    pub(super) fn offer_snapshots(
+        &self,
+        cx: &mut Context,
+        to: PublicKey,
+        tip: u64,
+    ) -> Result<(), Halt> {
         let held = cx.chain.history().snapshots().into_iter();
         let snapshots: Vec<SealedSnapshot> = held
             .filter(|snapshot| snapshot.header.sequence > tip)
@@ -144,7 +151,7 @@ impl Recovery {
         Ok(())
     }
 
-    pub fn on_snapshots(
+    pub(super) fn on_snapshots(
         &mut self,
         view: &View,
         from: PublicKey,
@@ -163,7 +170,7 @@ impl Recovery {
         Ok(())
     }
 
-    pub fn on_map_changes(
+    pub(super) fn on_map_changes(
         &mut self,
         cx: &mut Context,
         journal: &VoteJournal,
@@ -177,7 +184,7 @@ impl Recovery {
     }
 
     /// Stops the replica once the snapshot is whole.
-    pub fn on_snapshot_part(
+    pub(super) fn on_snapshot_part(
         &mut self,
         cx: &mut Context,
         from: PublicKey,

@@ -92,7 +92,8 @@ impl Judge {
             due_ms: 0,
             is_decided: false,
         };
-        (self.recovery).step_headers(&mut self.node.cx(), slot, true);
+        let (seals, journal) = (&SealBook::default(), &self.journal);
+        (self.recovery).step_headers(&mut self.node.cx(), Records { seals, journal }, slot, true);
         let peer = self.node.sent().pop().unwrap().to[0];
         (self.recovery).on_headers(&mut self.node.cx(), peer, run);
         peer

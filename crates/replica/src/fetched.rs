@@ -7,7 +7,7 @@ use trellis_ledger::{Hash, Ledger, Summary};
 /// The summary is made once, by whoever gets to it first. So the replica's course never depends on who that is.
 #[derive(Debug)]
 pub struct Fetched {
-    pub(super) ledger: Ledger,
+    pub(crate) ledger: Ledger,
     progress: Mutex<Progress>,
 }
 
@@ -19,7 +19,7 @@ enum Progress {
 }
 
 impl Fetched {
-    pub(super) fn new(ledger: Ledger) -> Fetched {
+    pub(crate) fn new(ledger: Ledger) -> Fetched {
         Fetched {
             ledger,
             progress: Mutex::new(Progress::Waiting),
@@ -34,7 +34,7 @@ impl Fetched {
     }
 
     /// If it is being prepared just now, waiting for that is quicker than beginning again.
-    pub(super) fn take_summary(&self, network: &Hash) -> Summary {
+    pub(crate) fn take_summary(&self, network: &Hash) -> Summary {
         let before = std::mem::replace(&mut *self.progress(), Progress::Taken);
         match before {
             Progress::Prepared(summary) => summary,
