@@ -3,21 +3,12 @@
 //! Each gateway keeps their names in memory. Another gateway on the same database may learn of one first, so a name or a
 //! number that memory lacks is looked for in the database before it counts as unknown.
 
-use serde::Serialize;
 use trellis_ledger::{AssetId, Rulebook};
 
-use super::{Books, lock_for_posting};
+use super::{Books, lock_for_posting, save_assets};
 use crate::database::{Result, Session};
 use crate::error::ApiError;
 use crate::money::{AssetName, Assets};
-
-#[derive(Serialize)]
-struct AssetRow {
-    #[serde(flatten)]
-    name: AssetName,
-    least_amount: u64,
-    as_of: u64,
-}
 
 impl Books {
     pub fn assets(&self) -> &Assets {
@@ -65,17 +56,4 @@ impl Books {
         self.assets.extend_to(AssetName::all_of(rulebook));
         Ok(())
     }
-}
-
-pub async fn save_assets(session: &mut Session, rulebook: &Rulebook, as_of: u64) -> Result<()> {
-    let to_row = |name: AssetName| AssetRow {
-        least_amount: rulebook.junk.min_amount(name.asset),
-        name,
-        as_of,
-    };
-    let rows = Vec::from_iter(AssetName::all_of(rulebook).into_iter().map(to_row));
-    // A gateway that is behind must not undo what another has learned.
-    let update = "ON CONFLICT (asset) DO UPDATE SET least_amount = excluded.least_amount, as_of = excluded.as_of
-        WHERE excluded.as_of > assets.as_of";
-    session.upsert("assets", &rows, update).await
 }

@@ -30,7 +30,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use trellis_ledger::trust::TrustMap;
-use trellis_ledger::{Genesis, Hash, PublicKey};
+use trellis_ledger::{Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::alarms::{Alarms, Standing};
 pub use self::orders::{
@@ -43,7 +43,7 @@ pub use self::rows::{
 use crate::SetupError;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
-use crate::money::Assets;
+use crate::money::{AssetName, Assets};
 
 pub struct Books {
     database: Database,
@@ -220,7 +220,7 @@ async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<O
     };
     let rulebook = opening.genesis.rulebook();
     session.insert("owner", &[&row]).await?;
-    assets::save_assets(&mut session, &rulebook, 0).await?;
+    save_assets(&mut session, &rulebook, 0).await?;
     session
         .insert(
             "progress",
@@ -234,6 +234,27 @@ async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<O
     save_trust(&mut session, &opening.trust).await?;
     session.commit().await?;
     Ok(row)
+}
+
+#[derive(Serialize)]
+struct AssetRow {
+    #[serde(flatten)]
+    name: AssetName,
+    least_amount: u64,
+    as_of: u64,
+}
+
+async fn save_assets(session: &mut Session, rulebook: &Rulebook, as_of: u64) -> Result<()> {
+    let to_row = |name: AssetName| AssetRow {
+        least_amount: rulebook.junk.min_amount(name.asset),
+        name,
+        as_of,
+    };
+    let rows = Vec::from_iter(AssetName::all_of(rulebook).into_iter().map(to_row));
+    // A gateway that is behind must not undo what another has learned.
+    let update = "ON CONFLICT (asset) DO UPDATE SET least_amount = excluded.least_amount, as_of = excluded.as_of
+        WHERE excluded.as_of > assets.as_of";
+    session.upsert("assets", &rows, update).await
 }
 
 async fn save_trust(session: &mut Session, trust: &Trust) -> Result<()> {
