@@ -23,11 +23,12 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::{Batch, Checked, Hash, Proposal, PublicKey};
+use trellis_ledger::{Batch, Checked, Hash, Ledger, Proposal, PublicKey};
 use trellis_quorum::NodeSet;
 
 use self::bodies::SlotBodies;
 use self::exclusion::Exclusion;
+use self::fetching::Budget;
 use self::forwarding::Forwarding;
 use self::limits::MAX_UNVERIFIED_MS;
 use self::outlines::Outlines;
@@ -36,7 +37,7 @@ use self::region::Survey;
 use self::spreading::Spreading;
 use crate::bodies::BodyEvent;
 use crate::context::{Context, View};
-use crate::{Effect, Halt, Message};
+use crate::{Effect, Halt, HistoryReply, Message};
 
 pub(crate) use closing::Decided;
 
@@ -48,6 +49,7 @@ pub(crate) struct Availability {
     /// For each proposer, its proposals for slots that are not open yet: a window's worth at most.
     early: BTreeMap<PublicKey, BTreeMap<u64, Proposal>>,
     outlines: Outlines,
+    budget: Budget,
     /// What consensus has yet to be told.
     events: Vec<BodyEvent>,
     /// Batches from forwarders, whose signatures have yet to be checked, and when the first came.
@@ -102,6 +104,14 @@ impl Availability {
             Message::WantProposal(value) => self.serve_proposal(cx, from, &value),
             Message::WantBatches(hashes) => self.serve_batches(cx, from, &hashes),
             Message::WantOutlined(ids) => self.serve_outlined(cx, from, &ids),
+            Message::HistoryReply(reply) => {
+                if let Some(ledger) = single_ledger(&reply)
+                    && self.is_fetching(&ledger.proposal.value)
+                    && ledger.check_body().is_ok()
+                {
+                    self.take_body(cx, &from, ledger)?;
+                }
+            }
             Message::WantDirect { until } => self.spreading.send_directly_to(cx, from, until),
             _ => {}
         }
@@ -113,6 +123,9 @@ impl Availability {
         match message {
             Message::Proposal(proposal) => self.is_fetching(&proposal.value),
             Message::Batch(batch) => self.is_missing(batch),
+            Message::HistoryReply(reply) => {
+                single_ledger(reply).is_some_and(|it| self.is_fetching(&it.proposal.value))
+            }
             _ => false,
         }
     }
@@ -131,8 +144,11 @@ impl Availability {
     ) -> Result<(), Halt> {
         cx.disk.keep_batch(&batch)?;
         self.survey.count(cx, &batch);
+        // A node that fails as an author would most likely fail as a forwarder too.
+        let offenders = self.pool.reputation().offenders();
+        let distrusted = offenders.filter_map(|lane| cx.roster().id(lane)).collect();
         self.spreading
-            .publish(cx, &batch, self.survey.region(), leaders);
+            .publish(cx, &batch, self.survey.region(), leaders, distrusted);
         self.pool.insert(Held {
             checked: Some(checked),
             authentic: Some(true),
@@ -159,7 +175,10 @@ impl Availability {
     /// The lanes that we leave out of our proposals, and why.
     pub fn passed_over(&self) -> impl Iterator<Item = (&PublicKey, &'static str)> {
         let why = "its lane carries bad signatures, or keeps batches from us";
-        self.pool.passed_over().map(move |lane| (lane, why))
+        self.pool
+            .reputation()
+            .passed_over()
+            .map(move |lane| (lane, why))
     }
 
     /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.
@@ -195,5 +214,13 @@ impl Availability {
 
     pub fn on_link_down(&mut self, peer: &PublicKey) {
         self.exclusion.forget(peer);
+    }
+}
+
+/// We ask history for one ledger at a time. Longer replies are for catching up.
+fn single_ledger(reply: &HistoryReply) -> Option<&Ledger> {
+    match reply {
+        HistoryReply::Ledgers(ledgers) if ledgers.len() == 1 => ledgers.first(),
+        _ => None,
     }
 }

@@ -13,7 +13,7 @@ use crate::context::{Context, View};
 
 impl Consensus {
     pub(super) fn send_to_audience(
-        &self,
+        &mut self,
         cx: &mut Context,
         slot: u64,
         to: Audience,
@@ -25,16 +25,18 @@ impl Consensus {
             // Any node may be the one that carries our votes around a broken link.
             _ if self.slot(slot).reminders > 0 || self.needs_relays(cx) => cx.broadcast(message),
             Audience::Only(nodes) => cx.send_to(nodes, message),
-            // A quorum reaches beyond the near firms mostly to make up for voters that are missing. Until then the others
-            // can wait for the packet that tells them of our tip, which they get once in a window.
+            // A quorum reaches beyond the near firms mostly to make up for voters that are missing. We notice that only a few
+            // slots late, so the others then get our acceptances in those slots too.
             Audience::Dependents => {
-                let intervals = if self.is_a_firm_missing(cx, slot) {
-                    1
-                } else {
-                    cx.window() + 1
-                };
                 cx.send_to(near, message.clone());
-                cx.piggyback_to(all - near, message, intervals * self.piggyback_ms(cx));
+                self.withheld.push_back(message);
+                if self.is_a_firm_missing(cx, slot) {
+                    for message in std::mem::take(&mut self.withheld) {
+                        cx.piggyback_to(all - near, message, self.piggyback_ms(cx));
+                    }
+                } else if self.withheld.len() as u64 > cx.window() {
+                    self.withheld.pop_front();
+                }
             }
         }
     }

@@ -47,7 +47,7 @@ use self::reputation::Reputation;
 use crate::context::{Context, View};
 use crate::progress::{ComingProposal, Forecast, SlotProgress};
 use crate::vote_journal::VoteJournal;
-use crate::{JournalEntry, SlotStatus};
+use crate::{JournalEntry, Message, SlotStatus};
 
 pub(crate) struct Consensus {
     /// In sequence, from the slot after the tip. There is always that one.
@@ -62,6 +62,8 @@ pub(crate) struct Consensus {
     reminders: Reminders,
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
+    /// Our last acceptances, as far as only the near audience has been sent them.
+    withheld: VecDeque<Message>,
     /// The rare branches that SCP took in the slots that are over.
     paths: Paths,
 }
@@ -87,6 +89,7 @@ impl Consensus {
             placement: Placement::default(),
             reminders: Reminders::default(),
             heard_since_ms: 0,
+            withheld: VecDeque::new(),
             paths: Paths::default(),
         };
         consensus.fill_window(view);

@@ -218,7 +218,7 @@ impl Consensus {
     }
 
     /// Returns the output if it is a statement.
-    fn send(&self, cx: &mut Context, slot: u64, output: Output) -> Option<Envelope> {
+    fn send(&mut self, cx: &mut Context, slot: u64, output: Output) -> Option<Envelope> {
         let (to, message, envelope) = match output {
             Output::Certificate(to, certificate) => {
                 (to, Message::Certificate { slot, certificate }, None)
