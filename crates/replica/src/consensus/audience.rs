@@ -42,7 +42,7 @@ impl Consensus {
     }
 
     /// Whether we hear some voter only through a relay.
-    fn needs_relays(&self, view: &View) -> bool {
+    pub(super) fn needs_relays(&self, view: &View) -> bool {
         let relayed = self.heard_through_relays(view) & view.membership.federation.voters();
         !relayed.is_empty() && !relayed.is_subset(&view.recently_heard())
     }

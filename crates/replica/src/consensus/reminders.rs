@@ -12,7 +12,7 @@ use trellis_scp::Progress;
 use super::Consensus;
 use super::limits::{HEARD_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
 use crate::Message;
-use crate::context::{Cause, Context, Cost, OVERDUE_MS, View};
+use crate::context::{Cause, Context, Cost, OVERDUE_MS, SUBSCRIPTION_MS, View};
 
 /// Only the slot after the tip is ever overdue. A reminder about it is answered for a whole window of slots.
 #[derive(Default)]
@@ -70,6 +70,11 @@ impl Consensus {
             || cx.is_due(open.schedule.due_ms.max(reminders.last_ms) + self.overdue_ms(cx))
         {
             self.slots[0].reminders += 1;
+            self.remind(cx);
+        } else if self.needs_relays(cx)
+            && cx.is_due(self.reminders.last_ms + SUBSCRIPTION_MS - OVERDUE_MS)
+        {
+            // Relays that keep every slot from being overdue would otherwise lapse.
             self.remind(cx);
         }
     }

@@ -20,7 +20,7 @@ pub(super) const BYTES_PER_TOKEN: u64 = 32 << 10;
 pub(super) const MAX_RELAYED_PER_SECOND: u64 = 50;
 
 /// How long a request to relay holds.
-pub(super) const SUBSCRIPTION_MS: u64 = 20_000;
+pub(crate) const SUBSCRIPTION_MS: u64 = 20_000;
 /// The copies that we relay for all subscribers together: enough for one validator's traffic, both ways, among 130.
 pub(super) const RELAY_COPIES_PER_SECOND: u64 = 800;
 /// A slot's messages come together, so a subscriber's bucket holds this much time's worth.

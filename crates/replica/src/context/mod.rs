@@ -21,7 +21,7 @@ use crate::disk::Disk;
 use crate::rng::SeededRng;
 use crate::{Counters, Effect, Message};
 
-pub(crate) use limits::OVERDUE_MS;
+pub(crate) use limits::{OVERDUE_MS, SUBSCRIPTION_MS};
 pub(crate) use rate_limits::{Cause, Cost};
 pub(crate) use shared::Shared;
 pub(crate) use view::View;
