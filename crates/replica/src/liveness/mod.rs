@@ -105,7 +105,10 @@ impl Liveness {
         if let Some(poll) = &mut self.poll {
             poll.answered.push(*peer);
         }
-        let (took_ms, mut mean_ms) = (self.clock.read(now) - sent_ms, self.round_trip_ms());
+        let took_ms = self.clock.read(now) - sent_ms;
+        let mut mean_ms = self
+            .round_trip_ms
+            .unwrap_or((took_ms + INITIAL_ROUND_TRIP_MS) / 2);
         // A short cut looks like a slow network. One quick answer shows that the network is not slow.
         if took_ms <= INITIAL_ROUND_TRIP_MS {
             mean_ms = mean_ms.min(INITIAL_ROUND_TRIP_MS);
@@ -141,10 +144,12 @@ impl Liveness {
             .batches
             .iter()
             .filter_map(|batch| view.roster().id(&batch.lane()));
-        if ledger.header.sequence > since_tip + view.windows(IN_FLIGHT_WINDOWS)
-            && lanes.any(|lane| our_lanes.contains(lane))
-        {
-            self.reach = Reach::Relayed;
+        if lanes.any(|lane| our_lanes.contains(lane)) {
+            // The cut may be over, so the silent are asked again at once.
+            self.pinged_ms = self.pinged_ms.saturating_sub(PING_INTERVAL_MS);
+            if ledger.header.sequence > since_tip + view.windows(IN_FLIGHT_WINDOWS) {
+                self.reach = Reach::Relayed;
+            }
         }
     }
 
