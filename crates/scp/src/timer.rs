@@ -28,14 +28,14 @@ pub(crate) enum Leader {
     Absent,
     Silent,
     HasNominated,
-    IsPrepared,
+    HasDoneItsPart,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Timer {
     /// When we entered the current round, unless that is the first.
     entered_ms: u64,
-    /// When we first saw its leader's nomination.
+    /// When we voted for its leader's value, and until then when we first saw that nominated.
     nominated_ms: Option<u64>,
     /// How many rounds we have waited out in vain. Rounds that others end early do not count, so liars cannot raise it quickly.
     timeouts: u32,
@@ -52,6 +52,11 @@ impl Timer {
         }
     }
 
+    /// A body that had to be fetched leaves the votes for it a whole step to arrive.
+    pub fn on_vote(&mut self, now_ms: u64) {
+        self.nominated_ms = Some(now_ms);
+    }
+
     pub fn deadline(&self, timing: &Timing, leader: Leader) -> Option<u64> {
         let doublings = (self.timeouts + 1).saturating_sub(QUICK_ROUNDS);
         let doubled_ms = timing.step_ms.saturating_mul(1 << doublings.min(16));
@@ -66,7 +71,7 @@ impl Timer {
                 let nominated_ms = self.nominated_ms.unwrap_or(u64::MAX);
                 nominated_ms.clamp(began_ms, began_ms + step_ms) + step_ms
             }
-            Leader::IsPrepared => began_ms + 2 * step_ms,
+            Leader::HasDoneItsPart => began_ms + 2 * step_ms,
         })
     }
 

@@ -31,14 +31,15 @@ impl Consensus {
         }
         // A slot that took very long lacked a quorum, which is no leader's fault.
         if is_slow && took_ms <= 3 * open.longest_sample_ms {
-            let offence = if round > 1 {
-                Offence::MissedTurn
-            } else {
-                Offence::Slow
-            };
-            for failed in 1..=(round - 1).clamp(1, QUICK_ROUNDS) {
-                self.reputation
-                    .penalize(cx, open.scp.leader_of(failed), offence);
+            for failed in 1..round.min(QUICK_ROUNDS + 1) {
+                let leader = open.scp.leader_of(failed);
+                self.reputation.penalize(cx, leader, Offence::MissedTurn);
+            }
+            // A leader answers only for the time until its nomination, since a lane can make the rest slow. And unless
+            // batches were waiting, it may have been resting.
+            let late_ms = open.schedule.due_ms + self.congestion.step_ms(cx) / 2;
+            if round == 1 && open.nominated_ms > Some(late_ms) && open.schedule.had_batches {
+                self.reputation.penalize(cx, open.leader(), Offence::Slow);
             }
         }
         if let Some(leader) = proposer.filter(|_| has_left_out_much) {

@@ -26,6 +26,8 @@ pub(super) struct Congestion {
     /// Their median, and their median distance from that.
     latency_ms: u64,
     spread_ms: u64,
+    /// The median round trip to the voters.
+    round_trip_ms: u64,
     /// A running mean of how late our ticks are.
     lateness_us: u64,
 }
@@ -33,7 +35,8 @@ pub(super) struct Congestion {
 fn median(values: impl Iterator<Item = u64>) -> u64 {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
-    values[values.len() / 2]
+    let middle = values.len().saturating_sub(1) / 2;
+    values.get(middle).copied().unwrap_or(0)
 }
 
 impl Congestion {
@@ -42,6 +45,7 @@ impl Congestion {
             samples_ms: VecDeque::new(),
             latency_ms: FIRST_LATENCY_MS,
             spread_ms: 0,
+            round_trip_ms: 0,
             lateness_us: 0,
         }
     }
@@ -58,6 +62,16 @@ impl Congestion {
         let samples = self.samples_ms.iter();
         self.latency_ms = median(samples.clone().copied());
         self.spread_ms = median(samples.map(|ms| ms.abs_diff(self.latency_ms)));
+    }
+
+    /// Slots teach us of slow links only once they end, and with too short a step that takes many rounds. Pings are quicker.
+    pub fn measure_links(&mut self, view: &View) {
+        let voters = view.membership.federation.voters().iter();
+        let measured = |node| view.peers.round_trip_ms(&view.key_of(node)).unwrap_or(0);
+        self.round_trip_ms = median(voters.map(measured));
+        if self.samples_ms.is_empty() && self.round_trip_ms > 0 {
+            self.latency_ms = 2 * self.round_trip_ms;
+        }
     }
 
     pub fn on_tick(&mut self, late: Duration) {
@@ -86,7 +100,8 @@ impl Congestion {
     pub fn step_ms(&self, view: &View) -> u64 {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 2);
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
-        (self.latency_ms / 2 + margin_ms.max(self.load_ms(view))).min(MAX_STEP_MS)
+        let two_delays_ms = (self.latency_ms / 2).max(self.round_trip_ms);
+        (two_delays_ms + margin_ms.max(self.load_ms(view))).min(MAX_STEP_MS)
     }
 
     /// Whether a slot took clearly longer than most, though no round of it need have timed out. The first few after a start

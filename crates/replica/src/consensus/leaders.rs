@@ -60,6 +60,7 @@ fn draw(view: &View, slot: u64) -> Vec<NodeId> {
 impl Consensus {
     /// Tells the other voters how far away we find each of them.
     pub fn report_round_trips(&mut self, cx: &mut Context) {
+        self.congestion.measure_links(cx);
         self.placement.report(cx);
     }
 

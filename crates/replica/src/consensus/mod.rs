@@ -151,13 +151,15 @@ impl Consensus {
         }
     }
 
-    /// Settles when each slot begins. `wants_ledgers` is whether other components have a use for them.
-    pub fn plan(&mut self, cx: &mut Context, wants_ledgers: bool) {
+    /// Settles when each slot begins. Batches that wait are a use for ledgers, and `wants_ledgers` is whether there is another.
+    pub fn plan(&mut self, cx: &mut Context, has_batches: bool, wants_ledgers: bool) {
         // A fence is passed, and a change of map reached, only by closing ledgers.
         let wants_ledgers = wants_ledgers
+            || has_batches
             || cx.tip() <= self.journal.fence() && self.journal.fence() > 0
             || cx.state.governance().changes_at().is_some();
-        self.pacer.plan(cx, &mut self.slots, wants_ledgers);
+        self.pacer
+            .plan(cx, &mut self.slots, has_batches, wants_ledgers);
     }
 
     /// A peer has shown that it is in `slot`, or past it.

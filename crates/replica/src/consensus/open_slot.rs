@@ -18,6 +18,8 @@ pub(super) struct OpenSlot {
     pub may_sign: bool,
     pub opened_ms: u64,
     pub schedule: Schedule,
+    /// When we first held both a nomination and the proposal that it names.
+    pub nominated_ms: Option<u64>,
     /// How long it took from its start until we externalized it.
     pub took_ms: Option<u64>,
     /// The most that the congestion controller will count of that.
@@ -43,6 +45,7 @@ impl OpenSlot {
             may_sign: false,
             opened_ms: view.now.steady_ms,
             schedule,
+            nominated_ms: None,
             took_ms: None,
             longest_sample_ms,
             proposals: BTreeMap::new(),

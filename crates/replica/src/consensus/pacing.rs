@@ -35,6 +35,8 @@ pub(super) struct Schedule {
     pub released_ms: Option<u64>,
     /// Nobody seems to need it, so it is due only after a long rest.
     pub is_resting: bool,
+    /// Batches were waiting from its release until its proposal, so every node had a use for it.
+    pub had_batches: bool,
     has_woken_leader: bool,
 }
 
@@ -85,7 +87,13 @@ impl Pacer {
     }
 
     /// Works out each slot's schedule anew. `wants_ledgers` is whether we have a use for them ourselves.
-    pub fn plan(&self, cx: &mut Context, slots: &mut VecDeque<OpenSlot>, wants_ledgers: bool) {
+    pub fn plan(
+        &self,
+        cx: &mut Context,
+        slots: &mut VecDeque<OpenSlot>,
+        has_batches: bool,
+        wants_ledgers: bool,
+    ) {
         let (now_ms, rest_ms) = (cx.now.steady_ms, rest_ms(cx));
         let may_rest = cx.charter().ledger_ms == 0 && rest_ms > 0;
         let (mut before, mut rounds_in_flight) = (self.tip, 0u32);
@@ -103,7 +111,9 @@ impl Pacer {
                 && paced_ms <= now_ms
             {
                 (it.released_ms, it.is_resting) = (Some(now_ms), false);
+                it.had_batches = has_batches;
             }
+            it.had_batches &= has_batches || proposed_ms.is_some();
             it.due_ms = paced_ms.max(it.released_ms.unwrap_or(now_ms));
             // Or a liar could start the next leader's time well before that leader knows.
             let earliest_ms =

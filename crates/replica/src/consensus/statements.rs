@@ -151,6 +151,9 @@ impl Consensus {
         if nominated.is_some_and(|value| open.available(&value).is_none()) {
             open.lacked_body_in = open.scp.round();
         }
+        if nominated.is_some_and(|value| open.proposals.contains_key(&value)) {
+            open.nominated_ms.get_or_insert(cx.now.steady_ms);
+        }
         let had_accepted = open.scp.accepted().is_some();
         let (view, proposals) = (**cx, &open.proposals);
         let host = &mut Host {
@@ -211,9 +214,12 @@ impl Consensus {
             let took_ms = cx.now.steady_ms.saturating_sub(start_ms);
             let sample_ms = took_ms.min(open.longest_sample_ms);
             open.took_ms = Some(took_ms);
-            self.congestion.on_decided(sample_ms);
+            // The first includes the wait for our peers to start.
+            if self.heard_since_ms > 0 {
+                self.congestion.on_decided(sample_ms);
+            }
             let since_ms = start_ms.saturating_sub(self.congestion.step_ms(cx));
-            self.heard_since_ms = self.heard_since_ms.max(since_ms);
+            self.heard_since_ms = self.heard_since_ms.max(since_ms).max(1);
         }
     }
 

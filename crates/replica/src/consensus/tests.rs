@@ -50,7 +50,7 @@ impl Voter {
     /// Does for one slot what the router does in a turn, and returns the messages that go out.
     fn step(&mut self, slot: u64) -> Vec<Message> {
         let (cx, consensus) = (&mut self.node.cx(), &mut self.consensus);
-        consensus.plan(cx, true);
+        consensus.plan(cx, false, true);
         consensus.advance_scp(cx, slot);
         self.node.sent().into_iter().map(|it| it.message).collect()
     }

@@ -169,10 +169,9 @@ impl Replica {
             }
         }
         let cx = &mut self.shared.context();
-        let wants_ledgers = self.availability.wants_ledgers(cx)
-            || self.mempool.wants_ledgers(cx)
-            || self.governance.wants_ledgers();
-        self.consensus.plan(cx, wants_ledgers);
+        let has_batches = self.availability.wants_ledgers(cx);
+        let wants_ledgers = self.mempool.wants_ledgers(cx) || self.governance.wants_ledgers();
+        self.consensus.plan(cx, has_batches, wants_ledgers);
         if let Some(LaterSeals { value, sealers }) =
             self.recovery.later_seals(cx, self.seals.book())
         {
@@ -337,7 +336,7 @@ impl Replica {
             && self.consensus.is_resting()
             && (self.availability.wants_ledgers(cx) || self.mempool.wants_ledgers(cx))
         {
-            self.consensus.plan(cx, true);
+            self.consensus.plan(cx, false, true);
             cx.wake_at(cx.now.steady_ms);
         }
     }
@@ -363,7 +362,8 @@ impl Replica {
         let signs = Signs {
             has_clients: self.mempool.pending_count() > 0,
             due_ms: self.slot_progress().due_ms,
-            heard_through_relays: self.consensus.heard_through_relays(view),
+            // A copy of what we hear directly anyway does not show that its author hears us.
+            heard_through_relays: self.consensus.heard_through_relays(view) - view.recently_heard(),
         };
         // Until we serve, clients are turned away as it is.
         if !self.recovery.is_serving(view) {
