@@ -28,14 +28,19 @@ fn an_equivocating_leader_is_outlived_and_caught() {
             with_liars(seed, Graph::flat(3, 4), &[(0, Lie::Equivocate)]),
             |world| {
                 world.close_ledgers(20)?;
-                // Only a relay brings one node both of its stories.
-                world.begin(Fault::Cut {
-                    pairs: vec![(0, 1), (2, 1)],
-                    noticed: false,
+                // Only a relay brings one node both of its stories, so its link to node 1 returns while the relay lasts.
+                let [from_liar, _] = [0, 2].map(|from| {
+                    let pairs = vec![(from, 1)];
+                    world.begin(Fault::Cut {
+                        pairs,
+                        noticed: false,
+                    })
                 });
-                world.run_for(30_000)?;
-                world.heal()?;
+                world.run_for(25_000)?;
+                world.end(from_liar);
+                world.run_for(5_000)?;
                 assert!(world.tally().has_reached(RarePath::EvidenceKept));
+                world.heal()?;
                 Ok(())
             },
         );

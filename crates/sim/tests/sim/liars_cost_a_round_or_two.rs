@@ -70,7 +70,7 @@ fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
         world.close_ledgers(2 * WINDOW).unwrap();
         for _ in 0..2 * WINDOW {
             world.close_ledgers(1).unwrap();
-            assert_ne!(world.leader_of(world.height() + WINDOW - 1, 1), Some(0));
+            assert_ne!(world.leader_of(world.height() + 1, 1).unwrap(), 0);
         }
     }
 }

@@ -58,21 +58,21 @@ fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
     for seed in 0..6 {
         play(plan(seed, 5, 7), |world| {
             for _ in 0..3 * WINDOW {
-                world.run_for(500)?;
+                world.wait_for("the ledger", |world| {
+                    (1..7).all(|at| world.tip_of(at) == Some(world.height()))
+                })?;
                 let slot = world.height() + 1;
                 for after_ms in [1, 2] {
                     let value = offer(world, 0, &[1, 2, 3], slot, after_ms);
                     declare(world, 0, &[1, 2, 3], slot, prepare(1, value));
                 }
                 world.forge(0, &[1, 2, 3], Message::RoundTrips(vec![5_000; 7]));
-                for open in slot..slot + WINDOW {
-                    let leaders = |at| {
-                        let open = world.replica(at)?.slot(open)?;
-                        Some(Vec::from_iter((1..=8).map(|round| open.leader_of(round))))
-                    };
-                    let views = BTreeSet::from_iter((1..7).filter_map(leaders));
-                    assert!(views.len() <= 1, "seed {seed}: {views:?}");
-                }
+                let leaders = |at| {
+                    let open = world.replica(at).unwrap().slot(slot).unwrap();
+                    Vec::from_iter((1..=8).map(|round| open.leader_of(round)))
+                };
+                let views = BTreeSet::from_iter((1..7).map(leaders));
+                assert_eq!(views.len(), 1, "seed {seed}: {views:?}");
                 world.close_ledgers(1)?;
             }
             assert!((1..4).all(|at| world.replica(at).unwrap().evidence().count() == 1));

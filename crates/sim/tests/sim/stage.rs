@@ -105,6 +105,8 @@ pub trait Scene {
     fn leader_of(&self, slot: u64, round: u32) -> Option<usize>;
     /// Runs until a slot has just opened whose first leaders pass `test`, and returns it.
     fn await_slot_led_by(&mut self, test: impl Fn([usize; 4]) -> bool) -> Result<u64, Broken>;
+    /// Runs until every machine has closed the ledger before `slot`, and the network has come to rest.
+    fn rest_before(&mut self, slot: u64) -> Result<(), Broken>;
     /// The machine's newest statement of a kind in `slot`.
     fn said(&self, machine: usize, slot: u64, kind: Kind) -> Option<Statement>;
 }
@@ -154,6 +156,13 @@ impl Scene for World {
         panic!("{}no slot had such leaders", self.account());
     }
 
+    fn rest_before(&mut self, slot: u64) -> Result<(), Broken> {
+        self.wait_for("the slot", |it| it.height() == slot - 1)?;
+        self.run_for(2_000)?;
+        assert!((0..self.machine_count()).all(|at| self.tip_of(at) == Some(slot - 1)));
+        Ok(())
+    }
+
     fn said(&self, machine: usize, slot: u64, kind: Kind) -> Option<Statement> {
         let statements = self.replica(machine)?.vote_in(slot)?.envelopes();
         statements
@@ -191,6 +200,21 @@ pub fn offer(world: &mut World, liar: usize, to: &[usize], sequence: u64, after_
     let value = Value(proposal.value.hash().0);
     world.forge(liar, to, Message::Proposal(proposal));
     value
+}
+
+/// Cuts every link but those between the hub of a star and its spokes.
+pub fn only_links(world: &World, stars: &[(usize, &[usize])]) -> Fault {
+    let joins = |a, b| {
+        stars
+            .iter()
+            .any(|(hub, spokes)| *hub == a && spokes.contains(&b))
+    };
+    let machines = || 0..world.machine_count();
+    let pairs = machines().flat_map(|from| machines().map(move |to| (from, to)));
+    Fault::Cut {
+        pairs: Vec::from_iter(pairs.filter(|&(a, b)| a != b && !joins(a, b) && !joins(b, a))),
+        noticed: false,
+    }
 }
 
 pub fn prepare(round: u32, value: Value) -> Statement {
