@@ -33,8 +33,16 @@ fn groups(view: &View, own: Region) -> Vec<NodeSet> {
     let mut regions = view.peers.by_region();
     let ours = regions.entry(own.anchor).or_default();
     *ours = *ours | view.membership.only_me();
+    let (alone, mut regions): (Vec<_>, Vec<_>) =
+        regions.into_values().partition(|it| it.len() == 1);
+    // Machines that are too busy to answer pings quickly find no neighbours, and can least afford a copy for everyone.
+    if 2 * alone.len() > view.roster().node_count() {
+        regions.push(alone.into_iter().fold(NodeSet::EMPTY, |all, it| all | it));
+    } else {
+        regions.extend(alone);
+    }
     let mut groups = Vec::new();
-    for nodes in regions.into_values() {
+    for nodes in regions {
         let count = nodes.len().div_ceil(largest_group(view));
         groups.extend(
             (0..count).map(|first| NodeSet::from_iter(nodes.iter().skip(first).step_by(count))),

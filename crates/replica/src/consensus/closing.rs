@@ -60,7 +60,7 @@ impl Consensus {
         });
         self.advisers.on_ledger(view, &ledger.proposal.value);
         let advised_ms = self.advisers.interval_ms(view);
-        let advised_ms = advised_ms.unwrap_or(self.congestion.aim_ms(view));
+        let advised_ms = self.congestion.interval_ms(view, advised_ms);
         self.pacer.on_ledger(view, schedule, advised_ms);
         self.fill_window(view)
     }

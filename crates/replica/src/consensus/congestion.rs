@@ -96,6 +96,14 @@ impl Congestion {
         aim_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
     }
 
+    /// The interval to keep. Following the `advised` one keeps nodes in step. But that is several ledgers old, so like a
+    /// sender that sees congestion begin or end, we do not wait for it once it is far from our own aim.
+    pub fn interval_ms(&self, view: &View, advised_ms: Option<u64>) -> u64 {
+        let aim_ms = self.aim_ms(view);
+        let interval_ms = advised_ms.unwrap_or(aim_ms).clamp(aim_ms / 2, 2 * aim_ms);
+        interval_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
+    }
+
     /// A slot takes four message delays, so this is two, and a margin.
     pub fn step_ms(&self, view: &View) -> u64 {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 2);

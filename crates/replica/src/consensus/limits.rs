@@ -13,11 +13,13 @@ pub(super) const FIRST_LATENCY_MS: u64 = 600;
 /// How many of the last slots the estimate of their latency goes by.
 pub(super) const LATENCY_SAMPLES: usize = 9;
 /// Measurements make the step of a timeout no longer than this. A slot that needs more doubles it by itself.
-pub(super) const MAX_STEP_MS: u64 = 3_000;
+pub(super) const MAX_STEP_MS: u64 = 6_000;
 /// Overlapping slots begin no closer together than this, however quick the links. Nobody would notice the gain.
 pub(super) const MIN_INTERVAL_MS: u64 = 30;
 /// Nor further apart, however slow. The congestion window holds back a network that is slower still.
-pub(super) const MAX_INTERVAL_MS: u64 = 1_000;
+pub(super) const MAX_INTERVAL_MS: u64 = 4_000;
+/// A proposal that has reached us is taken to have been made no longer ago than this, whatever its close time says.
+pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 /// The lateness of ticks is averaged over about this many...
 pub(super) const AVERAGED_TICKS: u64 = 64;
 /// ...each counting as no more than this, since one stall says little about the next turn.
@@ -32,6 +34,8 @@ pub(super) const LAGGARD_WINDOWS: u64 = 4;
 pub(super) const LAGGARD_STUCK_MS: u64 = 10_000;
 /// A laggard that has said nothing for this long is cut off, since one that is waiting sends reminders.
 pub(super) const LAGGARD_SILENT_MS: u64 = 3_000;
+/// The time between ledgers while we make way for laggards: longer than a slot takes them, over any link and one relay.
+pub(super) const SLOWED_LEDGER_MS: u64 = 1_000;
 
 // Leaders.
 

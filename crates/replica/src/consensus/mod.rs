@@ -75,9 +75,7 @@ impl Consensus {
             heard.keep(view, envelope.clone());
         }
         let (advisers, congestion) = (Advisers::load(view), Congestion::new());
-        let advised_ms = advisers
-            .interval_ms(view)
-            .unwrap_or(congestion.aim_ms(view));
+        let advised_ms = congestion.interval_ms(view, advisers.interval_ms(view));
         let mut consensus = Consensus {
             slots: VecDeque::new(),
             journal,

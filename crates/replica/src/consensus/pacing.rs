@@ -10,7 +10,7 @@ use trellis_ledger::Value;
 use trellis_quorum::NodeSet;
 
 use super::laggards::must_make_way;
-use super::limits::{MAX_INTERVAL_MS, MAX_ROUNDS_IN_FLIGHT, MIN_INTERVAL_MS};
+use super::limits::{MAX_PROPOSAL_AGE_MS, MAX_ROUNDS_IN_FLIGHT, MIN_INTERVAL_MS, SLOWED_LEDGER_MS};
 use super::open_slot::OpenSlot;
 use crate::Message;
 use crate::chain::SHORTEST_LEDGER_MS;
@@ -21,7 +21,7 @@ use crate::context::{Context, View};
 pub(super) fn proposed_ms(view: &View, value: &Value) -> u64 {
     let by_wall_ms = (view.peers).by_our_clock(&value.proposer, value.close_time_ms);
     let age_ms = view.now.wall_ms.saturating_sub(by_wall_ms);
-    (view.now.steady_ms).saturating_sub(age_ms.min(MAX_INTERVAL_MS))
+    (view.now.steady_ms).saturating_sub(age_ms.min(MAX_PROPOSAL_AGE_MS))
 }
 
 /// Where a slot stands in time.
@@ -146,9 +146,9 @@ fn rest_ms(view: &View) -> u64 {
 /// One slot at a time needs no pacing, since each waits for the one before.
 fn interval_ms(view: &View, advised_ms: u64) -> u64 {
     let paced_ms = match view.window() {
-        _ if must_make_way(view) => MAX_INTERVAL_MS,
+        _ if must_make_way(view) => SLOWED_LEDGER_MS.max(advised_ms),
         1 => SHORTEST_LEDGER_MS,
-        _ => advised_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS),
+        _ => advised_ms,
     };
     paced_ms.max(view.charter().ledger_ms)
 }
