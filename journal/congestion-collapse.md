@@ -81,6 +81,11 @@ messages. The old p99 was not back 45 s after the fault. That was one run on a v
 Two earlier tries were stopped at 29 GB. A heap profile at 400 validators showed that the simulated disks took a quarter, and grew without bound: they kept each file twice, a genesis for each machine, and every file that had ever been removed.
 They now share pages and free those files. Most of the rest is the replicas' own, and grows as N²: a window of statements from each peer, three windows of seals, and a copy of the trust map.
 
+With overlapping slots on two-core machines, 1,000 validators then ran for 12 s at 500 payments a second: three ledgers a second, p50 0.80 s and p99 1.22 s, with about 6,000 messages a second to the median node. That took 22 core-minutes
+and **still 28 GB**, which was growing by about 1 GB a second, probably since 27 ledgers had not yet filled the windows of seals. Only a node that keeps less for each peer will make such runs cheap.
+
+    congestion 1000.toml --rate 500 --load-from-s 3 --until-s 12 --every-s 1
+
 ### Drawn runs
 
 A quarter of drawn runs have hardware, and may draw a shortage of processors or of bandwidth. None of seeds 0..2050 failed with that. Their networks are small and their load is light, and they get two minutes to recover, so they check
