@@ -14,7 +14,7 @@ pub const NEWEST_PROTOCOL: u16 = 1;
 const LARGEST_LEDGER_BYTES: u64 = 48 << 20;
 
 /// No charter can open more slots at once.
-pub const MAX_WINDOW: u64 = 32;
+pub const MAX_WINDOW: u64 = 16;
 /// A slot among distant firms ends within about this time, so slots that begin further apart need not overlap.
 const OVERLAP_MS: u64 = 1_000;
 

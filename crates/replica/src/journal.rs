@@ -60,7 +60,7 @@ pub enum JournalEntry {
 /// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Journal {
-    /// By slot, for every slot that could still be open beside the highest.
+    /// By slot, for two windows. By then a quorum has sealed the slot's ledger, and no peer needs its certificate.
     pub votes: BTreeMap<u64, Vote>,
     pub heard: BTreeMap<PublicKey, Envelope>,
     pub amnesia: bool,
@@ -95,7 +95,7 @@ impl Journal {
                 self.forgotten
                     .retain(|slot, _| slot.saturating_add(MAX_WINDOW) > vote.envelope.slot);
                 self.votes.insert(vote.envelope.slot, *vote);
-                keep_last(&mut self.votes, MAX_WINDOW);
+                keep_last(&mut self.votes, 2 * MAX_WINDOW);
             }
             JournalEntry::Heard(envelope) => drop(self.heard.insert(envelope.node, envelope)),
             JournalEntry::Amnesia => self.amnesia = true,

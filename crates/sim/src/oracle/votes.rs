@@ -147,7 +147,7 @@ impl Votes {
             return Ok(());
         };
         // A node that is its own quorum and has no links goes on voting unheard, and its journal then lets old slots go.
-        let outrun = kept.map_or(0, |kept| kept.frontier.saturating_sub(MAX_WINDOW));
+        let outrun = kept.map_or(0, |kept| kept.frontier.saturating_sub(2 * MAX_WINDOW));
         let closed = newest.frontier.saturating_sub(window).max(outrun);
         let open = self.said.range(closed + 1..);
         for Said { envelope, .. } in open
