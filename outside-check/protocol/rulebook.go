@@ -117,6 +117,6 @@ func (r *Rulebook) amended(a *Amendment) *Rulebook {
 }
 
 func (c Charter) mayFollow(old Charter) bool {
-	return c.MaxOpenSlots >= 1 && c.MaxOpenSlots <= 32 && slices.IsSorted([]uint64{1 << 20, c.MaxFirmBytes, c.MaxLedgerBytes, 48 << 20}) &&
+	return c.MaxOpenSlots >= 1 && c.MaxOpenSlots <= 16 && slices.IsSorted([]uint64{1 << 20, c.MaxFirmBytes, c.MaxLedgerBytes, 48 << 20}) &&
 		c.MaxLifetime == old.MaxLifetime && c.Window() == old.Window() && c.Protocol >= old.Protocol && c.Protocol-old.Protocol <= 1
 }
