@@ -1,6 +1,7 @@
 //! What we know of each peer that we have a link with. It guides whom we ask and whom we wait for, never what we decide.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Header, PublicKey};
@@ -14,6 +15,8 @@ pub(crate) const NEAR_MS: u64 = 20;
 const UNMEASURED_DELAY_MS: u64 = 150;
 /// The most that it is believed to be.
 const MAX_DELAY_MS: u64 = 600;
+/// A node that is waiting asks for repeats half as often as this at most.
+const REPEAT_GAP_MS: u64 = 1_000;
 
 /// What one ping showed, worked out as NTP does.
 #[derive(Clone, Copy)]
@@ -40,6 +43,8 @@ struct Peer {
     /// The least of all samples on this link, which shows its length however busy either end is now.
     least_one_way_ms: u64,
     region: Option<Region>,
+    /// When we last began to repeat ourselves to it, and the slot before which we have done so since.
+    repeated: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -62,6 +67,7 @@ impl Peers {
             samples: [None; 2],
             least_one_way_ms: u64::MAX,
             region: None,
+            repeated: None,
         });
         if let Some(id) = peer.id {
             self.linked.insert(id);
@@ -106,6 +112,18 @@ impl Peers {
         if let Some(peer) = self.by_key.get_mut(key) {
             peer.close_time_ms = peer.close_time_ms.max(header.close_time_ms);
         }
+    }
+
+    /// Those of `slots` in which the peer may be sent again what we have said. However often it asks, that is once in a
+    /// while for each, so that asking cannot multiply our traffic.
+    pub fn grant_repeats(&mut self, now: Now, key: &PublicKey, slots: Range<u64>) -> Range<u64> {
+        let Some(peer) = self.by_key.get_mut(key) else {
+            return slots;
+        };
+        let recent = (peer.repeated).filter(|(at_ms, _)| now.steady_ms < at_ms + REPEAT_GAP_MS);
+        let (at_ms, end) = recent.unwrap_or((now.steady_ms, 0));
+        peer.repeated = Some((at_ms, end.max(slots.end)));
+        slots.start.max(end).min(slots.end)..slots.end
     }
 
     pub fn can_run(&mut self, key: &PublicKey, protocol: u16) {

@@ -11,9 +11,8 @@ use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
 use super::Availability;
 use super::fetching::Fetch;
 use super::holdings::Holdings;
-use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER, REPEAT_MS};
+use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
 use super::pool::{Lookup, Pool};
-use crate::backoff::Penalties;
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::context::{Context, View};
 use crate::{Effect, Halt, Message, Outline};
@@ -32,8 +31,6 @@ pub(super) struct SlotBodies {
     pub bodies: BTreeMap<Hash, Body>,
     /// The value of our own proposal.
     pub proposed: Option<Hash>,
-    /// The peers that have lately been sent it again.
-    repeated: Penalties,
     /// Our requests for what a value lacks, by its hash.
     pub fetches: BTreeMap<Hash, Fetch>,
     /// Batches that some wanted proposal names and that we lack.
@@ -257,15 +254,10 @@ impl Availability {
         )
     }
 
-    /// Sends one peer again what we have proposed in those of `slots` that are open. However often it says that it is
-    /// waiting, it gets each proposal at the pace of the backoff.
-    pub fn repeat_proposals(&mut self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
-        let now_ms = cx.now.steady_ms;
-        for (_, open) in self.slots.range_mut(slots) {
-            if let Some(body) = open.proposed.and_then(|value| open.bodies.get(&value))
-                && !open.repeated.is_running(&to, now_ms)
-            {
-                open.repeated.impose(REPEAT_MS, to, now_ms);
+    /// Sends one peer again what we have proposed in those of `slots` that are open.
+    pub fn repeat_proposals(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
+        for (_, open) in self.slots.range(slots) {
+            if let Some(body) = open.proposed.and_then(|value| open.bodies.get(&value)) {
                 cx.send(to, Message::Proposal(body.proposal.clone()));
             }
         }

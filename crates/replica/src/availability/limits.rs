@@ -2,7 +2,6 @@
 
 use trellis_ledger::MAX_MANIFEST_BATCHES;
 
-use crate::backoff::Backoff;
 use crate::peers::NEAR_MS;
 
 // Proposals and their bodies.
@@ -20,12 +19,6 @@ pub(super) const GRACE_MS: u64 = 2 * NEAR_MS;
 pub(super) const LATE_MS: u64 = 2 * GRACE_MS + 2 * NEAR_MS;
 /// The wait for an answer doubles with each request, up to this.
 pub(super) const MAX_FETCH_WAIT_MS: u64 = 2_000;
-/// How soon we send a peer our proposal again. One that needs it sooner can ask for it.
-pub(super) const REPEAT_MS: Backoff = Backoff {
-    first: 250,
-    factor: 2,
-    most: MAX_FETCH_WAIT_MS,
-};
 /// Requests may have been in vain for this many batches before only the oldest slot may ask for more.
 pub(super) const FETCH_BUDGET: u64 = 256;
 /// It takes this many batches that come unasked to pay for one that was asked for in vain.

@@ -4,6 +4,7 @@
 //! to carry statements, seals, proposals and batches both ways between it and those whom it cannot hear.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use trellis_ledger::PublicKey;
 use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
@@ -188,12 +189,12 @@ impl Consensus {
         }
     }
 
-    /// Relays between a peer whose `slot` is overdue and those whom it cannot hear. Returns whether we agreed to.
+    /// Relays between a peer that is waiting in `slots` and those whom it cannot hear. Returns whether we agreed to.
     pub fn relay_unheard(
         &self,
         cx: &mut Context,
         from: PublicKey,
-        slot: u64,
+        slots: Range<u64>,
         unheard: &[PublicKey],
     ) -> bool {
         let cost = Cost::of_passing_on(unheard.len());
@@ -215,11 +216,10 @@ impl Consensus {
             cx.subscriptions().subscribe(now, from, *node, both_ways);
             // Beyond the peer's window, only the newest: it shows how far that node has come.
             let newest = self.journal.heard().get(node);
-            let of_window = cx
-                .window_from(slot)
+            let of_window = slots
+                .clone()
                 .flat_map(|slot| self.heard.statements_of(node, slot));
-            for envelope in of_window.chain(newest.filter(|it| it.slot >= cx.window_from(slot).end))
-            {
+            for envelope in of_window.chain(newest.filter(|it| it.slot >= slots.end)) {
                 if cx.subscriptions().pay(now, &from) {
                     cx.send(from, Message::Statement(envelope.clone()));
                 }

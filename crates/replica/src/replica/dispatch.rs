@@ -254,26 +254,24 @@ impl Replica {
         slot: u64,
         unheard: &[PublicKey],
     ) -> Result<(), Halt> {
-        self.shared
-            .peers_mut()
-            .reached(&from, slot.saturating_sub(1));
+        let view = self.shared.view();
+        let (now, window, peers) = (view.now, view.window_from(slot), self.shared.peers_mut());
+        peers.reached(&from, slot.saturating_sub(1));
+        let slots = peers.grant_repeats(now, &from, window);
         let cx = &mut self.shared.context();
-        if !cx.charge(
-            &from,
-            Cost::of_passing_on(2 * (cx.window() as usize - 1)),
-            Cause::Sender,
-        ) {
+        let cost = Cost::of_passing_on(2 * slots.clone().count().saturating_sub(1));
+        if !cx.charge(&from, cost, Cause::Sender) {
             return Ok(());
         }
         self.consensus.on_activity(cx, slot);
-        self.seals.on_waiting(cx, from, slot)?;
-        self.seals
-            .seal_from_journal(cx, self.consensus.journal(), from, slot);
-        self.availability
-            .repeat_proposals(cx, from, cx.window_from(slot));
-        self.consensus.repeat_to(cx, from, cx.window_from(slot));
-        if self.consensus.relay_unheard(cx, from, slot, unheard) {
-            self.seals.relay_unheard(cx, from, slot, unheard)?;
+        (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
+        self.availability.repeat_proposals(cx, from, slots.clone());
+        self.consensus.repeat_to(cx, from, slots.clone());
+        if self
+            .consensus
+            .relay_unheard(cx, from, slots.clone(), unheard)
+        {
+            self.seals.relay_unheard(cx, from, slots, unheard)?;
         }
         Ok(())
     }

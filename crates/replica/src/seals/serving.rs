@@ -1,5 +1,7 @@
 //! Telling peers of our tip, and giving them the seals that they lack.
 
+use std::ops::Range;
+
 use trellis_ledger::PublicKey;
 use trellis_quorum::{MAX_NODES, NodeSet};
 
@@ -86,30 +88,27 @@ impl Seals {
         Ok(())
     }
 
-    /// Answers a peer whose `slot` is overdue with our tip, and with our seals on the ledgers of its window.
-    pub fn on_waiting(&self, cx: &mut Context, from: PublicKey, slot: u64) -> Result<(), Halt> {
-        // Everyone who asks gets some answer, so that a node with nothing to say still shows that its link works.
-        if slot != cx.tip() {
-            self.send_tip(cx, from);
-        }
-        cx.window_from(slot)
-            .try_for_each(|sequence| self.serve_own(cx, from, sequence))
-    }
-
-    /// Sends our seals on those ledgers of a peer's window that our log has lost, but whose headers our journal has. The peer
-    /// may be unable to close them without us, and we cannot fetch them until it has.
-    pub fn seal_from_journal(
+    /// Answers a peer that is waiting in `slots` with our tip, and with our seals on their ledgers. Our log may have lost
+    /// some whose headers our journal has. The peer may be unable to close those without us, and we cannot fetch them until it has.
+    pub fn on_waiting(
         &self,
         cx: &mut Context,
         journal: &VoteJournal,
-        to: PublicKey,
-        slot: u64,
-    ) {
-        let lost = slot.max(cx.tip() + 1)..cx.window_from(slot).end;
-        for header in lost.filter_map(|sequence| journal.closed(sequence)) {
-            let (seals, header) = (vec![self.sign(cx, header)], header.clone());
-            cx.send(to, Message::Seals { header, seals });
+        from: PublicKey,
+        slots: Range<u64>,
+    ) -> Result<(), Halt> {
+        // A node with nothing to say still shows that its link works.
+        if !slots.is_empty() && !slots.contains(&cx.tip()) {
+            self.send_tip(cx, from);
         }
+        for sequence in slots {
+            self.serve_own(cx, from, sequence)?;
+            if let Some(header) = journal.closed(sequence).filter(|_| sequence > cx.tip()) {
+                let (seals, header) = (vec![self.sign(cx, header)], header.clone());
+                cx.send(from, Message::Seals { header, seals });
+            }
+        }
+        Ok(())
     }
 
     /// Gets a peer the seals that it cannot hear, on the ledgers of its window.
@@ -117,11 +116,11 @@ impl Seals {
         &mut self,
         cx: &mut Context,
         to: PublicKey,
-        slot: u64,
+        slots: Range<u64>,
         unheard: &[PublicKey],
     ) -> Result<(), Halt> {
         let mut late = NodeSet::EMPTY;
-        for sequence in cx.window_from(slot) {
+        for sequence in slots.clone() {
             self.serve(cx, to, sequence)?;
             if sequence > cx.tip() {
                 self.pass_on_early_seals(cx, to, sequence, unheard);
@@ -132,7 +131,7 @@ impl Seals {
         cx.send_to(
             late,
             Message::Waiting {
-                slot,
+                slot: slots.start,
                 unheard: Vec::new(),
             },
         );
