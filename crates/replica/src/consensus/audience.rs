@@ -3,6 +3,8 @@
 //! A packet costs both ends far more than its bytes do. So in a slot that goes well a node gets packets only from the
 //! voters and from the firms near it in the trust graph, however large the network is.
 
+use std::collections::VecDeque;
+
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::Audience;
 
@@ -20,23 +22,20 @@ impl Consensus {
         message: Message,
     ) {
         let (near, all) = (cx.membership.near_audience, cx.membership.audience);
+        let voters = cx.membership.federation.voters();
         match to {
             Audience::Everyone => cx.broadcast(message),
             // Any node may be the one that carries our votes around a broken link.
             _ if self.slot(slot).reminders > 0 || self.needs_relays(cx) => cx.broadcast(message),
             Audience::Only(nodes) => cx.send_to(nodes, message),
-            // A quorum reaches beyond the near firms mostly to make up for voters that are missing. We notice that only a few
-            // slots late, so the others then get our acceptances in those slots too.
+            Audience::Dependents if cx.membership.only_me().meets(&voters) => {
+                cx.send_to(near | voters, message.clone());
+                cx.piggyback_to(all - near - voters, message, self.piggyback_ms(cx));
+            }
             Audience::Dependents => {
                 cx.send_to(near, message.clone());
-                self.withheld.push_back(message);
-                if self.is_a_firm_missing(cx, slot) {
-                    for message in std::mem::take(&mut self.withheld) {
-                        cx.piggyback_to(all - near, message, self.piggyback_ms(cx));
-                    }
-                } else if self.withheld.len() as u64 > cx.window() {
-                    self.withheld.pop_front();
-                }
+                let (speaking, wait_ms) = (self.speaking_voters(cx, slot), self.piggyback_ms(cx));
+                self.far_audience.send(cx, speaking, message, wait_ms);
             }
         }
     }
@@ -47,19 +46,55 @@ impl Consensus {
         !relayed.is_empty() && !relayed.is_subset(&view.recently_heard())
     }
 
-    /// Whether half of some firm's voters have said nothing in the slots that were in flight when `slot` began.
-    fn is_a_firm_missing(&self, view: &View, slot: u64) -> bool {
-        let (roster, voters) = (view.roster(), view.membership.federation.voters());
+    /// The voters that have said something in the slots that were in flight when `slot` began.
+    fn speaking_voters(&self, view: &View, slot: u64) -> NodeSet {
         let since = slot.saturating_sub(u64::from(MAX_ROUNDS_IN_FLIGHT) / 2);
-        let is_silent = |node: &NodeId| {
-            let newest = self.journal.heard().get(&roster.key(*node));
-            newest.is_none_or(|it| it.frontier() < since)
+        let has_spoken = |node: &NodeId| {
+            let newest = self.journal.heard().get(&view.key_of(*node));
+            newest.is_some_and(|it| it.frontier() >= since)
         };
-        let others = voters - view.membership.only_me();
-        let silent: NodeSet = others.iter().filter(is_silent).collect();
-        silent.iter().any(|node| {
-            let firm = roster.nodes_of(roster.firm_index(node)) & voters;
-            2 * (firm & silent).len() >= firm.len()
-        })
+        let voters = view.membership.federation.voters();
+        voters.iter().filter(has_spoken).collect()
     }
+}
+
+/// The nodes beyond our near audience that may need our acceptances. With every voter there, most networks have none.
+#[derive(Default)]
+pub(super) struct FarAudience {
+    nodes: NodeSet,
+    /// The speaking voters and the linked nodes that it was worked out from.
+    basis: Option<(NodeSet, NodeSet)>,
+    /// Our last window of acceptances. We notice a missing voter only a few slots late, so whoever joins gets these too.
+    recent: VecDeque<Message>,
+}
+
+impl FarAudience {
+    fn send(&mut self, cx: &mut Context, speaking: NodeSet, acceptance: Message, wait_ms: u64) {
+        let basis = Some((speaking, cx.peers.linked()));
+        if std::mem::replace(&mut self.basis, basis) != basis {
+            let far = cx.membership.audience - cx.membership.near_audience;
+            let before = std::mem::replace(&mut self.nodes, far - served_nearby(cx, speaking));
+            for message in &self.recent {
+                cx.piggyback_to(self.nodes - before, message.clone(), wait_ms);
+            }
+        }
+        cx.piggyback_to(self.nodes, acceptance.clone(), wait_ms);
+        self.recent.push_front(acceptance);
+        self.recent.truncate(cx.window() as usize);
+    }
+}
+
+/// The nodes that have a quorum among the `speaking` voters and the firms whose near audience they are in. The first pass
+/// finds the firms that need only voters, and each further one those that need one more step of trust.
+fn served_nearby(view: &View, speaking: NodeSet) -> NodeSet {
+    let (roster, voters) = (view.roster(), view.membership.federation.voters());
+    let up = (view.peers.linked() | view.membership.only_me()) - voters;
+    let firms = (0..roster.map().firms.len()).map(|firm| roster.nodes_of(firm) & up);
+    (0..3).fold(speaking, |served, _| {
+        let is_served = |firm: &NodeSet| {
+            let first = firm.iter().next();
+            first.is_some_and(|node| roster.fbas().satisfies(node, &(served | *firm)))
+        };
+        (firms.clone().filter(is_served)).fold(served, |all, firm| all | firm)
+    }) | voters
 }

@@ -37,6 +37,7 @@ use trellis_quorum::NodeSet;
 use trellis_scp::Paths;
 
 use self::advice::Advisers;
+use self::audience::FarAudience;
 use self::congestion::Congestion;
 use self::heard::Heard;
 use self::open_slot::OpenSlot;
@@ -47,7 +48,7 @@ use self::reputation::Reputation;
 use crate::context::{Context, View};
 use crate::progress::{ComingProposal, Forecast, SlotProgress};
 use crate::vote_journal::VoteJournal;
-use crate::{JournalEntry, Message, SlotStatus};
+use crate::{JournalEntry, SlotStatus};
 
 pub(crate) struct Consensus {
     /// In sequence, from the slot after the tip. There is always that one.
@@ -62,8 +63,7 @@ pub(crate) struct Consensus {
     reminders: Reminders,
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
-    /// Our last acceptances, as far as only the near audience has been sent them.
-    withheld: VecDeque<Message>,
+    far_audience: FarAudience,
     /// The rare branches that SCP took in the slots that are over.
     paths: Paths,
 }
@@ -87,7 +87,7 @@ impl Consensus {
             placement: Placement::default(),
             reminders: Reminders::default(),
             heard_since_ms: 0,
-            withheld: VecDeque::new(),
+            far_audience: FarAudience::default(),
             paths: Paths::default(),
         };
         consensus.fill_window(view);

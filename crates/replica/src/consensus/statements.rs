@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
-use trellis_scp::{Certificate, Kind, Output, QUICK_ROUNDS, Timing, Value};
+use trellis_scp::{Certificate, Output, QUICK_ROUNDS, Timing, Value};
 
 use super::Consensus;
 use super::host::Host;
@@ -260,15 +260,12 @@ impl Consensus {
         }
     }
 
-    /// Sends one peer again what we have said in those of `slots` that are open, as far as it is of use to that peer.
+    /// Sends one peer again what we have said in those of `slots` that are open.
     pub fn repeat_to(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
-        let voters = cx.membership.federation.voters();
-        let is_voter = cx.roster().id(&to).is_some_and(|it| voters.contains(it));
-        let is_of_use = |it: &Envelope| is_voter || it.statement.kind() >= Kind::Commit;
         let open = (self.slots.iter()).filter(|it| it.may_sign && slots.contains(&it.sequence));
         for vote in open.filter_map(|open| self.journal.vote_in(open.sequence)) {
-            let envelopes = vote.envelopes().filter(is_of_use);
-            envelopes.for_each(|it| cx.send(to, Message::Statement(it)));
+            vote.envelopes()
+                .for_each(|it| cx.send(to, Message::Statement(it)));
         }
     }
 
@@ -285,6 +282,7 @@ impl Consensus {
 
     pub fn on_map_change(&mut self, view: &View) {
         self.placement = Default::default();
+        self.far_audience = Default::default();
         self.heard.forget_retired(|key| view.chain.is_member(key));
         self.journal
             .forget_retired(view.tip(), |key| view.chain.is_member(key));

@@ -22,6 +22,9 @@ pub(super) struct Piggyback {
 impl Piggyback {
     /// Holds one of our own messages for `to`, until `until_ms` at the latest.
     pub fn hold(&mut self, to: NodeSet, message: Message, until_ms: u64) {
+        if to.is_empty() {
+            return;
+        }
         self.held.push((to, message));
         let due = self.deadlines.entry(until_ms).or_default();
         *due = *due | to;
