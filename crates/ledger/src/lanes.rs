@@ -21,9 +21,10 @@ struct Taken {
 }
 
 impl Lanes {
-    /// Whether no later ledger can take this batch. Once true, it stays true.
-    pub fn is_stale(&self, lane: &PublicKey, number: u64) -> bool {
-        match self.0.get(lane) {
+    /// Tells whether no later ledger can take the lane's batch of a number. Once true, it stays true.
+    pub fn stale_numbers(&self, lane: &PublicKey) -> impl Fn(u64) -> bool {
+        let taken = self.0.get(lane);
+        move |number| match taken {
             Some(taken) => number <= taken.floor || taken.above.contains(&number),
             None => number == 0,
         }

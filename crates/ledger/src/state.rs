@@ -179,7 +179,12 @@ impl State {
 
     /// Whether no later ledger can take this batch: one has taken its number, or several higher ones.
     pub fn is_stale(&self, lane: &PublicKey, number: u64) -> bool {
-        self.books.lanes.is_stale(lane, number)
+        self.stale_numbers(lane)(number)
+    }
+
+    /// The same test for many numbers of one lane.
+    pub fn stale_numbers(&self, lane: &PublicKey) -> impl Fn(u64) -> bool {
+        self.books.lanes.stale_numbers(lane)
     }
 
     /// How many slots may be open at once.

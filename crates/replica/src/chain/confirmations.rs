@@ -52,9 +52,6 @@ pub(super) struct RecentConfirmations {
     pages: VecDeque<Page>,
     /// Newest first.
     indexes: VecDeque<Index>,
-    /// Positions in the last page that was pushed. Every pending payment is looked for there after each ledger, so it
-    /// has a table of its own, which stays in the cache.
-    tip_positions: HashTable<u32>,
     /// Every ledger that closed after this is among the pages. `None` if every ledger is.
     complete_after_ms: Option<u64>,
     /// The ledger before the oldest page, while we have yet to read it. Only a gap in our history holds that up.
@@ -73,7 +70,6 @@ impl RecentConfirmations {
         let mut recent = RecentConfirmations {
             pages: VecDeque::new(),
             indexes: VecDeque::new(),
-            tip_positions: HashTable::new(),
             complete_after_ms: None,
             unread: Some(state.tip().sequence),
             salt: salt | 1,
@@ -139,12 +135,6 @@ impl RecentConfirmations {
     }
 
     pub fn push(&mut self, header: &Header, confirmations: Vec<Confirmation>, charter: &Charter) {
-        let mut positions = HashTable::with_capacity(confirmations.len());
-        let hash_at = |position: &u32| self.table_hash(&confirmations[*position as usize].id);
-        for position in 0..confirmations.len() as u32 {
-            positions.insert_unique(hash_at(&position), position, hash_at);
-        }
-        self.tip_positions = positions;
         let page = self.page(header, confirmations);
         self.pages.push_front(page);
         while let Some(oldest_ms) = self
@@ -187,19 +177,6 @@ impl RecentConfirmations {
         later
             .filter_map(|index| self.find(index, id))
             .find(|answer| matches!(answer, Answer::Confirmed { ledger, .. } if *ledger > sequence))
-    }
-
-    /// Only after [`RecentConfirmations::push`].
-    pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
-        let page = self.pages.front()?;
-        let at = |position: &u32| page.confirmations[*position as usize];
-        let found = self
-            .tip_positions
-            .find(self.table_hash(id), |position| at(position).id == *id)?;
-        Some(Answer::Confirmed {
-            ledger: page.sequence,
-            first_output: at(found).first_output,
-        })
     }
 
     fn is_stale(&self, close_time_ms: u64, charter: &Charter) -> bool {

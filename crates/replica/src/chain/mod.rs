@@ -242,10 +242,6 @@ impl Chain {
         self.confirmations.confirmed_after(id, sequence)
     }
 
-    pub fn confirmed_by_tip(&self, id: &Hash) -> Option<Answer> {
-        self.confirmations.confirmed_by_tip(id)
-    }
-
     /// What to say of a payment that the next ledger could not take, or `None` if it could. `Confirmed`, `Rejected`
     /// and `Expired` are final, so each is said only when it is certain. `funded` is as in [`Checked`].
     pub fn judge(

@@ -103,7 +103,7 @@ fn ids_are_found_wherever_ledgers_and_indexes_begin_and_are_forgotten_with_their
             (1..=4).contains(&ledger).then(|| confirmed(number))
         );
         assert_eq!(
-            recent.confirmed_by_tip(&id(number)),
+            recent.confirmed_after(&id(number), 3),
             (ledger == 4).then(|| confirmed(number))
         );
     }

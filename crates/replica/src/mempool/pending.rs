@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hashbrown::{DefaultHashBuilder, HashSet};
+use hashbrown::{DefaultHashBuilder, HashMap};
 use indexmap::IndexMap;
-use trellis_ledger::{Hash, Payment, PublicKey};
+use trellis_ledger::{Hash, Ledger, Payment, PublicKey};
 
 use super::limits::MAX_REFUSALS;
 use crate::context::View;
@@ -21,9 +21,20 @@ pub(super) enum Location {
     Aside,
 }
 
+/// What has spent an input of a pending payment.
+#[derive(Clone, Copy)]
+pub(super) enum Spender {
+    Itself {
+        first_output: u64,
+    },
+    /// A rival, or a copy with other signatures.
+    Other,
+}
+
 pub(super) struct Entry {
     pub payment: Payment,
     pub location: Location,
+    pub spent_by: Option<Spender>,
     /// The tip and the time when it came to this location.
     pub moved_at: u64,
     pub moved_ms: u64,
@@ -40,7 +51,7 @@ pub(super) struct Pending {
     /// Its order follows from the insertions and removals alone, so the hasher's random seed never shows.
     entries: IndexMap<Hash, Entry, DefaultHashBuilder>,
     /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
-    inputs: HashSet<u64>,
+    inputs: HashMap<u64, Hash>,
     bytes: u64,
     /// The payments that we lately rejected or found expired, and their order from the oldest.
     refusals: BTreeMap<Hash, Answer>,
@@ -80,15 +91,17 @@ impl Pending {
         payment
             .view()
             .inputs()
-            .find(|input| self.inputs.contains(input))
+            .find(|input| self.inputs.contains_key(input))
     }
 
     pub fn insert(&mut self, now_ms: u64, id: Hash, payment: Payment) {
-        self.inputs.extend(payment.view().inputs());
+        self.inputs
+            .extend(payment.view().inputs().map(|input| (input, id)));
         self.bytes += payment.bytes().len() as u64;
         let entry = Entry {
             payment,
             location: Location::Queue,
+            spent_by: None,
             moved_at: 0,
             moved_ms: 0,
             taken_ms: now_ms,
@@ -97,6 +110,21 @@ impl Pending {
             is_kept: false,
         };
         self.entries.insert(id, entry);
+    }
+
+    /// Marks the payments whose inputs `ledger` has spent. It goes through the ledger and not through them, so a long
+    /// queue does not make each ledger slower.
+    pub fn note_spends(&mut self, ledger: &Ledger) {
+        for (applied, first_output) in ledger.applied() {
+            for id in applied.inputs().filter_map(|input| self.inputs.get(&input)) {
+                let entry = &mut self.entries[id];
+                if entry.payment.bytes() == applied.bytes() {
+                    entry.spent_by = Some(Spender::Itself { first_output });
+                    break;
+                }
+                entry.spent_by = Some(Spender::Other);
+            }
+        }
     }
 
     pub fn queued(&self, id: &Hash) -> Option<&Payment> {

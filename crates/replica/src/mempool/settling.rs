@@ -6,7 +6,7 @@ use trellis_ledger::{Batch, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{LAST_PACKER_TRIES, LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
-use super::pending::Location;
+use super::pending::{Location, Spender};
 use super::trace::trace_slowest;
 use crate::context::{Context, View};
 use crate::{Answer, Effect, Halt, TryLater};
@@ -34,6 +34,7 @@ impl Mempool {
 
         let is_crowded = is_crowded(cx, ledger);
         let on_last_packer = !cx.membership.is_validator() && self.fit_packers(cx).len() == 1;
+        self.pending.note_spends(ledger);
         let (mut settlement, doubtful) = self.review_pending(cx, is_crowded);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
         for Doubtful {
@@ -62,7 +63,7 @@ impl Mempool {
 
     /// Finds the payments that the tip confirmed, and those that must be judged again.
     fn review_pending(&self, view: &View, is_crowded: bool) -> (Settlement, Vec<Doubtful>) {
-        let is_stale = |number| view.state.is_stale(&view.key, number);
+        let is_stale = view.state.stale_numbers(&view.key);
         let patience = if is_crowded {
             LOST_CROWDED_WINDOWS
         } else {
@@ -80,17 +81,24 @@ impl Mempool {
             };
             batch_lost |=
                 is_lost && matches!(entry.location, Location::Batch(number) if !is_stale(number));
-            match view.chain.confirmed_by_tip(id) {
-                Some(confirmed) => answers.push((*id, confirmed)),
-                // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
-                None if needs_packing || view.chain.has_spent_input(entry.payment.view()) => {
-                    doubtful.push(Doubtful {
-                        id: *id,
-                        payment: entry.payment.clone(),
-                        location: entry.location,
-                    })
+            match entry.spent_by {
+                Some(Spender::Itself { first_output }) => {
+                    let ledger = view.tip();
+                    answers.push((
+                        *id,
+                        Answer::Confirmed {
+                            ledger,
+                            first_output,
+                        },
+                    ))
                 }
-                None => {}
+                None if !needs_packing => {}
+                // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
+                Some(Spender::Other) | None => doubtful.push(Doubtful {
+                    id: *id,
+                    payment: entry.payment.clone(),
+                    location: entry.location,
+                }),
             }
         }
         let wants_relays = batch_lost && !is_crowded;

@@ -1,8 +1,8 @@
-use trellis_ledger::{Batch, Hash, Rejection};
+use trellis_ledger::{Batch, Hash, Rejection, Signature};
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS};
-use crate::test_node::{PEERS, TestNode, WINDOW};
+use crate::test_node::{PEERS, TestNode, WINDOW, key};
 use crate::{Answer, Effect, TryLater};
 
 /// A node that has taken on a payment of output 0.
@@ -67,6 +67,21 @@ fn a_payment_whose_input_another_lane_spent_is_rejected_at_once() {
     let batch = it.node.batch(PEERS[0], Vec::new(), &[&rival]);
     let rejected = Answer::Rejected(Rejection::SpentInput { input: 0 });
     assert_eq!(it.close(vec![batch]), [(it.id, rejected)]);
+}
+
+#[test]
+fn a_payment_is_confirmed_by_a_copy_with_another_signature() {
+    let mut it = WithPending::new();
+    let copy = it.node.payment(0, "bob");
+    let ours = copy.with_signature(&key("alice"), Signature([1; 64]));
+    it.mempool = Mempool::default();
+    it.mempool.insert(&it.node.view(), it.id, ours.unwrap());
+    let batch = it.node.batch(PEERS[0], Vec::new(), &[&copy]);
+    let confirmed = Answer::Confirmed {
+        ledger: 1,
+        first_output: 4,
+    };
+    assert_eq!(it.close(vec![batch]), [(it.id, confirmed)]);
 }
 
 #[test]
