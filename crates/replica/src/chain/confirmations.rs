@@ -2,6 +2,8 @@
 //!
 //! Ids go into one hash table after another, and each table is dropped whole. A look-up tries them in turn, at a cache
 //! miss each. So a new table is sized by how many ids are remembered, which keeps them few at any rate of payments.
+//!
+//! At 100,000 a second there are 17 million to remember, so only a fingerprint of each is kept.
 
 use std::collections::VecDeque;
 
@@ -9,7 +11,6 @@ use hashbrown::HashTable;
 use trellis_ledger::{Charter, Confirmation, Hash, Header, State};
 
 use super::limits::{IDS_PER_INDEX, INDEX_DIVISOR, REMEMBERED_MS, REMEMBERED_WINDOWS};
-use crate::rng::first_u64;
 use crate::{Answer, History, StorageError, TryLater};
 
 /// The payments that one ledger confirmed.
@@ -19,7 +20,34 @@ struct Page {
     close_time_ms: u64,
     /// The ledger could not be read, so the page is empty until the ledger has been repaired.
     is_damaged: bool,
-    confirmations: Vec<Confirmation>,
+    /// The number of the ledger's first output.
+    first_output: u64,
+    records: Vec<Record>,
+}
+
+struct Record {
+    fingerprint: Fingerprint,
+    /// How many outputs the ledger had made before this payment's.
+    outputs_before: u32,
+}
+
+/// 96 bits of an id, hashed under a secret. Among 17 million, another id has the same with a chance of about 2^-72. A
+/// plain prefix would not do, since anyone could search for two payments that share one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Fingerprint([u32; 3]);
+
+impl Fingerprint {
+    /// The top bits of a sum of products, which is the universal hash known as multiply-shift.
+    fn of(id: &Hash, salt: &Hash) -> Fingerprint {
+        let half = |hash: &Hash, index: usize| u128::from_le_bytes(hash.0.as_chunks().0[index]);
+        let product = |index| half(id, index).wrapping_mul(half(salt, index) | 1);
+        let sum = product(0).wrapping_add(product(1));
+        Fingerprint([96, 64, 32].map(|shift| (sum >> shift) as u32))
+    }
+
+    fn table_hash(self) -> u64 {
+        u64::from(self.0[0]) << 32 | u64::from(self.0[1])
+    }
 }
 
 /// Where some of the pages' ids are. It may outlive those pages.
@@ -42,7 +70,8 @@ impl Page {
             sequence,
             close_time_ms,
             is_damaged: true,
-            confirmations: Vec::new(),
+            first_output: 0,
+            records: Vec::new(),
         }
     }
 }
@@ -56,8 +85,8 @@ pub(super) struct RecentConfirmations {
     complete_after_ms: Option<u64>,
     /// The ledger before the oldest page, while we have yet to read it. Only a gap in our history holds that up.
     unread: Option<u64>,
-    /// Odd and secret, so that nobody can grind ids that collide in the tables.
-    salt: u64,
+    /// Secret, so that nobody can grind ids that collide.
+    salt: Hash,
 }
 
 impl RecentConfirmations {
@@ -65,14 +94,14 @@ impl RecentConfirmations {
     pub fn load(
         history: &dyn History,
         state: &State,
-        salt: u64,
+        salt: Hash,
     ) -> Result<RecentConfirmations, StorageError> {
         let mut recent = RecentConfirmations {
             pages: VecDeque::new(),
             indexes: VecDeque::new(),
             complete_after_ms: None,
             unread: Some(state.tip().sequence),
-            salt: salt | 1,
+            salt,
         };
         recent.read_back(history, state)?;
         Ok(recent)
@@ -187,8 +216,13 @@ impl RecentConfirmations {
 
     /// Makes a page, and indexes it.
     fn page(&mut self, header: &Header, confirmations: Vec<Confirmation>) -> Page {
-        for (position, confirmation) in (0..).zip(&confirmations) {
-            let (hash, sequence) = (self.table_hash(&confirmation.id), header.sequence as u32);
+        let first_output = confirmations.first().map_or(0, |first| first.first_output);
+        let records = Vec::from_iter(confirmations.iter().map(|confirmation| Record {
+            fingerprint: Fingerprint::of(&confirmation.id, &self.salt),
+            outputs_before: (confirmation.first_output - first_output) as u32,
+        }));
+        for (position, record) in (0..).zip(&records) {
+            let (hash, sequence) = (record.fingerprint.table_hash(), header.sequence as u32);
             let index = self.index_with_room();
             index.last_sequence = index.last_sequence.max(header.sequence);
             index
@@ -201,14 +235,15 @@ impl RecentConfirmations {
             sequence: header.sequence,
             close_time_ms: header.close_time_ms,
             is_damaged: false,
-            confirmations,
+            first_output,
+            records,
         }
     }
 
     fn index_with_room(&mut self) -> &mut Index {
         let newest = self.indexes.front();
         if newest.is_none_or(|index| index.places.len() == index.places.capacity()) {
-            let remembered: usize = self.pages.iter().map(|page| page.confirmations.len()).sum();
+            let remembered: usize = self.pages.iter().map(|page| page.records.len()).sum();
             self.indexes.push_front(Index {
                 places: HashTable::with_capacity(IDS_PER_INDEX.max(remembered / INDEX_DIVISOR)),
                 last_sequence: newest.map_or(0, |index| index.last_sequence),
@@ -219,24 +254,20 @@ impl RecentConfirmations {
 
     fn find(&self, index: &Index, id: &Hash) -> Option<Answer> {
         let tip = self.pages.front()?.sequence;
+        let fingerprint = Fingerprint::of(id, &self.salt);
         index
             .places
-            .iter_hash(self.table_hash(id))
+            .iter_hash(fingerprint.table_hash())
             .find_map(|place| {
                 let page = self
                     .pages
                     .get((tip as u32).wrapping_sub(place.sequence) as usize)?;
-                let confirmation = page.confirmations.get(place.position as usize)?;
-                (confirmation.id == *id).then_some(Answer::Confirmed {
+                let record = page.records.get(place.position as usize)?;
+                (record.fingerprint == fingerprint).then_some(Answer::Confirmed {
                     ledger: page.sequence,
-                    first_output: confirmation.first_output,
+                    first_output: page.first_output + u64::from(record.outputs_before),
                 })
             })
-    }
-
-    fn table_hash(&self, id: &Hash) -> u64 {
-        let product = u128::from(first_u64(id)) * u128::from(self.salt);
-        product as u64 ^ (product >> 64) as u64
     }
 }
 

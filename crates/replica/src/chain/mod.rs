@@ -61,7 +61,7 @@ impl Chain {
         restarts: Restarts,
         state: State,
         history: Arc<dyn History>,
-        salt: u64,
+        salt: Hash,
         now: Now,
     ) -> Result<Chain, StorageError> {
         Ok(Chain {

@@ -72,8 +72,9 @@ fn an_input_that_we_have_yet_to_see_is_no_rejection() {
 fn ids_are_found_wherever_ledgers_and_indexes_begin_and_are_forgotten_with_their_ledger() {
     let node = TestNode::new();
     let view = node.view();
-    let mut recent = RecentConfirmations::load(view.chain.history(), view.state, 7).unwrap();
     let id = |number: u64| Domain::new("test").hash_of(&number);
+    let salt = id(u64::MAX);
+    let mut recent = RecentConfirmations::load(view.chain.history(), view.state, salt).unwrap();
     let per_ledger = IDS_PER_INDEX as u64 * 2 / 3;
     let push = |recent: &mut RecentConfirmations, sequence, close_time_ms, count| {
         let header = Header {
@@ -117,5 +118,18 @@ fn ids_are_found_wherever_ledgers_and_indexes_begin_and_are_forgotten_with_their
             recent.look_up(&id(number)),
             is_kept.then(|| confirmed(number))
         );
+    }
+}
+
+#[test]
+fn an_id_that_differs_from_a_confirmed_one_in_any_single_bit_is_not_taken_for_it() {
+    let (mut node, payment) = having_confirmed_a_payment();
+    let id = node.id(&payment);
+    let chain = node.cx().chain;
+    assert!(chain.look_up(&id).is_some());
+    for bit in 0..256 {
+        let mut other = id;
+        other.0[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(chain.look_up(&other), None, "bit {bit}");
     }
 }

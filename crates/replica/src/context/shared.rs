@@ -44,7 +44,7 @@ impl Shared {
                 config.restarts.clone(),
                 state,
                 storage.history(),
-                rng.next_u64(),
+                rng.next_hash(),
                 now,
             )?,
             peers: Peers::default(),
