@@ -2,6 +2,9 @@
 
 /// How many windows of closed ledgers stay in memory for peers that are a step behind. Those further behind fetch history.
 pub(crate) const LAST_WINDOWS: u64 = 3;
+/// Of those, a ledger is dropped early once the later ones have this many bytes, which is three seconds at 100,000
+/// payments a second. Otherwise a node's memory would grow just when it is overloaded and ledgers are large.
+pub(super) const LAST_BYTES: usize = 64 << 20;
 /// The least time between two ledgers, even back to back. A validator that is its own quorum would otherwise close
 /// ledgers without ever ending its turn.
 pub(crate) const SHORTEST_LEDGER_MS: u64 = 10;

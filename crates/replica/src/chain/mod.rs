@@ -20,7 +20,7 @@ use trellis_ledger::{
 
 use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
-use self::limits::MARGIN_WINDOWS;
+use self::limits::{LAST_BYTES, MARGIN_WINDOWS};
 use crate::disk::Disk;
 use crate::{Answer, History, MapHistory, Now, StorageError, TryLater};
 
@@ -48,8 +48,8 @@ pub(crate) struct Chain {
     tip_roster: Arc<Roster>,
     /// The hash of the rulebook that `membership` was worked out under.
     rulebook: Hash,
-    /// Newest first.
-    last_ledgers: VecDeque<Arc<Ledger>>,
+    /// Newest first, each with the size of its batches.
+    last_ledgers: VecDeque<(Arc<Ledger>, usize)>,
     confirmations: RecentConfirmations,
     clock: LedgerClock,
 }
@@ -128,10 +128,20 @@ impl Chain {
         self.clock
             .on_ledger(ledger.header.close_time_ms, proposed_ms, now);
         let ledger = Arc::new(ledger);
-        self.last_ledgers.push_front(ledger.clone());
-        self.last_ledgers
-            .truncate((LAST_WINDOWS * self.state.window()) as usize);
+        self.keep(ledger.clone());
         Ok(ledger)
+    }
+
+    fn keep(&mut self, ledger: Arc<Ledger>) {
+        let bytes = ledger.batches.iter().map(Batch::size).sum();
+        self.last_ledgers.push_front((ledger, bytes));
+        let (most, mut later_bytes) = ((LAST_WINDOWS * self.state.window()) as usize, 0);
+        self.last_ledgers.truncate(most);
+        self.last_ledgers.retain(|(_, bytes)| {
+            let has_room = later_bytes < LAST_BYTES;
+            later_bytes += bytes;
+            has_room
+        });
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {
@@ -178,7 +188,7 @@ impl Chain {
 
     /// Those that are still in memory, newest first.
     pub fn last_ledgers(&self) -> impl Iterator<Item = &Ledger> {
-        self.last_ledgers.iter().map(Arc::as_ref)
+        self.last_ledgers.iter().map(|(ledger, _)| &**ledger)
     }
 
     /// The header of a ledger that we have applied.

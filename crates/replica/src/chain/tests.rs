@@ -1,9 +1,11 @@
 //! The chain gives a final answer only when it is certain.
 
-use trellis_ledger::{Confirmation, Domain, Header, Payment, Rejection};
+use trellis_ledger::{
+    Confirmation, Domain, Header, MAX_BATCH_BYTES, OUTPUT_BYTES, Payment, Rejection,
+};
 
 use super::confirmations::RecentConfirmations;
-use super::limits::{IDS_PER_INDEX, REMEMBERED_MS, REMEMBERED_WINDOWS};
+use super::limits::{IDS_PER_INDEX, LAST_BYTES, REMEMBERED_MS, REMEMBERED_WINDOWS};
 use crate::test_node::{LIFETIME_MS, PEERS, TestNode, WINDOW};
 use crate::{Answer, TryLater};
 
@@ -132,4 +134,21 @@ fn an_id_that_differs_from_a_confirmed_one_in_any_single_bit_is_not_taken_for_it
         other.0[bit / 8] ^= 1 << (bit % 8);
         assert_eq!(chain.look_up(&other), None, "bit {bit}");
     }
+}
+
+#[test]
+fn large_ledgers_leave_memory_sooner_than_small_ones() {
+    let mut node = TestNode::new();
+    // Its counts announce 255 outputs and nothing else, so it is large and has no signature to check.
+    let mut bytes = vec![0; 14 + 255 * OUTPUT_BYTES];
+    (bytes[0], bytes[2]) = (1, 255);
+    let wide = Payment::parse(bytes).unwrap();
+    let payments = vec![&wide; MAX_BATCH_BYTES / wide.bytes().len()];
+    let batch = node.batch(PEERS[0], Vec::new(), &payments);
+    let kept = |node: &TestNode| node.view().chain.last_ledgers().count();
+
+    (0..3).for_each(|_| drop(node.close(Vec::new())));
+    assert_eq!(kept(&node), 3);
+    node.close(vec![batch.clone(); LAST_BYTES / batch.size() + 1]);
+    assert_eq!(kept(&node), 1);
 }
