@@ -52,15 +52,17 @@ impl Fingerprint {
 
 /// Where some of the pages' ids are. It may outlive those pages.
 struct Index {
-    places: HashTable<Place>,
+    /// The ids, numbered in the order that they came.
+    places: HashTable<u32>,
+    runs: Vec<Run>,
     /// Neither this index nor an older one has a later ledger.
     last_sequence: u64,
 }
 
-#[derive(Clone, Copy)]
-struct Place {
-    /// The low bits of the ledger's sequence.
-    sequence: u32,
+/// From this place until the next run's, an index has one ledger's ids, from this position on.
+struct Run {
+    place: u32,
+    sequence: u64,
     position: u32,
 }
 
@@ -222,12 +224,19 @@ impl RecentConfirmations {
             outputs_before: (confirmation.first_output - first_output) as u32,
         }));
         for (position, record) in (0..).zip(&records) {
-            let (hash, sequence) = (record.fingerprint.table_hash(), header.sequence as u32);
             let index = self.index_with_room();
-            index.last_sequence = index.last_sequence.max(header.sequence);
+            let (place, sequence) = (index.places.len() as u32, header.sequence);
+            if place == 0 || position == 0 {
+                index.last_sequence = index.last_sequence.max(sequence);
+                index.runs.push(Run {
+                    place,
+                    sequence,
+                    position,
+                });
+            }
             index
                 .places
-                .insert_unique(hash, Place { sequence, position }, |_| {
+                .insert_unique(record.fingerprint.table_hash(), place, |_| {
                     unreachable!("a table with room does not grow")
                 });
         }
@@ -246,6 +255,7 @@ impl RecentConfirmations {
             let remembered: usize = self.pages.iter().map(|page| page.records.len()).sum();
             self.indexes.push_front(Index {
                 places: HashTable::with_capacity(IDS_PER_INDEX.max(remembered / INDEX_DIVISOR)),
+                runs: Vec::new(),
                 last_sequence: newest.map_or(0, |index| index.last_sequence),
             });
         }
@@ -259,10 +269,11 @@ impl RecentConfirmations {
             .places
             .iter_hash(fingerprint.table_hash())
             .find_map(|place| {
-                let page = self
-                    .pages
-                    .get((tip as u32).wrapping_sub(place.sequence) as usize)?;
-                let record = page.records.get(place.position as usize)?;
+                let run = &index.runs[index.runs.partition_point(|run| run.place <= *place) - 1];
+                let page = self.pages.get(tip.checked_sub(run.sequence)? as usize)?;
+                let record = page
+                    .records
+                    .get((run.position + place - run.place) as usize)?;
                 (record.fingerprint == fingerprint).then_some(Answer::Confirmed {
                     ledger: page.sequence,
                     first_output: page.first_output + u64::from(record.outputs_before),
