@@ -140,10 +140,12 @@ func (c *Chain) Append(raw []byte) error {
 func (c *Chain) admitValue(ledger *Ledger) error {
 	v, parent := ledger.Value, c.Headers[c.Tip()]
 	_, byValidator := c.Maps[c.Tip()].Validators()[v.Proposer]
-	signed := H("value-signed", v.Network, v.TrustMap, v.Sequence, v.CloseTime, v.Interval, v.Manifest, v.Proposer)
+	signed := H("value-signed", v.Network, v.TrustMap, v.Sequence, v.CloseTime, v.Interval, v.Avoid, v.Manifest, v.Proposer)
 	switch {
 	case v.Network != c.Network || v.Sequence != parent.Sequence+1 || v.TrustMap != parent.TrustMap:
 		return errors.New("its value does not follow the header before")
+	case len(v.Avoid) > len(c.Maps[c.Tip()].Nodes()):
+		return errors.New("its value advises against more nodes than there are")
 	case !byValidator || !Verify(v.Proposer, signed, v.Signature):
 		return errors.New("no validator signed its value")
 	case v.Manifest != H("manifest", ledger.Manifest) || len(ledger.Manifest) > 8192:

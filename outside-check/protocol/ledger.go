@@ -48,6 +48,7 @@ type Value struct {
 	// The proposer's. The ledger's own close time may be later.
 	CloseTime uint64
 	Interval  uint32
+	Avoid     []uint16
 	Manifest  Hash
 	Proposer  Key
 	Signature Signature
