@@ -49,12 +49,12 @@ struct Args {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let graph = Graph::of_network(&Network::parse(&std::fs::read_to_string(&args.network)?)?)?;
+    let network = Network::parse(&std::fs::read_to_string(&args.network)?)?;
     let (next_seed, times) = (AtomicU64::new(args.first_seed), Mutex::new(Vec::new()));
     let work = || -> Result<()> {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| *seed < args.first_seed + args.seeds) {
-            let slots = run(&args, &graph, seed).with_context(|| format!("seed {seed}"))?;
+            let slots = run(&args, &network, seed).with_context(|| format!("seed {seed}"))?;
             times.lock().extend(slots);
         }
         Ok(())
@@ -73,9 +73,11 @@ fn main() -> Result<()> {
 }
 
 /// Returns the time of each slot under attack.
-fn run(args: &Args, graph: &Graph, seed: u64) -> Result<Vec<u64>> {
+fn run(args: &Args, network: &Network, seed: u64) -> Result<Vec<u64>> {
+    let graph = Graph::of_network(network)?;
     let roster = Roster::new(graph.map.clone());
-    let mut plan = Plan::calm(seed, graph.clone());
+    let mut plan = Plan::calm(seed, graph);
+    plan.charter = network.file.charter.clone();
     (plan.charter.ledger_ms, plan.first_attacked_slot) = (0, FIRST_ATTACKED_SLOT);
     (plan.charter.max_open_slots, plan.ticks) = (args.max_open_slots, true);
     // The schedule of leaders is drawn from the genesis.

@@ -46,6 +46,11 @@ pub enum Fault {
         loss_percent: u64,
         repeat_percent: u64,
     },
+    /// The proposals that these machines send, and nothing else, arrive this much later.
+    Dawdle {
+        machines: Vec<usize>,
+        ms: u64,
+    },
     /// These machines receive everything but one kind of message, which stops a slot at a chosen step.
     Deaf {
         machines: Vec<usize>,

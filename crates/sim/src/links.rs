@@ -2,7 +2,7 @@
 
 use trellis_replica::Message;
 
-use super::fault::Fault;
+use super::fault::{Fault, Topic};
 use super::rng::SeededRng;
 
 pub struct Links {
@@ -82,6 +82,11 @@ impl Links {
         for fault in faults {
             match fault {
                 _ if fault.deafens(to, message) => return [None; 2],
+                Fault::Dawdle { machines, ms }
+                    if machines.contains(&from) && Topic::Proposals.covers(message) =>
+                {
+                    delays.iter_mut().flatten().for_each(|delay| *delay += ms);
+                }
                 Fault::Lag {
                     machines,
                     most_delay_ms,

@@ -109,7 +109,7 @@ impl World {
                 self.faults.insert(id, fault.clone());
                 self.resize(machines);
             }
-            Fault::Lag { .. } | Fault::Deaf { .. } => {}
+            Fault::Lag { .. } | Fault::Dawdle { .. } | Fault::Deaf { .. } => {}
         }
         self.faults.insert(id, fault);
         id
@@ -165,7 +165,11 @@ impl World {
             Fault::Starve { machines, .. } | Fault::Throttle { machines, .. } => {
                 self.resize(&machines)
             }
-            Fault::Damage(..) | Fault::Depart(_) | Fault::Lag { .. } | Fault::Deaf { .. } => {}
+            Fault::Damage(..)
+            | Fault::Depart(_)
+            | Fault::Lag { .. }
+            | Fault::Dawdle { .. }
+            | Fault::Deaf { .. } => {}
         }
     }
 }
