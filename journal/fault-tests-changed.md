@@ -39,21 +39,46 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_firm_that_is_cut_off_or_unheard_says_so_…` | After the cut, its new payments avoid the inputs of its own payment that is still pending. | Refusing such a rival is the right answer. The assertions are the same. | not yet |
 | `left_out_lanes_say_so` | If a node has not had its turn 10 ms after a payment, the test waits for that turn. | It still judges the node's first answer. One turn in 176 came later. | not yet |
 
+## With the certified ballots
+
+| Test | How it was changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| The unit scenarios, the small network and the model check of `crates/scp` | Deleted with the rules that they tested. | They spoke of statements that no longer exist. The proof and the fuzzer for one slot take their place, and the known halts are scenarios on whole nodes (below). Until those two are in `scripts/test`, this is not as strict. | not yet |
+| The oracle on votes | A node's statements in a slot must differ in position. They once had to leave in that order, and to repeat an acceptance. | Statements are now of four kinds, each sent by itself, and `contradicts` covers two acceptances. The order is no longer checked. | not yet |
+| Drawn runs: timeouts | They draw a margin of 1 to 700 ms, not four fixed timeouts and a number of led rounds. | Those settings are gone. Timeouts that are too short are still drawn. Each seed is now another run. | not yet |
+| Scenarios that name statements, or `Topic::AcceptedPrepares` | They name the nearest new statement, and `Topic::PrepareVotes`. Deafness covers certificates too. | The assertions are the same. | not yet |
+| `a_value_is_wanted_and_gets_no_prepare_vote_…` | The vote that waits for the body is the one to prepare. | A vote to commit needs a quorum of those. It is an earlier vote that is withheld. | not yet |
+| Scenarios that chose a slot by its leaders | They ask a node who leads, and no longer copy the draw. `central_validators_lead` has the shipped tuning. | The assertions are the same. | not yet |
+| `one_liar_that_watches_the_timers_…` | The liar is the adversary, for 30 slots and 12 seeds, since the attack on counters has nothing left to act on. It has a control. | A slot may last 4 s, and once could last half an hour. | not yet |
+| `the_same_liars_halt_scp_as_published` | It is `the_same_liars_do_slow_slots_down_…`. | There is no such mode to halt. It shows that the liars double a slot's time and cause locks that must be carried over. | not yet |
+| `a_liar_cannot_split_the_benches_…` | The liar shows half of the nodes two nominations and false distances, for 36 slots. All must name the same eight leaders. | It asks for the agreement that the shared penalty was a means to. | not yet |
+| `all_pass_over_an_equivocator_…` | The penalty is for the wasted turn. The liar must then lead no first round. | The time allowed is the same, and the last assertion is new. An equivocation that costs no time now goes unpunished. | not yet |
+| `a_proposal_for_another_network_…`, `a_leader_that_restarts_in_its_round_…`, `leaders_whose_proposals_were_all_made_…` | They looked for a penalty for two proposals, which is gone. They now demand that no node keeps evidence. The first allows no penalty at all, and the second one value in the round. | Evidence is the only conviction there is. | not yet |
+| `an_equivocating_leader_is_outlived_and_caught` | The liar's link returns for the last 5 s of the 30 s cut. The evidence must be there before healing. | The earlier form got both stories to one node only in the two or three slots after healing, by chance. This gives it more slots, so it is easier to pass. | not yet |
+| `a_frozen_validator_is_suspected_…` | It counts slots in which a timer fired at any node, not ledgers past round 1. | A round that is skipped ahead of its time costs nothing. The bound went from 170 to 90. | not yet |
+| `a_node_that_lost_its_disk_is_silent_at_each_place_…`, `a_node_that_lost_a_window_of_ledgers_…` | The congestion window keeps honest nodes from the last slots, so a forged nomination draws the vote there. The second has six seeds, and must stage that in two. | The node has voted in the same last slot, and the assertions are the same. | not yet |
+| `the_last_statement_of_a_linked_node_…` | The slot is held until the ledger before has its seals. | The earlier form had them by chance. Without them a wiped node proves no ledger: see `a_later_slot_can_be_given_…` below. | not yet |
+| `a_halt_while_an_endorsed_edit_…` | Two more runs, in which the slots up to the change are decided before the halt. | The first six are as before, but no longer reach that case. | not yet |
+| `a_blocking_sets_word_releases_…` | It closes a window of ledgers first. | A turn comes only every 10 ms until the pace is known, and the scenario waits 10 ms for one. | not yet |
+| `two_of_three_go_on_…`, `no_snapshot_takes_a_node_across_…` | The first waits for a ledger or a later one. The second lets slots through one by one until it knows which to hold. | A node closes several in one turn. The assertions are the same. | not yet |
+| `a_node_that_has_proved_headers_…` | History stops when the sealed headers have been sent, not when the status shows a catch-up. | The status no longer showed one before the bodies had come. No body that is asked for after the proof arrives. | not yet |
+| `a_dead_leader_holds_up_the_window_…` | A payment comes every 20 ms. | It is the strict form. | not yet |
+| `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | not yet |
+| `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | not yet |
+
 ## Not yet strict
 
 These keep an easier form, or other settings than the shipped ones, because the strict form fails or has not been written.
 
 - `a_later_slot_can_be_given_…` (`fdb5db9`). If every seal is lost for good, the wiped node never proves a ledger, since each peer shows only its own seal on its own tip.
 - `a_flood_is_not_multiplied_…`. With the shipped settings honest nodes send 88,000 messages for a flood of 10,000. The bound is 30,000, and they send 16,000 anyway.
-- `liars_who_claim_to_hear_nobody_…`. There are 50 times as many messages as in a calm network, and the bound is 10.
+- `liars_who_claim_to_hear_nobody_…`. There are 34 times as many messages as in a calm network, and the bound is 10.
 - `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) leaves out the clients of the node that gets no batches. With them the 99th percentile goes from 560 to 2,148 ms, and may rise by 400.
 - `one_slow_slot_gets_no_relays_…`. Nodes ask for relays of four peers that had nothing to say.
-- `firms_that_may_all_be_lying_cannot_slow_…`. With a window of 12, 78 ledgers close in 10 s, and it demands 700.
-- `a_node_keeps_up_through_a_relay_…`. With a window of 12 the node trails by 44 ledgers, and the bound is 20.
-- `a_dead_leader_holds_up_the_window_…`. With a payment every 20 ms, one later gap is 246 ms, and the bound is 200. It keeps its lighter load.
+- `firms_that_may_all_be_lying_cannot_slow_…`. With a window of 12, 336 ledgers close in 10 s, and it demands 700.
+- `a_node_keeps_up_through_a_relay_…`. With a window of 12 the node trails by 46 ledgers, and the bound is 20.
 - `trust_edits_under_load`. An edit takes 16 or 17 ledgers, of which 11 are the window's, and the bound is five.
-- `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 170 wasted rounds, where it once allowed none.
-- `one_liar_that_watches_the_timers_…` has no control that shows its attack to work.
+- `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 60, since the first timeout is what shows the freeze.
 - The firms' shares of capacity (`010e1c4`) add up to the whole only after some rounds, where they once did at every moment.
 - `liars_cost_a_round_or_two` and `only_the_guilty_are_passed_over` still space their ledgers. The tests of snapshots and archives on real processes close five a second.
 

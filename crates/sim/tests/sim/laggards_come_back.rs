@@ -2,6 +2,7 @@
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Answer;
+use trellis_replica::{HistoryReply, Message};
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
 use crate::stage::{Scene, TWO_SEEDS, WINDOW, apart, crash, never_resting, nodes, play};
@@ -339,11 +340,16 @@ fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_coul
         world.close_ledgers(10 * WINDOW)?;
         world.begin(apart(2, [0, 1], true));
         world.end(away);
-        world.wait_for("a proof", |world| {
-            world
-                .status(2)
-                .is_some_and(|status| status.catch_up.is_some())
-        })?;
+        // The headers are on their way, with the seals that prove them.
+        let is_proof = |message: &Message| {
+            matches!(message, Message::HistoryReply(reply)
+                if matches!(&**reply, HistoryReply::Headers { seals, .. } if seals.len() >= 2))
+        };
+        let limit_ms = world.now_ms() + 120_000;
+        while !world.overhear().iter().any(is_proof) {
+            assert!(world.now_ms() < limit_ms, "no proof was sent");
+            world.run_for(1)?;
+        }
         // Of its two peers only firm 4 is ahead, and it sends no more history.
         world.begin(Fault::Deaf {
             machines: vec![2],

@@ -7,7 +7,7 @@ use trellis_scp::Path;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
 
 use crate::overlapping_slots_take_each_batch::{liars_proposal, liars_slot, with_a_liar};
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, far_apart, never_resting, overlapping, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play};
 
 /// The time that each of the next `count` ledgers comes after the one before.
 fn gaps_ms(world: &mut World, count: u64) -> Result<Vec<u64>, Broken> {
@@ -34,7 +34,7 @@ fn nodes_that_start_together_pass_over_nobody() {
 #[test]
 fn a_dead_leader_holds_up_the_window_for_about_one_timeout_and_is_then_passed_over() {
     for seed in 0..4 {
-        let plan = far_apart(never_resting(Plan::calm(seed, Graph::flat(3, 4))));
+        let plan = overlapping(Plan::calm(seed, Graph::flat(3, 4)));
         let timeout_ms = 400;
         play(plan, |world| {
             world.close_ledgers(3 * WINDOW)?;
@@ -78,7 +78,7 @@ fn a_frozen_validator_is_suspected_before_it_is_penalized() {
             Ok(())
         });
     }
-    assert!(wasted_rounds < 170, "{wasted_rounds}");
+    assert!(wasted_rounds < 90, "{wasted_rounds}");
 }
 
 /// The liar proposes as soon as its slot is open, and keeps that from the next leader. If the others timed the next slot by

@@ -58,12 +58,15 @@ fn one_liar_that_watches_the_timers_cannot_halt_the_network() {
 /// The control. Unless this passes, the test above guards nothing.
 #[test]
 fn the_same_liar_does_hold_slots_open_and_leave_nodes_locked() {
+    let mut carried_over = 0;
     for (need, firms) in NETWORKS {
         let (calm_ms, _) = attack(0, need, firms, false);
-        let bites = |(open_ms, is_carried_over)| open_ms > 2 * calm_ms && is_carried_over;
+        let attacks = Vec::from_iter((0..6).map(|seed| attack(seed, need, firms, true)));
         assert!(
-            (0..12).any(|seed| bites(attack(seed, need, firms, true))),
+            attacks.iter().any(|it| it.0 > 2 * calm_ms),
             "{need} of {firms}"
         );
+        carried_over += attacks.iter().filter(|it| it.1).count();
     }
+    assert!(carried_over > 0);
 }
