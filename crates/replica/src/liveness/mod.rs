@@ -19,9 +19,9 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use self::clock::ListeningClock;
 use self::limits::{
-    IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_MEAN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS,
-    MAX_STALLED_MS, PING_INTERVAL_MS, POLL_TIMEOUT_MS, PROBE_BACKOFF_MS, PROBE_TIMEOUT_MS,
-    STALLED_MS,
+    IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_GAP_MS, MAX_MEAN_ROUND_TRIP_MS,
+    MAX_ROUND_TRIP_MS, MAX_STALLED_MS, PING_INTERVAL_MS, POLL_TIMEOUT_MS, PROBE_BACKOFF_MS,
+    PROBE_TIMEOUT_MS, STALLED_MS,
 };
 use crate::Now;
 use crate::context::{Context, OVERDUE_MS, View};
@@ -294,6 +294,8 @@ impl Liveness {
             .min()
             .map_or(0, |ms| ms.min(MAX_ROUND_TRIP_MS));
         let timeout_ms = POLL_TIMEOUT_MS + nearest_ms.max(2 * self.round_trip_ms());
+        // However quick the links, one turn that we ourselves were late for must not use it up.
+        let timeout_ms = timeout_ms.max(MAX_GAP_MS + PROBE_TIMEOUT_MS);
         timeout_ms * if most_are_silent { 1 } else { 2 }
     }
 }

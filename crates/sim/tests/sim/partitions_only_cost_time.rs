@@ -64,7 +64,10 @@ fn the_lane_of_a_validator_with_one_link_left_reaches_the_next_few_ledgers() {
                 let answer = |world: &World| world.replica(0).unwrap().payment(&id);
                 world.wait_for("an answer", |world| answer(world).is_final())?;
                 assert!(
-                    matches!(answer(world), Answer::Confirmed { ledger, .. } if ledger <= height + 5)
+                    matches!(answer(world), Answer::Confirmed { ledger, .. } if ledger <= height + 5),
+                    "{:?} from ledger {height}, at {} ms",
+                    answer(world),
+                    world.now_ms()
                 );
             }
             Ok(())

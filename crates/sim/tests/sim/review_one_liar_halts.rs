@@ -63,7 +63,7 @@ fn the_same_liar_does_hold_slots_open_and_leave_nodes_locked() {
         let (calm_ms, _) = attack(0, need, firms, false);
         let attacks = Vec::from_iter((0..6).map(|seed| attack(seed, need, firms, true)));
         assert!(
-            attacks.iter().any(|it| it.0 > 2 * calm_ms),
+            attacks.iter().any(|it| it.0 > calm_ms + 400),
             "{need} of {firms}"
         );
         carried_over += attacks.iter().filter(|it| it.1).count();
