@@ -23,7 +23,7 @@ pub(crate) struct ProposalRequest {
     pub advice: Advice,
 }
 
-/// We have left a round because we lacked its leader's body.
+/// A round is about to end, and we still lack its leader's body.
 pub(crate) struct FailedRound {
     pub slot: u64,
     pub next_leaders: NodeSet,

@@ -46,7 +46,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            timeout_margin_ms: 120,
+            timeout_margin_ms: 100,
             cut_bytes: 64 << 10,
             cut_age_ms: 1_000,
             cut_margin_ms: 20,

@@ -28,8 +28,8 @@ pub(super) struct OpenSlot {
     pub proposals: BTreeMap<Hash, Proposed>,
     /// The value of our own proposal.
     pub proposed: Option<Hash>,
-    /// The last round in which we lacked the nominated body, unless we have since told the next leaders what we hold.
-    pub lacked_body_in: u32,
+    /// The last round in which we told the next leaders what we hold.
+    pub reported_round: u32,
     /// How often we have told our peers that we are waiting in it.
     pub reminders: u32,
 }
@@ -50,7 +50,7 @@ impl OpenSlot {
             longest_sample_ms,
             proposals: BTreeMap::new(),
             proposed: None,
-            lacked_body_in: 0,
+            reported_round: 0,
             reminders: 0,
         }
     }

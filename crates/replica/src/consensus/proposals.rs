@@ -115,14 +115,21 @@ impl Consensus {
         open.scp.propose(trellis_scp::Value(value.0));
     }
 
-    /// Reports once each of the first rounds that we have left for want of its leader's body.
-    pub fn take_failed_round(&mut self, slot: u64) -> Option<FailedRound> {
+    /// Reports once each of the first rounds that is nearly over while we still lack its leader's body. That is early enough
+    /// for the next leader to hear what we hold before it can propose.
+    pub fn take_failed_round(&mut self, cx: &mut Context, slot: u64) -> Option<FailedRound> {
+        let open = self.slot(slot);
+        let (round, nominated) = (open.scp.round(), open.scp.nominated()?);
+        let is_lacking = open.available(&Hash(nominated.0)).is_none();
+        if !is_lacking || !(open.reported_round + 1..QUICK_ROUNDS).contains(&round) {
+            return None;
+        }
+        let deadline_ms = self.deadline_in(cx, slot)?;
+        let has_failed = cx.is_due(deadline_ms.saturating_sub(self.congestion.step_ms(cx) / 2));
         let open = self.slot_mut(slot);
-        let round = open.scp.requested();
-        let has_failed = (2..=QUICK_ROUNDS).contains(&round) && open.lacked_body_in + 1 == round;
         has_failed.then(|| {
-            open.lacked_body_in = 0;
-            let next_leaders = [round, round + 1].map(|it| open.scp.leader_of(it));
+            open.reported_round = round;
+            let next_leaders = [round + 1, round + 2].map(|it| open.scp.leader_of(it));
             FailedRound {
                 slot,
                 next_leaders: next_leaders.into_iter().collect(),

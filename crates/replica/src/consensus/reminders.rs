@@ -72,12 +72,20 @@ impl Consensus {
         {
             self.slots[0].reminders += 1;
             self.remind(cx);
-        } else if self.needs_relays(cx)
-            && cx.is_due(self.reminders.last_ms + SUBSCRIPTION_MS - OVERDUE_MS)
-        {
-            // Relays that keep every slot from being overdue would otherwise lapse.
+        } else if (self.relay_renewal_ms(cx)).is_some_and(|at_ms| cx.is_due(at_ms)) {
             self.remind(cx);
         }
+    }
+
+    /// When to ask for relays though no slot is overdue: before those that we use lapse, or because our links alone could
+    /// not carry the next payment.
+    fn relay_renewal_ms(&self, view: &View) -> Option<u64> {
+        let (me, last_ms) = (view.membership.me?, self.reminders.last_ms);
+        if self.needs_relays(view) {
+            return Some(last_ms + SUBSCRIPTION_MS - OVERDUE_MS);
+        }
+        let has_a_slice = (view.roster().fbas()).satisfies(me, &view.peers.linked().with(me));
+        (!has_a_slice).then(|| last_ms + self.overdue_ms(view))
     }
 
     /// A network that is slow is not asked to repeat itself, which would make it slower.

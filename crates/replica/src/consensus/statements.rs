@@ -148,9 +148,6 @@ impl Consensus {
         let (timing, position) = (self.timing(cx, slot), self.journal.next_position(slot));
         let open = self.slot_mut(slot);
         let nominated = open.scp.nominated().map(|value| Hash(value.0));
-        if nominated.is_some_and(|value| open.available(&value).is_none()) {
-            open.lacked_body_in = open.scp.round();
-        }
         if nominated.is_some_and(|value| open.proposals.contains_key(&value)) {
             open.nominated_ms.get_or_insert(cx.now.steady_ms);
         }

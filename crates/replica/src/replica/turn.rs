@@ -196,7 +196,7 @@ impl Replica {
         let is_next = slot == self.consensus.open_slots().start;
         let value = is_next.then(|| self.decided_value()).flatten();
         let cx = &mut self.shared.context();
-        if let Some(failed) = self.consensus.take_failed_round(slot) {
+        if let Some(failed) = self.consensus.take_failed_round(cx, slot) {
             self.availability.on_failed_round(cx, failed);
         }
         Ok(value.and_then(|value| self.availability.decided_body(cx, &value)))

@@ -59,8 +59,12 @@ fn honest_forwarders_leave_nothing_to_fetch() {
 #[test]
 fn a_forwarder_that_passes_nothing_on_gets_no_honest_lane_passed_over() {
     play(spreading(&[(0, Lie::Withhold)]), |world| {
-        let lanes = passed_over(world, 40)?;
-        assert!(fetched_by(world, 1..3) > 0);
+        // The duty goes round by the clock, so it may take a while to come to the liar.
+        let mut lanes = passed_over(world, 40)?;
+        while fetched_by(world, 1..3) == 0 {
+            assert!(world.height() < 1_000, "the liar never forwarded");
+            lanes.extend(passed_over(world, 40)?);
+        }
         assert!(lanes.iter().all(|lane| lane == "f0-1"), "{lanes:?}");
         world.heal()
     });
