@@ -64,9 +64,9 @@ impl Slot {
         self.is_voter() && self.certificates.committed.is_none()
     }
 
-    /// Whether we have not left our round.
+    /// Whether we have not left our round. Only a whole quorum of liars can take us to the last, which has no next.
     fn may_vote(&self) -> bool {
-        self.is_in_rounds() && self.requested() == self.round
+        self.is_in_rounds() && self.requested() == self.round && self.round < u32::MAX
     }
 
     fn may_prepare(&self) -> bool {
@@ -193,12 +193,11 @@ impl Slot {
         true
     }
 
-    /// Rule 5: joins a blocking set, but only as far as the next round. However far ahead they claim to be, no node gets
-    /// out of the others' reach.
+    /// Rule 5: joins a blocking set that has requested the next round. A request for a later one does not count here, or
+    /// one lie about a distant round would end every round before it.
     fn join_request(&mut self, host: &mut impl Host) -> bool {
-        let ahead = self
-            .tally(Kind::Request)
-            .those(|it| it.round() > self.round);
+        let requests = self.tally(Kind::Request);
+        let ahead = requests.those(|it| it.round().checked_sub(1) == Some(self.round));
         let is_joining =
             self.may_vote() && self.config.federation.convinces(self.config.node, &ahead);
         if is_joining {
