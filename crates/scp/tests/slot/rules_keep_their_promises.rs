@@ -1,0 +1,228 @@
+//! One scenario for each rule, and for each way in which it could be abused.
+
+use std::sync::Arc;
+
+use trellis_quorum::{Fbas, NodeId, NodeSet};
+use trellis_scp::Statement::Accept;
+use trellis_scp::{Audience, Output};
+
+use crate::bench::*;
+
+#[test]
+fn a_good_slot_takes_three_statements() {
+    let mut node = Bench::new();
+    assert_eq!(node.hear(&[1], prepare(1, X)), [prepare(1, X)]);
+    assert_eq!(node.hear(&[2], prepare(1, X)), [commit(1, X)]);
+    assert_eq!(node.hear(&[1, 2], commit(1, X)), [Accept(X)]);
+    node.hear(&[1], Accept(X));
+    assert_eq!(node.slot.externalized(), None);
+    node.hear(&[2], Accept(X));
+    assert_eq!(node.slot.externalized(), Some(X));
+}
+
+#[test]
+fn a_node_prepares_only_its_leaders_value_and_only_one_in_a_round() {
+    let mut node = Bench::new();
+    assert_eq!(node.hear(&[2, 3], prepare(1, Y)), []);
+    assert_eq!(node.hear(&[1], prepare(1, X)), [prepare(1, X)]);
+    node.restart();
+    assert_eq!(node.hear(&[1], prepare(1, Y)), []);
+}
+
+#[test]
+fn a_node_prepares_no_value_without_its_body() {
+    let mut node = Bench::new();
+    node.bodies.held = 0;
+    assert_eq!(node.hear(&[1], prepare(1, X)), []);
+    assert_eq!(node.slot.wanted(), [X]);
+    node.bodies.held = u32::MAX;
+    assert_eq!(node.advance(), [prepare(1, X)]);
+}
+
+#[test]
+fn the_clock_bars_a_new_value_but_not_one_that_a_quorum_prepared() {
+    let mut node = Bench::new();
+    node.bodies.timely = 0;
+    assert_eq!(node.hear(&[1], prepare(1, X)), []);
+    node.show(certificate(&[1, 2, 3], request(2, 0)));
+    assert_eq!(node.hear(&[2], prepare(2, X)), []);
+    let prepared = certificate(&[1, 2, 3], prepare(1, X));
+    assert_eq!(node.show(prepared), [prepare(2, X)]);
+}
+
+#[test]
+fn a_later_round_needs_a_value_prepared_since_the_highest_lock() {
+    let mut node = Bench::new();
+    node.show(certificate(&[1, 2, 3], request(3, 2)));
+    node.show(certificate(&[1, 2, 3], prepare(1, Y)));
+    node.show(certificate(&[1, 2, 3], prepare(2, X)));
+    assert_eq!(node.hear(&[3], prepare(3, Y)), []);
+    node.slot.propose(Y);
+    let said = node.show(certificate(&[1, 2, 3], request(4, 2)));
+    assert_eq!(said, [request(4, 0), prepare(4, X)]);
+}
+
+#[test]
+fn a_lock_gives_way_to_a_quorum_that_has_none() {
+    let mut node = Bench::locked();
+    assert_eq!(node.hear(&[1, 2, 3], request(2, 0)), [request(2, 1)]);
+    assert_eq!(node.hear(&[2], prepare(2, Y)), [prepare(2, Y)]);
+}
+
+#[test]
+fn a_lock_and_its_certificate_outlive_a_restart() {
+    let mut node = Bench::locked();
+    node.restart();
+    assert_eq!(node.wait(), [request(2, 1)]);
+    let leader = Audience::Only(NodeSet::EMPTY.with(NodeId(2)));
+    let proof = Output::Certificate(leader, certificate(&[0, 1, 2], prepare(1, X)));
+    assert_eq!(node.certificates_sent, [proof]);
+}
+
+#[test]
+fn a_lock_that_a_liar_invents_does_not_hold_up_the_leader() {
+    let mut node = Bench::new();
+    node.slot.propose(X);
+    node.hear(&[1], request(4, 3));
+    assert_eq!(
+        node.hear(&[2, 3], request(4, 0)),
+        [request(4, 0), prepare(4, X)]
+    );
+}
+
+#[test]
+fn a_node_votes_in_no_round_that_it_has_left_but_takes_its_result() {
+    let mut node = Bench::new();
+    assert_eq!(node.wait(), [request(2, 0)]);
+    node.restart();
+    assert_eq!(node.hear(&[1, 2, 3], prepare(1, X)), []);
+    assert_eq!(node.hear(&[1, 2, 3], commit(1, X)), [Accept(X)]);
+}
+
+#[test]
+fn a_node_gets_no_more_than_one_round_ahead_of_a_quorum() {
+    let mut node = Bench::new();
+    assert_eq!(node.wait(), [request(2, 0)]);
+    assert_eq!(node.wait(), []);
+    node.hear(&[1, 2], request(2, 0));
+    assert_eq!(node.wait(), [request(3, 0)]);
+}
+
+#[test]
+fn a_node_joins_a_blocking_sets_request_but_not_one_liars() {
+    let mut node = Bench::new();
+    assert_eq!(node.hear(&[1], request(2, 0)), []);
+    assert_eq!(node.hear(&[2], request(2, 0)), [request(2, 0)]);
+}
+
+#[test]
+fn one_lie_about_a_distant_round_does_not_end_every_round_before_it() {
+    let mut node = Bench::new();
+    assert_eq!(node.hear(&[1, 2], request(1_000, 0)), []);
+}
+
+#[test]
+fn not_even_a_quorum_of_liars_can_make_the_round_overflow() {
+    let mut node = Bench::new();
+    node.show(certificate(&[1, 2, 3], request(u32::MAX, 0)));
+    assert_eq!(node.wait(), []);
+}
+
+#[test]
+fn a_node_accepts_one_value_whatever_it_is_shown() {
+    let mut node = Bench::new();
+    assert_eq!(
+        node.show(certificate(&[1, 2, 3], commit(1, X))),
+        [Accept(X)]
+    );
+    node.restart();
+    assert_eq!(node.show(certificate(&[1, 2, 3], commit(2, Y))), []);
+    assert_eq!(node.see_seals(&[1, 2, 3], Y), []);
+    assert_eq!(node.slot.externalized(), None);
+}
+
+#[test]
+fn a_node_that_stops_voting_passes_on_its_commit_certificate() {
+    let (mut node, committed) = (Bench::new(), certificate(&[1, 2, 3], commit(1, X)));
+    node.show(committed.clone());
+    node.hear(&[1], Accept(X));
+    assert_eq!(node.wait(), []);
+    let unaware = Audience::Only([2, 3].map(NodeId).into_iter().collect());
+    assert_eq!(
+        node.certificates_sent,
+        [Output::Certificate(unaware, committed)]
+    );
+}
+
+#[test]
+fn a_node_that_accepts_without_a_certificate_goes_on_voting() {
+    let mut node = Bench::in_federation(federation(vec![needs(4, 0..5); 5], 1));
+    assert_eq!(node.hear(&[1, 2], Accept(X)), [Accept(X)]);
+    assert_eq!(node.wait(), [request(2, 0)]);
+}
+
+#[test]
+fn a_liar_that_blocks_a_node_cannot_make_it_accept_or_leave_its_round() {
+    let mut node = Bench::in_federation(federation(vec![needs(4, 0..4); 4], 1));
+    assert_eq!(node.hear(&[1], Accept(Y)), []);
+    assert_eq!(node.hear(&[1], request(2, 0)), []);
+    assert_eq!(node.see_seals(&[2, 3], X), [Accept(X)]);
+}
+
+#[test]
+fn firms_that_a_node_does_not_trust_cannot_make_it_accept() {
+    let mut node = Bench::in_federation(federation(vec![needs(3, 0..4); 7], 1));
+    assert_eq!(node.see_seals(&[4, 5, 6], Y), []);
+}
+
+#[test]
+fn a_seal_stands_for_its_signers_quorum_only_among_more_firms_than_may_lie() {
+    let mut sets = vec![needs(4, 1..6); 6];
+    sets[0] = needs(1, 1..2);
+    let mut node = Bench::in_federation(federation(sets, 1));
+    node.show(certificate(&[1, 2, 3, 4], commit(1, X)));
+    node.see_seals(&[1], X);
+    assert_eq!(node.slot.externalized(), None);
+    node.see_seals(&[2], X);
+    assert_eq!(node.slot.externalized(), Some(X));
+}
+
+#[test]
+fn a_node_outside_the_core_only_accepts_and_waits_for_its_own_quorum() {
+    let mut sets = vec![needs(3, 1..5); 6];
+    sets[0] = needs(2, 4..6);
+    let mut node = Bench::in_federation(federation(sets, 1));
+    assert_eq!(node.hear(&[1, 2, 3], prepare(1, X)), []);
+    assert_eq!(node.wait(), []);
+    assert_eq!(node.hear(&[1, 2, 3], commit(1, X)), [Accept(X)]);
+    node.hear(&[1, 2, 3, 4], Accept(X));
+    assert_eq!(node.slot.externalized(), None);
+    node.hear(&[5], Accept(X));
+    assert_eq!(node.slot.externalized(), Some(X));
+}
+
+#[test]
+fn a_node_that_may_not_sign_follows_without_counting_itself() {
+    let mut node = Bench::new();
+    node.config.may_sign = false;
+    node.restart();
+    for statement in [prepare(1, X), commit(1, X)] {
+        assert_eq!(node.hear(&[1, 2, 3], statement), []);
+    }
+    node.hear(&[1, 2], Accept(X));
+    assert_eq!(node.slot.externalized(), None);
+    node.hear(&[3], Accept(X));
+    assert_eq!(node.slot.externalized(), Some(X));
+}
+
+#[test]
+fn the_survivors_of_a_restart_honour_an_old_quorums_certificate() {
+    let survivors = needs(3, 0..3);
+    let either = trellis_quorum::QuorumSet::nested(1, vec![survivors.clone(), needs(4, 0..5)]);
+    let slices = Arc::new(Fbas::new(vec![survivors; 5]));
+    let mut node = Bench::in_federation(federation(vec![either; 5], 1).narrowed_to(slices));
+    node.show(certificate(&[0, 1, 2], request(2, 1)));
+    assert_eq!(node.hear(&[2], prepare(2, X)), []);
+    let prepared = certificate(&[1, 2, 3, 4], prepare(1, X));
+    assert_eq!(node.show(prepared), [prepare(2, X)]);
+}
