@@ -92,12 +92,15 @@ impl Federation {
         self.firms.among(nodes).len() > self.safety_margin || self.holds_a_quorum(nodes)
     }
 
-    /// Whether `node` should take the word of `others` without a certificate. They must block or satisfy its quorum set,
-    /// as in published SCP. They must also be too many to lie, since a safe map can have a node that one liar blocks.
+    /// Whether `node` should take the word of `others` without a certificate. A quorum's word is as good as one. Fewer must
+    /// block or satisfy its quorum set, as in published SCP. They must also be too many to lie, since a safe map can have a
+    /// node that one liar blocks.
     pub(crate) fn convinces(&self, node: NodeId, others: &NodeSet) -> bool {
+        let are_trusted =
+            || self.slices.blocks(node, others) || self.slices.satisfies(node, others);
         !others.is_empty()
-            && (self.slices.blocks(node, others) || self.slices.satisfies(node, others))
-            && self.includes_an_honest_node(others)
+            && (self.holds_a_quorum(others)
+                || are_trusted() && self.includes_an_honest_node(others))
     }
 
     /// Whether `nodes` hold a quorum of `node`'s own. The members of `settled` have found theirs, and need nobody.
