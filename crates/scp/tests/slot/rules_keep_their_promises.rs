@@ -131,10 +131,7 @@ fn not_even_a_quorum_of_liars_can_make_the_round_overflow() {
 #[test]
 fn a_node_accepts_one_value_whatever_it_is_shown() {
     let mut node = Bench::new();
-    assert_eq!(
-        node.show(certificate(&[1, 2, 3], commit(1, X))),
-        [Accept(X)]
-    );
+    assert_eq!(node.hear(&[1, 2], Accept(X)), [Accept(X)]);
     node.restart();
     assert_eq!(node.show(certificate(&[1, 2, 3], commit(2, Y))), []);
     assert_eq!(node.see_seals(&[1, 2, 3], Y), []);
@@ -173,6 +170,15 @@ fn a_liar_that_blocks_a_node_cannot_make_it_accept_or_leave_its_round() {
 fn firms_that_a_node_does_not_trust_cannot_make_it_accept() {
     let mut node = Bench::in_federation(federation(vec![needs(3, 0..4); 7], 1));
     assert_eq!(node.see_seals(&[4, 5, 6], Y), []);
+}
+
+#[test]
+fn a_quorums_seals_convince_a_node_that_they_neither_block_nor_satisfy() {
+    let mut sets = vec![needs(3, 3..7); 7];
+    sets[..2].fill(needs(3, 0..4));
+    let mut node = Bench::in_federation(federation(sets, 1));
+    assert_eq!(node.see_seals(&[3, 4], X), []);
+    assert_eq!(node.see_seals(&[5], X), [Accept(X)]);
 }
 
 #[test]

@@ -4,7 +4,9 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use trellis_quorum::{NodeId, QuorumSet};
-use trellis_scp::{Audience, Certificate, Federation, Kind, Output, Paths, Signed, Value};
+use trellis_scp::{
+    Audience, Certificate, Federation, Kind, Output, Paths, Signed, Statement, Value,
+};
 
 use super::maps::{Mask, Setting, mask_of, members};
 use super::node::{GOOD, Node, bit};
@@ -180,18 +182,39 @@ impl<'a> Network<'a> {
         {
             node.synced_bodies |= bit(value) & node.bodies.held;
         }
-        let is_within_margin = self.setting.is_within_margin();
-        let rival = self.signed.iter().find(|old| match old.node == new.node {
-            true => old.statement.contradicts(&statement),
-            false => {
-                let accepted = old.statement.accepted().zip(statement.accepted());
-                is_within_margin && accepted.is_some_and(|(theirs, ours)| theirs != ours)
-            }
-        });
-        if let Some(old) = rival {
+        let own = self.signed.iter().filter(|old| old.node == new.node);
+        let contradicted = own
+            .copied()
+            .find(|old| old.statement.contradicts(&statement));
+        if let Some(old) = contradicted.or_else(|| self.rival_of(new)) {
             self.fail(format!("rival statements: {old:?}, then {new:?}"));
         }
         self.signed.push(new);
+    }
+
+    /// Within the margin, once a value has a commit certificate or the liars could make one, honest nodes prepare no other
+    /// in a later round and accept no other. A breach is a wedge in waiting, though few schedules would go on to find it.
+    fn rival_of(&self, new: Signed) -> Option<Signed> {
+        let value = new
+            .statement
+            .value()
+            .filter(|_| self.setting.is_within_margin())?;
+        let is_certain = |vote: Statement| {
+            let voters = self.signed.iter().filter(|it| it.statement == vote);
+            let voters = voters.fold(self.setting.liars, |all, it| all | 1 << it.node.0);
+            self.setting.widest_map().greatest_quorum(voters) != 0
+        };
+        let is_rival = |old: &Signed| match (old.statement, new.statement) {
+            (Statement::Accept(theirs), Statement::Accept(_)) => theirs != value,
+            (Statement::Commit(it), Statement::Accept(_)) => {
+                it.value != value && is_certain(old.statement)
+            }
+            (Statement::Commit(it), Statement::Prepare(later)) => {
+                it.value != value && it.round < later.round && is_certain(old.statement)
+            }
+            _ => false,
+        };
+        self.signed.iter().copied().find(is_rival)
     }
 
     fn check_for_fork(&mut self, at: usize) {

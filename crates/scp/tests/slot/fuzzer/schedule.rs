@@ -1,7 +1,7 @@
 //! The faults. Each schedule first draws how common each kind is, and leaves some out, so that the others get far.
 
 use rand::RngExt;
-use trellis_scp::{Kind, Saved};
+use trellis_scp::{Kind, Saved, Signed, Statement};
 
 use super::maps::{Mask, members, nodes_of};
 use super::network::{Message, Network};
@@ -51,9 +51,11 @@ impl Network<'_> {
             self.change_bodies(at, is_scarce);
             self.advance(at);
         }
-        for _ in 0..self.rng.random_range(4..80) {
+        // Votes to commit that go astray leave locks for later rounds to deal with.
+        let astray = self.rng.random_range(0..5u32).saturating_sub(1);
+        for _ in 0..self.rng.random_range(4..100) {
             let step = steps[self.rng.random_range(0..steps.len())];
-            self.take(step);
+            self.take(step, astray);
         }
     }
 
@@ -62,7 +64,8 @@ impl Network<'_> {
         self.live & [few, few, few | more, Mask::MAX][self.rng.random_range(0..4)]
     }
 
-    fn take(&mut self, step: Step) {
+    /// Up to the round `astray`, votes to commit are lost.
+    fn take(&mut self, step: Step, astray: u32) {
         let (some, one) = (
             self.some_live_nodes(),
             self.rng.random_range(0..self.nodes.len()),
@@ -77,7 +80,7 @@ impl Network<'_> {
         let kind = kinds.get(self.rng.random_range(0..5)).copied();
         for at in members(nodes) {
             match step {
-                Step::Deliver | Step::Lie => self.deliver_most(at),
+                Step::Deliver | Step::Lie => self.deliver_most(at, astray),
                 Step::Lose => self.in_flight[at].retain(|it| match &self.messages[*it] {
                     Message::Statement(it) => Some(it.statement.kind()) != kind,
                     _ => kind.is_some(),
@@ -101,12 +104,16 @@ impl Network<'_> {
         }
     }
 
-    fn deliver_most(&mut self, at: usize) {
+    fn deliver_most(&mut self, at: usize, astray: u32) {
         let chance = [1.0, 1.0, 0.8, 0.5][self.rng.random_range(0..4)];
         for message in std::mem::take(&mut self.in_flight[at]) {
-            match self.rng.random_bool(chance) {
-                true => self.deliver(at, message),
-                false => self.in_flight[at].push(message),
+            match &self.messages[message] {
+                Message::Statement(Signed {
+                    statement: Statement::Commit(ballot),
+                    ..
+                }) if ballot.round <= astray => {}
+                _ if self.rng.random_bool(chance) => self.deliver(at, message),
+                _ => self.in_flight[at].push(message),
             }
         }
     }
