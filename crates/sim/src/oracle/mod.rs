@@ -3,6 +3,7 @@
 mod answers;
 mod chain;
 mod maps;
+mod steps;
 mod votes;
 
 use std::fmt;
@@ -10,6 +11,7 @@ use std::fmt;
 pub use answers::Answers;
 pub use chain::ChainModel;
 pub use maps::{MOST_EDITED_NODES, Maps};
+pub use steps::{Rules, Steps};
 pub use votes::Votes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +28,7 @@ pub enum Promise {
     Quorum,
     /// Final answers and reads are true.
     Answer,
-    /// An honest node never contradicts itself, and is never accused of it.
+    /// An honest node signs only what the rules allow. So it never contradicts itself, and is never accused of it.
     Consistency,
     /// The trust map changes only by an edit that its firm signed and a quorum endorsed, and keeps its margins.
     Trust,

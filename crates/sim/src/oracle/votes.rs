@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::MAX_WINDOW;
 use trellis_replica::{Envelope, Journal, Position};
-use trellis_scp::Value;
+use trellis_scp::{Kind, Statement, Value};
 
 use super::{Verdict, ensure};
 
@@ -14,6 +14,8 @@ pub struct Votes {
     said: BTreeMap<u64, Vec<Said>>,
     /// How many there are in all.
     count: u64,
+    /// By slot, all that has reached its journal, whether or not it has left.
+    signed: BTreeMap<u64, Vec<Said>>,
     /// In this life, a peer has shown it a statement that its old disk knows nothing of.
     exposed: bool,
     /// Where its journal ended when this life began.
@@ -52,7 +54,43 @@ impl Votes {
         self.said.last_key_value().map_or(0, |(slot, _)| *slot)
     }
 
-    /// Returns whether the node has contradicted itself in a way that is allowed: with an old disk that no peer had
+    pub fn has_signed(&self, envelope: &Envelope) -> bool {
+        let mut signed = self.signed.get(&envelope.slot).into_iter().flatten();
+        signed.any(|it| it.envelope == *envelope)
+    }
+
+    /// Records a new statement, and checks it against the node's own past as `proof/no_wedge.py` does. That past includes
+    /// what it has lost, which its fence must keep it away from.
+    pub fn sign(&mut self, envelope: Envelope) -> Verdict {
+        let (slot, new) = (envelope.slot, envelope.statement);
+        let may_follow = |before: &Envelope| {
+            let old = before.statement;
+            let has_left_round = new.kind() != Kind::Accept && new.round() < old.round();
+            let hides_lock = matches!((old, new), (Statement::Commit(ballot), Statement::Request { locked_in, .. }) if locked_in < ballot.round);
+            before.position() < envelope.position()
+                && (before.slot != slot || !(has_left_round || hides_lock || old.contradicts(&new)))
+        };
+        let near = self.signed.range(slot.saturating_sub(MAX_WINDOW)..);
+        let mut binding = near
+            .flat_map(|(_, it)| it)
+            .filter(|it| self.binds(it.memory));
+        let broken = binding.find(|it| !may_follow(&it.envelope));
+        let broken = broken.map(|it| format!("it signed {:?}, and then {envelope:?}", it.envelope));
+        self.signed.entry(slot).or_default().push(Said {
+            number: self.count,
+            envelope,
+            memory: Memory::Held,
+        });
+        ensure!(broken.is_none(), Consistency, "{}", broken.unwrap());
+        Ok(())
+    }
+
+    /// Whether the node is held to a statement. It is not with an old disk that no peer has exposed, or after an override.
+    fn binds(&self, memory: Memory) -> bool {
+        memory != Memory::Overridden && (memory != Memory::RolledBack || self.exposed)
+    }
+
+    /// Records a statement that leaves the node. Returns whether the node has contradicted itself in a way that is allowed: with an old disk that no peer had
     /// exposed, or by its operator's override.
     pub fn record(&mut self, envelope: &Envelope) -> Result<bool, super::Broken> {
         let earlier = self.said.entry(envelope.slot).or_default();
@@ -177,6 +215,6 @@ impl Votes {
     }
 
     fn all(&mut self) -> impl Iterator<Item = &mut Said> {
-        self.said.values_mut().flatten()
+        (self.said.values_mut().chain(self.signed.values_mut())).flatten()
     }
 }

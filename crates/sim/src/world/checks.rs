@@ -50,6 +50,8 @@ impl World {
                 self.tally.reach(RarePath::JournalLost);
             }
         }
+        let votes = recovered.journal.iter().flat_map(|it| it.votes.values());
+        self.check_recovered_statements(at, votes)?;
         let record = &mut self.machines[at].record;
         (record.closed, record.ever_closed) = (tip.sequence, record.ever_closed.max(tip.sequence));
         Ok(())

@@ -252,6 +252,7 @@ impl World {
         };
         if let Change::Amend(amendment) = &edit.change {
             self.follow_amendment(amendment);
+            self.follow_rules();
             return Ok(());
         }
         self.tally.reach(if self.faults.is_empty() {
@@ -262,6 +263,7 @@ impl World {
         self.note_enacted_edit(ledger.header.sequence);
         let unaware = self.losses().unaware;
         self.follow_map();
+        self.follow_rules();
         let liars = self.with_the_misled(self.unprotected());
         let with_unaware = self.with_the_misled(liars | unaware);
         let is_bearable = with_unaware == liars | unaware;

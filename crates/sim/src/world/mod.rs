@@ -14,6 +14,7 @@ mod losses;
 mod margins;
 mod membership;
 mod payments;
+mod signing;
 mod timing;
 mod turn;
 
@@ -39,7 +40,7 @@ use crate::log::EventLog;
 use crate::machine::{Machine, Process};
 use crate::meter::{Meter, Readings};
 use crate::network::test_key;
-use crate::oracle::{Answers, ChainModel, Maps, Verdict, ensure};
+use crate::oracle::{Answers, ChainModel, Maps, Steps, Verdict, ensure};
 use crate::plan::{Conduct, Plan};
 use crate::rng::SeededRng;
 use crate::tally::{RarePath, Tally};
@@ -81,6 +82,7 @@ pub struct World {
     chain: ChainModel,
     maps: Maps,
     answers: Answers,
+    steps: Steps,
     log: EventLog,
     tally: Tally,
     /// Every message that was sent, if someone wants them.
@@ -126,6 +128,7 @@ impl World {
             closed_ms: vec![0],
             checked: BTreeMap::new(),
             answers: Answers::default(),
+            steps: Steps::default(),
             log: EventLog::default(),
             tally: Tally {
                 runs: 1,
@@ -153,7 +156,9 @@ impl World {
 
     fn open(&mut self) {
         self.follow_map();
+        self.follow_rules();
         let liars = self.plan.liar_set();
+        self.steps.liars = liars;
         self.intertwined = self.current_map().intertwined(liars);
         if !(self.intertwined & self.current_map().members)
             .is_subset(&intact(&self.current_map().fbas, liars))

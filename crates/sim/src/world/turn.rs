@@ -144,6 +144,8 @@ impl World {
             (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self.check_effects(at, &effects)?;
+        let signed = self.running(at).replica.counters().statements_signed;
+        self.check_turns_statements(at, &effects, signed - before.1.statements_signed)?;
         self.check_acceptance(at, before)?;
         if let Err(halt) = self.check_reads(at)? {
             return self.halted(at, halt, RarePath::CrashInTurn);
@@ -275,6 +277,7 @@ impl World {
 
     /// Sends a message in a machine's name that its replica knows nothing of, for a scenario to play a liar by hand.
     pub fn forge(&mut self, from: usize, to: &[usize], message: Message) {
+        self.steps.liars.insert(self.machines[from].node);
         let to = to
             .iter()
             .map(|machine| self.machines[*machine].public)
