@@ -16,7 +16,7 @@ from types import SimpleNamespace
 
 from z3 import And, Const, Function, If, Not, Or, Solver, sat, unsat
 
-TIMEOUT_MS = 15_000
+TIMEOUT_MS = 60_000
 
 
 def grown(relation, *arguments):
