@@ -184,7 +184,8 @@ impl Slot {
         if round <= self.round {
             return false;
         }
-        if self.is_in_rounds() && self.requested() < round {
+        // A node that was made to vote despite amnesia may know of its lock in that round, and not of its request.
+        if self.is_in_rounds() && self.requested().max(self.last_round_of(Kind::Commit)) < round {
             self.request(round, host);
         }
         self.round = round;

@@ -53,7 +53,7 @@ pub struct Bench {
     pub slot: Slot,
     pub bodies: Bodies,
     pub certificates_sent: Vec<Output>,
-    journal: Saved,
+    pub journal: Saved,
     now_ms: u64,
 }
 

@@ -7,6 +7,7 @@ use trellis_scp::Statement::Accept;
 use trellis_scp::{Audience, Output};
 
 use crate::bench::*;
+use crate::fuzzer::GOOD;
 
 #[test]
 fn a_good_slot_takes_three_statements() {
@@ -77,6 +78,16 @@ fn a_lock_and_its_certificate_outlive_a_restart() {
     let leader = Audience::Only(NodeSet::EMPTY.with(NodeId(2)));
     let proof = Output::Certificate(leader, certificate(&[0, 1, 2], prepare(1, X)));
     assert_eq!(node.certificates_sent, [proof]);
+}
+
+#[test]
+fn a_node_that_remembers_only_its_lock_does_not_request_that_round() {
+    let mut node = Bench::new();
+    node.journal.statements.push((commit(4, X), GOOD));
+    node.restart();
+    let prepared = certificate(&[1, 2, 3], prepare(4, X));
+    assert_eq!(node.show(prepared), []);
+    assert_eq!(node.wait(), [request(5, 4)]);
 }
 
 #[test]
@@ -170,6 +181,14 @@ fn a_liar_that_blocks_a_node_cannot_make_it_accept_or_leave_its_round() {
 fn firms_that_a_node_does_not_trust_cannot_make_it_accept() {
     let mut node = Bench::in_federation(federation(vec![needs(3, 0..4); 7], 1));
     assert_eq!(node.see_seals(&[4, 5, 6], Y), []);
+}
+
+#[test]
+fn a_slice_of_more_firms_than_may_lie_convinces_a_node() {
+    let mut sets = vec![needs(4, 1..6); 6];
+    sets[0] = needs(2, 1..6);
+    let mut node = Bench::in_federation(federation(sets, 1));
+    assert_eq!(node.hear(&[1, 2], Accept(X)), [Accept(X)]);
 }
 
 #[test]
