@@ -27,7 +27,7 @@ Options for the third:
 | The holder forwards the signed votes | Liars' direct statements [need no valid signature](five-delays.md), and a quorum is only its own node's | Not built |
 | **Let the claim be confirmed like any other ballot** | No new field. A false claim is confirmed only if that releases the true one | Kept |
 
-[`safety.md`](../docs/safety.md#the-early-commit-vote) has the argument. An early vote is `commit_counter = 1` with `high_counter = 0`, which used to be insane.
+The vote has since gone, with the move to [certified ballots](certified-ballots.md). An early vote is `commit_counter = 1` with `high_counter = 0`, which used to be insane.
 
 ## The price
 
