@@ -93,14 +93,14 @@ impl Federation {
     }
 
     /// Whether `node` should take the word of `others` without a certificate. A quorum's word is as good as one. Fewer must
-    /// block or satisfy its quorum set, as in published SCP. They must also be too many to lie, since a safe map can have a
-    /// node that one liar blocks.
+    /// block it, as in published SCP, and also be too many to lie, since a safe map can have a node that one liar blocks.
+    ///
+    /// Either way they have a member in each of its quorums. So in any honest quorum, the first to accept has a certificate
+    /// for the rest. That would not hold if a slice of its own were enough.
     pub(crate) fn convinces(&self, node: NodeId, others: &NodeSet) -> bool {
-        let are_trusted =
-            || self.slices.blocks(node, others) || self.slices.satisfies(node, others);
         !others.is_empty()
             && (self.holds_a_quorum(others)
-                || are_trusted() && self.includes_an_honest_node(others))
+                || self.slices.blocks(node, others) && self.includes_an_honest_node(others))
     }
 
     /// Whether `nodes` hold a quorum of `node`'s own. The members of `settled` have found theirs, and need nobody.

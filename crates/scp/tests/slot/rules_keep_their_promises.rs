@@ -183,16 +183,17 @@ fn firms_that_a_node_does_not_trust_cannot_make_it_accept() {
     assert_eq!(node.see_seals(&[4, 5, 6], Y), []);
 }
 
+/// If it accepted, it could close the slot with no proof for a quorum that needs it, and those two could then die.
 #[test]
-fn a_slice_of_more_firms_than_may_lie_convinces_a_node() {
+fn a_slice_that_does_not_block_a_node_cannot_make_it_accept() {
     let mut sets = vec![needs(4, 1..6); 6];
     sets[0] = needs(2, 1..6);
     let mut node = Bench::in_federation(federation(sets, 1));
-    assert_eq!(node.hear(&[1, 2], Accept(X)), [Accept(X)]);
+    assert_eq!(node.hear(&[1, 2], Accept(X)), []);
 }
 
 #[test]
-fn a_quorums_seals_convince_a_node_that_they_neither_block_nor_satisfy() {
+fn a_quorums_seals_convince_a_node_that_they_do_not_block() {
     let mut sets = vec![needs(3, 3..7); 7];
     sets[..2].fill(needs(3, 0..4));
     let mut node = Bench::in_federation(federation(sets, 1));

@@ -128,7 +128,7 @@ impl Slot<'_> {
     }
 
     /// It takes a commit certificate, or the word of an honest node. Beyond the margin liars can pass for one, if they
-    /// block or satisfy the node. Any survivor of a restart blocks it.
+    /// block the node. Any survivor of a restart blocks it.
     fn may_accept(&self, node: NodeId, value: Value) -> bool {
         let is_commit = |it: &&Statement| matches!(it, Statement::Commit(it) if it.value == value);
         let peers = self
@@ -137,9 +137,7 @@ impl Slot<'_> {
         let (rules, liars) = (self.rules, &self.liars);
         let is_deceived = || {
             rules.roster.parties().among(liars).len() > rules.safety_margin
-                && (rules.quorums.blocks(node, liars)
-                    || rules.quorums.satisfies(node, liars)
-                    || !self.restarts.is_empty())
+                && (rules.quorums.blocks(node, liars) || !self.restarts.is_empty())
         };
         !peers.is_empty()
             || self
