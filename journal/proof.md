@@ -30,8 +30,6 @@ None of these could fork, and the proof is blind to all: each is about a step th
 is far behind, another dies, and the third cannot prove the slot alone. A real node keeps certificates for 32 slots, and the seals that it has heard in its log. The fuzzer now does the same, and
 [safety.md](../docs/safety.md#progress) states the assumption. Accepting on the word of any firms beyond the margin would end it, but would let that many liars bind everyone.
 
-LONGRUN
-
 ## Planted bugs
 
 How many of CI's 50,000 schedules failed, and how many of the simulator's first 24 seeds. A scenario of `crates/scp/tests/slot` fails for each of them too.
@@ -39,7 +37,7 @@ How many of CI's 50,000 schedules failed, and how many of the simulator's first 
 | Bug | Fuzzer | Simulator |
 | --- | --- | --- |
 | Rule 1: any valid value is justified | 42 | 19 |
-| Rule 1: a certificate below the highest lock will do | CARRY | |
+| Rule 1: a certificate below the highest lock will do | 0 | |
 | Rule 1: prepare in a round that was left | harmless | 22 |
 | Rule 1: the clock bars a value that a quorum prepared | 445 | |
 | Rule 2: commit without a certificate | 21,709 | 22 |
