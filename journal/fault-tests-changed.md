@@ -62,6 +62,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_blocking_sets_word_releases_…` | It closes a window of ledgers first. | A turn comes only every 10 ms until the pace is known, and the scenario waits 10 ms for one. | not yet |
 | `two_of_three_go_on_…`, `no_snapshot_takes_a_node_across_…` | The first waits for a ledger or a later one. The second lets slots through one by one until it knows which to hold. | A node closes several in one turn. The assertions are the same. | not yet |
 | `a_node_that_has_proved_headers_…` | History stops when the sealed headers have been sent, not when the status shows a catch-up. | The status no longer showed one before the bodies had come. No body that is asked for after the proof arrives. | not yet |
+| `cut_off_nodes_send_clients_away` | A payment that must be served spends only outputs that its node has. | The node gets no more time, and is right to put off any other. | not yet |
 | `a_dead_leader_holds_up_the_window_…` | A payment comes every 20 ms. | It is the strict form. | not yet |
 | `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | not yet |
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | not yet |

@@ -294,8 +294,8 @@ impl Liveness {
             .min()
             .map_or(0, |ms| ms.min(MAX_ROUND_TRIP_MS));
         let timeout_ms = POLL_TIMEOUT_MS + nearest_ms.max(2 * self.round_trip_ms());
-        // However quick the links, one turn that we ourselves were late for must not use it up.
-        let timeout_ms = timeout_ms.max(MAX_GAP_MS + PROBE_TIMEOUT_MS);
+        // However quick the links, it must outlast one late turn of our own, and the pings that follow that.
+        let timeout_ms = timeout_ms.max(MAX_GAP_MS + PING_INTERVAL_MS + PROBE_TIMEOUT_MS);
         timeout_ms * if most_are_silent { 1 } else { 2 }
     }
 }

@@ -46,8 +46,14 @@ fn assert_serves_beside(
 ) -> Result<(), Broken> {
     let taken = Vec::from_iter(pending.iter().flat_map(|it| it.view().inputs()));
     for _ in 0..3 {
+        // Nor can it know the outputs of a ledger that another node has only just closed.
+        let known = world.replica(machine).unwrap().state().tip().output_count;
         let mut payment = world.sound_payment();
-        while payment.view().inputs().any(|input| taken.contains(&input)) {
+        while payment
+            .view()
+            .inputs()
+            .any(|it| it >= known || taken.contains(&it))
+        {
             payment = world.sound_payment();
         }
         world.submit(machine, payment.clone());
