@@ -38,6 +38,15 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `nothing_that_an_older_program_cannot_read_…`, `no_ledger_carries_these_rules_…` | Deleted. | The versions that they were about are gone. | not yet |
 | `a_firm_that_is_cut_off_or_unheard_says_so_…` | After the cut, its new payments avoid the inputs of its own payment that is still pending. | Refusing such a rival is the right answer. The assertions are the same. | not yet |
 | `left_out_lanes_say_so` | If a node has not had its turn 10 ms after a payment, the test waits for that turn. | It still judges the node's first answer. One turn in 176 came later. | not yet |
+| The gateway's two `a_sender_does_not_sign_away_…` | The gateway used to refuse a desk's list of inputs. It now signs, and the tests assert that the ledger's own rule refuses the payment. | As strict about theft, and it also covers outputs that the books lack and a desk that claims the sender's address. The sender's money is now held until the expiry, which a silent desk could always cause. | a reader who did not write it |
+| `a_desk_signs_only_the_quoted_trade`, `a_quote_and_an_output_each_serve_one_trade` | They take a lease first. | As strict. All eight cheats remain, with a ninth, and the honest trade is still signed, so no refusal comes of a missing lease. An extra input outside the desk's span is in `a_desk_does_not_sign_away_…`. | a reader who did not write it |
+| `an_output_too_large_for_sql_…` | Replaced by `the_largest_amount_is_credited_…`. | It demands more, an exact credit, but had no single output of 2⁶⁴ − 1. That is back. | a reader who did not write it |
+| The gateway's `faults.test.js` and `check.js`, without restores | Nodes and a partner lie too. Remittances through the lying desk do not count toward the 90% that must go through. | As strict. No excuse applies without a restore, the 90% is of the same remittances as before, and outputs are compared too. | a reader who did not write it |
+| `check.js` within a restore's window | Forgotten payments were excused from some checks. | It was looser than a restore needs, and is now strict. It took the books' word for the other firm, let a payment's event come under two ids, excused lost events outside the window, and never checked a deposit's event against the ledger, which hid a trade's price reported as a deposit. | a reader who did not write it |
+| The gateway's webhook receiver during restores | A remittance may be told again as a deposit, under the same id. | It was looser, since the excuse never ended. It now covers only the ledgers that the lost books had posted. The guide states this exception. | a reader who did not write it |
+| The gateway's `api.test.js` | 401 and 403 have `retry: true`. The amount that is too large has 18 digits, not 17. `ledger_ms = 0` is left to the default. | As strict. The first is the new promise, and `unpaid` is asserted too. Seventeen digits now fit. | a reader who did not write it |
+| The gateway's `operating.test.js` | After a restore it resumes before reconciliation must pass. | Stricter. Reconciliation must first fail, and the balances are asserted as before. | a reader who did not write it |
+| `a_rescan_posts_what_was_missed_…` | If the books knew the customer when it spent, it expects two alarms, not one. | The change of the missed output now raises one too. The other assertions are the same. | not yet |
 
 ## With the certified ballots
 

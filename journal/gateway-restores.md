@@ -64,3 +64,19 @@ difference in one transaction. It holds what it finds in memory, so it suits los
 
 Making more errors `retry: true` was not enough: `key_reused` and `bad_request` are not worth retrying, and still say nothing about the
 key's first request. So the two questions have two fields, and `unpaid` is set in one place, from the refusal that the key has recorded.
+
+## What an independent attack found
+
+A reader who had not written the gateway attacked it, and brought a failing test for each of these.
+
+| Attack | Cause | Mend |
+| --- | --- | --- |
+| With an empty database, a paid key got `unpaid: true`, which tells the back end to pay again. A backup copied over the SQLite file paid a key that had been refused. | All that a stopped gateway knew about its books was in those books. | The furthest ledger that it has seen is now kept in `last_ledger_file`. |
+| A restored desk reported a trade's price as `deposit.received`, after it had reported the trade. So did the change of a missed output, with no alarm. | The sign of an amount decided what an entry was. | An entry of a customer who signed is never a deposit. |
+| Paused books had a remittance paid to a phone number's former holder, and quoted a former rate. | The alarm stopped only signing. | It also stops look-ups, announcements and quotes. |
+| A second `move` of the same file gave two sets of books that both paid. | It dropped the alarm that the first had left. | Books with alarms do not move. |
+| A partner could have other terms screened under the id of terms that had passed. | The reference covered only a nonce. | It covers the whole announcement. |
+| A desk signed a payment of a format that is not defined yet. | It looked only for the one extension that it knew. | It signs only the plain format. |
+
+The ledger cannot take the file's place: a customer's address cannot be recognised without its id, and a refusal never reaches the ledger.
+The file is no help when an image of the whole machine puts it back too. That case remains, and the guide says so.

@@ -128,13 +128,20 @@ function checkRemittances({ remittances, ledger, firms }, require) {
 function checkWebhooks({ remittances, restores, ledger, firms }, name, paid, require) {
   const { events, faults, customers } = firms[name];
   for (const fault of faults) require(false, "bad webhook", fault);
-  const [arrived, applied] = [new Map(), new Set(ledger.map(({ id }) => id))];
+  const [arrived, applied] = [new Map(), new Map(ledger.map(({ id, nets }) => [id, nets]))];
   for (const { type, data } of events) {
     append(arrived, `${type} ${data.kind} ${data.ledger_payment}`, data);
-    if (type.endsWith(".received")) append(arrived, `credit ${data.customer} ${data.ledger_payment}`, data);
+    if (type.endsWith(".received")) {
+      append(arrived, `credit ${data.customer} ${data.ledger_payment}`, data);
+      // A customer's change, or the price that a desk got, is no credit.
+      const nets = ASSETS.map((asset) => applied.get(data.ledger_payment)?.get(`${customers.get(data.customer)} ${asset}`) ?? 0);
+      require(nets.every((units) => units >= 0) && nets[ASSETS.indexOf(data.asset)] === unitsOf(data.amount), "false credit", `${type} ${data.ledger_payment}`);
+    }
     const isPossible = type !== "spend.unknown" || mayBeForgotten(restores, name, data.ledger);
     require(applied.has(data.ledger_payment) === (type !== "payment.expired") && isPossible, "false webhook", `${type} ${data.ledger_payment}`);
   }
+  // A restore may lose an event, but never excuses a second one.
+  for (const [what, found] of arrived) require(!what.startsWith("payment.") || found.length === 1, "webhook missing, wrong or under two ids", `${name} ${what}`);
   const expect = (what, test = () => true) => {
     const found = arrived.get(what) ?? [];
     require(found.length === 1 && test(found[0]), "webhook missing, wrong or under two ids", `${name} ${what}`);
@@ -143,7 +150,8 @@ function checkWebhooks({ remittances, restores, ledger, firms }, name, paid, req
     const { key, sender, request, payee, heard } = remittance;
     const [answer, payment] = [heard.find(isFinal), paid.get(remittance)];
     const isHazy = payment && mayBeForgotten(restores, name, payment.ledger);
-    if (sender === name && answer?.status && !remittance.isGivenUp) expect(`payment.${answer.status} remittance ${answer.ledger_payment}`, (data) => data.idempotency_key === key);
+    const isLost = remittance.isGivenUp && (isHazy || !payment);
+    if (sender === name && answer?.status && !isLost) expect(`payment.${answer.status} remittance ${answer.ledger_payment}`, (data) => data.idempotency_key === key);
     if (payment && !isHazy && customers.has("desk") && request.asset !== request.payee_asset) expect(`payment.confirmed exchange ${payment.id}`);
     if (payment && request.firm === name) expect(`credit ${payee} ${payment.id}`, ({ amount }) => unitsOf(amount) === receivedFor(request));
     if (payment && !isHazy && request.firm === name) {
@@ -178,15 +186,15 @@ function checkBooks({ ledger, unspent, restores, firms }, name, paid, require) {
   const onLedger = unspent.filter(({ owner }) => ours.has(owner)).map(({ number, owner, asset, amount }) => [`${number} ${owner} ${asset}`, amount]);
   compare("outputs differ", new Map(inBooks), new Map(onLedger));
 
-  // Where the books may have forgotten the other firm, their own word is taken.
-  const hazy = books.history.filter(({ firm, ledger }) => firm && mayBeForgotten(restores, name, ledger));
-  const positions = total(hazy, ({ firm, asset }) => `${firm} ${asset}`, "amount");
-  for (const [{ sender, request }, payment] of paid) {
-    if (mayBeForgotten(restores, name, payment.ledger)) continue;
+  // Restored books may have forgotten the other firm, but may not name a wrong one.
+  const nameless = new Set(books.history.filter(({ firm }) => !firm).map(({ customer, ledger_payment }) => `${customer} ${ledger_payment}`));
+  const positions = new Map();
+  for (const [{ sender, request, payee }, payment] of paid) {
+    const counts = (customer) => !(mayBeForgotten(restores, name, payment.ledger) && nameless.has(`${customer} ${payment.id}`));
     const [price, received] = [unitsOf(request.amount), receivedFor(request)];
-    if (sender === name) add(positions, `${request.firm} ${request.asset}`, -price);
-    if (request.firm === name) add(positions, `${sender} ${request.payee_asset}`, received);
-    if (customers.has("desk") && request.asset !== request.payee_asset) add(add(positions, `${sender} ${request.asset}`, price), `${sender} ${request.payee_asset}`, -received);
+    if (sender === name && counts(request.from)) add(positions, `${request.firm} ${request.asset}`, -price);
+    if (request.firm === name && counts(payee)) add(positions, `${sender} ${request.payee_asset}`, received);
+    if (customers.has("desk") && counts("desk") && request.asset !== request.payee_asset) add(add(positions, `${sender} ${request.asset}`, price), `${sender} ${request.payee_asset}`, -received);
   }
   compare("position differs", total(books.positions, ({ firm, asset }) => `${firm} ${asset}`, "net"), positions);
   const { exitCode, customers_checked, differences } = books.reconciliation;

@@ -44,6 +44,7 @@ test("the check fails on a doctored record", () => {
     "outputs differ": (copy) => copy.firms.north.books.outputs[0].number++,
     "details on the ledger": (copy) => (paymentOf(copy).reference = Buffer.from("Customer 1 of ea").toString("hex")),
     "webhook missing, wrong or under two ids": (copy) => drop(copy.firms.north.events, ({ type }) => type === "remittance.received"),
+    "false credit": (copy) => (copy.firms.north.events.find(({ type }) => type === "deposit.received").data.amount = "0.01"),
     "false webhook": (copy) => (copy.firms.east.events.find(({ type }) => type === "payment.confirmed").type = "payment.expired"),
   };
   for (const [rule, doctor] of Object.entries(doctors)) {

@@ -31,7 +31,9 @@ export async function restore(firm, random, { remittances, send, down }) {
 
   await Promise.all(gateways.map((gateway) => gateway.kill()));
   const [restoredMs, doubtful] = [Date.now(), [...open, ...remittances.slice(startedBefore).filter(({ sender }) => sender === name)]];
-  firm.receiver.mayDiffer = (first, again) => first.data.ledger > after && isRetoldAsDeposit(first, again);
+  // Only a credit that the lost books had posted can be told a second time.
+  const lastPosted = (await database.query("SELECT ledger FROM progress"))[0].ledger;
+  firm.receiver.mayDiffer = (first, again) => after < first.data.ledger && first.data.ledger <= lastPosted && isRetoldAsDeposit(first, again);
   await putBack();
   for (const gateway of gateways) gateway.start();
   const resent = doubtful.map(send);

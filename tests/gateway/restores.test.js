@@ -1,7 +1,7 @@
 // Books that are restored, copied or moved, and a twin that is behind. None may pay a key twice, or say that it did not pay.
 
 import assert from "node:assert/strict";
-import { readFile, writeFile } from "node:fs/promises";
+import { copyFile, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
@@ -61,6 +61,55 @@ describe("out-of-date books", { concurrency: true }, () => {
     await eventually("it is paused", async () => (await firm.send("GET", "/ready")).body.code === "paused");
   });
 
+  test("an empty database in the place of the books does not say that a paid key is unpaid", async () => {
+    const firm = new Firm(site, network, "north", sqliteFile(site, "lost"), { folder: "lost" });
+    await firm.setUp([]);
+    await firm.addCustomer("ann", {}, { USD: "10" });
+    const pay = async () => (await firm.send("POST", "/v1/payments", usd("ann", "ann", "4"), { key: "once" })).body;
+    assert.equal((await pay()).status, "confirmed");
+    await firm.gateways[0].kill();
+    await edit(firm.config, /lost\.sqlite/, "empty.sqlite");
+    firm.gateways[0].start();
+    const { code, unpaid } = await eventually("it has decided", () => pay().then((body) => body.code !== "try_later" && body));
+    assert.deepEqual([code, unpaid], ["paused", false]);
+  });
+
+  test("a backup that is copied over the file while no gateway runs does not pay a key that was refused", async () => {
+    const firm = new Firm(site, network, "north", sqliteFile(site, "overwritten"), { folder: "overwritten" });
+    await firm.setUp([]);
+    const { location, execute } = firm.database;
+    await Promise.all([firm.addCustomer("ann"), firm.addCustomer("bea")]);
+    await execute(`.backup '${location}.dump'`);
+    const pay = async () => (await firm.send("POST", "/v1/payments", usd("ann", "bea", "4"), { key: "once" })).body;
+    assert.equal((await pay()).unpaid, true);
+    await firm.addCustomer("ann", {}, { USD: "10" });
+    await firm.gateways[0].kill();
+    for (const suffix of ["-wal", "-shm"]) await rm(location + suffix, { force: true });
+    await copyFile(`${location}.dump`, location);
+    firm.gateways[0].start();
+    const { code, status } = await eventually("it has decided", () => pay().then((body) => body.code !== "try_later" && body));
+    assert.equal(code ?? status, "paused");
+  });
+
+  test("restored books give partners neither a phone number's former holder nor a former rate", async () => {
+    const sender = new Firm(site, network, "north", sqliteFile(site, "asks"), { folder: "asks" });
+    const firm = new Firm(site, network, "east", sqliteFile(site, "stale"), { folder: "stale", remittances: 'desk_customer = "desk"' });
+    await Promise.all([sender.setUp([firm]), firm.setUp([sender])]);
+    const phone = "+254700000001";
+    await Promise.all([sender.addCustomer("ann", {}, { USD: "1" }), firm.addCustomer("former", { phone }), firm.call("PUT", "/v1/rates/USD/KES", { rate: "200" })]);
+    const restore = await firm.database.dump();
+    await firm.addCustomer("former");
+    await firm.addCustomer("present", { phone });
+    await firm.call("PUT", "/v1/rates/USD/KES", { rate: "100" });
+    await firm.gateways[0].kill();
+    await restore();
+    firm.gateways[0].start();
+    await eventually("it is paused", async () => (await firm.send("GET", "/ready")).body.code === "paused");
+    const remitted = await sender.send("POST", "/v1/remittances", { ...usd("ann", phone, "1"), firm: "east" }, { key: "once" });
+    const quoted = await sender.send("POST", "/v1/quotes", { amount: "1", asset: "USD", payee_asset: "KES", desk: "east" });
+    assert.deepEqual([remitted, quoted].map(({ body }) => body.code ?? body), ["partner_unavailable", "partner_unavailable"]);
+  });
+
   test("books that move to PostgreSQL keep their keys and their history, and the file stops paying", async () => {
     const [firm, target] = [new Firm(site, network, "east", sqliteFile(site, "east")), await startPostgres(site, "east-postgres")];
     await firm.setUp([]);
@@ -76,6 +125,8 @@ describe("out-of-date books", { concurrency: true }, () => {
     await trellis("gateway", "move", firm.config, target.location);
     assert.equal((await firm.send("POST", "/v1/payments", usd("ann", "c0", "1"), { key: "new" })).body.code, "paused");
     await assert.rejects(trellis("gateway", "move", firm.config, target.location), /holds books already/);
+    await target.execute("CREATE DATABASE second");
+    await assert.rejects(trellis("gateway", "move", firm.config, target.location.replace(/postgres$/, "second")), /have alarms/);
 
     await gateway.kill();
     await edit(firm.config, /^database = .*/m, `database = "${target.location}"`);

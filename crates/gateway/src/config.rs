@@ -34,6 +34,8 @@ pub struct Config {
     pub seed_file: PathBuf,
     /// A `postgres://` URL, or the path of an SQLite file.
     pub database: String,
+    /// Where the gateway notes how far the books have come, so that it notices older or empty ones in their place.
+    pub last_ledger_file: PathBuf,
     /// New books begin after this ledger, instead of at the newest. Only for rebuilding lost books.
     pub start_after_ledger: Option<u64>,
     pub listen: SocketAddr,
@@ -173,6 +175,7 @@ impl Config {
             ca_file: None,
             seed_file: "seed.key".into(),
             database: "books.sqlite".into(),
+            last_ledger_file: "last-ledger".into(),
             start_after_ledger: None,
             listen,
             tls: None,
@@ -221,7 +224,7 @@ impl Config {
         for path in tls
             .chain(certificate)
             .chain(&mut self.ca_file)
-            .chain([&mut self.seed_file])
+            .chain([&mut self.seed_file, &mut self.last_ledger_file])
         {
             *path = folder.join(&*path);
         }

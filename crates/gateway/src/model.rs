@@ -65,7 +65,8 @@ pub enum EntryKind {
     RemittanceReceived,
     /// One side of a trade that this firm's desk made.
     Exchange,
-    /// Spent by a payment that these books do not know: someone else has the seed, or the books are from a backup.
+    /// The customer's key signed a payment that these books do not know: someone else has the seed, or the books are from
+    /// a backup. The amount is positive for what the customer got back, such as a trade's price.
     UnknownSpend,
 }
 

@@ -164,6 +164,7 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
         keys: keys.clone(),
         has_webhook: config.webhook.is_some(),
         started_ms: crate::clock::now_ms(),
+        last_ledger_file: config.last_ledger_file.clone(),
     };
     let books = Books::open(
         Database::new(&config.database)?,

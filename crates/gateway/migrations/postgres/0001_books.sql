@@ -151,7 +151,7 @@ CREATE TABLE entries (
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
         WHEN kind = 'deposit' THEN amount > 0
         WHEN kind = 'remittance_received' THEN amount > 0 AND firm IS NOT NULL
-        WHEN kind = 'unknown_spend' THEN amount < 0 AND payment IS NULL
+        WHEN kind = 'unknown_spend' THEN payment IS NULL
         ELSE false END)
 );
 CREATE INDEX entries_by_day ON entries (day);

@@ -139,7 +139,7 @@ CREATE TABLE entries (
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
         WHEN kind = 'deposit' THEN amount NOT GLOB '-*'
         WHEN kind = 'remittance_received' THEN amount NOT GLOB '-*' AND firm IS NOT NULL
-        WHEN kind = 'unknown_spend' THEN amount GLOB '-*' AND payment IS NULL
+        WHEN kind = 'unknown_spend' THEN payment IS NULL
         ELSE false END)
 ) STRICT;
 CREATE INDEX entries_by_day ON entries (day);

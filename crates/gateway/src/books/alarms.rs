@@ -4,10 +4,9 @@
 //! pay a forgotten key again. So each sign of that raises an *alarm*, and while there is one no gateway decides anything
 //! new. It goes on following the ledger, so that the operator sees the whole difference before clearing the alarms.
 //!
-//! There are three signs: money left by a payment that the books do not know, the books are at an earlier ledger than a
-//! gateway has seen them at, or they are not in the file or the tables that they were in.
-
-use std::sync::atomic::Ordering;
+//! There are four signs: a customer's key signed a payment that the books do not know, the books are at an earlier ledger
+//! than a gateway has seen them at, they are not in the file or the tables that they were in, or they are new although
+//! the gateway has had others.
 
 use serde::Serialize;
 use trellis_ledger::{Domain, Hash};
@@ -19,6 +18,8 @@ use crate::error::{ApiError, ErrorCode};
 
 /// Well above the few seconds for which a network with nothing to do closes no ledger.
 const MAX_LAG_MS: u64 = 30_000;
+/// The `home` of books that `move` has written and no gateway has opened yet.
+pub const JUST_MOVED: &str = "just moved";
 const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
 const STANDING: &str =
     "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm FROM progress, owner";
@@ -65,6 +66,15 @@ impl Books {
         self.read_standing(&mut session, STANDING, now_ms).await
     }
 
+    /// Books that may be out of date may also have a phone number's former holder, or a former rate. So partners are
+    /// told neither.
+    pub async fn check_not_paused(&self, now_ms: u64) -> std::result::Result<(), ApiError> {
+        match self.standing(now_ms).await?.readiness {
+            Err(error) if error.code == ErrorCode::Paused => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Excludes other transactions that sign, until this one ends. Ledgers may be posted meanwhile, so whatever it reads
     /// from now on is at least as new as the progress that it returns.
     pub(super) async fn lock_for_signing(
@@ -82,7 +92,7 @@ impl Books {
         sql: &str,
         now_ms: u64,
     ) -> Result<Standing> {
-        let seen = self.furthest_ledger.load(Ordering::Acquire);
+        let seen = self.mark.ledger();
         let StandingRow {
             progress,
             has_alarm,
@@ -111,13 +121,12 @@ impl Books {
 
     /// `progress` must have been committed.
     pub(super) fn note_progress(&self, progress: &Progress) {
-        self.furthest_ledger
-            .fetch_max(progress.ledger, Ordering::AcqRel);
+        self.mark.advance(progress.ledger);
     }
 
     /// Raises an alarm if these are not the books that were here before. The caller holds the lock for posting, and commits.
     pub(super) async fn check_for_restore(&self, session: &mut Session) -> Result<()> {
-        let seen = self.furthest_ledger.load(Ordering::Acquire);
+        let seen = self.mark.ledger();
         let HomeRow { home, ledger } = session
             .one("SELECT home, ledger FROM progress", vec![])
             .await?;
@@ -132,6 +141,10 @@ impl Books {
             signs.push(format!(
                 "The books are a copy, or a restored backup, as of ledger {ledger}. Only one copy may ever be in use."
             ));
+        }
+        // The file that they left has paid nothing since, however far it went on.
+        if home.as_deref() == Some(JUST_MOVED) {
+            signs.clear();
         }
         if home.as_ref() != Some(&here) {
             session

@@ -14,6 +14,7 @@ mod assets;
 mod coins;
 mod customers;
 mod inquiries;
+mod mark;
 mod moving;
 mod orders;
 mod posting;
@@ -23,8 +24,8 @@ mod rows;
 #[cfg(test)]
 mod tests;
 
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,6 +34,7 @@ use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::alarms::{Alarms, Standing};
+use self::mark::Mark;
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient, Reservation, Reserve,
 };
@@ -54,8 +56,7 @@ pub struct Books {
     /// Whether to record events for a webhook.
     has_webhook: bool,
     started_ms: u64,
-    /// The furthest that this gateway has seen the books come.
-    furthest_ledger: AtomicU64,
+    mark: Mark,
 }
 
 /// Whose books a gateway expects to find.
@@ -66,6 +67,7 @@ pub struct Owner {
     pub has_webhook: bool,
     /// It signs nothing until the books have a ledger that closed since.
     pub started_ms: u64,
+    pub last_ledger_file: PathBuf,
 }
 
 /// Where new books begin.
@@ -108,9 +110,12 @@ impl Books {
         owner: Owner,
         opening: impl Future<Output = std::result::Result<Opening, SetupError>>,
     ) -> std::result::Result<Books, SetupError> {
+        // Before the database is looked at, so that the mark says nothing of what a twin does meanwhile.
+        let path = &owner.last_ledger_file;
+        let mark = Mark::open(path).map_err(|error| SetupError::file(path, error))?;
         let found = match migrate(&database).await? {
             Some(found) => found,
-            None => found(&database, &owner, opening.await?).await?,
+            None => found(&database, &owner, &mark, opening.await?).await?,
         };
         for (is_same, what) in [
             (found.network == owner.network, "network"),
@@ -135,7 +140,7 @@ impl Books {
             network: owner.network,
             has_webhook: owner.has_webhook,
             started_ms: owner.started_ms,
-            furthest_ledger: AtomicU64::new(0),
+            mark,
         })
     }
 
@@ -165,8 +170,7 @@ impl Books {
         self.check_for_restore(&mut session).await?;
         self.reload_assets(&mut session).await?;
         session.commit().await?;
-        self.furthest_ledger
-            .store(progress.ledger, Ordering::Release);
+        self.mark.set(progress.ledger);
         Ok((
             progress,
             Trust {
@@ -207,7 +211,12 @@ async fn migrate(database: &Database) -> Result<Option<OwnerRow>> {
     Ok(owner)
 }
 
-async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<OwnerRow> {
+async fn found(
+    database: &Database,
+    owner: &Owner,
+    mark: &Mark,
+    opening: Opening,
+) -> Result<OwnerRow> {
     let mut session = setup_transaction(database).await?;
     if let Some(founded_meanwhile) = session.first("SELECT * FROM owner", vec![]).await? {
         return Ok(founded_meanwhile);
@@ -232,6 +241,10 @@ async fn found(database: &Database, owner: &Owner, opening: Opening) -> Result<O
         )
         .await?;
     save_trust(&mut session, &opening.trust).await?;
+    if mark.has_seen_books {
+        let what = "The books are new, but this gateway has had others. Check `database`.";
+        alarms::raise(&mut session, vec![what.into()]).await?;
+    }
     session.commit().await?;
     Ok(row)
 }

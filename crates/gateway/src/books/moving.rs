@@ -23,6 +23,9 @@ impl Books {
             return refuse("books can move only from an SQLite file to a postgres:// URL");
         } else if migrate(target).await?.is_some() {
             return refuse("that database holds books already; give an empty one");
+        } else if !self.alarms().await?.0.is_empty() {
+            // One of them may say that the books have moved before, and are paying elsewhere.
+            return refuse("these books have alarms; run `trellis gateway resume` first");
         }
         let mut source = self.database.transaction().await?;
         alarms::raise(&mut source, vec![MOVED.into()]).await?;
@@ -66,7 +69,10 @@ async fn copy(mut source: Session, mut target: Session) -> Result<()> {
         .execute("DELETE FROM alarms WHERE what = $1", vec![MOVED.into()])
         .await?;
     target
-        .execute("UPDATE progress SET home = NULL", vec![])
+        .execute(
+            "UPDATE progress SET home = $1",
+            vec![alarms::JUST_MOVED.into()],
+        )
         .await?;
     target.commit().await
 }

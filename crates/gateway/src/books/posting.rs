@@ -188,7 +188,7 @@ impl<'a> Posting<'a> {
 
     /// `partial` is what the books had entered of the payment before. Only a rescan finds any.
     fn enter(&mut self, header: &Header, place: u64, applied: &Applied, partial: Vec<Movement>) {
-        let own = self.confirm_own(header, applied);
+        let (own, signers) = (self.confirm_own(header, applied), self.signers(applied));
         let payment = applied.payment.view();
         for Movement {
             customer,
@@ -197,13 +197,14 @@ impl<'a> Posting<'a> {
         } in self.movements(header, applied, &partial)
         {
             let own = own.iter().find(|row| row.customer == customer);
+            let kind = entry_kind(own, signers.contains(&customer));
             let mut entry = EntryRow {
                 customer,
                 ledger: header.sequence,
                 place,
                 asset,
                 amount,
-                kind: entry_kind(own, amount),
+                kind,
                 day: Day::of(header.close_time_ms),
                 close_time_ms: header.close_time_ms,
                 ledger_payment: applied.id,
@@ -223,6 +224,17 @@ impl<'a> Posting<'a> {
             self.report_entry(&entry);
             self.entries.push(entry);
         }
+    }
+
+    /// The customers whose keys signed the payment, among those whose balances it touches.
+    fn signers(&self, applied: &Applied) -> BTreeSet<String> {
+        let payment = applied.payment.view();
+        let spent = payment.inputs().map(|number| self.spent.get(&number));
+        let returned = (applied.outputs().zip(payment.outputs()))
+            .filter(|(_, output)| payment.lists_signer(&output.owner))
+            .map(|(number, _)| self.created.get(&number));
+        let rows = spent.chain(returned).flatten();
+        rows.map(|row| row.customer.clone()).collect()
     }
 
     /// Settles the pending payments that this is. There are two if this firm is both the sender's and the desk.
@@ -393,13 +405,14 @@ impl<'a> Posting<'a> {
     }
 }
 
-fn entry_kind(own: Option<&PaymentRow>, amount: i128) -> EntryKind {
+/// What a signer gets is its change or a trade's price, and so no deposit.
+fn entry_kind(own: Option<&PaymentRow>, has_signed: bool) -> EntryKind {
     match own.map(|row| row.kind) {
         Some(PaymentKind::Payment) => EntryKind::Payment,
         Some(PaymentKind::Remittance) => EntryKind::RemittanceSent,
         Some(PaymentKind::Exchange) => EntryKind::Exchange,
-        None if amount > 0 => EntryKind::Deposit,
-        None => EntryKind::UnknownSpend,
+        None if has_signed => EntryKind::UnknownSpend,
+        None => EntryKind::Deposit,
     }
 }
 

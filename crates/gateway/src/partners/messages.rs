@@ -49,9 +49,11 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    /// What the payment carries on the ledger. It tells an onlooker nothing, and no other firm can announce it.
+    /// What the payment carries on the ledger. It tells an onlooker nothing, and no other firm can announce it. It
+    /// covers all the terms, so a remittance cannot pass for another that has been screened.
     pub fn reference(&self, sender_firm: &str) -> Vec<u8> {
-        REFERENCE.hash_of(&(sender_firm, self.nonce)).0[..16].into()
+        let terms = serde_json::to_vec(self).expect("an announcement has only strings for keys");
+        REFERENCE.hash_of(&(sender_firm, terms)).0[..16].into()
     }
 }
 

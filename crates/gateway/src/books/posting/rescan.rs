@@ -147,7 +147,7 @@ impl Books {
         self.reload_assets(&mut session).await?;
         let mut posting = Posting::new(self, rescan.missed.clone(), rescan.spent.clone());
         for (header, place, applied) in &rescan.payments {
-            // If the books knew the customer by then, they took the change of a missed output for a deposit.
+            // If the books knew the customer by then, they entered the change of a missed output without the output.
             let inputs = applied
                 .payment
                 .view()

@@ -18,8 +18,8 @@ async fn an_issuers_flood_does_not_hide_a_customers_other_balances() {
 #[tokio::test]
 async fn the_largest_amount_is_credited_paid_and_reported_to_the_unit() {
     let mut fixture = Fixture::new().await;
-    for key in ["first", "second"] {
-        fixture.deposit("ann", USD, &[u64::MAX - 9, 9]).await;
+    for (key, outputs) in [("first", &[u64::MAX - 9, 9][..]), ("second", &[u64::MAX])] {
+        fixture.deposit("ann", USD, outputs).await;
         fixture.decide(Order::Pay(pay(key, u64::MAX))).await;
         fixture.post(5, &[fixture.signed.clone().unwrap()]).await;
     }

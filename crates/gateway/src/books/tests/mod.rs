@@ -148,6 +148,7 @@ impl Fixture {
             keys,
             has_webhook: true,
             started_ms: 0,
+            last_ledger_file: folder.path().join("last-ledger"),
         };
         let database = Database::new(folder.path().join("books").to_str().unwrap()).unwrap();
         let opening = async {

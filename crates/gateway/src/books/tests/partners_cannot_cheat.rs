@@ -155,3 +155,21 @@ async fn a_credit_from_anyone_but_the_announced_payer_is_a_deposit() {
         .await;
     assert_eq!(fixture.history("ann").await, ["Deposit 100"]);
 }
+
+/// The reference is also the id under which the back end is asked to screen it, and a back end may go by that id.
+#[test]
+fn a_remittance_cannot_take_the_reference_of_one_that_passed_screening() {
+    let reference = |sender_name: &str, units| {
+        let announcement = crate::partners::Announcement {
+            nonce: Hash::default(),
+            payer: Address(stranger().public()),
+            payee: "ann".into(),
+            received: Money { asset: KES, units },
+            details: [("sender_name".into(), sender_name.into())].into(),
+            expires_ms: EXPIRY_MS,
+        };
+        announcement.reference("east")
+    };
+    assert_ne!(reference("Harmless", 1), reference("Sanctioned", 1));
+    assert_ne!(reference("Harmless", 1), reference("Harmless", 1_000));
+}

@@ -10,6 +10,7 @@ impl Fixture {
             keys: self.books.keys.clone(),
             has_webhook: true,
             started_ms,
+            last_ledger_file: self.path("last-ledger").into(),
         };
         let database = Database::new(&self.path(file)).unwrap();
         self.books = Books::open(database, owner, std::future::pending())
@@ -193,7 +194,9 @@ async fn a_rescan_posts_what_was_missed_and_only_once() {
                 .differences
                 .is_empty()
         );
-        assert_eq!(books.alarms().await.unwrap().0.len(), 1);
+        // Books that knew the customer had already raised an alarm about its change.
+        let alarms = 1 + usize::from(is_known_when_it_spends);
+        assert_eq!(books.alarms().await.unwrap().0.len(), alarms);
     }
 }
 
@@ -208,4 +211,25 @@ async fn a_rescan_posts_nothing_from_ledgers_that_do_not_lead_to_the_books_last(
     assert!(rescan(&fixture.books, forked).await.is_err());
     assert_eq!(rescan(&fixture.books, short).await.unwrap(), None);
     assert!(fixture.history("late").await.is_empty());
+}
+
+#[tokio::test]
+async fn the_price_of_a_forgotten_trade_is_not_reported_as_a_deposit() {
+    let (mut fixture, mut restored) = (Fixture::new().await, Fixture::new().await);
+    fixture.deposit("desk", KES, &[1_000]).await;
+    restored.deposit("desk", KES, &[1_000]).await;
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    fixture.countersign("desk", "quote", &trade(&leg)).await;
+    restored.post(5, &[fixture.signed.unwrap()]).await;
+    assert_eq!(
+        restored.history("desk").await,
+        ["Deposit 1000", "UnknownSpend 1", "UnknownSpend -100"]
+    );
+}
+
+#[tokio::test]
+async fn the_change_of_a_missed_output_is_no_deposit_and_stops_payments() {
+    let (mut fixture, _) = with_missed_outputs(true).await;
+    assert_eq!(fixture.history("late").await, ["UnknownSpend 6"]);
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
 }

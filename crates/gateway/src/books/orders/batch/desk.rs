@@ -6,7 +6,7 @@
 //!    share a buffer). So one partner gets about half of the desk, and two get a third each.
 
 use trellis_client::api::Amount;
-use trellis_ledger::{Output, Payment};
+use trellis_ledger::{JOINT_FORMAT, Output, Payment};
 
 use super::{Batch, Stop};
 use crate::books::coins::Account;
@@ -133,6 +133,7 @@ impl Batch<'_> {
 }
 
 /// That the desk's signature is for the leased inputs and nothing else, and that it gets the price and its change.
+/// The payment must have no extension, whose meaning a later protocol may define.
 fn check_leg(order: &Countersign, leg: &DeskLeg) -> Result<(), ApiError> {
     let (payment, desk) = (order.payment.view(), leg.address.0);
     let price = Output {
@@ -142,7 +143,7 @@ fn check_leg(order: &Countersign, leg: &DeskLeg) -> Result<(), ApiError> {
     };
     let to_desk = payment.outputs().filter(|output| output.owner == desk);
     let is_as_leased = payment.supply_changes().len() == 0
-        && payment.key_sets().is_empty()
+        && payment.format() < JOINT_FORMAT
         && payment.signers().skip(1).eq([desk])
         && payment.inputs_of(desk).eq(leg.inputs.iter().copied())
         && to_desk.eq(std::iter::once(price).chain(leg.change_outputs()));

@@ -1,0 +1,57 @@
+//! The furthest ledger that this gateway has seen the books at.
+//!
+//! Books cannot tell by themselves that they have been put back to an earlier state, or replaced by empty ones. So the
+//! mark is kept outside them, in a small file that outlasts the process. It is not synced: a mark that is too low only
+//! notices less.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+pub struct Mark {
+    file: File,
+    ledger: AtomicU64,
+    /// Whether a gateway had opened books before this one started.
+    pub has_seen_books: bool,
+}
+
+impl Mark {
+    pub fn open(path: &Path) -> io::Result<Mark> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true);
+        let (mut file, mut text) = (options.open(path)?, String::new());
+        file.read_to_string(&mut text)?;
+        Ok(Mark {
+            file,
+            ledger: AtomicU64::new(text.trim().parse().unwrap_or(0)),
+            has_seen_books: !text.is_empty(),
+        })
+    }
+
+    pub fn ledger(&self) -> u64 {
+        self.ledger.load(Ordering::Acquire)
+    }
+
+    /// The books must have committed `ledger`.
+    pub fn advance(&self, ledger: u64) {
+        if self.ledger.fetch_max(ledger, Ordering::AcqRel) < ledger {
+            self.save(ledger);
+        }
+    }
+
+    /// It may go back, once an alarm about that has been committed.
+    pub fn set(&self, ledger: u64) {
+        self.ledger.store(ledger, Ordering::Release);
+        self.save(ledger);
+    }
+
+    fn save(&self, ledger: u64) {
+        // The width is fixed, so that one write replaces all of it.
+        let text = format!("{ledger:20}\n");
+        if let Err(error) = self.file.write_all_at(text.as_bytes(), 0) {
+            tracing::warn!(%error, "cannot write `last_ledger_file`, so a restore may go unnoticed");
+        }
+    }
+}
