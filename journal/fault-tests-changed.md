@@ -75,6 +75,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_dead_leader_holds_up_the_window_…` | A payment comes every 20 ms. | It is the strict form. | not yet |
 | `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | not yet |
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | not yet |
+| The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | not yet |
 
 ## Not yet strict
 

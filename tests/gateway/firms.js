@@ -165,10 +165,8 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
     return address;
   }
 
-  /** The devnet's wallet can be used by only one command at a time. */
   deposit(address, amount, asset, ...options) {
-    const issue = () => this.network.wallet("issue", "mint", address, amount, asset, ...options);
-    return (this.network.lastDeposit = Promise.resolve(this.network.lastDeposit).then(issue));
+    return this.network.issue(address, amount, asset, ...options);
   }
 
   /** Lines of CSV: id, phone and name. */

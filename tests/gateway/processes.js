@@ -94,15 +94,19 @@ export async function startNetwork(site, { file = "quick.toml", charter = {}, op
   const amend = (...words) => trellis("trust", "propose", "--node", nodes[0].api, "--firm", "north", ...words, ...keys);
   const addAsset = async (code, decimals) =>
     amend("--add-asset", code, "--decimals", decimals, "--issuer", (await wallet("list")).find(({ name }) => name === "mint").address, "--key", join(dir, "wallet/keys/mint.json"));
+  /** Each issue spends the mint's output, so only one can be under way. */
+  let lastIssue = Promise.resolve();
+  const inTurn = (issue) => (...words) => (lastIssue = lastIssue.then(() => issue(...words)));
+  const issue = inTurn((...words) => wallet("issue", "mint", ...words));
   /** Issues an asset that was added after the genesis. */
-  const issueAdded = async (address, amount, code) => {
+  const issueAdded = inTurn(async (address, amount, code) => {
     const draft = join(await mkdtemp(join(site.folder, "draft-")), "payment.json");
     await wallet("draft", "issue", address, amount, code, "--signers", "mint", "--out", draft);
     await wallet("sign", draft, "mint");
     await wallet("send", draft);
-  };
+  });
   const lifetimeMs = Number((await readFile(description, "utf8")).match(/^max_lifetime_ms = (\d+)/m)?.[1]);
-  return { dir, hash: network, lifetimeMs, nodes: nodes.map(control), gateways, wallet, printed, amend, addAsset, issueAdded };
+  return { dir, hash: network, lifetimeMs, nodes: nodes.map(control), gateways, wallet, printed, amend, addAsset, issue, issueAdded };
 }
 
 /** One process, with its output in a file. */
