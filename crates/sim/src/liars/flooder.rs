@@ -41,7 +41,7 @@ impl Liar for Flooder {
                 u64::MAX,
             ];
             let mut flood =
-                Vec::from(slots.map(|slot| voice.statement(slot, far as u32, statement.clone())));
+                Vec::from(slots.map(|slot| voice.statement(slot, far as u32, statement)));
             flood.extend(self.stale.iter().step_by(8).cloned());
             flood.extend([
                 Message::Waiting {
