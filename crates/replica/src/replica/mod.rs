@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_ledger::trust::{Motion, Restarts, Roster, SignedEdit, Verdict};
-use trellis_ledger::{Genesis, Hash, Payment, PaymentView, Seal, State};
+use trellis_ledger::{Genesis, Hash, Payment, PaymentView, Rejection, Seal, State};
 use trellis_scp::Paths;
 
 use crate::admission::{Admission, Health, Submitter, Try};
@@ -119,8 +119,13 @@ impl Replica {
             return Ok(Answer::TryLater(TryLater::NotInSync));
         }
         let cx = &mut self.shared.context();
-        if let Some(answer) = self.mempool.answer_at_once(cx, &payment, &id, funded)? {
-            return Ok(answer);
+        match self.mempool.answer_at_once(cx, &payment, &id, funded)? {
+            // The watcher found it sound, so it has a ledger that we lack. Our batch can only go into a later one.
+            Some(Answer::TryLater(TryLater::NotYet(
+                Rejection::UnknownInput { .. } | Rejection::TooEarly,
+            ))) if submitter == Submitter::Watcher => {}
+            Some(answer) => return Ok(answer),
+            None => {}
         }
         let refusal = self
             .admission

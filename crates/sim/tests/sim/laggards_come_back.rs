@@ -1,8 +1,9 @@
 //! A node that has fallen behind gets level again, whatever it lacks a link to and however fast the others go on.
 
 use trellis_ledger::trust::NamedQuorumSet;
-use trellis_replica::Answer;
-use trellis_replica::{HistoryReply, Message};
+use trellis_ledger::{Output, PaymentBuilder};
+use trellis_replica::{Answer, HistoryReply, Message};
+use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
 use crate::stage::{Scene, TWO_SEEDS, WINDOW, apart, crash, never_resting, nodes, play};
@@ -314,6 +315,46 @@ fn a_watcher_makes_do_with_a_validator_that_trails_it_by_a_few_short_ledgers() {
                 "{:?}",
                 answer(world)
             );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_watcher_that_is_ahead_of_its_validator_can_spend_what_it_has_just_seen_confirmed() {
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(2, 3).with_watcher(2))
+    };
+    plan.graph.one_way_ms = vec![vec![5, 5, 60], vec![5, 5, 60], vec![60, 60, 60]];
+    play(never_resting(plan), |world| {
+        let (validator, watcher, key) = (2, 3, test_key("wallet-0"));
+        world.begin(apart(validator, [1], true));
+        world.run_for(5_000)?;
+        let mut input = 0;
+        for _ in 0..10 {
+            let state = world.replica(watcher).unwrap().state();
+            let draft = PaymentBuilder {
+                expiry_ms: state.tip().close_time_ms + 100_000,
+                inputs: vec![input],
+                outputs: vec![Output {
+                    owner: key.public(),
+                    asset: 0,
+                    amount: 1 << 40,
+                }],
+                ..Default::default()
+            };
+            let payment = draft.sign(&state.network(), &[&key]).unwrap();
+            let sent_ms = world.now_ms();
+            world.submit(watcher, payment.clone());
+            input = loop {
+                match world.last_answer(watcher, &payment) {
+                    Some(Answer::Confirmed { first_output, .. }) => break first_output,
+                    _ => world.run_for(1)?,
+                }
+                let waited_ms = world.now_ms() - sent_ms;
+                assert!(waited_ms < 1_400, "it had to be handed off again");
+            };
         }
         Ok(())
     });

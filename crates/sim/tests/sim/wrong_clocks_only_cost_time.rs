@@ -81,11 +81,13 @@ fn a_ballot_that_wrong_clocks_left_half_done_is_finished_after_they_are_mended()
 /// Node 0 alone sees a quorum stand on the first ballot, and nobody hears it. Later every quorum needs it.
 #[test]
 fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
-    play(plan(0), |world| {
+    let plan = Plan {
+        payment_gap_ms: None,
+        ..plan(0)
+    };
+    play(plan, |world| {
         let slot = world.await_slot_led_by(|leaders| leaders[..3] == [3, 0, 1])?;
-        world.wait_for("the slot", |world| {
-            (0..4).all(|machine| world.tip_of(machine) == Some(slot - 1))
-        })?;
+        world.rest_before(slot)?;
         let faults = [
             world.begin(crash([2], Aftermath::Synced)),
             set_clocks(world, &[0, 1, 3], DAY_MS),
