@@ -1,7 +1,8 @@
 //! How long a validator gives a round.
 //!
-//! A leader has one *step* to nominate, and the round has two to reach a commit certificate. The caller sets the step from
-//! what slots have lately taken. A faulty leader is the likeliest reason for a timeout, so the first few change nothing.
+//! A leader has one *step* to nominate, its value has one more to be prepared, and the round has two in all to reach a commit
+//! certificate. The caller sets the step from what slots have lately taken.
+//! A faulty leader is the likeliest reason for a timeout, so the first few change nothing.
 //! After those the step doubles each time, until it is long enough for whatever the network has become.
 
 use trellis_quorum::NodeSet;
@@ -27,19 +28,33 @@ pub(crate) enum Leader {
     Absent,
     Silent,
     HasNominated,
+    HasDoneItsPart,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Timer {
     /// When we entered the current round, unless that is the first.
     entered_ms: u64,
+    /// When we voted for its leader's value, and until then when we first saw that nominated.
+    nominated_ms: Option<u64>,
     /// How many rounds we have waited out in vain. Rounds that others end early do not count, so liars cannot raise it quickly.
     timeouts: u32,
 }
 
 impl Timer {
     pub fn enter_round(&mut self, now_ms: u64) {
-        self.entered_ms = now_ms;
+        (self.entered_ms, self.nominated_ms) = (now_ms, None);
+    }
+
+    pub fn observe(&mut self, leader: Leader, now_ms: u64) {
+        if leader == Leader::HasNominated {
+            self.nominated_ms.get_or_insert(now_ms);
+        }
+    }
+
+    /// A body that had to be fetched leaves the votes for it a whole step to arrive.
+    pub fn on_vote(&mut self, now_ms: u64) {
+        self.nominated_ms = Some(now_ms);
     }
 
     pub fn deadline(&self, timing: &Timing, leader: Leader) -> Option<u64> {
@@ -47,11 +62,16 @@ impl Timer {
         let doubled_ms = timing.step_ms.saturating_mul(1 << doublings.min(16));
         let step_ms = doubled_ms.min(MAX_STEP_MS).max(timing.step_ms);
         let start_ms = timing.start_ms?;
+        let began_ms = start_ms.max(self.entered_ms);
         Some(match leader {
             // Asked for this early, the next round is ready by the time that the slot should start.
             Leader::Absent => start_ms.saturating_sub(step_ms),
-            Leader::Silent => start_ms.max(self.entered_ms) + step_ms,
-            Leader::HasNominated => start_ms.max(self.entered_ms) + 2 * step_ms,
+            Leader::Silent => began_ms + step_ms,
+            Leader::HasNominated => {
+                let nominated_ms = self.nominated_ms.unwrap_or(u64::MAX);
+                nominated_ms.clamp(began_ms, began_ms + step_ms) + step_ms
+            }
+            Leader::HasDoneItsPart => began_ms + 2 * step_ms,
         })
     }
 

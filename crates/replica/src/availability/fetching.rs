@@ -71,10 +71,16 @@ pub(super) struct Fetch {
 }
 
 impl Fetch {
-    fn new(now_ms: u64, first_wait_ms: u64) -> Fetch {
+    /// A node that `is_alone` has no neighbour that could answer before the body is late, so it does not wait for one.
+    fn new(now_ms: u64, is_on_its_way: bool, is_alone: bool) -> Fetch {
+        let first_wait_ms = match (is_on_its_way, is_alone) {
+            (false, _) => 0,
+            (true, true) => GRACE_MS,
+            (true, false) => LATE_MS,
+        };
         Fetch {
             began_ms: now_ms,
-            has_asked_neighbours: false,
+            has_asked_neighbours: is_alone,
             attempts: 0,
             asked: BTreeSet::new(),
             wait_ms: 0,
@@ -240,12 +246,13 @@ impl Availability {
             return;
         };
         // What a body lacks is usually on its way already.
-        let first_wait_ms = if is_past && !in_lockstep { 0 } else { LATE_MS };
         let now_ms = cx.now.steady_ms;
-        let fetch = open
-            .fetches
-            .entry(value)
-            .or_insert(Fetch::new(now_ms, first_wait_ms));
+        let fetch = open.fetches.entry(value).or_insert_with(|| {
+            let is_on_its_way = !is_past || in_lockstep;
+            let is_alone =
+                (cx.peers.ever_within(LATE_MS / 2) - cx.membership.colleagues).is_empty();
+            Fetch::new(now_ms, is_on_its_way, is_alone)
+        });
         let is_late = !is_past && now_ms >= fetch.began_ms + LATE_MS;
         let outlined = self
             .outlines

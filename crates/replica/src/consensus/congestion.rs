@@ -106,7 +106,7 @@ impl Congestion {
 
     /// A slot takes four message delays, so this is two, and a margin.
     pub fn step_ms(&self, view: &View) -> u64 {
-        let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 2);
+        let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 4);
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         let two_delays_ms = (self.latency_ms / 2).max(self.round_trip_ms);
         (two_delays_ms + margin_ms.max(self.load_ms(view))).min(MAX_STEP_MS)

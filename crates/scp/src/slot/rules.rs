@@ -20,7 +20,7 @@ impl Slot {
                 || self.enter_round(now_ms, host)
                 || self.vote_to_commit(host)
                 || self.has_started(now_ms, timing) && self.nominate(host)
-                || self.vote_to_prepare(host)
+                || self.vote_to_prepare(now_ms, host)
                 || self.join_request(host)
                 || self.time_out(now_ms, timing, host))
         {}
@@ -114,12 +114,13 @@ impl Slot {
     }
 
     /// Rule 1 for the others.
-    fn vote_to_prepare(&mut self, host: &mut impl Host) -> bool {
+    fn vote_to_prepare(&mut self, now_ms: u64, host: &mut impl Host) -> bool {
         let nominated = self.nominated().filter(|_| self.may_prepare());
         let Some(value) = nominated.filter(|it| self.is_justified(*it, host)) else {
             return false;
         };
         self.say(Statement::Prepare(self.ballot(value)), self.voters(), host);
+        self.timer.on_vote(now_ms);
         true
     }
 
@@ -209,6 +210,8 @@ impl Slot {
 
     /// Rule 5: gives up on our round. With a commit certificate we need no other round, and pass that on instead.
     fn time_out(&mut self, now_ms: u64, timing: &Timing, host: &mut impl Host) -> bool {
+        let leader = self.leader(timing);
+        self.timer.observe(leader, now_ms);
         if self.deadline(timing).is_none_or(|at_ms| now_ms < at_ms) {
             return false;
         }
@@ -218,7 +221,6 @@ impl Slot {
             self.has_shared_commit = true;
             return true;
         }
-        let leader = self.leader(timing);
         self.timer.expire(leader);
         self.paths.insert(match leader {
             Leader::Absent => Path::AbsentLeaderSkipped,
@@ -242,7 +244,11 @@ impl Slot {
 
     fn leader(&self, timing: &Timing) -> Leader {
         let is_prepared = self.prepared().is_some_and(|it| it.round == self.round);
-        if self.nominated().is_some() || is_prepared || self.accepted.is_some() {
+        // A leader sees its nomination a delay before the others, and would be the first to give up on it.
+        let is_ours = self.leader_of(self.round) == self.config.node && self.nominated().is_some();
+        if is_prepared || is_ours || self.accepted.is_some() {
+            Leader::HasDoneItsPart
+        } else if self.nominated().is_some() {
             Leader::HasNominated
         } else if self.round <= QUICK_ROUNDS && timing.absent.contains(self.leader_of(self.round)) {
             Leader::Absent
