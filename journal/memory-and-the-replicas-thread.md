@@ -23,6 +23,11 @@ the log, would take less again, but the replica's thread would then wait for the
 **The last ledgers.** Thirty-six stayed in memory for peers that lack a batch. That is 150 MB at this rate. Under overload slots grow long and ledgers large, up to 1.2 GB
 in all. They are now bounded by 64 MiB as well. A peer that needs more fetches history, as it must from a node that has just started.
 
+**No run of whole nodes has shown these savings yet.** The machine could not carry enough payments. Side by side on the same eight cores, old and new had 172 and 179 MB after 0.9 million
+payments. Offered far more than they could take, both fell to a p99 of 35 s, with 396 and 480 MB. So something else holds hundreds of megabytes in an overload, and we have not found what.
+In one pair of runs turn about at 40,000 a second, the new build was overloaded (p99 60 s, 585 MB) and the old was not (5.7 s, 305 MB). Other work on the cores is the likely reason, since
+neither pair that ran side by side showed it.
+
 ## Settling pending payments
 
 After each ledger, every pending payment was looked for in that ledger, and each of its inputs among the spent bits. Those are several cache misses, so a queue slowed the thread that had to
