@@ -58,28 +58,34 @@ impl Archiver {
     }
 
     /// Fails unless the configured location holds the archive that the catalog is about.
-    fn identify(&mut self) -> Result<&mut Identity, StorageError> {
+    fn identify(&mut self) -> Result<(), StorageError> {
         let identity = match self.identity.take() {
             Some(identity) => identity,
             None => self.first_identity()?,
         };
         let identity = self.identity.insert(identity);
         match identity.is_of(&*self.archive)? {
-            true => Ok(identity),
-            false => Err(identity.mismatch()),
+            true => Ok(()),
+            false => Err(Identity::mismatch()),
         }
     }
 
     /// A node may be started with another archive for as long as it can fill that from its own folder.
     fn first_identity(&self) -> Result<Identity, StorageError> {
         let (files, archive) = (&self.shared.files, &*self.archive);
+        let names = files.list()?;
+        let has_pruned =
+            !names.contains(&Name::Log(1)) && names.iter().any(|it| matches!(it, Name::Log(_)));
         if let Some(kept) = Identity::load(files)?
-            && (kept.has_pruned || kept.is_of(archive)?)
+            && (has_pruned || kept.is_of(archive)?)
         {
             return Ok(kept);
         }
-        // Another network's archive gets no mark.
-        self.has_genesis()?;
+        // Another network's archive gets no mark. Nor does an empty place if the file is damaged, since only its removal
+        // is the operator's word.
+        if !self.has_genesis()? && has_pruned && names.contains(&Name::ArchiveIdentity) {
+            return Err(Identity::mismatch());
+        }
         self.shared.catalog.forget_all()?;
         Identity::create(files, archive)
     }
@@ -245,7 +251,7 @@ impl Archiver {
             return Ok(false);
         }
         (shared.kept_seals).save(&shared.files, self.seals_on_map_changes()?)?;
-        self.identify()?.note_pruning(&shared.files)?;
+        self.identify()?;
         shared.catalog.sync()?;
         shared.files.sync_names().map(|()| true)
     }

@@ -15,8 +15,6 @@ use crate::disk::Files;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Identity {
     mark: Hash,
-    /// Some ledgers have left the folder, so an archive without the mark cannot be filled from it.
-    pub has_pruned: bool,
 }
 
 impl Identity {
@@ -28,7 +26,6 @@ impl Identity {
     pub fn create(files: &Files, archive: &dyn Archive) -> Result<Identity, StorageError> {
         let identity = Identity {
             mark: Hash(rand::random()),
-            has_pruned: false,
         };
         put_and_verify(archive, &identity.object(), &identity.mark.0)?;
         files.save(Name::ArchiveIdentity, &identity)?;
@@ -43,24 +40,12 @@ impl Identity {
         Ok(get(archive, &self.object())?.is_some())
     }
 
-    pub fn mismatch(&self) -> StorageError {
+    pub fn mismatch() -> StorageError {
         let why = format!(
-            "it is not there, so this is not the archive that the node has filled. Bring that one back. If it is lost \
+            "the node's mark is not there, so this is not the archive that the node has filled. Bring that one back. If it is lost \
              for good, stop the node and remove the file {} from its store",
             Name::ArchiveIdentity
         );
-        unreachable(&self.object(), why)
-    }
-
-    pub fn note_pruning(&mut self, files: &Files) -> Result<(), StorageError> {
-        if !self.has_pruned {
-            let pruned = Identity {
-                has_pruned: true,
-                ..*self
-            };
-            files.save(Name::ArchiveIdentity, &pruned)?;
-            *self = pruned;
-        }
-        Ok(())
+        unreachable("marks", why)
     }
 }

@@ -197,3 +197,39 @@ fn a_start_that_falls_back_on_the_older_checkpoint_needs_no_archive() {
         archive.is_down.store(false, Ordering::Relaxed);
     }
 }
+
+/// A node that has pruned, and whose file `archive-identity` has then been changed by `spoil`, must refuse an empty
+/// location and go on with its own archive.
+fn assert_keeps_to_its_archive(spoil: impl Fn(&Chain, Tape, &Arc<MemoryArchive>) -> Tape) {
+    let (chain, own, empty) = (chain(90), Arc::default(), Arc::<MemoryArchive>::default());
+    let tape = founded(&chain);
+    run_to(&mut Node::open_with(&chain, &tape, options(&own)), 50);
+    let tape = spoil(&chain, tape, &own);
+    let mut node = Node::open_with(&chain, &tape, options(&empty));
+    assert!(node.archiver.as_mut().unwrap().archive_next(50).is_err());
+    assert!(empty.objects.lock().is_empty());
+    drop(node);
+    let mut node = Node::open_with(&chain, &tape, options(&own));
+    assert!(!run_to(&mut node, 90));
+    node.assert_whole();
+}
+
+#[test]
+fn a_flipped_bit_is_not_the_operators_word() {
+    assert_keeps_to_its_archive(|_, tape, _| {
+        let mut image = tape.image();
+        image.get_mut("archive-identity").unwrap()[10] ^= 1;
+        Tape::of(image)
+    });
+}
+
+#[test]
+fn a_node_that_has_marked_its_archive_anew_still_knows_that_it_has_pruned() {
+    assert_keeps_to_its_archive(|chain, tape, own| {
+        let mut image = tape.image();
+        image.remove("archive-identity");
+        let tape = Tape::of(image);
+        archive_up_to(&mut Node::open_with(chain, &tape, options(own)), 50);
+        tape
+    });
+}
