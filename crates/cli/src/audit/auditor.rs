@@ -214,10 +214,10 @@ impl<'a> Auditor<'a> {
         }
         self.state
             .check_batches(&ledger.proposal.manifest, &ledger.batches)?;
-        if !ledger
-            .batches
-            .iter()
-            .all(|batch| self.restarts.allow_batch(batch))
+        if self
+            .restarts
+            .lacking_for(&self.state, &ledger.batches)
+            .is_some()
         {
             return Err(LedgerFlaw::Restart);
         }

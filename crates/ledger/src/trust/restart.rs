@@ -24,7 +24,7 @@ use super::{
     Change, Edit, EditError, EditSafety, Member, NamedQuorumSet, Notice, Refusal, Roster,
     SignedEdit, TrustMap, Verdict,
 };
-use crate::{Batch, Charter, Hash};
+use crate::{Batch, Charter, Hash, State};
 
 /// What a restart's edit has in place of a firm. No firm can have this name, so none can void it with a later edit.
 pub const RESTART_SPONSOR: &str = "(survivors)";
@@ -280,13 +280,20 @@ impl Restarts {
     }
 
     pub fn allow_batch(&self, batch: &Batch) -> bool {
-        self.lacking_for(batch).is_none()
+        self.lacking_in(batch).next().is_none()
     }
 
-    /// A restart that `batch` carries, and that is not one of these.
-    pub fn lacking_for<'a>(&self, batch: &'a Batch) -> Option<&'a Edit> {
-        batch.notices().iter().find_map(|notice| match notice {
-            Notice::Edit(signed) if !self.allow(&signed.edit) => Some(&signed.edit),
+    /// A restart that a ledger with these batches could take, and that is not one of these. Validators keep plans that
+    /// failed, so a liar can get those into any ledger. They change nothing there, and must not stop its readers.
+    pub fn lacking_for<'a>(&self, state: &State, batches: &'a [Batch]) -> Option<&'a Edit> {
+        let mut lacking = batches.iter().flat_map(|batch| self.lacking_in(batch));
+        let valid = lacking.find(|it| it.verify(state.roster(), state.rulebook()).is_ok());
+        valid.map(|signed| &signed.edit)
+    }
+
+    fn lacking_in<'a>(&self, batch: &'a Batch) -> impl Iterator<Item = &'a SignedEdit> {
+        batch.notices().iter().filter_map(|notice| match notice {
+            Notice::Edit(signed) if !self.allow(&signed.edit) => Some(&**signed),
             _ => None,
         })
     }

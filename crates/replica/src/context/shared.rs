@@ -146,11 +146,7 @@ impl Shared {
     pub fn apply_fetched(&mut self, ledger: &Ledger, summary: Summary) -> Result<Applied, Halt> {
         // A restart's survivors may satisfy our quorum set without being a quorum, so their seals are not enough.
         let restarts = &self.config.restarts;
-        if let Some(restart) = ledger
-            .batches
-            .iter()
-            .find_map(|it| restarts.lacking_for(it))
-        {
+        if let Some(restart) = restarts.lacking_for(self.chain.state(), &ledger.batches) {
             return Err(Halt::RestartNotInstalled(restart.id()));
         }
         let applied = self.chain.apply_fetched(ledger, summary)?;

@@ -21,6 +21,8 @@ pub struct Maps {
     pub signed: BTreeSet<Hash>,
     /// The ids of the restarts that any operator has installed.
     pub installed: BTreeSet<Hash>,
+    /// The ids of the restarts that a ledger has taken.
+    pub taken_restarts: BTreeSet<Hash>,
     /// By edit and map.
     endorsers: BTreeMap<(Hash, Hash), BTreeSet<PublicKey>>,
     /// By firm, the serial of its last edit that took effect.
@@ -35,6 +37,7 @@ impl Maps {
             state,
             signed: BTreeSet::new(),
             installed: BTreeSet::new(),
+            taken_restarts: BTreeSet::new(),
             endorsers: BTreeMap::new(),
             serials: BTreeMap::new(),
         }
@@ -53,6 +56,8 @@ impl Maps {
             Order,
             "ledger {sequence} does not replay to its header"
         );
+        let motions = self.state.governance().motions().values();
+        (self.taken_restarts).extend(motions.filter(|it| it.is_restart()).map(|it| it.id));
         for batch in &ledger.batches {
             for notice in batch.notices() {
                 if let Notice::Endorsement { edit, map } = notice {

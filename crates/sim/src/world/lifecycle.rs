@@ -161,7 +161,8 @@ impl World {
             }
             Halt::RestartNotInstalled(id) => {
                 let is_lacking = machine.restarts.iter().all(|it| it.edit.id() != id);
-                let is_right = is_lacking && self.maps.installed.contains(&id);
+                // A plan that no ledger has taken is no reason to stop.
+                let is_right = is_lacking && self.maps.taken_restarts.contains(&id);
                 ensure!(is_right || misled, Survival, "it stopped: {halt}");
             }
             _ => ensure!(misled, Agreement, "it stopped: {halt}"),
