@@ -1,24 +1,25 @@
-//! One run of `workloads/trust-small.toml` on real processes. `workloads/trust.toml` is the same at full size.
+//! Runs of `workloads/trust-small.toml` on real processes. `workloads/trust.toml` is the same at full size.
 
 use std::process::Command;
 use std::sync::LazyLock;
 
 use serde_json::Value;
 
-static REPORT: LazyLock<Value> = LazyLock::new(|| {
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const WORKLOAD: &str = include_str!("../../../workloads/trust-small.toml");
+
+/// The bound is five ledgers, and a change of the map waits for a whole window, so this has one slot at a time.
+static REPORT: LazyLock<Value> = LazyLock::new(|| run(WORKLOAD, &["--ledger-ms", "1000"]));
+
+fn run(workload: &str, options: &[&str]) -> Value {
     let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let file = out.path().join("workload.toml");
+    std::fs::write(&file, workload).unwrap();
     let mut lab = Command::new(env!("CARGO_BIN_EXE_trellis-lab"));
-    lab.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
-        // The bound is five ledgers, and a change of the map waits for a whole window, so this has one slot at a time.
-        .args(["run", "--ledger-ms", "1000"]);
-    lab.args([
-        "--network",
-        "networks/small.toml",
-        "--workload",
-        "workloads/trust-small.toml",
-        "--out",
-    ])
-    .arg(out.path());
+    lab.current_dir(ROOT)
+        .args(["run", "--network", "networks/small.toml"])
+        .args(options);
+    lab.arg("--workload").arg(file).arg("--out").arg(out.path());
     let output = lab.output().unwrap();
     println!(
         "{}{}",
@@ -26,7 +27,7 @@ static REPORT: LazyLock<Value> = LazyLock::new(|| {
         String::from_utf8_lossy(&output.stderr)
     );
     serde_json::from_slice(&std::fs::read(out.path().join("report.json")).unwrap()).unwrap()
-});
+}
 
 fn edit_of(firm: &str) -> &'static Value {
     REPORT["trust_edits"]
@@ -97,4 +98,24 @@ fn of_two_edits_that_are_safe_only_alone_exactly_one_takes_effect() {
 #[test]
 fn payments_keep_their_bound_throughout() {
     assert_eq!(REPORT["passed"], true, "{}", REPORT["misses"]);
+}
+
+/// With the shipped settings a ledger is no measure of time, and eleven slots are already open when an edit is endorsed.
+/// So an edit gets the five seconds that five ledgers take in the other run.
+#[test]
+fn with_the_shipped_settings_an_edit_is_in_force_within_five_seconds() {
+    let report = run(&WORKLOAD.replace("within_ledgers = 5", ""), &[]);
+    assert_eq!(report["passed"], true, "{}", report["misses"]);
+    let ledgers = report["by_ledger"].as_array().unwrap();
+    let took_s = |edit: &Value| {
+        let sequence = edit["sent_after"].as_u64()? + edit["in_force_after"].as_u64()?;
+        let ledger = ledgers.iter().find(|it| it["sequence"] == sequence)?;
+        Some(ledger["close_s"].as_f64()? - edit["at_s"].as_f64()?)
+    };
+    let edits = report["trust_edits"].as_array().unwrap();
+    let took_s = Vec::from_iter(edits.iter().filter_map(took_s));
+    assert!(
+        took_s.len() == 2 && took_s.iter().all(|it| *it <= 5.0),
+        "{took_s:?}"
+    );
 }

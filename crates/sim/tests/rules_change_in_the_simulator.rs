@@ -125,7 +125,8 @@ fn validators_refuse_a_margin_that_the_map_does_not_have() {
 
 #[test]
 fn a_blackout_at_any_point_of_an_upgrade_loses_nothing() {
-    for ledgers_after in 0..12 {
+    // The upgrade waits for a whole window, and the last cuts must come after it.
+    for ledgers_after in 0..u64::from(WINDOW) + 7 {
         let mut world = started(WINDOW, &[]);
         let signed = propose(&mut world, |charter| charter.protocol = 2);
         let cut_at = world.height() + ledgers_after;

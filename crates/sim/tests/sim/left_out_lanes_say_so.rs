@@ -57,9 +57,8 @@ fn pay(world: &mut World, machine: usize) -> Result<Payment, Broken> {
     world.submit(machine, payment.clone());
     world.run_for(10)?;
     // Now and then the turn before it has so many files to sync that it is still going on.
-    world.wait_for("a turn", |world| {
-        world.last_answer(machine, &payment).is_some()
-    })?;
+    let is_answered = |world: &World| world.last_answer(machine, &payment).is_some();
+    assert!(world.run_until(10, is_answered)?, "no answer came at once");
     Ok(payment)
 }
 
@@ -75,7 +74,7 @@ fn assert_confirms_promptly(world: &mut World, machine: usize) -> Result<(), Bro
     })?;
     let answer = world.last_answer(machine, &payment);
     assert!(
-        matches!(answer, Some(Answer::Confirmed { ledger, .. }) if ledger <= height + 2 * WINDOW),
+        matches!(answer, Some(Answer::Confirmed { ledger, .. }) if ledger <= height + WINDOW + 1),
         "{answer:?} at {height}"
     );
     Ok(())

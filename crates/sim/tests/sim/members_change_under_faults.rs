@@ -240,3 +240,32 @@ fn an_expelled_firm_is_served_until_it_has_sealed_its_leaving_and_not_afterwards
         Ok(())
     });
 }
+
+/// The firm that needs the rotated validator stops with it, and the new key needs that firm in turn.
+#[test]
+fn two_firms_that_need_each_other_both_come_back_after_one_has_a_new_key() {
+    use trellis_ledger::trust::{Member, NamedQuorumSet};
+    for seed in 0..4 {
+        let plan = |mut graph: trellis_sim::Graph| {
+            for (firm, partner) in [(4, "f5"), (5, "f4")] {
+                let core = NamedQuorumSet::of_firms(3, ["f0", "f1", "f2", "f3"]);
+                graph.map.firms[firm].trusts = NamedQuorumSet {
+                    need: 2,
+                    members: vec![Member::Firm(partner.into()), Member::Group(core)],
+                };
+            }
+            for firm in &mut graph.map.firms[..4] {
+                firm.trusts = NamedQuorumSet::of_firms(3, ["f0", "f1", "f2", "f3"]);
+            }
+            never_resting(Plan::calm(seed, graph))
+        };
+        play_among_with(plan, (3, 5), &[5], |it| {
+            let changes = it.propose(Edit::Rotate(5));
+            it.settle(changes)?;
+            let (height, members) = (it.world.height(), it.members());
+            it.world.wait_for("both firms", |world| {
+                (members.iter()).all(|at| world.tip_of(*at) > Some(height + 2 * WINDOW))
+            })
+        });
+    }
+}
