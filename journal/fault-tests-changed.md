@@ -8,36 +8,36 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 
 | Test | How it was changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| Every scenario (`Plan::calm`) | It starts from the shipped settings. `play_at_both_paces` also plays the old ones. | No assertion changed, except in the rows below. | not yet |
-| Scenarios that use `overlapping` | Payments come every 20 ms at most. Without payments, the network does not rest. | Several slots stay open, as they did when nothing rested. | not yet |
-| Drawn runs | Even seeds have the shipped settings, but may spread batches in a small network. Odd ones draw as before. | The faults and oracles are the same. Each seed is now another run. | not yet |
-| Drawn runs: liars (`1cc87c3`) | Liars go on through an override, and those that can block are drawn in 12% of runs again, not 8%. | It is the earlier form. The seed that failed, 851, is now another run, so its stall is not shown to be mended. | not yet |
-| Drawn runs: messages (`a0763e3`) | One limit on all messages again, the liars' included, however long the run. | It is the earlier form. | not yet |
-| Drawn runs: overrides (`94635bc`) | Only validators that must make progress get an override. | It is the earlier form. | not yet |
-| `drawn_runs_hold` (`efc8eba`) | A disaster excuses a run from progress only if a disk was in fact lost in it. | The earlier form fails on seed 194, where a disaster leaves no quorum. It excused other losses of a disk as soon as the plan allowed for them. | not yet |
-| `halted_networks_restart` (`55637be`) | No extra payment is sent after the restart. Windows of 5 became 12. | It is the earlier form. | not yet |
-| `an_equivocating_leader_is_outlived_and_caught` (`55637be`) | It gets no twenty extra ledgers. | It is the earlier form. | not yet |
-| `a_relay_passes_on_the_seal_…` (`ef3a36a`) | It plays both the earlier staging and the later one. | Progress is demanded of both. The earlier one no longer asserts that node 1 is stuck first, since a relay now frees it. | not yet |
-| `nearly_all_plans_start_with_a_quorum_intact` | With more blocking liars 94.1% do, not 95%. It now wants its 3,800 among 4,100 plans, and both campaigns are a fortieth longer. | The campaigns have no fewer runs that demand progress. The share itself is lower. | not yet |
-| `a_restarted_node_closes_a_ledger_…` | It waits for that ledger or a later one. | The node closes two in one turn. | not yet |
-| `a_node_that_lacks_a_batch_of_an_outline_…` | The node is deaf five times, not once. | No whole proposal may be sent in any of the five. A request for a batch is needed in only one. | not yet |
-| `a_batch_that_was_voted_for_is_kept_…` | The power cut waits until the slot before has votes. | The assertions are the same. Otherwise that slot could take the batch. | not yet |
-| `answers_stay_true` (two) | No rests. One waits a second after each ledger. | They last as long as before. | not yet |
-| `cut_off_nodes_send_clients_away` (two on relays), `a_watcher_hands_a_lost_payment_…` | Eight ledgers became 24 s, and six became 6 s. | Those ledgers took that long. | not yet |
-| `left_out_lanes_say_so`, `a_lane_that_lies_by_turns_…`, `a_lane_stays_out_…` | No rests, and every count of ledgers is now one of windows. | The node counts these in windows, and a window was one ledger. | not yet |
-| `an_expelled_firm_is_served_…`, `of_two_edits_safe_only_alone_…` | 20 and 12 ledgers became as many windows. | The same. | not yet |
-| `every_node_in_turn_loses_its_disk`, `the_statements_of_retired_keys_…`, `an_edit_changes_whom_…`, `a_liar_cannot_pass_its_own_unsafe_edit_…` | They wait about a window longer. | A fence, or a change of the map, is a window ahead. | not yet |
-| `empty_batches_cannot_crowd_a_manifest` | It watches two windows, not one ledger. | The bound holds for more proposals. | not yet |
-| `firms_that_flood_edits_…` | Each round lasts 500 ms, and must close a ledger. | It had 700 ms to do so. | not yet |
-| `snapshots_skip_only_time`, `a_node_that_has_proved_headers_…` | The node misses ten windows. In one it hears no headers until it has a snapshot, and rests last 500 ms. | It must be that far behind to take the path under test. | not yet |
-| `once_the_faults_are_over_…` | Ten windows may take a fifth longer than before the faults. | Twenty ledgers could take a fifth longer than the charter's pace. | not yet |
-| `laggards_come_back`, `partitions_only_cost_time`, `known_forks_stop_a_node`, others on quick ledgers | Their own `ledger_ms` is gone, and they do not rest. | The assertions are the same. | not yet |
-| Real processes: the lab's faults and runs, the devnet's tests | They run the shipped settings. | The assertions are the same. | not yet |
-| Real processes: members, disasters, the API | `ledger_ms` went from 200 or 100 to 1. | The assertions are the same, with the shipped window. | not yet |
-| The two tests of upgrades on real processes | The newer program is a stand-in (`one-protocol.md`). | The outdated program is now the shipped one itself. | not yet |
-| `nothing_that_an_older_program_cannot_read_…`, `no_ledger_carries_these_rules_…` | Deleted. | The versions that they were about are gone. | not yet |
-| `a_firm_that_is_cut_off_or_unheard_says_so_…` | After the cut, its new payments avoid the inputs of its own payment that is still pending. | Refusing such a rival is the right answer. The assertions are the same. | not yet |
-| `left_out_lanes_say_so` | If a node has not had its turn 10 ms after a payment, the test waits for that turn. | It still judges the node's first answer. One turn in 176 came later. | not yet |
+| Every scenario (`Plan::calm`) | It starts from the shipped settings. `play_at_both_paces` also plays the old ones. | No assertion changed, except in the rows below. | A reader who did not write it: as strict, but for the rows below. Only drawn runs still take a turn for each message. |
+| Scenarios that use `overlapping` | Payments come every 20 ms at most. Without payments, the network does not rest. | Several slots stay open, as they did when nothing rested. | A reader who did not write it: as strict. |
+| Drawn runs | Even seeds have the shipped settings, but may spread batches in a small network. Odd ones draw as before. | The faults and oracles are the same. Each seed is now another run. | A reader who did not write it: as strict in its oracles. Other windows and timeouts get half the runs that they had. |
+| Drawn runs: liars (`1cc87c3`) | Liars go on through an override, and those that can block are drawn in 12% of runs again, not 8%. | It is the earlier form. The seed that failed, 851, is now another run, so its stall is not shown to be mended. | A reader who did not write it: the earlier form. The stall of seed 851 is still unexplained. |
+| Drawn runs: messages (`a0763e3`) | One limit on all messages again, the liars' included, however long the run. | It is the earlier form. | A reader who did not write it: as strict. |
+| Drawn runs: overrides (`94635bc`) | Only validators that must make progress get an override. | It is the earlier form. | A reader who did not write it: as strict. |
+| `drawn_runs_hold` (`efc8eba`) | A disaster excuses a run from progress only if a disk was in fact lost in it. | The earlier form fails on seed 194, where a disaster leaves no quorum. It excused other losses of a disk as soon as the plan allowed for them. | A reader who did not write it: looser than the first form, which was wrong, since a disaster does lose disks. This is the narrowest right form that was found. |
+| `halted_networks_restart` (`55637be`) | No extra payment is sent after the restart. Windows of 5 became 12. | It is the earlier form. | A reader who did not write it: as strict. |
+| `an_equivocating_leader_is_outlived_and_caught` (`55637be`) | It gets no twenty extra ledgers. | It is the earlier form. | A reader who did not write it: it was the earlier form, and has been changed again (below). |
+| `a_relay_passes_on_the_seal_…` (`ef3a36a`) | It plays both the earlier staging and the later one. | Progress is demanded of both. The earlier one no longer asserts that node 1 is stuck first, since a relay now frees it. | A reader who did not write it: as strict. |
+| `nearly_all_plans_start_with_a_quorum_intact` | With more blocking liars 94.1% do, not 95%. It now wants its 3,800 among 4,100 plans, and both campaigns are a fortieth longer. | The campaigns have no fewer runs that demand progress. The share itself is lower. | A reader who did not write it: as strict in what it guards: 3,800 in 4,100 of 2,050 runs is the same 1,900. Both campaigns did grow. |
+| `a_restarted_node_closes_a_ledger_…` | It waits for that ledger or a later one. | The node closes two in one turn. | A reader who did not write it: as strict. The node can close no later ledger without that one. |
+| `a_node_that_lacks_a_batch_of_an_outline_…` | The node is deaf five times, not once. | No whole proposal may be sent in any of the five. A request for a batch is needed in only one. | A reader who did not write it: as strict. The ban is held five times, and the request only shows that the case arose. |
+| `a_batch_that_was_voted_for_is_kept_…` | The power cut waits until the slot before has votes. | The assertions are the same. Otherwise that slot could take the batch. | A reader who did not write it: as strict. |
+| `answers_stay_true` (two) | No rests. One waits a second after each ledger. | They last as long as before. | A reader who did not write it: as strict. |
+| `cut_off_nodes_send_clients_away` (two on relays), `a_watcher_hands_a_lost_payment_…` | Eight ledgers became 24 s, and six became 6 s. | Those ledgers took that long. | A reader who did not write it: as strict. |
+| `left_out_lanes_say_so`, `a_lane_that_lies_by_turns_…`, `a_lane_stays_out_…` | No rests, and every count of ledgers is now one of windows. | The node counts these in windows, and a window was one ledger. | A reader who did not write it: looser. A payment had 24 ledgers, and now has 13. The spells of `a_lane_that_lies_by_turns_…` were exact, and may be 11 ledgers longer. The exact form fails, with 29 for 24. |
+| `an_expelled_firm_is_served_…`, `of_two_edits_safe_only_alone_…` | 20 and 12 ledgers became as many windows. | The same. | A reader who did not write it: as strict. |
+| `every_node_in_turn_loses_its_disk`, `the_statements_of_retired_keys_…`, `an_edit_changes_whom_…`, `a_liar_cannot_pass_its_own_unsafe_edit_…` | They wait about a window longer. | A fence, or a change of the map, is a window ahead. | A reader who did not write it: as strict. |
+| `empty_batches_cannot_crowd_a_manifest` | It watches two windows, not one ledger. | The bound holds for more proposals. | A reader who did not write it: as strict. |
+| `firms_that_flood_edits_…` | Each round lasts 500 ms, and must close a ledger. | It had 700 ms to do so. | A reader who did not write it: as strict. |
+| `snapshots_skip_only_time`, `a_node_that_has_proved_headers_…` | The node misses ten windows. In one it hears no headers until it has a snapshot, and rests last 500 ms. | It must be that far behind to take the path under test. | A reader who did not write it: as strict. One of them does not have the shipped rests. |
+| `once_the_faults_are_over_…` | Ten windows may take a fifth longer than before the faults. | Twenty ledgers could take a fifth longer than the charter's pace. | A reader who did not write it: as strict. |
+| `laggards_come_back`, `partitions_only_cost_time`, `known_forks_stop_a_node`, others on quick ledgers | Their own `ledger_ms` is gone, and they do not rest. | The assertions are the same. | A reader who did not write it: as strict, but the first test of `known_forks_stop_a_node` still has 500 ms ledgers, one at a time. |
+| Real processes: the lab's faults and runs, the devnet's tests | They run the shipped settings. | The assertions are the same. | A reader who did not write it: as strict. |
+| Real processes: members, disasters, the API | `ledger_ms` went from 200 or 100 to 1. | The assertions are the same, with the shipped window. | A reader who did not write it: as strict, but none of these rests, so no change of members or disaster meets a resting network on real processes. |
+| The two tests of upgrades on real processes | The newer program is a stand-in (`one-protocol.md`). | The outdated program is now the shipped one itself. | A reader who did not write it: looser. The next version changes no rule, so they cannot show a rule that applies too early. |
+| `nothing_that_an_older_program_cannot_read_…`, `no_ledger_carries_these_rules_…` | Deleted. | The versions that they were about are gone. | A reader who did not write it: looser. Nothing would notice if a later version sent its new messages too early. |
+| `a_firm_that_is_cut_off_or_unheard_says_so_…` | After the cut, its new payments avoid the inputs of its own payment that is still pending. | Refusing such a rival is the right answer. The assertions are the same. | A reader who did not write it: as strict. |
+| `left_out_lanes_say_so` | If a node has not had its turn 10 ms after a payment, the test waits for that turn. | It still judges the node's first answer. One turn in 176 came later. | A reader who did not write it: it was looser, since the answer could take two minutes. It must now come within 20 ms, where it once had 10. |
 | The gateway's two `a_sender_does_not_sign_away_…` | The gateway used to refuse a desk's list of inputs. It now signs, and the tests assert that the ledger's own rule refuses the payment. | As strict about theft, and it also covers outputs that the books lack and a desk that claims the sender's address. The sender's money is now held until the expiry, which a silent desk could always cause. | a reader who did not write it |
 | `a_desk_signs_only_the_quoted_trade`, `a_quote_and_an_output_each_serve_one_trade` | They take a lease first. | As strict. All eight cheats remain, with a ninth, and the honest trade is still signed, so no refusal comes of a missing lease. An extra input outside the desk's span is in `a_desk_does_not_sign_away_…`. | a reader who did not write it |
 | `an_output_too_large_for_sql_…` | Replaced by `the_largest_amount_is_credited_…`. | It demands more, an exact credit, but had no single output of 2⁶⁴ − 1. That is back. | a reader who did not write it |
@@ -47,34 +47,42 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | The gateway's `api.test.js` | 401 and 403 have `retry: true`. The amount that is too large has 18 digits, not 17. `ledger_ms = 0` is left to the default. | As strict. The first is the new promise, and `unpaid` is asserted too. Seventeen digits now fit. | a reader who did not write it |
 | The gateway's `operating.test.js` | After a restore it resumes before reconciliation must pass. | Stricter. Reconciliation must first fail, and the balances are asserted as before. | a reader who did not write it |
 | `a_rescan_posts_what_was_missed_…` | If the books knew the customer when it spent, it expects two alarms, not one. | The change of the missed output now raises one too. The other assertions are the same. | not yet |
+| `a_blackout_at_any_point_of_an_upgrade_…` | Its window went from 5 to 12, but its cuts still ended after 12 ledgers, before the upgrade. They now go on to 19. | They reach as far past the window as they did. | The reader found this and made the change. Nobody has checked that. |
+| Drawn runs: hardware | A quarter have processors and links that fill, and lose no single messages. | It is not: lost messages are drawn in a quarter fewer runs, and the campaigns are no longer for it. | A reader who did not write it: looser in coverage, and wider. |
+| `drawn_amendments_keep_every_promise`, `as_many_as_the_network_can_bear_…` | The first no longer picks a version. In the second, even seeds have one slot at a time, as before. | The assertions are the same. | A reader who did not write it: as strict. |
+| The halt `RestartNotInstalled` | The simulator allows it for a node that lacks the restart. | It first allowed it for any plan that anyone had installed, which hid a defect. A ledger must now have taken the restart. | The reader found this and made the change. Nobody has checked that. |
+| The new tests of restarts with an outer firm or a low margin | They had windows of 5 and 1, and now have the shipped one. | The assertions are the same. | The same. |
+| `trust_edits_under_load` | A second run has the shipped settings, and gives an edit 5 s. | Five ledgers lasted that long. A count is no measure where eleven slots are already open. The first run keeps its five ledgers. | The same. |
+| `a_moved_archive_loses_nothing` (new) | It has `ledger_ms = 20`, and one payment at a time. | Its window is the shipped one, and it finds every confirmed payment again. | A reader who did not write it: sound, but the load is slight, and no node restarts while the archive is away. Only the store's own tests do that. |
+| `starved_and_throttled_nodes_…`, `peak-starved.toml`, `peak-throttled.toml` (new) | Neither fault counts as an outage. | No earlier bound changed. | A reader who did not write it: sound. The test excuses its stall, and bounds neither messages nor the return of the p99. The workloads do, but `scripts/test` does not run them. |
 
 ## With the certified ballots
 
 | Test | How it was changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| The unit scenarios, the small network and the model check of `crates/scp` | Deleted with the rules that they tested. | They spoke of statements that no longer exist. The proof and the fuzzer for one slot take their place, and the known halts are scenarios on whole nodes (below). Until those two are in `scripts/test`, this is not as strict. | not yet |
-| The oracle on votes | A node's statements in a slot must differ in position. They once had to leave in that order, and to repeat an acceptance. | Statements are now of four kinds, each sent by itself, and `contradicts` covers two acceptances. The order is no longer checked. | not yet |
-| Drawn runs: timeouts | They draw a margin of 1 to 700 ms, not four fixed timeouts and a number of led rounds. | Those settings are gone. Timeouts that are too short are still drawn. Each seed is now another run. | not yet |
-| Scenarios that name statements, or `Topic::AcceptedPrepares` | They name the nearest new statement, and `Topic::PrepareVotes`. Deafness covers certificates too. | The assertions are the same. | not yet |
-| `a_value_is_wanted_and_gets_no_prepare_vote_…` | The vote that waits for the body is the one to prepare. | A vote to commit needs a quorum of those. It is an earlier vote that is withheld. | not yet |
-| Scenarios that chose a slot by its leaders | They ask a node who leads, and no longer copy the draw. `central_validators_lead` has the shipped tuning. | The assertions are the same. | not yet |
-| `one_liar_that_watches_the_timers_…` | The liar is the adversary, for 30 slots and 12 seeds, since the attack on counters has nothing left to act on. It has a control. | A slot may last 4 s, and once could last half an hour. | not yet |
-| `the_same_liars_halt_scp_as_published` | It is `the_same_liars_do_slow_slots_down_…`. | There is no such mode to halt. It shows that the liars double a slot's time and cause locks that must be carried over. | not yet |
-| `a_liar_cannot_split_the_benches_…` | The liar shows half of the nodes two nominations and false distances, for 36 slots. All must name the same eight leaders. | It asks for the agreement that the shared penalty was a means to. | not yet |
-| `all_pass_over_an_equivocator_…` | The penalty is for the wasted turn. The liar must then lead no first round. | The time allowed is the same, and the last assertion is new. An equivocation that costs no time now goes unpunished. | not yet |
-| `a_proposal_for_another_network_…`, `a_leader_that_restarts_in_its_round_…`, `leaders_whose_proposals_were_all_made_…` | They looked for a penalty for two proposals, which is gone. They now demand that no node keeps evidence. The first allows no penalty at all, and the second one value in the round. | Evidence is the only conviction there is. | not yet |
-| `an_equivocating_leader_is_outlived_and_caught` | The liar's link returns for the last 5 s of the 30 s cut. The evidence must be there before healing. | The earlier form got both stories to one node only in the two or three slots after healing, by chance. This gives it more slots, so it is easier to pass. | not yet |
-| `a_frozen_validator_is_suspected_…` | It counts slots in which a timer fired at any node, not ledgers past round 1. | A round that is skipped ahead of its time costs nothing. The bound went from 170 to 90. | not yet |
-| `a_node_that_lost_its_disk_is_silent_at_each_place_…`, `a_node_that_lost_a_window_of_ledgers_…` | The congestion window keeps honest nodes from the last slots, so a forged nomination draws the vote there. The second has six seeds, and must stage that in two. | The node has voted in the same last slot, and the assertions are the same. | not yet |
-| `the_last_statement_of_a_linked_node_…` | The slot is held until the ledger before has its seals. | The earlier form had them by chance. Without them a wiped node proves no ledger: see `a_later_slot_can_be_given_…` below. | not yet |
-| `a_halt_while_an_endorsed_edit_…` | Two more runs, in which the slots up to the change are decided before the halt. | The first six are as before, but no longer reach that case. | not yet |
-| `a_blocking_sets_word_releases_…` | It closes a window of ledgers first. | A turn comes only every 10 ms until the pace is known, and the scenario waits 10 ms for one. | not yet |
-| `two_of_three_go_on_…`, `no_snapshot_takes_a_node_across_…` | The first waits for a ledger or a later one. The second lets slots through one by one until it knows which to hold. | A node closes several in one turn. The assertions are the same. | not yet |
-| `a_node_that_has_proved_headers_…` | History stops when the sealed headers have been sent, not when the status shows a catch-up. | The status no longer showed one before the bodies had come. No body that is asked for after the proof arrives. | not yet |
-| `cut_off_nodes_send_clients_away` | A payment that must be served spends only outputs that its node has. | The node gets no more time, and is right to put off any other. | not yet |
-| `a_dead_leader_holds_up_the_window_…` | A payment comes every 20 ms. | It is the strict form. | not yet |
-| `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | not yet |
-| `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | not yet |
+| The unit scenarios, the small network and the model check of `crates/scp` | Deleted with the rules that they tested. | They spoke of statements that no longer exist. The proof and the fuzzer for one slot take their place, and the known halts are scenarios on whole nodes (below). Until those two are in `scripts/test`, this is not as strict. | A reader who did not write it: the proof, the fuzzer and a scenario for each rule are now run. They were not compared with the deleted tests one by one. |
+| The oracle on votes | A node's statements in a slot must differ in position. They once had to leave in that order, and to repeat an acceptance. | Statements are now of four kinds, each sent by itself, and `contradicts` covers two acceptances. The order is no longer checked. | A reader who did not write it: looser by itself, and the earlier form is wrong, since statements do leave in another order. `Votes::sign` and `steps.rs` make up for it, by judging each as it is signed. |
+| Drawn runs: timeouts | They draw a margin of 1 to 700 ms, not four fixed timeouts and a number of led rounds. | Those settings are gone. Timeouts that are too short are still drawn. Each seed is now another run. | A reader who did not write it: as strict as the settings allow. It is only a margin on a measured time, so rounds are cut short less often. |
+| Scenarios that name statements, or `Topic::AcceptedPrepares` | They name the nearest new statement, and `Topic::PrepareVotes`. Deafness covers certificates too. | The assertions are the same. | A reader who did not write it: as strict. |
+| `a_value_is_wanted_and_gets_no_prepare_vote_…` | The vote that waits for the body is the one to prepare. | A vote to commit needs a quorum of those. It is an earlier vote that is withheld. | A reader who did not write it: as strict. |
+| Scenarios that chose a slot by its leaders | They ask a node who leads, and no longer copy the draw. `central_validators_lead` has the shipped tuning. | The assertions are the same. | A reader who did not write it: as strict. |
+| `one_liar_that_watches_the_timers_…` | The liar is the adversary, for 30 slots and 12 seeds, since the attack on counters has nothing left to act on. It has a control. | A slot may last 4 s, and once could last half an hour. | A reader who did not write it: stricter in its bound. Its control is weak: one run of 18 must carry a value over, and one of six in each network must be 400 ms slower. |
+| `the_same_liars_halt_scp_as_published` | It is `the_same_liars_do_slow_slots_down_…`. | There is no such mode to halt. It shows that the liars double a slot's time and cause locks that must be carried over. | A reader who did not write it: looser. It shows that the liars have an effect, but not that the test would see a halt. |
+| `a_liar_cannot_split_the_benches_…` | The liar shows half of the nodes two nominations and false distances, for 36 slots. All must name the same eight leaders. | It asks for the agreement that the shared penalty was a means to. | A reader who did not write it: as strict. |
+| `all_pass_over_an_equivocator_…` | The penalty is for the wasted turn. The liar must then lead no first round. | The time allowed is the same, and the last assertion is new. An equivocation that costs no time now goes unpunished. | A reader who did not write it: as strict for the liar that it plays. |
+| `a_proposal_for_another_network_…`, `a_leader_that_restarts_in_its_round_…`, `leaders_whose_proposals_were_all_made_…` | They looked for a penalty for two proposals, which is gone. They now demand that no node keeps evidence. The first allows no penalty at all, and the second one value in the round. | Evidence is the only conviction there is. | A reader who did not write it: as strict. |
+| `an_equivocating_leader_is_outlived_and_caught` | The liar's link returns for the last 5 s of the 30 s cut. The evidence must be there before healing. | The earlier form got both stories to one node only in the two or three slots after healing, by chance. This gives it more slots, so it is easier to pass. | A reader who did not write it: looser, since the liar has 5 s in which to be caught. It must be caught before the healing, which is new. |
+| `a_frozen_validator_is_suspected_…` | It counts slots in which a timer fired at any node, not ledgers past round 1. | A round that is skipped ahead of its time costs nothing. The bound went from 170 to 90. | A reader who did not write it: stricter than 170, and looser than the first form's none. |
+| `a_node_that_lost_its_disk_is_silent_at_each_place_…`, `a_node_that_lost_a_window_of_ledgers_…` | The congestion window keeps honest nodes from the last slots, so a forged nomination draws the vote there. The second has six seeds, and must stage that in two. | The node has voted in the same last slot, and the assertions are the same. | A reader who did not write it: as strict. The first forgets votes in the two slots that it judges, and no longer in all twelve. |
+| `the_last_statement_of_a_linked_node_…` | The slot is held until the ledger before has its seals. | The earlier form had them by chance. Without them a wiped node proves no ledger: see `a_later_slot_can_be_given_…` below. | A reader who did not write it: as strict for its subject, but it steps around the open defect of `a_later_slot_can_be_given_…`. |
+| `a_halt_while_an_endorsed_edit_…` | Two more runs, in which the slots up to the change are decided before the halt. | The first six are as before, but no longer reach that case. | A reader who did not write it: as strict. |
+| `a_blocking_sets_word_releases_…` | It closes a window of ledgers first. | A turn comes only every 10 ms until the pace is known, and the scenario waits 10 ms for one. | A reader who did not write it: as strict, though a node's first window goes untested. |
+| `two_of_three_go_on_…`, `no_snapshot_takes_a_node_across_…` | The first waits for a ledger or a later one. The second lets slots through one by one until it knows which to hold. | A node closes several in one turn. The assertions are the same. | A reader who did not write it: as strict. |
+| `a_node_that_has_proved_headers_…` | History stops when the sealed headers have been sent, not when the status shows a catch-up. | The status no longer showed one before the bodies had come. No body that is asked for after the proof arrives. | A reader who did not write it: as strict. |
+| `cut_off_nodes_send_clients_away` | A payment that must be served spends only outputs that its node has. | The node gets no more time, and is right to put off any other. | A reader who did not write it: looser. A client whose node is a ledger behind is no longer played, but to put it off is right. |
+| `a_dead_leader_holds_up_the_window_…` | A payment comes every 20 ms. | It is the strict form. | A reader who did not write it: as strict. |
+| `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | A reader who did not write it: the bounds are those of the earlier forms. |
+| `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | not yet |
 
 ## Not yet strict
@@ -88,9 +96,9 @@ These keep an easier form, or other settings than the shipped ones, because the 
 - `one_slow_slot_gets_no_relays_…`. Nodes ask for relays of four peers that had nothing to say.
 - `firms_that_may_all_be_lying_cannot_slow_…`. With a window of 12, 336 ledgers close in 10 s, and it demands 700.
 - `a_node_keeps_up_through_a_relay_…`. With a window of 12 the node trails by 46 ledgers, and the bound is 20.
-- `trust_edits_under_load`. An edit takes 16 or 17 ledgers, of which 11 are the window's, and the bound is five.
 - `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 60, since the first timeout is what shows the freeze.
 - The firms' shares of capacity (`010e1c4`) add up to the whole only after some rounds, where they once did at every moment.
+- `a_leader_that_pads_its_ledger_…`, `a_lane_whose_bad_batches_are_too_long_…` and `only_a_rush_is_refused` space their ledgers. So nothing shows that a leader who leaves out the others is passed over at the shipped pace.
 - `liars_cost_a_round_or_two` and `only_the_guilty_are_passed_over` still space their ledgers. The tests of snapshots and archives on real processes close five a second.
 
 The shipped settings found one defect. A node repeated which version it can run only every three windows of ledgers, so in a resting network
