@@ -1,0 +1,225 @@
+//! A leader can nominate on time and still make its slot slow. That must not keep the others' payments slow for good.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use trellis_ledger::{Batch, Proposal, SlotId};
+use trellis_quorum::NodeId;
+use trellis_replica::{Envelope, Message};
+use trellis_scp::{Ballot, Certificate, Kind, Statement, Value};
+use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
+use trellis_sim::{Broken, Fault, Graph, Plan, World};
+
+use crate::stage::{Scene, WINDOW, declare, far_apart, play, prepare, with_liars};
+
+const LIAR: usize = 3;
+const HONEST: [usize; 3] = [0, 1, 2];
+const STEP_MS: u64 = 5;
+/// About the time from one slot to the next.
+const INTERVAL_MS: u64 = 50;
+/// A nomination that is this late is not held against its leader.
+const TOLERATED_MS: u64 = 25;
+/// How far ahead of its clock a validator lets a close time be.
+const ALLOWED_LEAD_MS: u64 = 1_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trick {
+    None,
+    /// Its close time is so far ahead that the others must wait this long before they may vote for it.
+    Postdate(u64),
+    /// It tells one firm nothing of its proposals.
+    Snub,
+    /// It lists a batch of its own, and sends that this much later.
+    HoldBack(u64),
+}
+
+/// It proposes on time and lists all that is waiting. It votes only in the slots that it leads.
+struct Liar {
+    trick: Trick,
+    batches: Vec<Batch>,
+    /// The highest slot that has had a proposal, and when.
+    latest: (u64, u64),
+    led: BTreeSet<u64>,
+    /// When it will propose in each of its slots.
+    coming: VecDeque<(u64, u64)>,
+    announced: u64,
+    held_back: Vec<(u64, Batch)>,
+}
+
+impl Liar {
+    fn play(&mut self, world: &mut World, for_ms: u64) -> Result<(), Broken> {
+        for _ in 0..for_ms / STEP_MS {
+            let (tip, now_ms) = (world.header(world.height()).clone(), world.now_ms());
+            for message in world.overhear() {
+                self.batches.extend_from_slice(message.batches());
+                if let Message::Proposal(it) = message
+                    && it.value.sequence > self.latest.0
+                {
+                    self.latest = (it.value.sequence, now_ms);
+                }
+            }
+            let last_due = self.latest.0 + u64::from(now_ms >= self.latest.1 + INTERVAL_MS);
+            let late_ms = match self.trick {
+                Trick::None | Trick::Snub => 0,
+                _ => TOLERATED_MS,
+            };
+            for slot in tip.sequence + 1..=last_due {
+                if world.leader_of(slot, 1) == Some(LIAR) && self.led.insert(slot) {
+                    self.coming.push_back((now_ms + late_ms, slot));
+                }
+            }
+            while let Some(&(_, slot)) = self.coming.front().filter(|it| it.0 <= now_ms) {
+                self.coming.pop_front();
+                self.lead(world, slot);
+            }
+            for (_, batch) in self.held_back.extract_if(.., |it| it.0 <= now_ms) {
+                world.forge(LIAR, &HONEST, Message::Batch(batch));
+            }
+            if tip.sequence > self.announced {
+                self.announced = tip.sequence;
+                let (header, seal) = (tip, None);
+                world.forge(LIAR, &HONEST, Message::Closed { header, seal });
+            }
+            world.run_for(STEP_MS)?;
+        }
+        Ok(())
+    }
+
+    fn lead(&mut self, world: &mut World, sequence: u64) {
+        let key = test_key("f3-1");
+        let mut close_time_ms = world.header(0).close_time_ms + world.now_ms();
+        let mut to = &HONEST[..];
+        match self.trick {
+            Trick::None => {}
+            Trick::Postdate(ms) => close_time_ms += ALLOWED_LEAD_MS + ms,
+            Trick::Snub => to = &HONEST[..2],
+            Trick::HoldBack(ms) => {
+                let network = world.slot_after(world.header(0)).network;
+                let bytes = world.sound_payment().bytes().to_vec();
+                let batch = Batch::sign(&network, &key, close_time_ms, Vec::new(), bytes).unwrap();
+                self.batches.push(batch.clone());
+                self.held_back.push((world.now_ms() + ms, batch));
+            }
+        }
+        let state = world.replica(0).unwrap().state();
+        (self.batches).retain(|batch| !state.is_stale(&batch.lane(), batch.number()));
+        self.batches.sort_by_key(|it| (it.lane(), it.number()));
+        self.batches.dedup();
+        let slot = SlotId {
+            sequence,
+            ..world.slot_after(world.header(world.height()))
+        };
+        let manifest = world.manifest(0, &self.batches);
+        let proposal = Proposal::sign(&key, slot, close_time_ms, manifest);
+        let value = Value(proposal.value.hash().0);
+        world.forge(LIAR, to, Message::Proposal(proposal));
+        declare(world, LIAR, to, sequence, prepare(1, value));
+        world.run_for(1).unwrap();
+        let commit = Statement::Commit(Ballot { round: 1, value });
+        declare(world, LIAR, to, sequence, commit);
+    }
+}
+
+/// The worst p99 of any honest firm's payments, once the liar has had 20 s to be found out.
+fn p99_ms(trick: Trick) -> u64 {
+    let mut plan = with_liars(0, Graph::flat(3, 4), &[(3, Lie::BadHistory)]);
+    (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 1);
+    (plan.ledgers, plan.payment_gap_ms, plan.large_files) = (6_000, Some(20), true);
+    let mut worst_ms = 0;
+    play(far_apart(plan), |world| {
+        world.close_ledgers(4 * WINDOW)?;
+        world.begin(Fault::Pause(LIAR));
+        world.overhear();
+        let mut liar = Liar {
+            trick,
+            batches: Vec::new(),
+            latest: (world.height(), 0),
+            led: BTreeSet::new(),
+            coming: VecDeque::new(),
+            announced: 0,
+            held_back: Vec::new(),
+        };
+        liar.play(world, 20_000)?;
+        world.start_meter();
+        let (height, led) = (world.height(), liar.led.len());
+        liar.play(world, 20_000)?;
+        let waits = world.read_meter().waits_ms;
+        let p99_of = |machine| {
+            let own = waits.iter().filter(|(at, _)| *at == machine);
+            let mut waits_ms = Vec::from_iter(own.map(|(_, ms)| *ms));
+            waits_ms.sort_unstable();
+            waits_ms[waits_ms.len() * 99 / 100]
+        };
+        worst_ms = HONEST.map(p99_of).into_iter().max().unwrap();
+        println!(
+            "{trick:?}: p99 {:?} ms; it led {} of {} slots; {:?}",
+            HONEST.map(p99_of),
+            liar.led.len() - led,
+            world.height() - height,
+            HONEST.map(|at| world.status(at).unwrap().passed_over),
+        );
+        Ok(())
+    });
+    worst_ms
+}
+
+fn costs_at_most_half_as_much_again(tricks: &[Trick]) {
+    let calm_ms = p99_ms(Trick::None);
+    let each_ms = Vec::from_iter(tricks.iter().map(|it| p99_ms(*it)));
+    assert!(
+        each_ms.iter().all(|ms| 2 * ms <= 3 * calm_ms),
+        "{tricks:?} take the p99 from {calm_ms} to {each_ms:?} ms"
+    );
+}
+
+#[test]
+fn a_leader_that_postdates_its_proposals_is_passed_over() {
+    costs_at_most_half_as_much_again(&[200, 230].map(Trick::Postdate));
+}
+
+#[test]
+fn a_leader_that_holds_back_its_own_batch_is_passed_over() {
+    costs_at_most_half_as_much_again(&[160, 190].map(Trick::HoldBack));
+}
+
+#[test]
+fn a_leader_that_tells_one_firm_nothing_costs_it_little() {
+    costs_at_most_half_as_much_again(&[Trick::Snub]);
+}
+
+/// A group of no signers costs nothing to check, and changes nothing that the certificate proves.
+#[test]
+fn a_padded_certificate_is_not_kept_or_passed_on() {
+    let plan = Plan {
+        payment_gap_ms: None,
+        ..with_liars(0, Graph::flat(3, 4), &[(3, Lie::BadHistory)])
+    };
+    play(far_apart(plan), |world| {
+        let slot = world.await_slot_led_by(|leaders| leaders[..2] == [LIAR, 0])?;
+        world.rest_before(slot)?;
+        world.begin(Fault::Pause(LIAR));
+        let pairs = vec![(1, 0), (2, 0)];
+        let noticed = false;
+        world.begin(Fault::Cut { pairs, noticed });
+        let request = |world: &World, at: usize| {
+            let mut said = world.replica(at)?.vote_in(slot)?.envelopes();
+            let said: Envelope = said.find(|it| it.statement.kind() == Kind::Request)?;
+            Some(said.signed_by(NodeId(at as u16)))
+        };
+        world.wait_for("requests", |it| {
+            HONEST.iter().all(|at| request(it, *at).is_some())
+        })?;
+        let requests = HONEST.map(|at| request(world, at).unwrap());
+        let bytes = borsh::to_vec(&Certificate::from_iter(requests)).unwrap();
+        let mut groups: Vec<(Statement, Vec<(u16, trellis_scp::Signature)>)> =
+            borsh::from_slice(&bytes).unwrap();
+        groups.resize(40_000, (requests[0].statement, Vec::new()));
+        let certificate = borsh::from_slice(&borsh::to_vec(&groups).unwrap()).unwrap();
+        world.forge(LIAR, &[0], Message::Certificate { slot, certificate });
+        world.run_for(100)?;
+        let vote = world.replica(0).unwrap().vote_in(slot).unwrap();
+        let bytes = borsh::to_vec(vote).unwrap().len();
+        assert!(bytes < 2_000, "its vote takes {bytes} bytes of its journal");
+        Ok(())
+    });
+}

@@ -1,0 +1,63 @@
+//! A node paces and times slots by those that it has seen. One that missed the end of a slow spell must not keep its pace.
+
+use trellis_replica::Message;
+use trellis_sim::network::test_key;
+use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
+
+use crate::stage::{crash, never_resting, play};
+
+fn plan() -> Plan {
+    never_resting(Plan {
+        payment_gap_ms: None,
+        ledgers: 20_000,
+        large_files: true,
+        ..Plan::calm(0, Graph::flat(3, 4))
+    })
+}
+
+/// Every link is slow for a while, and `sleeper` is frozen when they recover.
+fn miss_the_end_of_a_slow_spell(world: &mut World, sleeper: usize) -> Result<(), Broken> {
+    let slow = world.begin(Fault::Lag {
+        machines: (0..4).collect(),
+        most_delay_ms: 1_500,
+        loss_percent: 0,
+        repeat_percent: 0,
+    });
+    world.run_for(40_000)?;
+    let frozen = world.begin(Fault::Pause(sleeper));
+    world.end(slow);
+    world.run_for(20_000)?;
+    world.end(frozen);
+    world.run_for(10_000)
+}
+
+#[test]
+fn a_node_that_missed_the_end_of_a_slow_spell_still_knows_when_a_slot_is_due() {
+    play(plan(), |world| {
+        miss_the_end_of_a_slow_spell(world, 3)?;
+        world.run_for(20_000)?;
+        let slot = world.height() + 1;
+        world.begin(crash([0, 1], Aftermath::Kept));
+        world.run_for(10_000)?;
+        let open_ms = world.status(3).unwrap().slot.open_ms;
+        assert!(
+            open_ms > 8_000,
+            "it finds that slot {slot} has been due for {open_ms} ms"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_missed_the_end_of_a_slow_spell_leads_again() {
+    play(plan(), |world| {
+        miss_the_end_of_a_slow_spell(world, 3)?;
+        world.run_for(60_000)?;
+        world.overhear();
+        world.run_for(10_000)?;
+        let key = test_key("f3-1").public();
+        let is_its = |it: &Message| matches!(it, Message::Proposal(it) if it.value.proposer == key);
+        assert!(world.overhear().iter().any(is_its), "it proposed nothing");
+        Ok(())
+    });
+}
