@@ -48,8 +48,9 @@ impl Certificate {
 
     /// What it proves if its signatures are good and its signers are a quorum. `None` if its statements do not go together.
     pub fn claim(&self) -> Option<Claim> {
-        let claims = self.0.iter().map(|(statement, _)| match *statement {
-            _ if !statement.is_well_formed() => None,
+        let claims = self.0.iter().map(|(statement, signers)| match *statement {
+            // Statements that nobody made would let a liar pad a certificate that we then store and pass on.
+            _ if signers.is_empty() || !statement.is_well_formed() => None,
             Statement::Request { round, locked_in } => Some(Claim::Requested { round, locked_in }),
             Statement::Prepare(ballot) => Some(Claim::Prepared(ballot)),
             Statement::Commit(ballot) => Some(Claim::Committed(ballot)),
