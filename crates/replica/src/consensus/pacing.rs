@@ -68,6 +68,12 @@ impl Pacer {
     pub fn on_ledger(&mut self, view: &View, agreed: Option<Schedule>, advised_ms: u64) {
         let age_ms = (view.now.wall_ms).saturating_sub(view.state.tip().close_time_ms);
         let start_ms = view.now.steady_ms.saturating_sub(age_ms);
+        // While slots are decided sooner than we expect them, each would put our schedule further into the future.
+        let latest_ms = view.now.steady_ms + self.interval_ms;
+        let agreed = agreed.map(|it| Schedule {
+            start_ms: it.start_ms.min(latest_ms),
+            ..it
+        });
         self.tip = agreed.or(Some(Schedule {
             due_ms: start_ms,
             start_ms,

@@ -208,9 +208,16 @@ impl Consensus {
     /// Takes the measure of a slot that we have just externalized.
     fn time_slot(&mut self, cx: &mut Context, slot: u64) {
         let open = self.slot_mut(slot);
-        let start_ms = open.schedule.due_ms.min(open.schedule.start_ms);
-        // One that we only caught up with has no start to go by.
-        if open.schedule.released_ms.is_some() && !open.proposals.is_empty() {
+        let start_ms = match open.schedule.released_ms {
+            Some(_) => Some(open.schedule.due_ms.min(open.schedule.start_ms)),
+            // It ran before we thought it due, so our interval may be too long, and only a sample can correct that. One that we
+            // only caught up with has no start to go by.
+            None if open.nominated_ms.is_some_and(|ms| ms < cx.now.steady_ms) => {
+                open.first_proposal_ms(cx)
+            }
+            None => None,
+        };
+        if let Some(start_ms) = start_ms.filter(|_| !open.proposals.is_empty()) {
             let took_ms = cx.now.steady_ms.saturating_sub(start_ms);
             let sample_ms = took_ms.min(open.longest_sample_ms);
             open.took_ms = Some(took_ms);
