@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use trellis_ledger::Ledger;
+use trellis_ledger::{Ledger, PublicKey};
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
@@ -12,7 +12,14 @@ use crate::context::{Context, View};
 
 impl Consensus {
     /// Judges the leaders of the first open slot. Its `ledger` has been applied, but the membership is still that of the slot.
-    pub fn review_slot(&mut self, cx: &mut Context, ledger: &Ledger, has_left_out_much: bool) {
+    /// `bad_lanes` are those that we leave out of our own proposals.
+    pub fn review_slot(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        has_left_out_much: bool,
+        bad_lanes: &[PublicKey],
+    ) {
         let open = &self.slots[0];
         let (round, took_ms) = (open.scp.round(), open.took_ms.unwrap_or(0));
         let proposer = cx.roster().id(&ledger.proposal.value.proposer);
@@ -35,10 +42,11 @@ impl Consensus {
                 let leader = open.scp.leader_of(failed);
                 self.reputation.penalize(cx, leader, Offence::MissedTurn);
             }
-            // A leader answers only for the time until its nomination, since a lane can make the rest slow. And unless
-            // batches were waiting, it may have been resting.
+            // A leader answers only for the time until its nomination, since a lane can make the rest slow, unless that
+            // lane is its own. And unless batches were waiting, it may have been resting.
             let late_ms = open.schedule.due_ms + self.congestion.step_ms(cx) / 2;
-            if round == 1 && open.nominated_ms > Some(late_ms) && open.schedule.had_batches {
+            let was_late = open.nominated_ms > Some(late_ms) && open.schedule.had_batches;
+            if round == 1 && (was_late || bad_lanes.contains(&cx.key_of(open.leader()))) {
                 self.reputation.penalize(cx, open.leader(), Offence::Slow);
             }
         }

@@ -18,7 +18,7 @@ pub(super) struct OpenSlot {
     pub may_sign: bool,
     pub opened_ms: u64,
     pub schedule: Schedule,
-    /// When we first held both a nomination and the proposal that it names.
+    /// When we first held both a nomination and the proposal that it names, and our clock allowed that.
     pub nominated_ms: Option<u64>,
     /// How long it took from its start until we externalized it.
     pub took_ms: Option<u64>,

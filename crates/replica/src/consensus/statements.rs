@@ -151,7 +151,8 @@ impl Consensus {
         if nominated.is_some_and(|value| open.available(&value).is_none()) {
             open.lacked_body_in = open.scp.round();
         }
-        if nominated.is_some_and(|value| open.proposals.contains_key(&value)) {
+        let proposed = nominated.and_then(|value| open.proposals.get(&value));
+        if proposed.is_some_and(|it| cx.is_timely(&it.value)) {
             open.nominated_ms.get_or_insert(cx.now.steady_ms);
         }
         let had_accepted = open.scp.accepted().is_some();
