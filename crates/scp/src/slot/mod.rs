@@ -176,6 +176,17 @@ impl Slot {
             None => Vec::from_iter(self.nominated().into_iter().chain(prepared)),
         };
         wanted.dedup();
+        // A leader may have left us out. Its value's body would otherwise be asked for only once the slot is over.
+        for votes in [Kind::Prepare, Kind::Commit].map(|kind| self.tally(kind)) {
+            for value in votes.values().filter(|_| self.accepted.is_none()) {
+                let voters = || votes.those(|it| it.value() == Some(value));
+                if !wanted.contains(&value)
+                    && self.config.federation.includes_an_honest_node(&voters())
+                {
+                    wanted.push(value);
+                }
+            }
+        }
         wanted
     }
 
