@@ -148,7 +148,8 @@ impl Consensus {
         let (timing, position) = (self.timing(cx, slot), self.journal.next_position(slot));
         let open = self.slot_mut(slot);
         let nominated = open.scp.nominated().map(|value| Hash(value.0));
-        if nominated.is_some_and(|value| open.proposals.contains_key(&value)) {
+        let proposed = nominated.and_then(|value| open.proposals.get(&value));
+        if proposed.is_some_and(|it| cx.is_timely(&it.value)) {
             open.nominated_ms.get_or_insert(cx.now.steady_ms);
         }
         let had_accepted = open.scp.accepted().is_some();
@@ -205,10 +206,19 @@ impl Consensus {
     /// Takes the measure of a slot that we have just externalized.
     fn time_slot(&mut self, cx: &mut Context, slot: u64) {
         let open = self.slot_mut(slot);
-        let start_ms = open.schedule.due_ms.min(open.schedule.start_ms);
-        // One that we only caught up with has no start to go by.
-        if open.schedule.released_ms.is_some() && !open.proposals.is_empty() {
-            let took_ms = cx.now.steady_ms.saturating_sub(start_ms);
+        let start_ms = match open.schedule.released_ms {
+            Some(_) => Some(open.schedule.due_ms.min(open.schedule.start_ms)),
+            // It ran before we thought it due, so our interval may be too long, and only a sample can correct that. One that we
+            // only caught up with has no start to go by.
+            None if open.nominated_ms.is_some_and(|ms| ms < cx.now.steady_ms) => {
+                open.first_proposal_ms(cx)
+            }
+            None => None,
+        };
+        // Nor has one whose first rounds were skipped, if it ended before it was due.
+        let has_run = |start_ms: &u64| *start_ms <= cx.now.steady_ms && !open.proposals.is_empty();
+        if let Some(start_ms) = start_ms.filter(has_run) {
+            let took_ms = cx.now.steady_ms - start_ms;
             let sample_ms = took_ms.min(open.longest_sample_ms);
             open.took_ms = Some(took_ms);
             // The first includes the wait for our peers to start.
