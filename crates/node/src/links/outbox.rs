@@ -23,8 +23,8 @@ pub(super) const LENGTH_BYTES: usize = 4;
 #[derive(Clone)]
 pub(super) struct Frame {
     bytes: Bytes,
-    /// Set on the sender's own statement, which says all that its earlier ones of that slot did.
-    position: Option<(u64, Position)>,
+    /// Set on the sender's own statement, which makes its earlier ones of that slot and kind needless.
+    position: Option<((u64, u8), Position)>,
 }
 
 impl Frame {
@@ -44,9 +44,10 @@ impl Frame {
             .concat();
         }
         let position = match message {
-            Message::Statement(envelope) if envelope.node == *sender => {
-                Some((envelope.slot, envelope.position()))
-            }
+            Message::Statement(envelope) if envelope.node == *sender => Some((
+                (envelope.slot, envelope.statement.kind() as u8),
+                envelope.position(),
+            )),
             _ => None,
         };
         Frame {

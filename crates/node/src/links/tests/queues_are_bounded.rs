@@ -60,6 +60,23 @@ async fn a_newer_statement_replaces_only_an_unsent_one_of_the_same_author_and_sl
     assert_eq!(written(&queued, Duration::from_millis(50)).await, queued);
 }
 
+/// A node often votes to prepare and to commit in one turn, and its peers need both.
+#[tokio::test(start_paused = true)]
+async fn a_statement_replaces_none_of_another_kind() {
+    use trellis_scp::{Ballot, Statement, Value};
+    let (round, value) = (1, Value([7; 32]));
+    let mut queued = [statement(1, 5, 1), statement(1, 5, 2)];
+    for (message, kind) in queued
+        .iter_mut()
+        .zip([Statement::Prepare, Statement::Commit])
+    {
+        if let Message::Statement(envelope) = message {
+            envelope.statement = kind(Ballot { round, value });
+        }
+    }
+    assert_eq!(written(&queued, Duration::ZERO).await, queued);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_full_outbox_drops_all_but_the_newest_own_statement() {
     let (outbox, filler) = (
