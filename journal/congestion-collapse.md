@@ -90,3 +90,40 @@ and **still 28 GB**, which was growing by about 1 GB a second, probably since 27
 
 A quarter of drawn runs have hardware, and may draw a shortage of processors or of bandwidth. None of seeds 0..2050 failed with that. Their networks are small and their load is light, and they get two minutes to recover, so they check
 safety under full queues and do not find the loops above. Only the `congestion` example and the lab's two workloads do.
+
+## The cure
+
+Two things were needed. Slots had to slow down when machines do, and repair had to stop taking *late* for *lost*.
+
+**One controller paces slots and times rounds.** It is TCP's, with a slot for a packet ([`congestion.rs`](../crates/replica/src/consensus/congestion.rs)). A node measures how long slots take.
+Slots begin a fixed share of that apart, a round's timeout follows it, and no slot begins while eight rounds are undecided. It takes medians where TCP takes means, since liars lead some of the
+slots. A reminder waits for the measured latency and not for 2 s, and a peer gets our statements again at most once a second, however often it asks.
+
+The share decides what is spent on frequent slots. These are simulated runs of `meridian.toml` on two-core machines, at 500 payments a second, one seed each.
+
+| Interval, as a share of the latency | 40% | **30%** | 22% |
+| --- | --- | --- | --- |
+| p99 | 0.86 s | **0.80 s** | 0.77 s |
+
+At 30% the median node uses a tenth of a core, and is sent 2,400 messages a second. The last 0.03 s would cost a third more of both, so we kept 30%.
+
+The run that showed the loop, with 0.02 of a core and a fifth of that for 10 s, now comes back to a p99 of 4.6 s, where it stayed at 21.9 s. That takes 25 to 30 s, and the aim was 15. With 0.012 of a core, ledgers
+go on closing at a p99 of about 23 s. Four hundred simulated validators confirm within 0.82 s, and a thousand within 1.06 s.
+
+On real processes, on one machine with 32 cores, one run each:
+
+| | before | with a ledger every 3 s | now |
+| --- | --- | --- | --- |
+| 130 validators on four cores: p99 | no end | 4.3 s | 2.6 s |
+| 130 validators on two cores: p99 | | | 9.9 s, and ledgers keep closing |
+| 400 validators: p99 | 87 s | 5.1 s | 10.7 s |
+
+The last row misses its aim of 1.2 times the 3 s figure.
+
+**What went wrong on the way.** The schedule is worked out from earlier slots, and it could run into the future. A node whose interval was too long moved it on by more than each slot took, took no samples from
+slots that it had never released, and so never corrected itself. In another form, a slot that ended before it was due gave a time in the future by which every peer should have been heard. All then
+seemed absent, so their rounds were skipped, and the next slot ended early too. A start is now never more than an interval ahead, and only a slot that has begun gives a sample.
+
+We also tried a plainer timer, with two flat steps for any round that has a nomination. Two lying leaders in a row then held a slot for 3.0 s, against 2.0 s.
+
+The eight-minute standstill in [`aging.md`](aging.md) is explained there, and has not been mended.

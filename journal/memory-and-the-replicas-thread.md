@@ -19,6 +19,8 @@ Two things grew with the rate of payments.
 A prefix of the id would be simpler, but whoever found two payments with the same 96 bits, at a cost of about 2^48 hashes, could have a node confirm one for the other.
 Under a secret key nobody can search, and what is left is a chance of about 2^-72 for each question. Keeping only a position, and reading the id back from
 the log, would take less again, but the replica's thread would then wait for the disk at a client's word.
+The first form hashed by multiply-shift. That lets an id with the top bit of each half flipped collide under every key, so anyone could have had a made-up id called confirmed. It is now keyed BLAKE3,
+which costs more than the table shows.
 
 **The last ledgers.** Thirty-six stayed in memory for peers that lack a batch. That is 150 MB at this rate. Under overload slots grow long and ledgers large, up to 1.2 GB
 in all. They are now bounded by 64 MiB as well. A peer that needs more fetches history, as it must from a node that has just started.

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
-use trellis_ledger::{Charter, Confirmation, Hash, Header, State};
+use trellis_ledger::{Domain, Charter, Confirmation, Hash, Header, State};
 
 use super::limits::{IDS_PER_INDEX, INDEX_DIVISOR, REMEMBERED_MS, REMEMBERED_WINDOWS};
 use crate::{Answer, History, StorageError, TryLater};
@@ -31,18 +31,18 @@ struct Record {
     outputs_before: u32,
 }
 
+const FINGERPRINT: Domain = Domain::new("trellis/fingerprint");
+
 /// 96 bits of an id, hashed under a secret. Among 17 million, another id has the same with a chance of about 2^-72. A
 /// plain prefix would not do, since anyone could search for two payments that share one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Fingerprint([u32; 3]);
 
 impl Fingerprint {
-    /// The top bits of a sum of products, which is the universal hash known as multiply-shift.
     fn of(id: &Hash, salt: &Hash) -> Fingerprint {
-        let half = |hash: &Hash, index: usize| u128::from_le_bytes(hash.0.as_chunks().0[index]);
-        let product = |index| half(id, index).wrapping_mul(half(salt, index) | 1);
-        let sum = product(0).wrapping_add(product(1));
-        Fingerprint([96, 64, 32].map(|shift| (sum >> shift) as u32))
+        let hash = FINGERPRINT.hash([salt.0, id.0].as_flattened());
+        let words = hash.0.as_chunks().0;
+        Fingerprint([0, 1, 2].map(|index| u32::from_le_bytes(words[index])))
     }
 
     fn table_hash(self) -> u64 {

@@ -124,15 +124,17 @@ fn ids_are_found_wherever_ledgers_and_indexes_begin_and_are_forgotten_with_their
 }
 
 #[test]
-fn an_id_that_differs_from_a_confirmed_one_in_any_single_bit_is_not_taken_for_it() {
+fn an_id_that_differs_from_a_confirmed_one_in_a_bit_or_two_is_not_taken_for_it() {
     let (mut node, payment) = having_confirmed_a_payment();
     let id = node.id(&payment);
     let chain = node.cx().chain;
     assert!(chain.look_up(&id).is_some());
-    for bit in 0..256 {
+    for bits in (0..256).flat_map(|first| (first..256).map(move |second| [first, second])) {
         let mut other = id;
-        other.0[bit / 8] ^= 1 << (bit % 8);
-        assert_eq!(chain.look_up(&other), None, "bit {bit}");
+        for bit in std::collections::BTreeSet::from(bits) {
+            other.0[bit / 8] ^= 1 << (bit % 8);
+        }
+        assert_eq!(chain.look_up(&other), None, "bits {bits:?}");
     }
 }
 
