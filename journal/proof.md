@@ -30,15 +30,22 @@ None of these could fork, and the proof is blind to all: each is about a step th
 is far behind, another dies, and the third cannot prove the slot alone. A real node keeps certificates for 32 slots, and the seals that it has heard in its log. The fuzzer now does the same, and
 [safety.md](../docs/safety.md#progress) states the assumption. Accepting on the word of any firms beyond the margin would end it, but would let that many liars bind everyone.
 
+**Since then,** 50 million schedules (seeds from 22000000) have run at `7c6d0fa` with no fork and no wedge. In 15 million of them a quorum still had to decide when the faults ended.
+The aim was 100 million, which takes about 20 minutes on eight idle cores:
+
+    cargo run --release -p trellis-scp --example fuzz -- 0..100000000
+
+The simulator found one more fault, at seed 137. After an override of amnesia a node could know of its lock in a round and not of its request, and then made an ill-formed one.
+
 ## Planted bugs
 
-How many of CI's 50,000 schedules failed, and how many of the simulator's first 24 seeds. A scenario of `crates/scp/tests/slot` fails for each of them too.
+How many of CI's 50,000 schedules failed, and how many of the simulator's first 24 seeds. A scenario of `crates/scp/tests/slot` also fails for each that has a figure for the fuzzer.
 
 | Bug | Fuzzer | Simulator |
 | --- | --- | --- |
 | Rule 1: any valid value is justified | 42 | 19 |
-| Rule 1: a certificate below the highest lock will do | 0 | |
-| Rule 1: prepare in a round that was left | harmless | 22 |
+| Rule 1: a certificate below the highest lock will do | 0, but 7 in 1.5 million | |
+| Rule 1: prepare in a round that was left | 0 | 22 |
 | Rule 1: the clock bars a value that a quorum prepared | 445 | |
 | Rule 2: commit without a certificate | 21,709 | 22 |
 | Rule 2: commit in a round that was left | 3,642 | 21 |
@@ -52,7 +59,7 @@ How many of CI's 50,000 schedules failed, and how many of the simulator's first 
 | A restart forgets the vote to prepare, the acceptance, or the certificates | 1,985, 156, 2,069 | |
 | Signatures go unchecked into a certificate | 6 | |
 
-A blank was not tried. The fuzzer also missed two bugs that only scenarios catch: one seal standing for its signer's quorum, and making no request on entering a round.
+A blank was not tried. The fuzzer also missed two more bugs, which scenarios catch: one seal standing for its signer's quorum, and making no request on entering a round.
 
 **A wrong guess.** We took a clean first million schedules as good news, until the first planted bug in the table passed CI's share. A fork in the making needs a hidden commit certificate, a lying leader in a later round,
 and then luck twice more. The fuzzer now loses the early rounds' votes to commit on purpose, and fails as soon as an honest node prepares a rival of a value that the liars could commit.
