@@ -3,6 +3,7 @@
 use trellis_ledger::{Batch, Hash, PublicKey, check_authors};
 
 use super::Availability;
+use super::bodies::Body;
 use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
 use crate::context::{Cause, Context, Cost, View};
@@ -94,6 +95,7 @@ impl Availability {
         route: Route,
         asked_for: bool,
     ) -> Result<(), Halt> {
+        let asked_for = asked_for && !self.is_listed_in_vain(cx, &batch);
         // One that a relay brings before it is needed is as good as one from its author.
         let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
         if let Some(held) = self.pool.held_mut(&batch.hash()) {
@@ -130,6 +132,22 @@ impl Availability {
             ..Held::new(batch, cx.tip())
         });
         Ok(())
+    }
+
+    /// Whether the batch is missing only from bodies that what we hold of them already shows to be too large. Many batches
+    /// can arrive in one turn, so we cannot leave that to the next look at the body.
+    fn is_listed_in_vain(&self, view: &View, batch: &Batch) -> bool {
+        let is_too_large = |body: &Body| {
+            let listed = self.pool.look_up(view.state, &body.proposal.manifest);
+            view.state.check_ceilings(&listed.held).is_err()
+        };
+        let lists_it =
+            |body: &&Body| (body.proposal.manifest.iter()).any(|it| it.hash == batch.hash());
+        let bodies = self.slots.values().flat_map(|open| open.bodies.values());
+        let mut listing = bodies.filter(lists_it).peekable();
+        self.pool.bytes() > view.charter().max_firm_bytes
+            && listing.peek().is_some()
+            && listing.all(is_too_large)
     }
 
     /// Each firm is sure of an equal part of the pool, and may go beyond it, up to its budget, while there is room.

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
-use trellis_ledger::{Domain, Charter, Confirmation, Hash, Header, State};
+use trellis_ledger::{Charter, Confirmation, Domain, Hash, Header, State};
 
 use super::limits::{IDS_PER_INDEX, INDEX_DIVISOR, REMEMBERED_MS, REMEMBERED_WINDOWS};
 use crate::{Answer, History, StorageError, TryLater};

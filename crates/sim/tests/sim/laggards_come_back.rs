@@ -2,7 +2,7 @@
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Output, PaymentBuilder};
-use trellis_replica::{Answer, HistoryReply, Message};
+use trellis_replica::{Answer, HistoryRequest, Message};
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
@@ -381,14 +381,16 @@ fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_coul
         world.close_ledgers(10 * WINDOW)?;
         world.begin(apart(2, [0, 1], true));
         world.end(away);
-        // The headers are on their way, with the seals that prove them.
-        let is_proof = |message: &Message| {
-            matches!(message, Message::HistoryReply(reply)
-                if matches!(&**reply, HistoryReply::Headers { seals, .. } if seals.len() >= 2))
+        // A node asks for a run of bodies only once it has proved their headers.
+        let has_proof = |message: &Message| {
+            matches!(
+                message,
+                Message::HistoryRequest(HistoryRequest::Ledgers { count: 2.., .. })
+            )
         };
         let limit_ms = world.now_ms() + 120_000;
-        while !world.overhear().iter().any(is_proof) {
-            assert!(world.now_ms() < limit_ms, "no proof was sent");
+        while !world.overhear().iter().any(has_proof) {
+            assert!(world.now_ms() < limit_ms, "no headers were proved");
             world.run_for(1)?;
         }
         // Of its two peers only firm 4 is ahead, and it sends no more history.

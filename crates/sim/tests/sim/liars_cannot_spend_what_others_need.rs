@@ -175,7 +175,16 @@ fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
 
 #[test]
 fn a_leader_cannot_make_nodes_store_more_than_its_firms_share_by_listing_it() {
-    play(plan(), |world| {
+    [5, 0].into_iter().for_each(list_too_much);
+}
+
+/// There are no payments, so that every batch that is fetched is one of those listed. They arrive `gap_ms` apart.
+fn list_too_much(gap_ms: u64) {
+    let plan = Plan {
+        payment_gap_ms: None,
+        ..plan()
+    };
+    play(plan, |world| {
         let leader = until_a_liar_leads(world)?;
         let author = LIARS.into_iter().find(|liar| *liar != leader).unwrap();
         let batches: Vec<Batch> = (0..60)
@@ -186,8 +195,9 @@ fn a_leader_cannot_make_nodes_store_more_than_its_firms_share_by_listing_it() {
         let before = batches_fetched(world, 0);
         for batch in batches {
             world.forge(leader, &[0], Message::Batch(batch));
-            world.run_for(5)?;
+            world.run_for(gap_ms)?;
         }
+        world.run_for(50)?;
         let stored = batches_fetched(world, 0) - before;
         assert!(
             (1..=6).contains(&stored),
