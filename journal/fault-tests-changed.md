@@ -46,13 +46,15 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | The gateway's webhook receiver during restores | A remittance may be told again as a deposit, under the same id. | It was looser, since the excuse never ended. It now covers only the ledgers that the lost books had posted. The guide states this exception. | a reader who did not write it |
 | The gateway's `api.test.js` | 401 and 403 have `retry: true`. The amount that is too large has 18 digits, not 17. `ledger_ms = 0` is left to the default. | As strict. The first is the new promise, and `unpaid` is asserted too. Seventeen digits now fit. | a reader who did not write it |
 | The gateway's `operating.test.js` | After a restore it resumes before reconciliation must pass. | Stricter. Reconciliation must first fail, and the balances are asserted as before. | a reader who did not write it |
-| `a_rescan_posts_what_was_missed_…` | If the books knew the customer when it spent, it expects two alarms, not one. | The change of the missed output now raises one too. The other assertions are the same. | not yet |
-| `a_blackout_at_any_point_of_an_upgrade_…` | Its window went from 5 to 12, but its cuts still ended after 12 ledgers, before the upgrade. They now go on to 19. | They reach as far past the window as they did. | The reader found this and made the change. Nobody has checked that. |
+| `a_rescan_posts_what_was_missed_…` | If the books knew the customer when it spent, it expects two alarms, not one. | The change of the missed output now raises one too. The other assertions are the same. | A reader who did not write it: as strict. The count is still exact, and a new test demands the added alarm's effect. |
+| `a_blackout_at_any_point_of_an_upgrade_…` | Its window went from 5 to 12, but its cuts still ended after 12 ledgers, before the upgrade. They now go on to 19. | They reach as far past the window as they did. | The reader found this and made the change. A second reader: as strict. The last cut is six ledgers past the window in both forms, though nothing asserts that it follows the upgrade. |
 | Drawn runs: hardware | A quarter have processors and links that fill, and lose no single messages. | It is not: lost messages are drawn in a quarter fewer runs, and the campaigns are no longer for it. | A reader who did not write it: looser in coverage, and wider. |
 | `drawn_amendments_keep_every_promise`, `as_many_as_the_network_can_bear_…` | The first no longer picks a version. In the second, even seeds have one slot at a time, as before. | The assertions are the same. | A reader who did not write it: as strict. |
-| The halt `RestartNotInstalled` | The simulator allows it for a node that lacks the restart. | It first allowed it for any plan that anyone had installed, which hid a defect. A ledger must now have taken the restart. | The reader found this and made the change. Nobody has checked that. |
-| The new tests of restarts with an outer firm or a low margin | They had windows of 5 and 1, and now have the shipped one. | The assertions are the same. | The same. |
-| `trust_edits_under_load` | A second run has the shipped settings, and gives an edit 5 s. | Five ledgers lasted that long. A count is no measure where eleven slots are already open. The first run keeps its five ledgers. | The same. |
+| The halt `RestartNotInstalled` | The simulator allows it for a node that lacks the restart. | It first allowed it for any plan that anyone had installed, which hid a defect. A ledger must now have taken the restart. | The reader found this and made the change. A second reader: stricter. It no longer asks that somebody installed the restart, but the oracle on maps still demands that of any that comes into force. |
+| The new tests of restarts with an outer firm or a low margin | They had windows of 5 and 1, and now have the shipped one. | The assertions are the same. | A second reader: as strict at the shipped window. Neither is played with a smaller one any more. |
+| `trust_edits_under_load` | A second run has the shipped settings, and gives an edit 5 s. | Five ledgers lasted that long. A count is no measure where eleven slots are already open. The first run keeps its five ledgers. | A second reader: stricter, since the first run is unchanged. The second stops its clock at the ledger's close time, which is a slot before any node applies it. |
+| `left_out_lanes_say_so` (`4468817`) | The first reader bounded the wait for an answer at 20 ms, and a payment at a window and one ledger. | Both bounds are lower than those that they replace. | A second reader: stricter than the form before. The ledgers are now those of the first form, and its 10 ms are still doubled. |
+| The gateway's `check.js`, `restore.js` and `the_largest_amount_…` (`b5da3d0`) | The first reader made the changes of the rows above. | Each narrows an excuse, or adds a check. | A second reader: stricter. The new check of credits is seen to fail on a doctored record, but the narrower excuses are not. |
 | `a_moved_archive_loses_nothing` (new) | It has `ledger_ms = 20`, and one payment at a time. | Its window is the shipped one, and it finds every confirmed payment again. | A reader who did not write it: sound, but the load is slight, and no node restarts while the archive is away. Only the store's own tests do that. |
 | `starved_and_throttled_nodes_…`, `peak-starved.toml`, `peak-throttled.toml` (new) | Neither fault counts as an outage. | No earlier bound changed. | A reader who did not write it: sound. The test excuses its stall, and bounds neither messages nor the return of the p99. The workloads do, but `scripts/test` does not run them. |
 
@@ -83,7 +85,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_dead_leader_holds_up_the_window_…` | A payment comes every 20 ms. | It is the strict form. | A reader who did not write it: as strict. |
 | `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | A reader who did not write it: the bounds are those of the earlier forms. |
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
-| The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | not yet |
+| The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
 
 ## Not yet strict
 
