@@ -1,8 +1,8 @@
 //! Keeping batches that others lack out of a later leader's proposal.
 //!
 //! A first leader lists all that it holds, since asking would cost every payment a message delay. So a liar can spoil
-//! its round with large batches that nobody else has, and could do the same to each leader after it. Nodes that are
-//! left without a ballot therefore tell the coming leaders what they hold.
+//! its round with large batches that nobody else has, and could do the same to each leader after it. Nodes that give
+//! up a round for want of its body therefore tell the coming leaders what they hold.
 
 use std::collections::{BTreeMap, BTreeSet};
 

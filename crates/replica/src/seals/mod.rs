@@ -1,7 +1,7 @@
 //! Sending our seal, and collecting everyone's. A seal is a validator's signature on a ledger's header.
 //!
 //! Seals do four jobs. They make receipts. They prove history to a node that is behind. They tell who is present. And
-//! to a node still in the slot, a seal is as good as its signer's EXTERNALIZE.
+//! to a node still in the slot, a seal is as good as its signer's acceptance.
 
 mod limits;
 mod map_changes;

@@ -1,4 +1,4 @@
-//! Nodes that pass over different leaders split ballots, and a lane that is passed over turns its clients away. So no
+//! Nodes that pass over different leaders waste rounds, and a lane that is passed over turns its clients away. So no
 //! liar may bring either about for an honest node, and no accident may.
 //!
 //! Ledgers are spaced, so that a scenario can act between one slot and the next.
