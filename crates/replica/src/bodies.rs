@@ -30,6 +30,7 @@ pub(crate) struct FailedRound {
 }
 
 /// Each concerns an open slot. What arrives for a later slot is reported when that opens.
+#[allow(clippy::large_enum_variant, reason = "a few live for one turn")]
 pub(crate) enum BodyEvent {
     /// A value with its proposer's good signature has arrived, perhaps ahead of the rest of its body. The same value
     /// may be reported more than once.
