@@ -29,6 +29,13 @@ pub(crate) struct FailedRound {
     pub next_leaders: NodeSet,
 }
 
+/// What the batches of a ledger that we saw agreed say about its leader.
+pub(crate) struct BodyReview {
+    pub has_left_out_much: bool,
+    /// The batches of other firms than the leader's were here by then, allowing for forwarders. `None` if we fetched one.
+    pub others_arrived_ms: Option<u64>,
+}
+
 /// Each concerns an open slot. What arrives for a later slot is reported when that opens.
 #[allow(clippy::large_enum_variant, reason = "a few live for one turn")]
 pub(crate) enum BodyEvent {

@@ -1,6 +1,6 @@
 //! How long a validator gives a round.
 //!
-//! A leader has one *step* to nominate, its value has one more to be prepared, and the round has two in all to reach a commit
+//! A leader has one *step* to nominate, its value has one more to earn our vote, and the round has two in all to reach a commit
 //! certificate. The caller sets the step from what slots have lately taken.
 //! A faulty leader is the likeliest reason for a timeout, so the first few change nothing.
 //! After those the step doubles each time, until it is long enough for whatever the network has become.
@@ -35,7 +35,7 @@ pub(crate) enum Leader {
 pub(crate) struct Timer {
     /// When we entered the current round, unless that is the first.
     entered_ms: u64,
-    /// When we voted for its leader's value, and until then when we first saw that nominated.
+    /// When we first saw its leader's nomination.
     nominated_ms: Option<u64>,
     /// How many rounds we have waited out in vain. Rounds that others end early do not count, so liars cannot raise it quickly.
     timeouts: u32,
@@ -50,11 +50,6 @@ impl Timer {
         if leader == Leader::HasNominated {
             self.nominated_ms.get_or_insert(now_ms);
         }
-    }
-
-    /// A body that had to be fetched leaves the votes for it a whole step to arrive.
-    pub fn on_vote(&mut self, now_ms: u64) {
-        self.nominated_ms = Some(now_ms);
     }
 
     pub fn deadline(&self, timing: &Timing, leader: Leader) -> Option<u64> {

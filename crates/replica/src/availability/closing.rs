@@ -3,9 +3,10 @@
 use trellis_ledger::{Batch, Checked, Hash, Ledger, Proposal, PublicKey};
 
 use super::Availability;
-use super::limits::SURELY_ARRIVED_MS;
+use super::limits::{GRACE_MS, SURELY_ARRIVED_MS};
 use super::pool::Pool;
 use crate::Effect;
+use crate::bodies::BodyReview;
 use crate::context::{Context, View};
 
 /// All that applying the decided value needs.
@@ -38,15 +39,23 @@ impl Availability {
     }
 
     /// Updates the lanes' reputations from a `ledger` that we saw agreed. It has been applied, but the membership and
-    /// the pool are still those of its slot. Returns whether its leader left out too much of what was waiting.
-    pub fn review_slot(&mut self, cx: &mut Context, ledger: &Ledger, arrived_ms: u64) -> bool {
-        let has_left_out_much = left_out_too_much(cx, &self.pool, ledger, arrived_ms);
+    /// the pool are still those of its slot.
+    pub fn review_slot(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        arrived_ms: u64,
+    ) -> BodyReview {
+        let review = BodyReview {
+            has_left_out_much: left_out_too_much(cx, &self.pool, ledger, arrived_ms),
+            others_arrived_ms: others_arrived_ms(cx, &self.pool, ledger),
+        };
         // Only the batches that held us up count against a lane, whether their proposal won or not. A lane that is merely
         // lossy costs a moment, while leaving it out would cost its clients seconds.
         let late = &self.slots[&ledger.header.sequence].late;
         self.pool.judge_lanes(cx, late);
         self.tell_lanes_left_out(cx);
-        has_left_out_much
+        review
     }
 
     /// Moves the window past a new tip, and drops the batches that it has used up.
@@ -65,6 +74,15 @@ impl Availability {
         }
         self.fill_window(view);
     }
+}
+
+fn others_arrived_ms(view: &View, pool: &Pool, ledger: &Ledger) -> Option<u64> {
+    let roster = view.roster();
+    let firm_of = |key: &PublicKey| roster.id(key).map(|node| roster.firm_index(node));
+    let leading = firm_of(&ledger.proposal.value.proposer);
+    let mut others = (ledger.batches.iter()).filter(|batch| firm_of(&batch.lane()) != leading);
+    let last_ms = others.try_fold(0, |ms, batch| Some(pool.delivered_ms(batch)?.max(ms)))?;
+    Some(last_ms.saturating_sub(GRACE_MS))
 }
 
 /// The leader's own firm counts for nothing, or it could pad its ledger. Nor do the firms that had most left out,

@@ -71,16 +71,17 @@ pub(super) struct Fetch {
 }
 
 impl Fetch {
-    /// A node that `is_alone` has no neighbour that could answer before the body is late, so it does not wait for one.
-    fn new(now_ms: u64, is_on_its_way: bool, is_alone: bool) -> Fetch {
-        let first_wait_ms = match (is_on_its_way, is_alone) {
+    /// Neighbours make up for a forwarder. Without forwarders, what we lack was most likely kept from them too.
+    fn new(view: &View, is_on_its_way: bool) -> Fetch {
+        let now_ms = view.now.steady_ms;
+        let first_wait_ms = match (is_on_its_way, view.spreads()) {
             (false, _) => 0,
-            (true, true) => GRACE_MS,
-            (true, false) => LATE_MS,
+            (true, false) => GRACE_MS,
+            (true, true) => 2 * GRACE_MS,
         };
         Fetch {
             began_ms: now_ms,
-            has_asked_neighbours: is_alone,
+            has_asked_neighbours: !view.spreads(),
             attempts: 0,
             asked: BTreeSet::new(),
             wait_ms: 0,
@@ -247,12 +248,8 @@ impl Availability {
         };
         // What a body lacks is usually on its way already.
         let now_ms = cx.now.steady_ms;
-        let fetch = open.fetches.entry(value).or_insert_with(|| {
-            let is_on_its_way = !is_past || in_lockstep;
-            let is_alone =
-                (cx.peers.ever_within(LATE_MS / 2) - cx.membership.colleagues).is_empty();
-            Fetch::new(now_ms, is_on_its_way, is_alone)
-        });
+        let fetch =
+            (open.fetches.entry(value)).or_insert_with(|| Fetch::new(cx, !is_past || in_lockstep));
         let is_late = !is_past && now_ms >= fetch.began_ms + LATE_MS;
         let outlined = self
             .outlines

@@ -13,9 +13,9 @@ pub(super) const OUTLINE_WINDOWS: u64 = 2;
 /// Liars that block everyone can have any value decided, whatever our clocks say. This leaves later close times room to rise.
 pub(super) const LAST_CLOSE_TIME_MS: u64 = u64::MAX / 2;
 /// A batch that goes by way of a forwarder arrives up to this long after a proposal that lists it. Then neighbours are
-/// asked for it. A peer that is asked gets as long to answer, beyond the round trip to it.
+/// asked for it, and after as long again those who voted for it. A peer that is asked gets as long to answer, beyond the round trip to it.
 pub(super) const GRACE_MS: u64 = 2 * NEAR_MS;
-/// What a body still lacks after this long is late, and is asked of those who voted for it.
+/// What a body still lacks after this long is late, which counts against its lane.
 pub(super) const LATE_MS: u64 = 2 * GRACE_MS + 2 * NEAR_MS;
 /// The wait for an answer doubles with each request, up to this.
 pub(super) const MAX_FETCH_WAIT_MS: u64 = 2_000;

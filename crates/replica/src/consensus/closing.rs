@@ -2,24 +2,18 @@
 
 use std::ops::Range;
 
-use trellis_ledger::{Ledger, PublicKey};
+use trellis_ledger::Ledger;
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
 use super::open_slot::{OpenSlot, begin_scp};
 use super::reputation::Offence;
+use crate::bodies::BodyReview;
 use crate::context::{Context, View};
 
 impl Consensus {
     /// Judges the leaders of the first open slot. Its `ledger` has been applied, but the membership is still that of the slot.
-    /// `bad_lanes` are those that we leave out of our own proposals.
-    pub fn review_slot(
-        &mut self,
-        cx: &mut Context,
-        ledger: &Ledger,
-        has_left_out_much: bool,
-        bad_lanes: &[PublicKey],
-    ) {
+    pub fn review_slot(&mut self, cx: &mut Context, ledger: &Ledger, body: BodyReview) {
         let open = &self.slots[0];
         let (round, took_ms) = (open.scp.round(), open.took_ms.unwrap_or(0));
         let proposer = cx.roster().id(&ledger.proposal.value.proposer);
@@ -42,17 +36,30 @@ impl Consensus {
                 let leader = open.scp.leader_of(failed);
                 self.reputation.penalize(cx, leader, Offence::MissedTurn);
             }
-            // A leader answers only for the time until its nomination, since a lane can make the rest slow, unless that
-            // lane is its own. And unless batches were waiting, it may have been resting.
-            let late_ms = open.schedule.due_ms + self.congestion.step_ms(cx) / 2;
-            let was_late = open.nominated_ms > Some(late_ms) && open.schedule.had_batches;
-            if round == 1 && (was_late || bad_lanes.contains(&cx.key_of(open.leader()))) {
+            if round == 1 && self.has_slowed_its_slot(cx, &body) {
                 self.reputation.penalize(cx, open.leader(), Offence::Slow);
             }
         }
-        if let Some(leader) = proposer.filter(|_| has_left_out_much) {
+        if let Some(leader) = proposer.filter(|_| body.has_left_out_much) {
             self.reputation.penalize(cx, leader, Offence::LeftOutMuch);
         }
+    }
+
+    /// A leader has many ways to slow its round, and can hide each from some nodes. So it answers for a slow slot unless
+    /// we can see another cause.
+    fn has_slowed_its_slot(&self, view: &View, body: &BodyReview) -> bool {
+        let open = self.first();
+        let late_ms = open.schedule.due_ms + self.congestion.step_ms(view) / 2;
+        if open.nominated_ms > Some(late_ms) {
+            // Unless batches were waiting, it may have been resting.
+            return open.schedule.had_batches;
+        }
+        let nominated_ms = open.nominated_ms.unwrap_or(late_ms);
+        let had_others_batches = body.others_arrived_ms.is_some_and(|ms| ms <= nominated_ms);
+        // Trouble in the network would have slowed the slots that overlap it too.
+        let mut later_ms = self.slots.iter().skip(1).filter_map(|it| it.took_ms);
+        let is_alone = view.window() == 1 || later_ms.any(|ms| !self.congestion.is_slow(view, ms));
+        had_others_batches && is_alone
     }
 
     /// Moves the window past a new tip. Returns the slots that this opens, for [`Consensus::restart_scp`].
@@ -69,7 +76,8 @@ impl Consensus {
         self.advisers.on_ledger(view, &ledger.proposal.value);
         let advised_ms = self.advisers.interval_ms(view);
         let advised_ms = self.congestion.interval_ms(view, advised_ms);
-        self.pacer.on_ledger(view, schedule, advised_ms);
+        let least_ms = self.interval_for_laggards_ms(view);
+        self.pacer.on_ledger(view, schedule, advised_ms, least_ms);
         self.fill_window(view)
     }
 

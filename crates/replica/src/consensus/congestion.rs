@@ -14,6 +14,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use trellis_quorum::NodeSet;
+
 use super::limits::{
     AVERAGED_TICKS, FIRST_LATENCY_MS, LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS,
     MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US,
@@ -26,7 +28,7 @@ pub(super) struct Congestion {
     /// Their median, and their median distance from that.
     latency_ms: u64,
     spread_ms: u64,
-    /// The median round trip to the voters.
+    /// The median round trip to the voting firms. Each counts once, or one with many validators could set it.
     round_trip_ms: u64,
     /// A running mean of how late our ticks are.
     lateness_us: u64,
@@ -66,9 +68,11 @@ impl Congestion {
 
     /// Slots teach us of slow links only once they end, and with too short a step that takes many rounds. Pings are quicker.
     pub fn measure_links(&mut self, view: &View) {
-        let voters = view.membership.federation.voters().iter();
-        let measured = |node| view.peers.round_trip_ms(&view.key_of(node)).unwrap_or(0);
-        self.round_trip_ms = median(voters.map(measured));
+        let (roster, voters) = (view.roster(), view.membership.federation.voters());
+        let firms = (0..roster.map().firms.len()).map(|firm| roster.nodes_of(firm) & voters);
+        let measured = |node| view.peers.round_trip_ms(&view.key_of(node));
+        let nearest = |firm: NodeSet| firm.iter().filter_map(measured).min().unwrap_or(0);
+        self.round_trip_ms = median(firms.filter(|it| !it.is_empty()).map(nearest));
         if self.samples_ms.is_empty() && self.round_trip_ms > 0 {
             self.latency_ms = 2 * self.round_trip_ms;
         }

@@ -9,8 +9,7 @@ use std::collections::VecDeque;
 use trellis_ledger::Value;
 use trellis_quorum::NodeSet;
 
-use super::laggards::must_make_way;
-use super::limits::{MAX_PROPOSAL_AGE_MS, MAX_ROUNDS_IN_FLIGHT, MIN_INTERVAL_MS, SLOWED_LEDGER_MS};
+use super::limits::{MAX_PROPOSAL_AGE_MS, MAX_ROUNDS_IN_FLIGHT, MIN_INTERVAL_MS};
 use super::open_slot::OpenSlot;
 use crate::Message;
 use crate::chain::SHORTEST_LEDGER_MS;
@@ -65,7 +64,13 @@ impl Pacer {
     }
 
     /// `agreed` is the schedule of the new tip's slot, if we saw it agreed. Any other ledger may be of any age.
-    pub fn on_ledger(&mut self, view: &View, agreed: Option<Schedule>, advised_ms: u64) {
+    pub fn on_ledger(
+        &mut self,
+        view: &View,
+        agreed: Option<Schedule>,
+        advised_ms: u64,
+        least_ms: u64,
+    ) {
         let age_ms = (view.now.wall_ms).saturating_sub(view.state.tip().close_time_ms);
         let start_ms = view.now.steady_ms.saturating_sub(age_ms);
         // While slots are decided sooner than we expect them, each would put our schedule further into the future.
@@ -79,7 +84,7 @@ impl Pacer {
             start_ms,
             ..Schedule::default()
         }));
-        self.interval_ms = interval_ms(view, advised_ms);
+        self.interval_ms = interval_ms(view, advised_ms).max(least_ms);
     }
 
     /// A peer is at work in `slot`, or waits for it. A slot far ahead counts for one window only, so that no single
@@ -152,7 +157,6 @@ fn rest_ms(view: &View) -> u64 {
 /// One slot at a time needs no pacing, since each waits for the one before.
 fn interval_ms(view: &View, advised_ms: u64) -> u64 {
     let paced_ms = match view.window() {
-        _ if must_make_way(view) => SLOWED_LEDGER_MS.max(advised_ms),
         1 => SHORTEST_LEDGER_MS,
         _ => advised_ms,
     };

@@ -1,7 +1,7 @@
 //! Our own opinion of who should not lead, which we state whenever we propose. It has no other effect, so it does no harm
 //! if ours is mistaken. See [`super::advice`] for how opinions add up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::PublicKey;
 use trellis_quorum::{NodeId, NodeSet};
@@ -54,15 +54,21 @@ impl Reputation {
         );
     }
 
-    /// The `absent`, and of the other voters those with the longest penalties. They are half of those at most, or a liar
-    /// that spoiled every honest leader's turn would lead every slot.
+    /// The `absent`, and of the other voters those with the longest penalties. Those are of half of the firms at most, or a
+    /// liar that spoiled every honest leader's turn would lead every slot.
     pub fn avoided(&self, view: &View, absent: NodeSet) -> NodeSet {
         let present = view.membership.federation.voters() - absent;
         let running = self.penalties.ends_after(view.tip());
         let running = running.filter_map(|(key, until)| Some((until, view.roster().id(key)?)));
         let mut penalized = Vec::from_iter(running.filter(|(_, node)| present.contains(*node)));
         penalized.sort_unstable();
-        let longest = penalized.iter().rev().take(present.len() / 2);
-        absent | longest.map(|(_, node)| *node).collect()
+        let (roster, mut firms) = (view.roster(), BTreeSet::new());
+        let most_firms = roster.parties().among(&present).len() / 2;
+        let has_room = |node: &NodeId| {
+            let firm = roster.firm_index(*node);
+            firms.contains(&firm) || firms.len() < most_firms && firms.insert(firm)
+        };
+        let longest = penalized.iter().rev().map(|(_, node)| *node);
+        absent | longest.filter(has_room).collect()
     }
 }

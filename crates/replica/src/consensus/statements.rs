@@ -206,13 +206,13 @@ impl Consensus {
     /// Takes the measure of a slot that we have just externalized.
     fn time_slot(&mut self, cx: &mut Context, slot: u64) {
         let open = self.slot_mut(slot);
+        let (due_ms, proposed_ms) = (open.schedule.due_ms, open.first_proposal_ms(cx));
         let start_ms = match open.schedule.released_ms {
-            Some(_) => Some(open.schedule.due_ms.min(open.schedule.start_ms)),
+            // If a head start did not count, a leader could make its slot seem to take no time, and so set the pace.
+            Some(_) => Some(proposed_ms.map_or(due_ms, |ms| ms.min(due_ms))),
             // It ran before we thought it due, so our interval may be too long, and only a sample can correct that. One that we
             // only caught up with has no start to go by.
-            None if open.nominated_ms.is_some_and(|ms| ms < cx.now.steady_ms) => {
-                open.first_proposal_ms(cx)
-            }
+            None if open.nominated_ms.is_some_and(|ms| ms < cx.now.steady_ms) => proposed_ms,
             None => None,
         };
         // Nor has one whose first rounds were skipped, if it ended before it was due.

@@ -270,11 +270,10 @@ impl Replica {
         } = decided;
         let (ledger, applied) = self.shared.apply_agreed(proposal, batches, &checked)?;
         let cx = &mut self.shared.context();
-        let has_left_out_much = self.availability.review_slot(cx, &ledger, arrived_ms);
-        let bad_lanes = Vec::from_iter(self.availability.passed_over().map(|(lane, _)| *lane));
-        self.consensus
-            .review_slot(cx, &ledger, has_left_out_much, &bad_lanes);
-        self.mempool.avoid_lanes(bad_lanes.into_iter().collect());
+        let body = self.availability.review_slot(cx, &ledger, arrived_ms);
+        self.consensus.review_slot(cx, &ledger, body);
+        let bad_lanes = self.availability.passed_over().map(|(lane, _)| *lane);
+        self.mempool.avoid_lanes(bad_lanes.collect());
         self.append(ledger, applied, Some(arrived_ms))?;
         let piggyback_ms = self.consensus.piggyback_ms(&self.shared.view());
         self.announce_tip(|seals, cx| seals.announce_agreed(cx, piggyback_ms))?;

@@ -20,7 +20,7 @@ impl Slot {
                 || self.enter_round(now_ms, host)
                 || self.vote_to_commit(host)
                 || self.has_started(now_ms, timing) && self.nominate(host)
-                || self.vote_to_prepare(now_ms, host)
+                || self.vote_to_prepare(host)
                 || self.join_request(host)
                 || self.time_out(now_ms, timing, host))
         {}
@@ -114,13 +114,12 @@ impl Slot {
     }
 
     /// Rule 1 for the others.
-    fn vote_to_prepare(&mut self, now_ms: u64, host: &mut impl Host) -> bool {
+    fn vote_to_prepare(&mut self, host: &mut impl Host) -> bool {
         let nominated = self.nominated().filter(|_| self.may_prepare());
         let Some(value) = nominated.filter(|it| self.is_justified(*it, host)) else {
             return false;
         };
         self.say(Statement::Prepare(self.ballot(value)), self.voters(), host);
-        self.timer.on_vote(now_ms);
         true
     }
 
@@ -244,9 +243,9 @@ impl Slot {
 
     fn leader(&self, timing: &Timing) -> Leader {
         let is_prepared = self.prepared().is_some_and(|it| it.round == self.round);
-        // A leader sees its nomination a delay before the others, and would be the first to give up on it.
-        let is_ours = self.leader_of(self.round) == self.config.node && self.nominated().is_some();
-        if is_prepared || is_ours || self.accepted.is_some() {
+        // Others may still be fetching the body that we have voted for. If too many cannot, we join their requests.
+        let has_voted = self.last_round_of(Kind::Prepare) == self.round;
+        if is_prepared || has_voted || self.accepted.is_some() {
             Leader::HasDoneItsPart
         } else if self.nominated().is_some() {
             Leader::HasNominated

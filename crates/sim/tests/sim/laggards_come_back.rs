@@ -3,10 +3,13 @@
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Output, PaymentBuilder};
 use trellis_replica::{Answer, HistoryRequest, Message};
+use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, apart, crash, never_resting, nodes, play};
+use crate::stage::{
+    Scene, TWO_SEEDS, WINDOW, apart, crash, never_resting, nodes, play, with_liars,
+};
 
 #[test]
 fn a_decided_body_is_found_though_all_who_hold_it_have_restarted() {
@@ -244,6 +247,17 @@ fn a_quorum_that_is_close_together_does_not_outrun_firms_that_need_each_other() 
 }
 
 #[test]
+fn it_does_not_outrun_them_though_it_hears_one_only_through_the_other() {
+    play(outrun(1), |world| {
+        world.begin(apart(0, [2], true));
+        world.run_for(120_000)?;
+        let behind = world.height() - world.tip_of(2).unwrap();
+        assert!(behind <= 5 * WINDOW, "it is {behind} ledgers behind");
+        Ok(())
+    });
+}
+
+#[test]
 fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
     // Only with one slot at a time do ledgers come as fast as the one firm can close them.
     let mut plan = outrun(2);
@@ -255,6 +269,33 @@ fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
             "only {} ledgers closed",
             world.height()
         );
+        Ok(())
+    });
+}
+
+/// Nobody trusts firms 4 and 5, and firm 4 needs firm 5, which is dead. Firm 4 claims to be far behind, and moving.
+#[test]
+fn one_liar_that_needs_a_dead_firm_cannot_slow_the_ledgers_by_lagging() {
+    let of = |need, firms: &[usize]| {
+        NamedQuorumSet::of_firms(need, firms.iter().map(|it| format!("f{it}")))
+    };
+    let mut firms = vec![(1, of(3, &[0, 1, 2, 3])); 6];
+    firms[4].1 = of(5, &[0, 1, 2, 3, 5]);
+    let mut plan = with_liars(0, Graph::new("dependent", firms), &[(4, Lie::BadHistory)]);
+    plan.charter.safety_margin = 1;
+    play(never_resting(plan), |world| {
+        let lagging_from = world.height();
+        world.begin(Fault::Pause(4));
+        world.begin(crash([5], Aftermath::Kept));
+        world.close_ledgers(200)?;
+        let before = world.height();
+        for second in 1..=20 {
+            let (header, seal) = (world.header(lagging_from + second).clone(), None);
+            world.forge(4, &[0, 1, 2, 3], Message::Closed { header, seal });
+            world.run_for(1_000)?;
+        }
+        let ledgers = world.height() - before;
+        assert!(ledgers > 400, "only {ledgers} ledgers closed in 20 s");
         Ok(())
     });
 }

@@ -31,6 +31,12 @@ enum Trick {
     Snub,
     /// It lists a batch of its own, and sends that this much later.
     HoldBack(u64),
+    /// It snubs one firm, so that the others need its vote to commit, and sends that this much later.
+    Linger(u64),
+    /// It sends its batches to one firm alone, whose proposals then list what nobody else has.
+    Favour,
+    /// It proposes this many slots ahead of time.
+    Hurry(u64),
 }
 
 /// It proposes on time and lists all that is waiting. It votes only in the slots that it leads.
@@ -43,7 +49,7 @@ struct Liar {
     /// When it will propose in each of its slots.
     coming: VecDeque<(u64, u64)>,
     announced: u64,
-    held_back: Vec<(u64, Batch)>,
+    held_back: Vec<(u64, Message)>,
 }
 
 impl Liar {
@@ -54,15 +60,24 @@ impl Liar {
                 self.batches.extend_from_slice(message.batches());
                 if let Message::Proposal(it) = message
                     && it.value.sequence > self.latest.0
+                    && !matches!(self.trick, Trick::Hurry(_) if self.led.contains(&it.value.sequence))
                 {
                     self.latest = (it.value.sequence, now_ms);
                 }
             }
-            let last_due = self.latest.0 + u64::from(now_ms >= self.latest.1 + INTERVAL_MS);
+            let mut last_due = self.latest.0 + u64::from(now_ms >= self.latest.1 + INTERVAL_MS);
             let late_ms = match self.trick {
-                Trick::None | Trick::Snub => 0,
+                Trick::None | Trick::Snub | Trick::Favour | Trick::Hurry(_) => 0,
                 _ => TOLERATED_MS,
             };
+            match self.trick {
+                Trick::Hurry(slots) => last_due += slots,
+                Trick::Favour if now_ms % INTERVAL_MS < STEP_MS => {
+                    let batch = own_batch(world, Vec::new());
+                    world.forge(LIAR, &HONEST[..1], Message::Batch(batch));
+                }
+                _ => {}
+            }
             for slot in tip.sequence + 1..=last_due {
                 if world.leader_of(slot, 1) == Some(LIAR) && self.led.insert(slot) {
                     self.coming.push_back((now_ms + late_ms, slot));
@@ -72,8 +87,8 @@ impl Liar {
                 self.coming.pop_front();
                 self.lead(world, slot);
             }
-            for (_, batch) in self.held_back.extract_if(.., |it| it.0 <= now_ms) {
-                world.forge(LIAR, &HONEST, Message::Batch(batch));
+            for (_, message) in self.held_back.extract_if(.., |it| it.0 <= now_ms) {
+                world.forge(LIAR, &HONEST, message);
             }
             if tip.sequence > self.announced {
                 self.announced = tip.sequence;
@@ -90,15 +105,14 @@ impl Liar {
         let mut close_time_ms = world.header(0).close_time_ms + world.now_ms();
         let mut to = &HONEST[..];
         match self.trick {
-            Trick::None => {}
+            Trick::None | Trick::Favour | Trick::Hurry(_) => {}
             Trick::Postdate(ms) => close_time_ms += ALLOWED_LEAD_MS + ms,
-            Trick::Snub => to = &HONEST[..2],
+            Trick::Snub | Trick::Linger(_) => to = &HONEST[..2],
             Trick::HoldBack(ms) => {
-                let network = world.slot_after(world.header(0)).network;
                 let bytes = world.sound_payment().bytes().to_vec();
-                let batch = Batch::sign(&network, &key, close_time_ms, Vec::new(), bytes).unwrap();
+                let batch = own_batch(world, bytes);
                 self.batches.push(batch.clone());
-                self.held_back.push((world.now_ms() + ms, batch));
+                (self.held_back).push((world.now_ms() + ms, Message::Batch(batch)));
             }
         }
         let state = world.replica(0).unwrap().state();
@@ -116,16 +130,28 @@ impl Liar {
         declare(world, LIAR, to, sequence, prepare(1, value));
         world.run_for(1).unwrap();
         let commit = Statement::Commit(Ballot { round: 1, value });
-        declare(world, LIAR, to, sequence, commit);
+        if let Trick::Linger(ms) = self.trick {
+            let said = Envelope::sign(&slot.network, &key, sequence, u32::MAX, commit);
+            (self.held_back).push((world.now_ms() + ms, Message::Statement(said)));
+        } else {
+            declare(world, LIAR, to, sequence, commit);
+        }
     }
 }
 
-/// The worst p99 of any honest firm's payments, once the liar has had 20 s to be found out.
-fn p99_ms(trick: Trick) -> u64 {
+fn own_batch(world: &World, payments: Vec<u8>) -> Batch {
+    let network = world.slot_after(world.header(0)).network;
+    let number = world.header(0).close_time_ms + world.now_ms();
+    Batch::sign(&network, &test_key("f3-1"), number, Vec::new(), payments).unwrap()
+}
+
+/// The worst p99 of any honest firm's payments, and how many ledgers close in 20 s, once the liar has had as long to be
+/// found out.
+fn p99_ms_and_ledgers(trick: Trick) -> (u64, u64) {
     let mut plan = with_liars(0, Graph::flat(3, 4), &[(3, Lie::BadHistory)]);
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (1, 1);
     (plan.ledgers, plan.payment_gap_ms, plan.large_files) = (6_000, Some(20), true);
-    let mut worst_ms = 0;
+    let (mut worst_ms, mut ledgers) = (0, 0);
     play(far_apart(plan), |world| {
         world.close_ledgers(4 * WINDOW)?;
         world.begin(Fault::Pause(LIAR));
@@ -151,21 +177,21 @@ fn p99_ms(trick: Trick) -> u64 {
             waits_ms[waits_ms.len() * 99 / 100]
         };
         worst_ms = HONEST.map(p99_of).into_iter().max().unwrap();
+        ledgers = world.height() - height;
         println!(
-            "{trick:?}: p99 {:?} ms; it led {} of {} slots; {:?}",
+            "{trick:?}: p99 {:?} ms; it led {} of {ledgers} slots; {:?}",
             HONEST.map(p99_of),
             liar.led.len() - led,
-            world.height() - height,
             HONEST.map(|at| world.status(at).unwrap().passed_over),
         );
         Ok(())
     });
-    worst_ms
+    (worst_ms, ledgers)
 }
 
 fn costs_at_most_half_as_much_again(tricks: &[Trick]) {
-    let calm_ms = p99_ms(Trick::None);
-    let each_ms = Vec::from_iter(tricks.iter().map(|it| p99_ms(*it)));
+    let (calm_ms, _) = p99_ms_and_ledgers(Trick::None);
+    let each_ms = Vec::from_iter(tricks.iter().map(|it| p99_ms_and_ledgers(*it).0));
     assert!(
         each_ms.iter().all(|ms| 2 * ms <= 3 * calm_ms),
         "{tricks:?} take the p99 from {calm_ms} to {each_ms:?} ms"
@@ -185,6 +211,27 @@ fn a_leader_that_holds_back_its_own_batch_is_passed_over() {
 #[test]
 fn a_leader_that_tells_one_firm_nothing_costs_it_little() {
     costs_at_most_half_as_much_again(&[Trick::Snub]);
+}
+
+#[test]
+fn a_leader_that_makes_its_own_vote_needed_and_holds_it_back_is_passed_over() {
+    costs_at_most_half_as_much_again(&[250, 290].map(Trick::Linger));
+}
+
+#[test]
+fn a_lane_that_serves_one_leader_alone_costs_little() {
+    costs_at_most_half_as_much_again(&[Trick::Favour]);
+}
+
+/// Each slot costs every node signatures, packets and syncs, whatever it holds.
+#[test]
+fn a_leader_that_proposes_early_does_not_hurry_the_other_leaders() {
+    let (_, calm) = p99_ms_and_ledgers(Trick::None);
+    let each = [1, 2, 3].map(|slots| p99_ms_and_ledgers(Trick::Hurry(slots)).1);
+    assert!(
+        each.iter().all(|ledgers| 4 * ledgers <= 5 * calm),
+        "{calm} ledgers became {each:?}"
+    );
 }
 
 /// A group of no signers costs nothing to check, and changes nothing that the certificate proves.

@@ -123,6 +123,10 @@ impl Pool {
         self.held.get(hash).map(|held| &held.batch)
     }
 
+    pub fn delivered_ms(&self, batch: &Batch) -> Option<u64> {
+        self.held.get(&batch.hash())?.delivered_ms
+    }
+
     /// In the order of their hashes.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Batch> {
         self.held.values().map(|held| &held.batch)
