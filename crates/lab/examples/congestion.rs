@@ -28,6 +28,9 @@ struct Args {
     retry_ms: u64,
     #[arg(long, default_value_t = 0)]
     ledger_ms: u64,
+    /// Lowers the charter's ceilings for a ledger and for a firm to this many bytes.
+    #[arg(long)]
+    ceiling: Option<u64>,
     /// Of each machine. 137 nodes that share four cores have 0.03 each.
     #[arg(long, default_value_t = 2.0)]
     cores: f64,
@@ -42,7 +45,16 @@ struct Args {
     /// A fault that leaves a machine this many Mbit/s, each way.
     #[arg(long)]
     throttle: Option<f64>,
-    /// The share of the machines that the fault strikes.
+    /// A fault that raises the payments a second to this.
+    #[arg(long)]
+    rush: Option<u64>,
+    /// A fault that cuts these firms or regions off from the rest, and tells nobody.
+    #[arg(long, value_delimiter = ',')]
+    cut: Vec<String>,
+    /// Those that are cut off still hear the rest.
+    #[arg(long)]
+    one_way: bool,
+    /// The share of the machines that a shortage strikes.
     #[arg(long, default_value_t = 100)]
     percent: usize,
     /// When the load begins. Before that, nodes start and measure their distances.
@@ -66,9 +78,11 @@ struct Args {
 
 impl Args {
     fn until_s(&self) -> u64 {
-        self.until_s.unwrap_or(match self.starve.or(self.throttle) {
-            Some(_) => self.fault_from_s + self.fault_for_s + 20,
-            None => self.load_from_s + 15,
+        let is_shortage = self.starve.or(self.throttle).is_some();
+        let is_calm = !is_shortage && self.rush.is_none() && self.cut.is_empty();
+        self.until_s.unwrap_or(match is_calm {
+            true => self.load_from_s + 15,
+            false => self.fault_from_s + self.fault_for_s + 20,
         })
     }
 
@@ -78,11 +92,15 @@ impl Args {
             ledger_ms: self.ledger_ms,
             ..Default::default()
         };
+        if let Some(bytes) = self.ceiling {
+            (plan.charter.max_ledger_bytes, plan.charter.max_firm_bytes) = (bytes, bytes);
+        }
         plan.tuning = trellis_lab::node::tuned(&self.tune)?;
         (plan.payment_gap_ms, plan.work_ms, plan.large_files) = (None, 1, true);
         // The simulator ends a run that sends far more than its planned ledgers need.
         plan.ledgers = 1_000 * self.until_s();
-        plan.spare_outputs = (self.rate * self.until_s()) as usize;
+        plan.spare_outputs =
+            (self.rate * self.until_s() + self.rush.unwrap_or(0) * self.fault_for_s) as usize;
         plan.hardware = Some(Hardware {
             millicores: thousandths(self.cores),
             kbit_s: thousandths(self.mbit_s),
@@ -91,7 +109,8 @@ impl Args {
         Ok(plan)
     }
 
-    fn faults(&self, count: usize) -> impl Iterator<Item = Fault> {
+    fn faults(&self, network: &Network) -> impl Iterator<Item = Fault> {
+        let count = network.nodes.len();
         let machines = || SeededRng::new(self.seed).some_of(0..count, count * self.percent / 100);
         let starve = self.starve.map(|cores| Fault::Starve {
             machines: machines(),
@@ -101,7 +120,19 @@ impl Args {
             machines: machines(),
             kbit_s: thousandths(mbit_s),
         });
-        starve.into_iter().chain(throttle)
+        let is_cut = |node: usize| {
+            let firm = &network.file.firms[network.nodes[node].firm];
+            self.cut.contains(&firm.name) || self.cut.contains(&firm.region)
+        };
+        let pairs = (0..count).flat_map(|from| (0..count).map(move |to| (from, to)));
+        let is_lost = |(from, to): &(usize, usize)| {
+            is_cut(*from) != is_cut(*to) && (is_cut(*from) || !self.one_way)
+        };
+        let cut = (!self.cut.is_empty()).then(|| Fault::Cut {
+            pairs: pairs.filter(is_lost).collect(),
+            noticed: false,
+        });
+        starve.into_iter().chain(throttle).chain(cut)
     }
 }
 
@@ -115,9 +146,10 @@ fn messages(traffic: &Traffic) -> u64 {
 
 fn describe_waits(mut waits_ms: Vec<u64>) -> String {
     waits_ms.sort_unstable();
-    let at = |percent: usize| waits_ms.get(waits_ms.len() * percent / 100);
+    let at = |per_mille: usize| waits_ms.get(waits_ms.len() * per_mille / 1_000);
     let text = |ms: Option<&u64>| ms.map_or("-".into(), |ms| format!("{:.2}", *ms as f64 / 1e3));
-    format!("p50 {} s, p99 {} s", text(at(50)), text(at(99)))
+    let [p50, p99, p999] = [500, 990, 999].map(|per_mille| text(at(per_mille)));
+    format!("p50 {p50} s, p99 {p99} s, p99.9 {p999} s")
 }
 
 /// Prints the median node and the busiest, by the messages that they were sent.
@@ -166,12 +198,14 @@ fn main() -> anyhow::Result<()> {
             load.rate = args.rate;
         }
         if second == args.fault_from_s {
-            for fault in args.faults(world.machine_count()) {
+            load.rate = args.rush.unwrap_or(args.rate);
+            for fault in args.faults(&network) {
                 println!("{second:>3} s: the fault begins");
                 faults.push(world.begin(fault));
             }
         }
         if second == args.fault_from_s + args.fault_for_s {
+            load.rate = args.rate;
             for fault in faults.drain(..) {
                 println!("{second:>3} s: the fault ends");
                 world.end(fault);
@@ -183,14 +217,15 @@ fn main() -> anyhow::Result<()> {
             let waits_ms = Vec::from_iter(outcome.waits_ms.iter().map(|(_, ms)| *ms));
             all_waits_ms.extend(&waits_ms);
             println!(
-                "{:>3} s: {} ledgers; {} confirmed, {}; {} waiting, {} retries, {} failed",
+                "{:>3} s: {} ledgers; {} confirmed, {}; {} waiting, {} retries, {} failed; least fair share {:.2}",
                 second + 1,
                 tip - std::mem::replace(&mut last_tip, tip),
                 waits_ms.len(),
                 describe_waits(waits_ms),
                 load.waiting_since_ms().len(),
                 outcome.retries,
-                outcome.failed
+                outcome.failed,
+                outcome.least_fair_share(|node| network.nodes[node].firm)
             );
             print_nodes(&world.read_meter(), args.every_s);
         }

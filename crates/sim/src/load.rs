@@ -11,6 +11,8 @@ use crate::rng::SeededRng;
 use crate::world::World;
 
 const FIRST_BACKOFF_MS: u64 = 250;
+/// For how long clients avoid a machine that has left one of them without an answer.
+const AVOID_MS: u64 = 10_000;
 /// A payment expires after this long, and its client then gives up.
 const LIFETIME_MS: u64 = 120_000;
 
@@ -20,8 +22,9 @@ pub struct Load {
     pub rate: u64,
     /// How long a client waits for a final answer before it tries again.
     pub patience_ms: u64,
-    /// By machine, the sum of the shares up to its own.
+    /// By machine.
     shares: Vec<u64>,
+    avoided_until_ms: Vec<u64>,
     rng: SeededRng,
     /// Thousandths of a payment.
     owed: u64,
@@ -35,6 +38,9 @@ pub struct Load {
 struct Client {
     payment: Payment,
     since_ms: u64,
+    /// Where it was last sent, and whether that machine has said to try later.
+    machine: usize,
+    was_put_off: bool,
     retry_ms: u64,
     backoff_ms: u64,
 }
@@ -48,19 +54,41 @@ pub struct Outcome {
     pub retries: u64,
     /// Payments that were rejected, expired or given up.
     pub failed: u64,
+    /// By machine, the tries that it was sent, and the payments that were confirmed after their last try went to it.
+    pub tries: BTreeMap<usize, u64>,
+    pub confirmed: BTreeMap<usize, u64>,
+}
+
+impl Outcome {
+    /// The least that any firm got confirmed, as a part of its max-min fair share of all that was.
+    pub fn least_fair_share(&self, firm_of: impl Fn(usize) -> usize) -> f64 {
+        let mut firms = BTreeMap::<usize, (u64, u64)>::new();
+        for (machine, tries) in &self.tries {
+            let (wanted, got) = firms.entry(firm_of(*machine)).or_default();
+            *wanted += tries;
+            *got += self.confirmed.get(machine).unwrap_or(&0);
+        }
+        let mut firms = Vec::from_iter(firms.into_values());
+        firms.sort_unstable();
+        let (mut left, mut least) = (self.waits_ms.len() as f64, 1f64);
+        for (served, (wanted, got)) in firms.iter().enumerate() {
+            let share = (*wanted as f64).min(left / (firms.len() - served) as f64);
+            left -= share;
+            least = least.min(*got as f64 / share);
+        }
+        least
+    }
 }
 
 impl Load {
     /// Each try goes to a machine that is drawn by its share.
     pub fn new(seed: u64, rate: u64, shares: impl IntoIterator<Item = u64>) -> Load {
-        let add_up = |sum: &mut u64, share| {
-            *sum += share;
-            Some(*sum)
-        };
+        let shares = Vec::from_iter(shares);
         Load {
             rate,
             patience_ms: 5_000,
-            shares: shares.into_iter().scan(0, add_up).collect(),
+            avoided_until_ms: vec![0; shares.len()],
+            shares,
             rng: SeededRng::new(seed),
             owed: 0,
             sent: 0,
@@ -84,6 +112,12 @@ impl Load {
                 && due_ms <= world.now_ms()
             {
                 self.outcome.retries += 1;
+                let client = &self.waiting[&id];
+                // An overloaded node's API does not leave a client waiting that long.
+                let replica = world.replica(client.machine);
+                if !client.was_put_off && !replica.is_some_and(|it| it.is_overloaded()) {
+                    self.avoided_until_ms[client.machine] = due_ms + AVOID_MS;
+                }
                 self.send(world, id);
             }
             world.run_for(1)?;
@@ -111,6 +145,8 @@ impl Load {
         let client = Client {
             payment,
             since_ms: world.now_ms(),
+            machine: 0,
+            was_put_off: false,
             retry_ms: 0,
             backoff_ms: FIRST_BACKOFF_MS,
         };
@@ -119,15 +155,33 @@ impl Load {
     }
 
     fn send(&mut self, world: &mut World, id: Hash) {
-        let client = &self.waiting[&id];
+        let machine = self.draw_machine(world.now_ms());
+        let client = self.waiting.get_mut(&id).expect("its client waits");
         if world.now_ms() >= client.since_ms + LIFETIME_MS {
             self.outcome.failed += 1;
             return self.end(id);
         }
-        let point = self.rng.within(1..=self.shares[self.shares.len() - 1]);
-        let machine = self.shares.partition_point(|sum| *sum < point);
+        (client.machine, client.was_put_off) = (machine, false);
+        *self.outcome.tries.entry(machine).or_default() += 1;
         world.submit(machine, client.payment.clone());
         self.retry_at(id, world.now_ms() + self.patience_ms);
+    }
+
+    /// One that is to be avoided is drawn only if no other is left.
+    fn draw_machine(&mut self, now_ms: u64) -> usize {
+        let machines = self.shares.iter().zip(&self.avoided_until_ms);
+        let mut shares = Vec::from_iter(
+            machines.map(|(share, until_ms)| share * u64::from(*until_ms <= now_ms)),
+        );
+        if shares.iter().all(|share| *share == 0) {
+            shares.clone_from(&self.shares);
+        }
+        let (point, mut sum) = (self.rng.within(1..=shares.iter().sum()), 0);
+        let reaches_point = |share: &u64| {
+            sum += share;
+            sum >= point
+        };
+        shares.iter().position(reaches_point).unwrap_or(0)
     }
 
     fn hear(&mut self, at_ms: u64, id: Hash, answer: Answer) {
@@ -138,6 +192,7 @@ impl Load {
             Answer::Pending => {}
             Answer::Confirmed { .. } => {
                 let since_ms = client.since_ms;
+                *self.outcome.confirmed.entry(client.machine).or_default() += 1;
                 self.outcome.waits_ms.push((since_ms, at_ms - since_ms));
                 self.end(id);
             }
@@ -145,7 +200,10 @@ impl Load {
                 self.outcome.failed += 1;
                 self.end(id);
             }
+            // The machine of an earlier try may answer as well.
+            _ if client.was_put_off => {}
             _ => {
+                client.was_put_off = true;
                 let retry_ms = at_ms + client.backoff_ms;
                 client.backoff_ms = self.patience_ms.min(2 * client.backoff_ms);
                 self.retry_at(id, retry_ms);
