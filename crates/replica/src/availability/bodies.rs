@@ -221,10 +221,7 @@ impl Availability {
         self.verify_forwarded(cx)?;
         let proposal = self.sign_proposal(cx, &request);
         let (slot, hash) = (request.slot, proposal.value.hash());
-        let message = match cx.spreads() {
-            true => Message::Outline(Outline::of(&proposal)),
-            false => Message::Proposal(proposal.clone()),
-        };
+        let message = announcement(cx, &proposal);
         self.admit(cx, proposal);
         self.validate(cx, slot, hash)?;
         if self
@@ -258,7 +255,7 @@ impl Availability {
     pub fn repeat_proposals(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
         for (_, open) in self.slots.range(slots) {
             if let Some(body) = open.proposed.and_then(|value| open.bodies.get(&value)) {
-                cx.send(to, Message::Proposal(body.proposal.clone()));
+                cx.send(to, announcement(cx, &body.proposal));
             }
         }
     }
@@ -276,6 +273,14 @@ impl Availability {
         if let Some(proposal) = open.or(closed.map(|ledger| &ledger.proposal)) {
             cx.send(to, Message::Proposal(proposal.clone()));
         }
+    }
+}
+
+/// How a proposer sends its proposal unasked.
+fn announcement(view: &View, proposal: &Proposal) -> Message {
+    match view.spreads() {
+        true => Message::Outline(Outline::of(proposal)),
+        false => Message::Proposal(proposal.clone()),
     }
 }
 

@@ -12,6 +12,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::Availability;
 use super::limits::{
     BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS, MAX_FETCH_WAIT_MS,
+    OUTLINED_ATTEMPTS,
 };
 use super::pool::Pool;
 use crate::backoff::Backoff;
@@ -264,10 +265,13 @@ impl Availability {
         // A proposal counts as one batch.
         let size = (outlined.as_ref()).map_or(missing.len().max(1), |ids| ids.count());
         let (copies, is_oldest) = (self.budget.copies(size), slot == cx.tip() + 1);
+        // A proposal is many times the size of its outline, and would hold up its sender's votes just when links are full.
+        let needs_proposal =
+            missing.is_empty() && (outlined.is_none() || fetch.attempts >= OUTLINED_ATTEMPTS);
         let requests = || {
             let chunks = missing.chunks(MAX_WANTED_BATCHES);
             let batches = chunks.map(|it| Message::WantBatches(it.to_vec()));
-            let proposal = missing.is_empty().then_some(Message::WantProposal(value));
+            let proposal = needs_proposal.then_some(Message::WantProposal(value));
             Vec::from_iter(
                 batches
                     .chain(outlined.map(Message::WantOutlined))

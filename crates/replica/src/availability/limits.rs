@@ -23,6 +23,8 @@ pub(super) const MAX_FETCH_WAIT_MS: u64 = 2_000;
 pub(super) const FETCH_BUDGET: u64 = 256;
 /// It takes this many batches that come unasked to pay for one that was asked for in vain.
 pub(super) const BATCHES_PER_WASTED_REQUEST: u64 = 8;
+/// So many requests ask only for the batches that an outline lacks. Later ones ask for the whole proposal too.
+pub(super) const OUTLINED_ATTEMPTS: u32 = 4;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
 /// A batch that we have held this long before a proposal came should have reached its leader too.
