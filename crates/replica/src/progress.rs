@@ -11,6 +11,15 @@ pub(crate) struct SlotProgress {
     pub is_decided: bool,
 }
 
+/// How fast slots have lately gone.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    /// From a slot's start to its decision.
+    pub latency_ms: u64,
+    /// From one slot to the next.
+    pub interval_ms: u64,
+}
+
 /// A proposal that a batch cut soon could still get into.
 #[derive(Clone, Copy)]
 pub(crate) struct ComingProposal {

@@ -50,6 +50,8 @@ pub(crate) struct Health {
     /// We are a watcher with no validator to hand payments to.
     pub lacks_packer: bool,
     pub pending_bytes: u64,
+    /// Set while our lane is congested.
+    pub most_pending: Option<u64>,
 }
 
 #[derive(Default)]
@@ -156,6 +158,10 @@ impl Admission {
     fn room_for(&self, view: &View, health: &Health, submitter: Submitter) -> u64 {
         // Peers hold two ledgers' worth of a firm's batches.
         let most = 2 * view.charter().max_firm_bytes * FULL_PERCENT / 100;
+        let most = match (submitter, health.most_pending) {
+            (Submitter::Client(_), Some(bytes)) => most.min(bytes),
+            _ => most,
+        };
         let room = most.saturating_sub(health.pending_bytes);
         match (submitter, &self.quota) {
             (Submitter::Client(which), Some(quota)) => {

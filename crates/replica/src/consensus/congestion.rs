@@ -74,6 +74,10 @@ impl Congestion {
         }
     }
 
+    pub fn latency_ms(&self) -> u64 {
+        self.latency_ms
+    }
+
     pub fn on_tick(&mut self, late: Duration) {
         let late_us = late.as_micros().min(u128::from(MOST_COUNTED_LATENESS_US)) as u64;
         self.lateness_us = (self.lateness_us * (AVERAGED_TICKS - 1) + late_us) / AVERAGED_TICKS;

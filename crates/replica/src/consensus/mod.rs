@@ -46,7 +46,7 @@ use self::placement::Placement;
 use self::reminders::Reminders;
 use self::reputation::Reputation;
 use crate::context::{Context, View};
-use crate::progress::{ComingProposal, Forecast, SlotProgress};
+use crate::progress::{ComingProposal, Forecast, Pace, SlotProgress};
 use crate::vote_journal::VoteJournal;
 use crate::{JournalEntry, SlotStatus};
 
@@ -179,6 +179,13 @@ impl Consensus {
     /// The time from one slot to the next while the network is busy.
     pub fn interval_ms(&self) -> u64 {
         self.pacer.interval_ms()
+    }
+
+    pub fn pace(&self) -> Pace {
+        Pace {
+            latency_ms: self.congestion.latency_ms(),
+            interval_ms: self.interval_ms(),
+        }
     }
 
     /// How long what is not urgent may wait for our next statement. While slots overlap, one comes in every interval.

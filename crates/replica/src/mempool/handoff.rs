@@ -92,7 +92,7 @@ impl Mempool {
         let Some(packer) = self.packer(cx).filter(|_| !is_stalled) else {
             return self.do_without_packer(cx);
         };
-        for group in self.take_queued() {
+        for group in self.take_queued(u64::MAX) {
             for (id, payment) in &group {
                 self.packers.handed_bytes = self
                     .packers
@@ -108,7 +108,7 @@ impl Mempool {
     /// Sets aside the queued payments that we promised to keep, and turns the rest away.
     fn do_without_packer(&mut self, cx: &mut Context) {
         let mut given_up = Vec::new();
-        for (id, _) in self.take_queued().into_iter().flatten() {
+        for (id, _) in self.take_queued(u64::MAX).into_iter().flatten() {
             if self.pending.is_kept(&id) {
                 self.pending.move_to(cx, &id, Location::Aside);
             } else {

@@ -19,6 +19,14 @@ pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
 /// How long before its last cut for a proposal a lane makes an early one.
 pub(super) const EARLY_CUT_MS: u64 = 200;
 
+// The window.
+
+/// How long a payment may queue, beyond waiting for a slot and that slot's latency. It is more than the delay that
+/// admission control holds when processors or ledgers are full, so that there the window does not upset its shares.
+pub(super) const QUEUE_MS: u64 = 1_000;
+/// A lane may always have this much more in flight, which is about four payments.
+pub(super) const MIN_WINDOW_BYTES: u64 = 1_000;
+
 // Pending payments.
 
 /// How many rejections and expiries are remembered for clients that ask by id.

@@ -11,6 +11,7 @@ mod settling;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod window;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ use self::handoff::Packers;
 use self::limits::LOST_MS;
 use self::own_lane::Lane;
 use self::pending::{Location, Pending};
+use self::window::Window;
 use crate::context::{Context, View};
 use crate::{Answer, Halt, TryLater};
 
@@ -29,6 +31,7 @@ pub(crate) use own_lane::Cut;
 pub(crate) struct Mempool {
     pending: Pending,
     lane: Lane,
+    window: Window,
     packers: Packers,
     /// Since when no pending payment has had an answer.
     last_settled_ms: u64,
@@ -86,6 +89,7 @@ impl Mempool {
         if self.pending.len() == 0 {
             self.last_settled_ms = view.now.steady_ms;
         }
+        self.window.on_payment(view.now);
         self.lane.push(view.now, id, &payment);
         self.pending.insert(view.now.steady_ms, id, payment);
     }
@@ -96,6 +100,11 @@ impl Mempool {
 
     pub fn pending_bytes(&self) -> u64 {
         self.pending.bytes()
+    }
+
+    /// The most bytes that should be pending, if payments have been coming faster than they get into ledgers.
+    pub fn most_pending(&self) -> Option<u64> {
+        self.window.most_pending()
     }
 
     /// Whether we have a use for more ledgers: to show that a payment was lost, or to let a watcher's last packer back in.

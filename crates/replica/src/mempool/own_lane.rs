@@ -3,6 +3,8 @@
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
 //! proposal waits for the next. So a lane cuts just in time to reach each leader.
 
+use std::collections::VecDeque;
+
 use trellis_ledger::trust::Notice;
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 
@@ -26,8 +28,8 @@ pub(crate) struct Cut {
 
 #[derive(Default)]
 pub(super) struct Lane {
-    /// Pending payments that are in no batch yet, their size, and when the first came.
-    queue: Vec<Hash>,
+    /// Pending payments that are in no batch yet with their sizes, the sum of those, and when the first came.
+    queue: VecDeque<(Hash, usize)>,
     bytes: usize,
     oldest_ms: u64,
     /// The number of our last batch.
@@ -39,7 +41,7 @@ impl Lane {
         if self.queue.is_empty() {
             self.oldest_ms = now.steady_ms;
         }
-        self.queue.push(id);
+        self.queue.push_back((id, payment.bytes().len()));
         self.bytes += payment.bytes().len();
     }
 
@@ -97,9 +99,14 @@ impl Mempool {
         Vec::new()
     }
 
+    /// The bytes that the window has room for. A watcher's handoffs are bounded by its packer's.
+    fn room(&self, view: &View) -> u64 {
+        (self.window.most_in_flight(view.now)).saturating_sub(self.pending.in_flight_bytes())
+    }
+
     fn is_cut_due(&self, cx: &mut Context, forecast: impl FnOnce(&View) -> Forecast) -> bool {
         let lane = &self.lane;
-        if lane.queue.is_empty() {
+        if lane.queue.is_empty() || self.room(cx) == 0 {
             return false;
         }
         let is_full = lane.bytes >= cx.config.tuning.cut_bytes;
@@ -113,18 +120,22 @@ impl Mempool {
         cx.is_due(at_ms)
     }
 
-    /// Empties the queue into groups that each fit a batch, leaving out any that were answered meanwhile.
-    pub(super) fn take_queued(&mut self) -> Vec<Vec<(Hash, Payment)>> {
+    /// Takes `room` bytes from the queue, and the rest of a payment, in groups that each fit a batch. It leaves out any
+    /// that were answered meanwhile.
+    pub(super) fn take_queued(&mut self, mut room: u64) -> Vec<Vec<(Hash, Payment)>> {
         let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
-        self.lane.bytes = 0;
-        for id in std::mem::take(&mut self.lane.queue) {
+        while room > 0
+            && let Some((id, size)) = self.lane.queue.pop_front()
+        {
+            self.lane.bytes -= size;
             let Some(payment) = self.pending.queued(&id) else {
                 continue;
             };
-            bytes = bytes.saturating_add(payment.bytes().len());
+            room = room.saturating_sub(size as u64);
+            bytes = bytes.saturating_add(size);
             if bytes > MAX_BATCH_BYTES {
                 groups.push(Vec::new());
-                bytes = payment.bytes().len();
+                bytes = size;
             }
             groups
                 .last_mut()
@@ -134,9 +145,9 @@ impl Mempool {
         groups
     }
 
-    /// Packs all queued payments into batches.
+    /// Packs the queued payments into batches, as far as the window has room.
     pub fn cut(&mut self, cx: &mut Context) -> Vec<Cut> {
-        let groups = self.take_queued().into_iter();
+        let groups = self.take_queued(self.room(cx)).into_iter();
         groups
             .map(|group| self.cut_batch(cx, Vec::new(), &group))
             .collect()

@@ -46,6 +46,15 @@ pub(super) struct Entry {
     is_kept: bool,
 }
 
+impl Entry {
+    fn in_flight_bytes(&self) -> u64 {
+        match self.location {
+            Location::Batch(_) => self.payment.bytes().len() as u64,
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Pending {
     /// Its order follows from the insertions and removals alone, so the hasher's random seed never shows.
@@ -53,6 +62,8 @@ pub(super) struct Pending {
     /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
     inputs: HashMap<u64, Hash>,
     bytes: u64,
+    /// Of those that are in our batches.
+    in_flight_bytes: u64,
     /// The payments that we lately rejected or found expired, and their order from the oldest.
     refusals: BTreeMap<Hash, Answer>,
     refusal_order: VecDeque<Hash>,
@@ -65,6 +76,10 @@ impl Pending {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub fn in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Hash, &Entry)> {
@@ -168,7 +183,9 @@ impl Pending {
 
     pub fn move_to(&mut self, view: &View, id: &Hash, location: Location) {
         if let Some(entry) = self.entries.get_mut(id) {
+            self.in_flight_bytes -= entry.in_flight_bytes();
             entry.location = location;
+            self.in_flight_bytes += entry.in_flight_bytes();
             entry.moved_at = view.tip();
             entry.moved_ms = view.now.steady_ms;
             if let Location::Batch(_) | Location::HandedTo(_) = location {
@@ -192,6 +209,7 @@ impl Pending {
                 self.inputs.remove(&input);
             }
             self.bytes -= entry.payment.bytes().len() as u64;
+            self.in_flight_bytes -= entry.in_flight_bytes();
         }
         if matches!(answer, Answer::Rejected(_) | Answer::Expired)
             && self.refusals.insert(*id, answer).is_none()

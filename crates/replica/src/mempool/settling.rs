@@ -8,7 +8,9 @@ use super::Mempool;
 use super::limits::{LAST_PACKER_TRIES, LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
 use super::pending::{Location, Spender};
 use super::trace::trace_slowest;
+use super::window::Backlog;
 use crate::context::{Context, View};
+use crate::progress::Pace;
 use crate::{Answer, Effect, Halt, TryLater};
 
 /// What a ledger has meant for the pending payments.
@@ -29,13 +31,19 @@ struct Doubtful {
 impl Mempool {
     /// Answers the payments that the new tip has settled, and queues again those that it has passed over. Returns
     /// whether we need relays to reach the leaders.
-    pub fn on_ledger(&mut self, cx: &mut Context, ledger: &Ledger) -> Result<bool, Halt> {
+    pub fn on_ledger(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        pace: Pace,
+    ) -> Result<bool, Halt> {
         self.reconsider_packers(cx, ledger);
 
         let is_crowded = is_crowded(cx, ledger);
         let on_last_packer = !cx.membership.is_validator() && self.fit_packers(cx).len() == 1;
         self.pending.note_spends(ledger);
-        let (mut settlement, doubtful) = self.review_pending(cx, is_crowded);
+        let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded);
+        self.window.on_ledger(cx.now, backlog, pace);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
         for Doubtful {
             id,
@@ -62,7 +70,11 @@ impl Mempool {
     }
 
     /// Finds the payments that the tip confirmed, and those that must be judged again.
-    fn review_pending(&self, view: &View, is_crowded: bool) -> (Settlement, Vec<Doubtful>) {
+    fn review_pending(
+        &self,
+        view: &View,
+        is_crowded: bool,
+    ) -> (Settlement, Vec<Doubtful>, Backlog) {
         let is_stale = view.state.stale_numbers(&view.key);
         let patience = if is_crowded {
             LOST_CROWDED_WINDOWS
@@ -70,6 +82,7 @@ impl Mempool {
             LOST_WINDOWS
         };
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
+        let mut backlog = Backlog::default();
         for (id, entry) in self.pending.iter() {
             let waited = view.tip().saturating_sub(entry.moved_at);
             let is_lost =
@@ -81,6 +94,7 @@ impl Mempool {
             };
             batch_lost |=
                 is_lost && matches!(entry.location, Location::Batch(number) if !is_stale(number));
+            backlog.count(entry);
             match entry.spent_by {
                 Some(Spender::Itself { first_output }) => {
                     let ledger = view.tip();
@@ -108,6 +122,7 @@ impl Mempool {
                 wants_relays,
             },
             doubtful,
+            backlog,
         )
     }
 

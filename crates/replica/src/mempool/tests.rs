@@ -2,8 +2,14 @@ use trellis_ledger::{Batch, Hash, Rejection, Signature};
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS};
+use crate::progress::Pace;
 use crate::test_node::{PEERS, TestNode, WINDOW, key};
 use crate::{Answer, Effect, TryLater};
+
+const PACE: Pace = Pace {
+    latency_ms: 400,
+    interval_ms: 100,
+};
 
 /// A node that has taken on a payment of output 0.
 struct WithPending {
@@ -30,7 +36,7 @@ impl WithPending {
     fn close(&mut self, batches: Vec<Batch>) -> Vec<(Hash, Answer)> {
         let ledger = self.node.close(batches);
         self.mempool
-            .on_ledger(&mut self.node.cx(), &ledger)
+            .on_ledger(&mut self.node.cx(), &ledger, PACE)
             .unwrap();
         let answers = self.node.effects().into_iter().flat_map(|it| match it {
             Effect::Answers(answers) => answers,

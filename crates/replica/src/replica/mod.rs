@@ -124,6 +124,10 @@ impl Replica {
             Some(Answer::TryLater(TryLater::NotYet(
                 Rejection::UnknownInput { .. } | Rejection::TooEarly,
             ))) if submitter == Submitter::Watcher => {}
+            // Its client would wait in vain.
+            Some(Answer::Pending) if health.is_stalled => {
+                return Ok(Answer::TryLater(TryLater::Stalled));
+            }
             Some(answer) => return Ok(answer),
             None => {}
         }
@@ -167,6 +171,7 @@ impl Replica {
             is_left_out: self.availability.is_left_out(view),
             lacks_packer: self.mempool.lacks_packer(view),
             pending_bytes: self.mempool.pending_bytes(),
+            most_pending: self.mempool.most_pending(),
         }
     }
 
@@ -194,7 +199,7 @@ impl Replica {
 
     /// Whether payments may be refused for want of room even while [`Replica::refusal`] gives no reason.
     pub fn is_overloaded(&self) -> bool {
-        self.admission.is_overloaded()
+        self.admission.is_overloaded() || self.mempool.most_pending().is_some()
     }
 
     /// Whether clients may be shown anything. It is false until we are as far as we can ever have been before.

@@ -310,7 +310,7 @@ impl Replica {
         self.liveness.on_ledger(cx, &ledger);
         self.recovery.on_ledger(&ledger.header);
         self.availability.on_ledger(cx);
-        if self.mempool.on_ledger(cx, &ledger)? {
+        if self.mempool.on_ledger(cx, &ledger, self.consensus.pace())? {
             self.consensus.ask_for_relays(cx);
         }
         let opened = self.consensus.on_ledger(cx, &ledger);

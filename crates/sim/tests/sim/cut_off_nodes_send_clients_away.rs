@@ -111,6 +111,20 @@ fn a_firm_that_is_cut_off_or_unheard_says_so_before_the_next_ledger_and_serves_a
 }
 
 #[test]
+fn a_client_that_comes_back_to_a_node_that_is_cut_off_is_sent_away_again() {
+    play(plan(), |world| {
+        assert_serves(world, 3)?;
+        world.begin(Fault::partition(&[3], world.machine_count(), false));
+        let waiting = pay(world, 3);
+        world.run_for(6 * STEP_MS)?;
+        world.submit(3, waiting.clone());
+        world.run_for(STEP_MS)?;
+        assert_eq!(world.last_answer(3, &waiting), STALLED);
+        Ok(())
+    });
+}
+
+#[test]
 fn two_silent_firms_make_nobody_turn_clients_away() {
     play(plan(), |world| {
         world.begin(Fault::Pause(7));
