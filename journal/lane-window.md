@@ -38,7 +38,8 @@ two were mended, and was not tried after. One statement to 136 peers takes about
 
 ## Nodes that are cut off
 
-A stalled node that was sent a payment which it already held said `pending`, and the client waited its 5 s again. Now it says `stalled`.
+A stalled node that was sent a payment which it already held said `pending`, and the client waited its 5 s again. Now it says `stalled`. A node that loses its links to a blocking set polls at once.
+An overdue slot no longer begins one poll after another, which brought a trusted node 350 pings a second when its links were already full.
 
 We also timed the failure detector by the table of measured round trips, which removed five of its constants. With the busiest firm of `small.toml` cut off for 13 s, the run's p99 went from 2.47 to 2.39 s, and three
 scenarios about leaders failed, so it is not in. Finding the cut sooner has little left to give. The workloads' clients never avoid a node that says "try later", and wait 0.25, 0.5, 1 and 2 s between tries. With 23% of the

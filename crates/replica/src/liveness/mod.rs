@@ -5,7 +5,8 @@
 //! poll makes this node *stalled*. A ping goes both ways, so this also finds a node that hears but is not heard.
 //!
 //! Polling all the time would cost too many messages. So, as in SWIM, a node that owes answers *probes* one peer after
-//! another, and polls when one is silent. It also polls while a slot is overdue, and until a slice answers directly again.
+//! another, and polls when one is silent. It also probes while a slot is overdue, and polls until a slice answers directly
+//! again. An overdue slot alone is no reason to poll, since full links make slots overdue at every node at once.
 
 mod clock;
 mod limits;
@@ -160,8 +161,10 @@ impl Liveness {
         self.awaited_ms = awaited_ms;
         let overdue_ms = cx.now.steady_ms.saturating_sub(awaited_ms);
         let events = self.conclude_poll(cx, now_ms, overdue_ms, signs.heard_through_relays);
-        let is_suspicious = self.reach != Reach::Direct
-            || cx.is_due(awaited_ms + OVERDUE_MS)
+        // No probe goes to a peer that we have no link with.
+        let is_suspicious = blocks(cx, others(cx) - cx.peers.linked())
+            || matches!(self.reach, Reach::CutOff { .. } | Reach::Relayed)
+            || self.reach == Reach::Direct && cx.is_due(awaited_ms + self.patience_ms(cx.now))
             || self
                 .probe_deadline_ms()
                 .is_some_and(|at_ms| is_due(cx, now_ms, at_ms));
@@ -172,7 +175,8 @@ impl Liveness {
                 answered: Vec::new(),
             });
         }
-        let has_reason = signs.has_clients || self.poll.is_some();
+        let has_reason =
+            signs.has_clients || self.poll.is_some() || cx.is_due(awaited_ms + OVERDUE_MS);
         if begins_poll || has_reason && is_due(cx, now_ms, self.pinged_ms + PING_INTERVAL_MS) {
             self.ping(cx, now_ms);
         }
@@ -190,10 +194,8 @@ impl Liveness {
             return Vec::new();
         };
         let silent = others(cx) - ids(cx, &poll.answered);
-        // It takes a blocking set, so liars alone cannot make us turn clients away.
-        let blocks = |nodes: NodeSet| !nodes.is_empty() && cx.membership.is_blocking(&nodes);
-        let is_cut_off = blocks(silent);
-        let is_relayed = !blocks(silent - heard_through_relays)
+        let is_cut_off = blocks(cx, silent);
+        let is_relayed = !blocks(cx, silent - heard_through_relays)
             || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS;
         let reach = match self.reach {
             Reach::CutOff { .. } if is_cut_off && !is_relayed => self.reach,
@@ -206,10 +208,8 @@ impl Liveness {
         };
         // Clients need not wait for the end of a poll that has shown a cut to be over.
         let has_healed = matches!(self.reach, Reach::CutOff { .. }) && reach != self.reach;
-        // Nor may an answered poll run on, since it would not notice a new cut. While a slot is overdue the next poll
-        // follows at once, so there the timeout is what spaces them.
-        let is_cleared = reach == Reach::Direct && overdue_ms < OVERDUE_MS;
-        let ends_early = has_healed || is_cleared;
+        // Nor may an answered poll run on, since it would not notice a new cut.
+        let ends_early = has_healed || !is_cut_off;
         if !ends_early && !is_due(cx, now_ms, poll.began_ms + self.poll_timeout_ms(cx, silent)) {
             return Vec::new();
         }
@@ -303,6 +303,11 @@ impl Liveness {
 /// [`Context::is_due`] by the listening clock.
 fn is_due(cx: &mut Context, now_ms: u64, at_ms: u64) -> bool {
     cx.is_due(cx.now.steady_ms + at_ms.saturating_sub(now_ms))
+}
+
+/// It takes a blocking set, so liars alone cannot make us turn clients away.
+fn blocks(view: &View, nodes: NodeSet) -> bool {
+    !nodes.is_empty() && view.membership.is_blocking(&nodes)
 }
 
 fn ids<'a>(view: &View, keys: impl IntoIterator<Item = &'a PublicKey>) -> NodeSet {
