@@ -3,19 +3,24 @@
 //!
 //!     cargo run --release -p trellis-lab --example congestion -- networks/meridian.toml --starve 0.1
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::Parser;
 use trellis_sim::meter::{Readings, Traffic};
 use trellis_sim::network::Network;
-use trellis_sim::{Fault, Graph, Hardware, Load, Plan, SeededRng, World};
+use trellis_sim::{Fault, Graph, Hardware, Load, Outcome, Plan, SeededRng, World};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A node's line names this many kinds of message, the commonest first.
 const KINDS_SHOWN: usize = 7;
+/// Waits and messages are compared with the calm ones over stretches of this many seconds.
+const STRETCH_S: usize = 5;
+/// So long after a fault begins, the network should have settled into it.
+const ONSET_S: usize = 6;
 
 #[derive(Parser)]
 struct Args {
@@ -48,6 +53,9 @@ struct Args {
     /// A fault that raises the payments a second to this.
     #[arg(long)]
     rush: Option<u64>,
+    /// The rush builds up over this long.
+    #[arg(long, default_value_t = 0)]
+    ramp_s: u64,
     /// A fault that cuts these firms or regions off from the rest, and tells nobody.
     #[arg(long, value_delimiter = ',')]
     cut: Vec<String>,
@@ -84,6 +92,18 @@ impl Args {
             true => self.load_from_s + 15,
             false => self.fault_from_s + self.fault_for_s + 20,
         })
+    }
+
+    fn rate_in(&self, second: u64) -> u64 {
+        let into_s = second.checked_sub(self.fault_from_s);
+        match self.rush.zip(into_s.filter(|it| *it < self.fault_for_s)) {
+            _ if second < self.load_from_s => 0,
+            Some((rush, into_s)) if into_s < self.ramp_s => {
+                (self.rate * (self.ramp_s - into_s) + rush * into_s) / self.ramp_s
+            }
+            Some((rush, _)) => rush,
+            None => self.rate,
+        }
     }
 
     fn plan(&self, network: &Network) -> anyhow::Result<Plan> {
@@ -144,7 +164,8 @@ fn messages(traffic: &Traffic) -> u64 {
     traffic.labelled.iter().sum()
 }
 
-fn describe_waits(mut waits_ms: Vec<u64>) -> String {
+fn describe_waits(waits_ms: &[(u64, u64)]) -> String {
+    let mut waits_ms = Vec::from_iter(waits_ms.iter().map(|(_, ms)| *ms));
     waits_ms.sort_unstable();
     let at = |per_mille: usize| waits_ms.get(waits_ms.len() * per_mille / 1_000);
     let text = |ms: Option<&u64>| ms.map_or("-".into(), |ms| format!("{:.2}", *ms as f64 / 1e3));
@@ -152,28 +173,92 @@ fn describe_waits(mut waits_ms: Vec<u64>) -> String {
     format!("p50 {p50} s, p99 {p99} s, p99.9 {p999} s")
 }
 
+/// What happened in one second.
+struct Second {
+    /// How far the median machine's tip moved.
+    ledgers: u64,
+    outcome: Outcome,
+    readings: Readings,
+}
+
+fn outcome_of(seconds: &[Second]) -> Outcome {
+    seconds.iter().map(|it| &it.outcome).sum()
+}
+
+fn total(seconds: &[Second], node: usize, count: impl Fn(&Traffic) -> u64) -> u64 {
+    (seconds.iter().map(|it| count(&it.readings.traffic[node]))).sum()
+}
+
 /// Prints the median node and the busiest, by the messages that they were sent.
-fn print_nodes(readings: &Readings, seconds: u64) {
-    let mut ranked = Vec::from_iter(&readings.traffic);
-    ranked.sort_by_key(|traffic| messages(traffic));
-    for (name, rank) in [("median", ranked.len() / 2), ("busiest", ranked.len() - 1)] {
-        let traffic = ranked[rank];
-        let bytes: u64 = traffic.received.values().map(|flow| flow.bytes).sum();
-        let mut kinds = Vec::from_iter(traffic.labelled.iter().zip(&readings.labels));
-        kinds.retain(|(count, _)| **count >= seconds);
+fn print_nodes(seconds: &[Second], nodes: usize) {
+    let mut ranked = Vec::from_iter(0..nodes);
+    ranked.sort_by_cached_key(|node| total(seconds, *node, messages));
+    let labels = &seconds[seconds.len() - 1].readings.labels;
+    for (name, node) in [
+        ("median", ranked[nodes / 2]),
+        ("busiest", ranked[nodes - 1]),
+    ] {
+        let rate =
+            |count: &dyn Fn(&Traffic) -> u64| total(seconds, node, count) / seconds.len() as u64;
+        let of_kind = |place| rate(&|it| it.labelled.get(place).copied().unwrap_or(0));
+        let mut kinds = Vec::from_iter((0..).map(of_kind).zip(labels).filter(|it| it.0 > 0));
         kinds.sort_by(|a, b| b.cmp(a));
         let kinds = kinds.iter().take(KINDS_SHOWN);
-        let kinds = kinds.map(|(count, label)| format!("{label} {}", *count / seconds));
+        let kinds = kinds.map(|(count, label)| format!("{label} {count}"));
         println!(
             "      {name:>7}: {:.3} cores, {:.1} Mbit/s; a second {} packets, {} messages, {} dropped: {}",
-            traffic.cpu_us as f64 / 1e6 / seconds as f64,
-            bytes as f64 * 8e-6 / seconds as f64,
-            traffic.packets / seconds,
-            messages(traffic) / seconds,
-            traffic.dropped / seconds,
+            rate(&|it| it.cpu_us) as f64 / 1e6,
+            rate(&|it| it.received.values().map(|flow| flow.bytes).sum()) as f64 * 8e-6,
+            rate(&|it| it.packets),
+            rate(&messages),
+            rate(&|it| it.dropped),
             Vec::from_iter(kinds).join(", ")
         );
     }
+}
+
+/// Compares the fault, and what followed, with the calm stretch before it. `waits_ms` also says when each began.
+fn print_verdict(args: &Args, network: &Network, seconds: &[Second], waits_ms: &[(u64, u64)]) {
+    let from = args.fault_from_s as usize;
+    let (to, calm) = (
+        from + args.fault_for_s as usize,
+        from.saturating_sub(STRETCH_S),
+    );
+    let mut by_second = BTreeMap::<usize, Vec<u64>>::new();
+    for (since_ms, ms) in waits_ms {
+        (by_second.entry(*since_ms as usize / 1_000).or_default()).push(*ms);
+    }
+    let p99_ms = |from: usize| {
+        let stretch = by_second.range(from..from + STRETCH_S);
+        let mut waits_ms = Vec::from_iter(stretch.flat_map(|(_, waits_ms)| waits_ms));
+        waits_ms.sort_unstable();
+        waits_ms.get(waits_ms.len() * 99 / 100).map_or(0, |ms| **ms)
+    };
+    // The payments of the last seconds before the fault are caught by it.
+    let calm_ms = p99_ms(calm.saturating_sub(2));
+    let starts = (to..=seconds.len() - STRETCH_S).rev();
+    let back = (starts.take_while(|start| p99_ms(*start) <= calm_ms * 6 / 5)).last();
+    let gaps = seconds[from..].split(|it| it.ledgers > 0).map(<[_]>::len);
+    let growth = |node| {
+        let stretches = seconds[from..].windows(STRETCH_S);
+        let worst = stretches.map(|it| total(it, node, messages)).max();
+        worst.unwrap_or(0) as f64 / total(&seconds[calm..from], node, messages) as f64
+    };
+    let mut growths = Vec::from_iter((0..network.nodes.len()).map(growth));
+    growths.sort_by(f64::total_cmp);
+    let settled = &seconds[from + ONSET_S.max(args.ramp_s as usize).min(to - from - 1)..to];
+    let outcome = outcome_of(settled);
+    println!(
+        "the fault: {} confirmed a second, least fair share {:.2}; at most {} s without a ledger; \
+         messages grew {:.2} times, or {:.2} at the worst node; p99 {calm_ms} ms before, {} ms 10 s after, and back after {} s",
+        outcome.waits_ms.len() / settled.len(),
+        outcome.least_fair_share(|node| network.nodes[node].firm),
+        gaps.max().unwrap_or(0),
+        growths[growths.len() / 2],
+        growths[growths.len() - 1],
+        p99_ms(to + 10),
+        back.map_or("-".into(), |start| (start - to).to_string())
+    );
 }
 
 /// The last ledger that half of the machines have closed.
@@ -192,51 +277,53 @@ fn main() -> anyhow::Result<()> {
     load.patience_ms = args.retry_ms;
     world.start_meter();
 
-    let (mut faults, mut all_waits_ms, mut last_tip) = (Vec::new(), Vec::new(), 0);
+    let (mut faults, mut seconds, mut tip) = (Vec::new(), Vec::<Second>::new(), 0);
     for second in 0..args.until_s() {
-        if second == args.load_from_s {
-            load.rate = args.rate;
-        }
+        load.rate = args.rate_in(second);
         if second == args.fault_from_s {
-            load.rate = args.rush.unwrap_or(args.rate);
             for fault in args.faults(&network) {
                 println!("{second:>3} s: the fault begins");
                 faults.push(world.begin(fault));
             }
         }
         if second == args.fault_from_s + args.fault_for_s {
-            load.rate = args.rate;
             for fault in faults.drain(..) {
                 println!("{second:>3} s: the fault ends");
                 world.end(fault);
             }
         }
         load.run(&mut world, 1_000).map_err(|it| anyhow!("{it}"))?;
+        let before = std::mem::replace(&mut tip, median_tip(&world));
+        seconds.push(Second {
+            ledgers: tip - before,
+            outcome: load.take_outcome(),
+            readings: world.read_meter(),
+        });
         if (second + 1) % args.every_s == 0 {
-            let (outcome, tip) = (load.take_outcome(), median_tip(&world));
-            let waits_ms = Vec::from_iter(outcome.waits_ms.iter().map(|(_, ms)| *ms));
-            all_waits_ms.extend(&waits_ms);
+            let last = &seconds[seconds.len() - args.every_s as usize..];
+            let outcome = outcome_of(last);
             println!(
                 "{:>3} s: {} ledgers; {} confirmed, {}; {} waiting, {} retries, {} failed; least fair share {:.2}",
                 second + 1,
-                tip - std::mem::replace(&mut last_tip, tip),
-                waits_ms.len(),
-                describe_waits(waits_ms),
+                last.iter().map(|it| it.ledgers).sum::<u64>(),
+                outcome.waits_ms.len(),
+                describe_waits(&outcome.waits_ms),
                 load.waiting_since_ms().len(),
                 outcome.retries,
                 outcome.failed,
                 outcome.least_fair_share(|node| network.nodes[node].firm)
             );
-            print_nodes(&world.read_meter(), args.every_s);
+            print_nodes(last, network.nodes.len());
         }
     }
-    let waiting_ms = load
-        .waiting_since_ms()
-        .map(|since_ms| world.now_ms() - since_ms);
-    all_waits_ms.extend(waiting_ms);
+    let mut waits_ms = outcome_of(&seconds).waits_ms;
+    waits_ms.extend((load.waiting_since_ms()).map(|at_ms| (at_ms, world.now_ms() - at_ms)));
     println!(
         "in all, with those that still wait at their age: {}",
-        describe_waits(all_waits_ms)
+        describe_waits(&waits_ms)
     );
+    if args.until_s() >= args.fault_from_s + args.fault_for_s + STRETCH_S as u64 {
+        print_verdict(&args, &network, &seconds, &waits_ms);
+    }
     Ok(())
 }

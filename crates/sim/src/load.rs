@@ -59,6 +59,27 @@ pub struct Outcome {
     pub confirmed: BTreeMap<usize, u64>,
 }
 
+impl<'a> std::iter::Sum<&'a Outcome> for Outcome {
+    fn sum<I: Iterator<Item = &'a Outcome>>(parts: I) -> Outcome {
+        let mut all = Outcome::default();
+        for part in parts {
+            all.waits_ms.extend(&part.waits_ms);
+            all.bytes += part.bytes;
+            all.retries += part.retries;
+            all.failed += part.failed;
+            for (sums, counts) in [
+                (&mut all.tries, &part.tries),
+                (&mut all.confirmed, &part.confirmed),
+            ] {
+                for (machine, count) in counts {
+                    *sums.entry(*machine).or_default() += count;
+                }
+            }
+        }
+        all
+    }
+}
+
 impl Outcome {
     /// The least that any firm got confirmed, as a part of its max-min fair share of all that was.
     pub fn least_fair_share(&self, firm_of: impl Fn(usize) -> usize) -> f64 {
