@@ -33,6 +33,10 @@ impl ShortIds {
         self.ids.contains(&short_id(self.salt, batch))
     }
 
+    pub(crate) fn are_of(&self, value: &Value) -> bool {
+        self.salt == first_u64(&value.manifest)
+    }
+
     pub(crate) fn count(&self) -> usize {
         self.ids.len()
     }

@@ -260,6 +260,13 @@ impl Availability {
         }
     }
 
+    /// Those of the open slots, and of the last ledgers.
+    pub(super) fn proposals<'a>(&'a self, view: &View<'a>) -> impl Iterator<Item = &'a Proposal> {
+        let open = self.slots.values().flat_map(|open| open.bodies.values());
+        let closed = view.chain.last_ledgers().map(|ledger| &ledger.proposal);
+        open.map(|body| &body.proposal).chain(closed)
+    }
+
     pub(super) fn serve_proposal(&self, cx: &mut Context, to: PublicKey, value: &Hash) {
         let open = self
             .slots

@@ -185,12 +185,24 @@ impl Availability {
         }
     }
 
+    /// If the outline was false, or names a batch that is gone, then only the whole proposal will help.
     pub(super) fn serve_outlined(&self, cx: &mut Context, to: PublicKey, ids: &ShortIds) {
-        if ids.count() <= MAX_WANTED_BATCHES {
-            let closed = cx.chain.last_ledgers().flat_map(|ledger| &ledger.batches);
-            let known = self.pool.iter().chain(closed).map(Batch::hash);
-            let wanted = known.filter(|hash| ids.contains(hash)).take(ids.count());
-            self.serve_batches(cx, to, &wanted.collect::<Vec<_>>());
+        if ids.count() > MAX_WANTED_BATCHES {
+            return;
         }
+        let closed = cx.chain.last_ledgers().flat_map(|ledger| &ledger.batches);
+        let known = self.pool.iter().chain(closed).map(Batch::hash);
+        let wanted = Vec::from_iter(known.filter(|hash| ids.contains(hash)).take(ids.count()));
+        let view = **cx;
+        if let Some(proposal) = self.proposals(&view).find(|it| ids.are_of(&it.value))
+            && let listed = proposal
+                .manifest
+                .iter()
+                .filter(|it| wanted.contains(&it.hash))
+            && listed.count() < ids.count()
+        {
+            cx.send(to, Message::Proposal(proposal.clone()));
+        }
+        self.serve_batches(cx, to, &wanted);
     }
 }

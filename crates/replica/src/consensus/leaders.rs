@@ -24,7 +24,8 @@ pub(super) fn leaders(view: &View, slot: u64, passed_over: NodeSet) -> Vec<NodeI
         .roster()
         .parties()
         .among(&view.membership.federation.voters());
-    drawn.rotate_left(firms.len() / 2);
+    // Only the firms' first turns move, so that each still has one before any has a second.
+    drawn[..firms.len()].rotate_left(firms.len() / 2);
     drawn.insert(0, first);
     drawn
 }

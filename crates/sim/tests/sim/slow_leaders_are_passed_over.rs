@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use trellis_ledger::{Batch, Proposal, SlotId};
 use trellis_quorum::NodeId;
-use trellis_replica::{Envelope, Message};
+use trellis_replica::{Envelope, Message, Outline};
 use trellis_scp::{Ballot, Certificate, Kind, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
@@ -33,6 +33,8 @@ enum Trick {
     HoldBack(u64),
     /// It snubs one firm, so that the others need its vote to commit, and sends that this much later.
     Linger(u64),
+    /// It sends one firm an outline of its proposal that names a batch which does not exist.
+    Mislead,
     /// It sends its batches to one firm alone, whose proposals then list what nobody else has.
     Favour,
     /// It proposes this many slots ahead of time.
@@ -67,8 +69,8 @@ impl Liar {
             }
             let mut last_due = self.latest.0 + u64::from(now_ms >= self.latest.1 + INTERVAL_MS);
             let late_ms = match self.trick {
-                Trick::None | Trick::Snub | Trick::Favour | Trick::Hurry(_) => 0,
-                _ => TOLERATED_MS,
+                Trick::Postdate(_) | Trick::HoldBack(_) | Trick::Linger(_) => TOLERATED_MS,
+                _ => 0,
             };
             match self.trick {
                 Trick::Hurry(slots) => last_due += slots,
@@ -105,7 +107,7 @@ impl Liar {
         let mut close_time_ms = world.header(0).close_time_ms + world.now_ms();
         let mut to = &HONEST[..];
         match self.trick {
-            Trick::None | Trick::Favour | Trick::Hurry(_) => {}
+            Trick::None | Trick::Mislead | Trick::Favour | Trick::Hurry(_) => {}
             Trick::Postdate(ms) => close_time_ms += ALLOWED_LEAD_MS + ms,
             Trick::Snub | Trick::Linger(_) => to = &HONEST[..2],
             Trick::HoldBack(ms) => {
@@ -126,7 +128,14 @@ impl Liar {
         let manifest = world.manifest(0, &self.batches);
         let proposal = Proposal::sign(&key, slot, close_time_ms, manifest);
         let value = Value(proposal.value.hash().0);
-        world.forge(LIAR, to, Message::Proposal(proposal));
+        if self.trick == Trick::Mislead {
+            let mut outline = Outline::of(&proposal);
+            outline.batches.push(0);
+            world.forge(LIAR, &HONEST[2..], Message::Outline(outline));
+            world.forge(LIAR, &HONEST[..2], Message::Proposal(proposal));
+        } else {
+            world.forge(LIAR, to, Message::Proposal(proposal));
+        }
         declare(world, LIAR, to, sequence, prepare(1, value));
         world.run_for(1).unwrap();
         let commit = Statement::Commit(Ballot { round: 1, value });
@@ -216,6 +225,11 @@ fn a_leader_that_tells_one_firm_nothing_costs_it_little() {
 #[test]
 fn a_leader_that_makes_its_own_vote_needed_and_holds_it_back_is_passed_over() {
     costs_at_most_half_as_much_again(&[250, 290].map(Trick::Linger));
+}
+
+#[test]
+fn a_leader_that_sends_one_firm_a_false_outline_costs_it_little() {
+    costs_at_most_half_as_much_again(&[Trick::Mislead]);
 }
 
 #[test]
