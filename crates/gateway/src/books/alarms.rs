@@ -8,10 +8,10 @@
 //! than a gateway has seen them at, they are not in the file or the tables that they were in, or they are new although
 //! the gateway has had others.
 
-use serde::Serialize;
 use trellis_ledger::{Domain, Hash};
 
-use super::rows::Progress;
+pub use super::rows::raise;
+use super::rows::{AlarmRow, Progress};
 use super::{Books, lock_for_posting};
 use crate::database::{Cell, Result, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -23,11 +23,6 @@ pub const JUST_MOVED: &str = "just moved";
 const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
 const STANDING: &str =
     "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm FROM progress, owner";
-
-#[derive(Serialize, sqlx::FromRow)]
-struct AlarmRow {
-    what: String,
-}
 
 #[derive(sqlx::FromRow)]
 struct StandingRow {
@@ -169,19 +164,6 @@ impl Books {
         session.commit().await?;
         Ok(is_seen)
     }
-}
-
-pub async fn raise(session: &mut Session, alarms: Vec<String>) -> Result<()> {
-    for what in &alarms {
-        tracing::error!(
-            what,
-            "payments stop until an operator has run `trellis gateway resume`"
-        );
-    }
-    let rows = Vec::from_iter(alarms.into_iter().map(|what| AlarmRow { what }));
-    session
-        .upsert("alarms", &rows, "ON CONFLICT DO NOTHING")
-        .await
 }
 
 async fn read(session: &mut Session) -> Result<Alarms> {

@@ -243,7 +243,7 @@ async fn found(
     save_trust(&mut session, &opening.trust).await?;
     if mark.has_seen_books {
         let what = "The books are new, but this gateway has had others. Check `database`.";
-        alarms::raise(&mut session, vec![what.into()]).await?;
+        rows::raise(&mut session, vec![what.into()]).await?;
     }
     session.commit().await?;
     Ok(row)

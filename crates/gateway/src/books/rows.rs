@@ -4,7 +4,7 @@ use serde::Serialize;
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header};
 
-use crate::database::{Cell, Key, read_as};
+use crate::database::{self, Cell, Key, Session, read_as};
 use crate::error::ErrorCode;
 use crate::model::{self, Day, Details, EntryKind, PaymentKind, PaymentStatus};
 use crate::money::{Assets, RATE_DECIMALS};
@@ -310,4 +310,23 @@ impl RateRow {
             rate: rate.trim_end_matches('0').trim_end_matches('.').into(),
         }
     }
+}
+
+#[derive(Serialize, sqlx::FromRow)]
+pub struct AlarmRow {
+    pub what: String,
+}
+
+/// Stops payments until an operator has seen these alarms.
+pub async fn raise(session: &mut Session, alarms: Vec<String>) -> database::Result<()> {
+    for what in &alarms {
+        tracing::error!(
+            what,
+            "payments stop until an operator has run `trellis gateway resume`"
+        );
+    }
+    let rows = Vec::from_iter(alarms.into_iter().map(|what| AlarmRow { what }));
+    session
+        .upsert("alarms", &rows, "ON CONFLICT DO NOTHING")
+        .await
 }
