@@ -87,6 +87,13 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
 
+## With handing on
+
+| Test | How it was changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `left_out_lanes_say_so`, now `left_out_lanes_hand_on` | Where it demanded the refusal `left_out`, it demands a confirmation within a window, by way of another lane. | To serve is more than to refuse at once. Whether the node uses its own lane is asserted wherever the refusal was. The node now acts on a blocking set's word at its next ledger. | not yet |
+| `rest_holds_nobody_up` (two on a watcher) | The payment that the watcher's validator loses must be confirmed, where it was refused. | The rest is the same. | not yet |
+
 ## Not yet strict
 
 These keep an easier form, or other settings than the shipped ones, because the strict form fails or has not been written.

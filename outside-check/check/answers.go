@@ -101,7 +101,7 @@ func (j *judge) borneOut(h *heard, p *protocol.Payment) bool {
 	return reason.Lasting() && slices.Contains(j.chain.Faults(p, asOf, asOf, j.chain.Headers[asOf].CloseTime+1), reason)
 }
 
-var reasonsToTryLater = []string{"not_in_sync", "stalled", "overloaded", "left_out", "no_validator", "input_pending", "unknown_input",
+var reasonsToTryLater = []string{"not_in_sync", "stalled", "overloaded", "no_validator", "input_pending", "unknown_input",
 	"too_early", "not_yet"}
 
 // putOff judges an answer that sends the client on. A validator knows a confirmed payment at least until its expiry.

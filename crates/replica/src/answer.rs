@@ -28,10 +28,8 @@ pub enum TryLater {
     Overloaded,
     #[error("this node seems to be cut off from its quorum; try another")]
     Stalled,
-    #[error("this watcher reaches none of its firm's validators; try another node")]
+    #[error("this node has no lane, and reaches no validator that has; try another")]
     NoValidator,
-    #[error("leaders are leaving this node's payments out of ledgers for now; try another")]
-    LeftOut,
     #[error(
         "another payment that spends output {input} is pending here; try again after the next ledger"
     )]

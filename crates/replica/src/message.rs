@@ -116,7 +116,7 @@ pub enum Message {
         answered_ms: u64,
     },
     Batch(Batch),
-    /// Payments that a watcher admitted, for a validator of its firm to pack.
+    /// Payments that a node without a lane admitted, for a validator to pack.
     Handoff(Vec<Payment>),
     HistoryRequest(HistoryRequest),
     HistoryReply(Box<HistoryReply>),

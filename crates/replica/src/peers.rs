@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use trellis_ledger::PublicKey;
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Header, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use crate::{Now, Region};
@@ -33,8 +33,6 @@ struct Peer {
     closed: u64,
     /// When that last rose.
     moved_ms: u64,
-    /// Of the last ledger that it announced.
-    close_time_ms: u64,
     /// The newest version of the protocol that it says it can run, or 0 until it has said.
     newest_protocol: u16,
     heard_ms: u64,
@@ -60,7 +58,6 @@ impl Peers {
         let peer = self.by_key.entry(key).or_insert(Peer {
             id: roster.id(&key),
             closed: 0,
-            close_time_ms: 0,
             moved_ms: now.steady_ms,
             newest_protocol: 0,
             heard_ms: now.steady_ms,
@@ -104,13 +101,6 @@ impl Peers {
         {
             (peer.closed, peer.moved_ms) = (sequence, peer.heard_ms);
             self.highest = self.highest.max(sequence);
-        }
-    }
-
-    pub fn closed(&mut self, key: &PublicKey, header: &Header) {
-        self.reached(key, header.sequence);
-        if let Some(peer) = self.by_key.get_mut(key) {
-            peer.close_time_ms = peer.close_time_ms.max(header.close_time_ms);
         }
     }
 
@@ -213,10 +203,6 @@ impl Peers {
     /// Those who are short of `sequence`, and have closed a ledger since `since_ms`.
     pub fn coming_up_to(&self, sequence: u64, since_ms: u64) -> NodeSet {
         self.those(|peer| peer.closed < sequence && peer.moved_ms >= since_ms)
-    }
-
-    pub fn closed_since(&self, close_time_ms: u64) -> NodeSet {
-        self.those(|peer| peer.close_time_ms >= close_time_ms)
     }
 
     pub fn able_to_run(&self, protocol: u16) -> NodeSet {

@@ -72,10 +72,8 @@ pub enum Delay {
     NotInSync,
     Overloaded,
     Stalled,
-    /// A watcher reaches none of its firm's validators.
+    /// The node cannot put payments into ledgers itself, and reaches no validator that can.
     NoValidator,
-    /// Leaders are leaving this validator's batches out of ledgers.
-    LeftOut,
     /// Another payment that spends one of its inputs is pending.
     InputPending,
     /// An input does not exist yet, as far as this node knows.

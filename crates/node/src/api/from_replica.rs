@@ -13,7 +13,6 @@ pub(super) fn try_later(why: TryLater) -> PaymentStatus {
         TryLater::Overloaded => Delay::Overloaded,
         TryLater::Stalled => Delay::Stalled,
         TryLater::NoValidator => Delay::NoValidator,
-        TryLater::LeftOut => Delay::LeftOut,
         TryLater::InputPending { .. } => Delay::InputPending,
         TryLater::NotYet(Rejection::UnknownInput { .. }) => Delay::UnknownInput,
         TryLater::NotYet(Rejection::TooEarly) => Delay::TooEarly,

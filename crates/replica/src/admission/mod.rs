@@ -45,9 +45,7 @@ pub(crate) enum Submitter {
 pub(crate) struct Health {
     pub is_serving: bool,
     pub is_stalled: bool,
-    /// Leaders leave our lane out of their proposals.
-    pub is_left_out: bool,
-    /// We are a watcher with no validator to hand payments to.
+    /// We have no lane, and no validator to hand payments to.
     pub lacks_packer: bool,
     pub pending_bytes: u64,
     /// Set while our lane is congested.
@@ -74,7 +72,7 @@ impl Admission {
     pub fn refusal(&self, view: &View, health: &Health, submitter: Submitter) -> Option<TryLater> {
         let is_full = || self.room_for(view, health, submitter) == 0;
         health
-            .unfitness(view, submitter)
+            .unfitness(view)
             .or_else(|| is_full().then_some(TryLater::Overloaded))
     }
 
@@ -100,7 +98,7 @@ impl Admission {
         view: View,
         health: Health,
     ) -> impl FnMut(Try, u64) -> Option<TryLater> {
-        let unfit = health.unfitness(&view, Submitter::Client(Try::First));
+        let unfit = health.unfitness(&view);
         let [first, again] = [Try::First, Try::Again]
             .map(|which| self.room_for(&view, &health, Submitter::Client(which)));
         let mut let_through = 0;
@@ -174,15 +172,13 @@ impl Admission {
 
 impl Health {
     /// Why no payment would get from here into a ledger soon.
-    fn unfitness(&self, view: &View, submitter: Submitter) -> Option<TryLater> {
+    fn unfitness(&self, view: &View) -> Option<TryLater> {
         let ledger_time_ms = view.chain.clock().now_ms(view.now);
         let tip_is_old = ledger_time_ms.saturating_sub(view.state.tip().close_time_ms) > TOO_OLD_MS;
         if !self.is_serving || tip_is_old && view.is_behind_by(TOO_FAR_BEHIND_WINDOWS) {
             Some(TryLater::NotInSync)
         } else if self.is_stalled {
             Some(TryLater::Stalled)
-        } else if submitter != Submitter::Watcher && self.is_left_out {
-            Some(TryLater::LeftOut)
         } else if self.lacks_packer {
             Some(TryLater::NoValidator)
         } else {

@@ -1,4 +1,4 @@
-//! Telling a lane that it is being left out, so that its clients go elsewhere at once instead of timing out.
+//! Telling a lane that it is being left out, so that its author hands payments to others instead of losing them.
 //!
 //! A lane stays out for a while after its author has been mended, and from the inside nothing looks wrong.
 
@@ -37,8 +37,8 @@ impl Availability {
         }
     }
 
-    /// Returns whether our lane is left out. It takes a blocking set, so liars alone cannot make us turn clients away.
-    pub fn on_leaving_out(&mut self, view: &View, from: &PublicKey) -> bool {
+    /// It takes a blocking set, so liars alone cannot make us give up our lane.
+    pub fn on_leaving_out(&mut self, view: &View, from: &PublicKey) {
         let until = view.tip() + view.windows(EXCLUSION_NOTICE_WINDOWS);
         if view.peers.is_linked(from) {
             self.exclusion.notices.insert(*from, until);
@@ -51,17 +51,14 @@ impl Availability {
         let leaving_out: NodeSet = current
             .filter_map(|(peer, _)| view.roster().id(peer))
             .collect();
-        let is_left_out =
-            view.membership.is_validator() && view.membership.is_blocking(&leaving_out);
-        if is_left_out {
+        if view.membership.is_validator() && view.membership.is_blocking(&leaving_out) {
             if !self.is_left_out(view) {
                 tracing::warn!(
-                    "leaders are leaving our lane out, so new payments are refused until they stop"
+                    "leaders are leaving our lane out, so payments are handed to other validators until they stop"
                 );
             }
             self.exclusion.left_out_until = until;
         }
-        is_left_out
     }
 
     pub fn is_left_out(&self, view: &View) -> bool {

@@ -1,23 +1,23 @@
-//! A watcher has no lane that a leader would list. It hands its payments to a validator of its firm, the *packer*.
+//! A node without a lane that leaders would list hands its payments to a validator that has one, the *packer*. That is
+//! always so for a watcher, and for a validator while its lane is left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::{Hash, Ledger, Payment, PaymentView, PublicKey, check_payments};
-use trellis_quorum::NodeSet;
+use trellis_ledger::{Hash, Payment, PaymentView, PublicKey, check_payments};
 
 use super::Mempool;
-use super::limits::{BYTES_PER_PACKER, PACKER_BACKOFF_WINDOWS, PACKER_LAG_MS};
+use super::limits::{BYTES_PER_PACKER, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS};
 use super::pending::Location;
-use crate::context::{Context, View};
+use crate::context::{Cause, Context, Cost, View};
 use crate::{Answer, Message, TryLater};
 
 #[derive(Default)]
 pub(super) struct Packers {
     /// All that we have handed off.
     handed_bytes: usize,
-    /// Validators that lost what we handed them, each with the tip until which they get no more.
+    /// Validators that lost what we handed them, each with the tip until which they are a last resort.
     backoff: BTreeMap<PublicKey, u64>,
-    /// Lanes that leaders leave out.
+    /// Lanes that leaders leave out, which may include ours.
     pub passed_over: BTreeSet<PublicKey>,
 }
 
@@ -34,57 +34,35 @@ impl Packers {
 }
 
 impl Mempool {
-    /// The validators of our firm that a watcher could hand payments to.
-    pub(super) fn fit_packers(&self, view: &View) -> NodeSet {
-        let (roster, colleagues) = (view.roster(), view.membership.colleagues);
-        let unfit = self
-            .packers
-            .backoff
-            .keys()
-            .chain(&self.packers.passed_over)
-            .filter_map(|key| roster.id(key));
-        let mut packers = view.present() & colleagues;
-        if packers.is_empty() {
-            // What we last heard of a validator's tip may be a ledger old, so it gets one ledger's time more.
-            let lag_ms = PACKER_LAG_MS + view.charter().ledger_ms;
-            let since_ms = view.state.tip().close_time_ms.saturating_sub(lag_ms);
-            // After a slow slot, close times jump by seconds. So one that is near by sequence will do as well.
-            let near = view
-                .peers
-                .at_least(view.tip().saturating_sub(view.windows(2)))
-                & view.recently_heard();
-            packers = (view.peers.closed_since(since_ms) | near) & colleagues & roster.validators();
-        }
-        packers - unfit.collect()
+    pub(super) fn has_lane(&self, view: &View) -> bool {
+        view.membership.is_validator() && !self.packers.passed_over.contains(&view.key)
     }
 
-    /// The validator that gets our next handoff.
+    /// The validator that gets our next handoff. Those of our own firm take turns at it, and failing those, the nearest.
     pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
-        let able = self.fit_packers(view);
-        let turn = (self.packers.handed_bytes / BYTES_PER_PACKER).checked_rem(able.len())?;
-        able.iter()
-            .nth(turn)
-            .map(|validator| view.key_of(validator))
+        let (packers, others) = (&self.packers, view.present() - view.membership.only_me());
+        let rank = |key: PublicKey| {
+            let backoff = packers.backoff.get(&key).filter(|it| **it > view.tip());
+            let class = (backoff, !view.membership.is_colleague(&key));
+            (class, view.peers.one_way_ms(&key), key)
+        };
+        let keys = others.iter().map(|node| view.key_of(node));
+        let mut ranked = Vec::from_iter(
+            keys.filter(|it| !packers.passed_over.contains(it))
+                .map(rank),
+        );
+        ranked.sort_unstable();
+        let (best, _, _) = *ranked.first()?;
+        ranked.retain(|(class, _, _)| *class == best);
+        ranked.truncate(NEAREST_PACKERS);
+        ranked.sort_unstable_by_key(|(_, _, key)| *key);
+        Some(ranked[packers.handed_bytes / BYTES_PER_PACKER % ranked.len()].2)
     }
 
-    /// Whether we are a watcher with nobody to hand payments to.
+    /// Whether we have no lane, and nobody to hand payments to.
     pub fn lacks_packer(&self, view: &View) -> bool {
-        !view.membership.is_validator() && self.packer(view).is_none()
-    }
-
-    /// Whether we lack a packer that only more ledgers would bring back.
-    pub(super) fn has_given_up_on_packers(&self, view: &View) -> bool {
-        let mut unfit = self.packers.backoff.keys().chain(&self.packers.passed_over);
-        unfit.any(|lane| view.membership.is_colleague(lane)) && self.lacks_packer(view)
-    }
-
-    /// Rather than turn all clients away, we go back to a validator whose lane has reached `ledger`.
-    pub(super) fn reconsider_packers(&mut self, view: &View, ledger: &Ledger) {
-        if self.has_given_up_on_packers(view) {
-            for batch in &ledger.batches {
-                self.packers.backoff.remove(&batch.lane());
-            }
-        }
+        let mut others = (view.present() - view.membership.only_me()).iter();
+        !self.has_lane(view) && others.all(|it| self.packers.passed_over.contains(&view.key_of(it)))
     }
 
     /// Sends all queued payments to the packer.
@@ -118,18 +96,21 @@ impl Mempool {
         self.give_answers(cx, given_up);
     }
 
-    /// The well signed payments of a handoff, with their ids, if `from` may hand us any.
+    /// The well signed payments of a handoff, with their ids. Another firm's node pays for the checks out of its rate limit.
     pub fn check_handoff(
         &self,
-        view: &View,
+        cx: &mut Context,
         from: &PublicKey,
         payments: Vec<Payment>,
     ) -> Vec<(Hash, Payment)> {
-        if !view.membership.packs_for(from) {
+        let signatures = payments.iter().map(|it| it.view().signatures().len()).sum();
+        let is_paid_for = cx.membership.is_colleague(from)
+            || cx.charge(from, Cost::of_checking(signatures), Cause::ThirdParty);
+        if !cx.membership.is_validator() || !is_paid_for {
             return Vec::new();
         }
         let views: Vec<PaymentView> = payments.iter().map(Payment::view).collect();
-        let checked = check_payments(view.network, &views);
+        let checked = check_payments(cx.network, &views);
         let signed = checked
             .into_iter()
             .zip(payments)

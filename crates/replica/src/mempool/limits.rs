@@ -38,17 +38,15 @@ pub(super) const LOST_CROWDED_WINDOWS: u64 = 3 * LOST_WINDOWS;
 /// ...and at least this long has passed.
 pub(super) const LOST_MS: u64 = 1_500;
 
-// A watcher's handoffs.
+// Handoffs.
 
 /// How much a watcher hands to one validator before it turns to the next. A quiet watcher so keeps one lane cutting
 /// batches, not all of its firm's, and a busy one shares out the upload.
 pub(super) const BYTES_PER_PACKER: usize = 16 << 10;
-/// If none of its validators is level, a watcher makes do with one this far behind, which may be many short ledgers.
-pub(super) const PACKER_LAG_MS: u64 = 2_000;
-/// For how many windows a validator that lost a handoff gets no more.
+/// No more validators than this take turns at that.
+pub(super) const NEAREST_PACKERS: usize = 4;
+/// For how many windows a validator that lost a handoff is a last resort.
 pub(super) const PACKER_BACKOFF_WINDOWS: u64 = 6;
-/// To give up on its last packer is to turn all clients away, so a watcher hands it a payment this many times first.
-pub(super) const LAST_PACKER_TRIES: u8 = 3;
 
 // A payment is not packed again later than the pool drops the batch that it is in.
 const _: () = assert!(LOST_CROWDED_WINDOWS <= LOOSE_BATCH_WINDOWS);

@@ -1,7 +1,7 @@
 //! The payments that we have taken on, until a ledger settles them.
 //!
-//! A validator packs them into its *lane*, the series of signed batches that it cuts. A watcher hands them to a
-//! validator of its firm.
+//! A validator packs them into its *lane*, the series of signed batches that it cuts. A node that has no use of a
+//! lane hands them to one that does.
 
 mod handoff;
 mod limits;
@@ -107,13 +107,12 @@ impl Mempool {
         self.window.most_pending()
     }
 
-    /// Whether we have a use for more ledgers: to show that a payment was lost, or to let a watcher's last packer back in.
+    /// Whether we have a use for more ledgers, to show that a payment was lost.
     pub fn wants_ledgers(&self, cx: &mut Context) -> bool {
-        self.has_given_up_on_packers(cx)
-            || self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
+        self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
     }
 
-    /// Takes note of the lanes that leaders leave out, so that a watcher hands them nothing.
+    /// Takes note of the lanes that leaders leave out, so that no payment goes into one.
     pub fn avoid_lanes(&mut self, lanes: BTreeSet<PublicKey>) {
         self.packers.passed_over = lanes;
     }

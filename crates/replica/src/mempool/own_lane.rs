@@ -82,8 +82,8 @@ impl Lane {
 }
 
 impl Mempool {
-    /// Sends the queued payments on their way if it is time. A validator cuts them into batches, and a watcher hands
-    /// them off.
+    /// Sends the queued payments on their way if it is time. They are cut into batches if we have a lane, and otherwise
+    /// handed off.
     pub fn step(
         &mut self,
         cx: &mut Context,
@@ -91,7 +91,7 @@ impl Mempool {
         forecast: impl FnOnce(&View) -> Forecast,
     ) -> Vec<Cut> {
         if self.is_cut_due(cx, forecast) {
-            if cx.membership.is_validator() {
+            if self.has_lane(cx) {
                 return self.cut(cx);
             }
             self.hand_off(cx, is_stalled);
@@ -112,7 +112,7 @@ impl Mempool {
         let is_full = lane.bytes >= cx.config.tuning.cut_bytes;
         let gathered_ms = lane.oldest_ms + GATHER_MS;
         // Even a full queue gathers, or a very busy lane would cut more batches than its peers' rate limits take.
-        let at_ms = match cx.membership.is_validator() {
+        let at_ms = match self.has_lane(cx) {
             true if is_full => lane.cut_ms(cx, &forecast(cx)).min(gathered_ms),
             true => lane.cut_ms(cx, &forecast(cx)),
             false => gathered_ms,
@@ -147,7 +147,8 @@ impl Mempool {
 
     /// Packs the queued payments into batches, as far as the window has room.
     pub fn cut(&mut self, cx: &mut Context) -> Vec<Cut> {
-        let groups = self.take_queued(self.room(cx)).into_iter();
+        let room = if self.has_lane(cx) { self.room(cx) } else { 0 };
+        let groups = self.take_queued(room).into_iter();
         groups
             .map(|group| self.cut_batch(cx, Vec::new(), &group))
             .collect()

@@ -17,7 +17,7 @@ pub(super) enum Location {
     /// In our batch of this number.
     Batch(u64),
     HandedTo(PublicKey),
-    /// At a watcher that has nobody to hand it to for now.
+    /// At a node that has no lane, and nobody to hand it to for now.
     Aside,
 }
 
@@ -41,7 +41,6 @@ pub(super) struct Entry {
     /// When we took it on, and when it first left in a batch or a handoff.
     pub taken_ms: u64,
     pub first_left_ms: Option<u64>,
-    lost_handoffs: u8,
     /// We were cut off and sent its clients elsewhere, but told them that it is still pending here.
     is_kept: bool,
 }
@@ -121,7 +120,6 @@ impl Pending {
             moved_ms: 0,
             taken_ms: now_ms,
             first_left_ms: None,
-            lost_handoffs: 0,
             is_kept: false,
         };
         self.entries.insert(id, entry);
@@ -192,14 +190,6 @@ impl Pending {
                 entry.first_left_ms.get_or_insert(view.now.steady_ms);
             }
         }
-    }
-
-    /// Returns how many of its handoffs have come to nothing, with this one.
-    pub fn count_lost_handoff(&mut self, id: &Hash) -> u8 {
-        self.entries.get_mut(id).map_or(0, |entry| {
-            entry.lost_handoffs = entry.lost_handoffs.saturating_add(1);
-            entry.lost_handoffs
-        })
     }
 
     /// Drops the payment if it is pending, and remembers an answer that refuses it for good.

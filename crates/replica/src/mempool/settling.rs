@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Batch, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
-use super::limits::{LAST_PACKER_TRIES, LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
+use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
 use super::pending::{Location, Spender};
 use super::trace::trace_slowest;
 use super::window::Backlog;
@@ -37,10 +37,7 @@ impl Mempool {
         ledger: &Ledger,
         pace: Pace,
     ) -> Result<bool, Halt> {
-        self.reconsider_packers(cx, ledger);
-
         let is_crowded = is_crowded(cx, ledger);
-        let on_last_packer = !cx.membership.is_validator() && self.fit_packers(cx).len() == 1;
         self.pending.note_spends(ledger);
         let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded);
         self.window.on_ledger(cx.now, backlog, pace);
@@ -55,9 +52,7 @@ impl Mempool {
                 settlement.answers.push((id, answer));
                 continue;
             }
-            if let Location::HandedTo(packer) = location
-                && (self.pending.count_lost_handoff(&id) >= LAST_PACKER_TRIES || !on_last_packer)
-            {
+            if let Location::HandedTo(packer) = location {
                 failed_packers.insert(packer);
             }
             self.queue_again(cx, id, &payment);
@@ -75,7 +70,7 @@ impl Mempool {
         view: &View,
         is_crowded: bool,
     ) -> (Settlement, Vec<Doubtful>, Backlog) {
-        let is_stale = view.state.stale_numbers(&view.key);
+        let (is_stale, has_lane) = (view.state.stale_numbers(&view.key), self.has_lane(view));
         let patience = if is_crowded {
             LOST_CROWDED_WINDOWS
         } else {
@@ -89,7 +84,7 @@ impl Mempool {
                 waited >= view.windows(patience) && view.now.steady_ms >= entry.moved_ms + LOST_MS;
             let needs_packing = match entry.location {
                 Location::Queue => false,
-                Location::Batch(number) => is_stale(number) || is_lost,
+                Location::Batch(number) => is_stale(number) || is_lost || !has_lane,
                 Location::HandedTo(_) | Location::Aside => is_lost,
             };
             batch_lost |=
@@ -139,16 +134,12 @@ impl Mempool {
     }
 
     /// Tells those who wait to try elsewhere. Their payments may still get into a ledger, so the answer is not final.
-    pub fn turn_clients_away(&mut self, cx: &mut Context, why: TryLater) {
-        let answers = self.pending.answer_all(why);
-        if why == TryLater::Stalled {
-            // We keep them all the same, since a stall ends, and some clients did not wait.
-            self.pending.keep_all();
-            trace_slowest(cx, &self.pending, &answers);
-            cx.emit(Effect::Answers(answers));
-        } else {
-            self.give_answers(cx, answers);
-        }
+    /// We keep them all the same, since a stall ends, and some clients did not wait.
+    pub fn turn_clients_away(&mut self, cx: &mut Context) {
+        let answers = self.pending.answer_all(TryLater::Stalled);
+        self.pending.keep_all();
+        trace_slowest(cx, &self.pending, &answers);
+        cx.emit(Effect::Answers(answers));
     }
 }
 

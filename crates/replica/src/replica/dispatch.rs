@@ -7,7 +7,7 @@ use super::Replica;
 use crate::admission::Submitter;
 use crate::context::{Cause, Cost};
 use crate::seals::Received;
-use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, TryLater};
+use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Try};
 
 impl Replica {
     pub fn handle(&mut self, now: Now, input: Input) -> Result<(), Halt> {
@@ -93,7 +93,7 @@ impl Replica {
             Message::Closed { header, seal } => {
                 seals.compare_tips(cx, from, &header)?;
                 consensus.on_activity(cx, header.sequence);
-                self.shared.peers_mut().closed(&from, &header);
+                self.shared.peers_mut().reached(&from, header.sequence);
                 self.on_seals(&from, &header, seal.as_slice())?;
             }
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
@@ -102,14 +102,15 @@ impl Replica {
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
-            Message::LeavingOut => {
-                if availability.on_leaving_out(cx, &from) {
-                    mempool.turn_clients_away(cx, TryLater::LeftOut);
-                }
-            }
+            Message::LeavingOut => availability.on_leaving_out(cx, &from),
             Message::Handoff(payments) => {
+                // Another firm's node gets what any client would.
+                let submitter = match cx.membership.is_colleague(&from) {
+                    true => Submitter::Watcher,
+                    false => Submitter::Client(Try::Again),
+                };
                 for (id, payment) in mempool.check_handoff(cx, &from, payments) {
-                    self.admit(payment, id, false, Submitter::Watcher)?;
+                    self.admit(payment, id, false, submitter)?;
                 }
             }
             Message::Overload(report) => self.admission.on_report(cx, from, report),

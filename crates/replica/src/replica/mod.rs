@@ -168,7 +168,6 @@ impl Replica {
         Health {
             is_serving: self.recovery.is_serving(view),
             is_stalled: self.liveness.is_stalled(),
-            is_left_out: self.availability.is_left_out(view),
             lacks_packer: self.mempool.lacks_packer(view),
             pending_bytes: self.mempool.pending_bytes(),
             most_pending: self.mempool.most_pending(),

@@ -9,7 +9,7 @@ use crate::liveness::{Signs, Stall};
 use crate::mempool::Cut;
 use crate::recovery::{LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted};
 use crate::seals::Seals;
-use crate::{Effect, Halt, Now, TryLater};
+use crate::{Effect, Halt, Now};
 
 impl Replica {
     pub fn advance(&mut self, now: Now) -> Result<Vec<Effect>, Halt> {
@@ -274,7 +274,8 @@ impl Replica {
         let bad_lanes = Vec::from_iter(self.availability.passed_over().map(|(lane, _)| *lane));
         self.consensus
             .review_slot(cx, &ledger, has_left_out_much, &bad_lanes);
-        self.mempool.avoid_lanes(bad_lanes.into_iter().collect());
+        let ours = self.availability.is_left_out(cx).then_some(cx.key);
+        (self.mempool).avoid_lanes(bad_lanes.into_iter().chain(ours).collect());
         self.append(ledger, applied, Some(arrived_ms))?;
         let piggyback_ms = self.consensus.piggyback_ms(&self.shared.view());
         self.announce_tip(|seals, cx| seals.announce_agreed(cx, piggyback_ms))?;
@@ -373,7 +374,7 @@ impl Replica {
         for event in self.liveness.step(&mut self.shared.context(), signs) {
             let cx = &mut self.shared.context();
             match event {
-                Stall::Found => self.mempool.turn_clients_away(cx, TryLater::Stalled),
+                Stall::Found => self.mempool.turn_clients_away(cx),
                 Stall::SeekWayAround => {
                     self.consensus.ask_for_relays(cx);
                     let cut = self.mempool.carry(cx, Vec::new());

@@ -244,7 +244,9 @@ impl TestNode {
             .apply_agreed(proposal, batches, &checked)
             .unwrap();
         for peer in PEERS {
-            self.shared.peers_mut().closed(&key(peer), &ledger.header);
+            self.shared
+                .peers_mut()
+                .reached(&key(peer), ledger.header.sequence);
         }
         self.shared.append(ledger, applied, None).unwrap()
     }

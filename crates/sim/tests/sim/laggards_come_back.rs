@@ -160,7 +160,7 @@ fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
 }
 
 #[test]
-fn a_watcher_hands_a_lost_payment_to_its_only_validator_again() {
+fn a_watcher_hands_a_lost_payment_off_again() {
     let plan = Plan {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::flat(3, 4).with_watcher(0))

@@ -1,7 +1,7 @@
 //! A network with nothing to do closes a ledger only every few seconds. That must not keep a client from paying.
 
 use trellis_ledger::Payment;
-use trellis_replica::{Answer, TryLater};
+use trellis_replica::Answer;
 use trellis_sim::{Broken, Graph, Plan, World};
 
 use crate::stage::{Scene, TWO_SEEDS, apart, far_apart, play};
@@ -27,14 +27,14 @@ fn answer_to(world: &mut World, machine: usize, payment: &Payment) -> Result<Ans
     Ok(answer(world).unwrap())
 }
 
-/// Leaves the watcher refusing payments, since its validator lost those that it was handed. The validator is back by then.
+/// The watcher's validator loses a payment that it was handed, and another firm carries that. The validator is back by the end.
 fn make_the_watcher_give_up(world: &mut World) -> Result<(), Broken> {
     let cut = world.begin(apart(VALIDATOR, 1..5, false));
     let lost = world.sound_payment();
-    assert_eq!(
+    assert!(matches!(
         answer_to(world, WATCHER, &lost)?,
-        Answer::TryLater(TryLater::NoValidator)
-    );
+        Answer::Confirmed { .. }
+    ));
     world.end(cut);
     let height = world.height();
     world.wait_for("the validator's return", |world| {
@@ -43,7 +43,7 @@ fn make_the_watcher_give_up(world: &mut World) -> Result<(), Broken> {
 }
 
 #[test]
-fn a_watcher_that_gave_up_on_its_validator_soon_tries_again_though_nobody_else_pays() {
+fn a_watcher_that_gave_up_on_its_validator_still_serves_though_nobody_else_pays() {
     for seed in TWO_SEEDS {
         play(idle_network(seed), |world| {
             make_the_watcher_give_up(world)?;
@@ -59,7 +59,7 @@ fn a_watcher_that_gave_up_on_its_validator_soon_tries_again_though_nobody_else_p
 }
 
 #[test]
-fn a_watcher_goes_back_to_its_only_validator_once_a_ledger_has_taken_its_lane() {
+fn a_watcher_that_gave_up_on_its_validator_still_serves_when_that_is_back() {
     for seed in TWO_SEEDS {
         play(idle_network(seed), |world| {
             make_the_watcher_give_up(world)?;

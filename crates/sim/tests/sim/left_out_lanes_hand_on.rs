@@ -1,14 +1,14 @@
-//! A lane stays out of ledgers for a while after its author is mended. Its clients must not be left waiting meanwhile.
+//! A lane stays out of ledgers for a while after its author is mended. Its clients must be served meanwhile.
 //!
 //! Each of six firms needs five, so any two block. The first has three validators and a watcher.
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Batch, Payment};
-use trellis_replica::{Answer, Message, TryLater};
+use trellis_replica::{Answer, Message};
 use trellis_sim::network::test_key;
-use trellis_sim::{Broken, Graph, Plan, World};
+use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, WINDOW, never_resting, play};
+use crate::stage::{Scene, WINDOW, crash, never_resting, play};
 
 /// The validator that the watcher hands its first payments to.
 const MENDED: usize = 0;
@@ -16,7 +16,6 @@ const WATCHER: usize = 3;
 /// All the validators of the last firm.
 const ONE_FIRM: [usize; 3] = [8, 9, 10];
 const ANOTHER_FIRM: usize = 4;
-const LEFT_OUT: Option<Answer> = Some(Answer::TryLater(TryLater::LeftOut));
 
 fn plan() -> Plan {
     let trusts = NamedQuorumSet::of_firms(5, (0..6).map(|firm| format!("f{firm}")));
@@ -62,8 +61,16 @@ fn pay(world: &mut World, machine: usize) -> Result<Payment, Broken> {
     Ok(payment)
 }
 
-fn first_answer(world: &mut World, machine: usize) -> Result<Option<Answer>, Broken> {
-    pay(world, machine).map(|payment| world.last_answer(machine, &payment))
+fn batches_cut(world: &World) -> u64 {
+    world.replica(MENDED).unwrap().counters().batches_cut
+}
+
+/// Returns whether a payment, which must be confirmed promptly, went through the mended node's own lane.
+#[track_caller]
+fn uses_its_lane(world: &mut World) -> Result<bool, Broken> {
+    let before = batches_cut(world);
+    assert_confirms_promptly(world, MENDED)?;
+    Ok(batches_cut(world) > before)
 }
 
 #[track_caller]
@@ -87,24 +94,24 @@ fn is_passed_over(world: &World) -> bool {
 }
 
 #[test]
-fn a_lane_that_is_left_out_turns_clients_away_at_once_until_it_is_taken_back() {
+fn a_lane_that_is_left_out_hands_its_payments_on_until_it_is_taken_back() {
     play(plan(), |world| {
         spoil_lane(world)?;
         let spoiled_at = world.height();
         while is_passed_over(world) {
-            assert_eq!(first_answer(world, MENDED)?, LEFT_OUT);
+            assert!(!uses_its_lane(world)?);
             assert!(
                 world.height() < spoiled_at + 20 * WINDOW,
                 "the lane is never taken back"
             );
-            world.close_ledgers(1)?;
         }
         assert!(
             world.height() > spoiled_at + 12 * WINDOW,
             "the lane was hardly left out"
         );
         world.close_ledgers(3 * WINDOW)?;
-        assert_confirms_promptly(world, MENDED)
+        assert!(uses_its_lane(world)?);
+        Ok(())
     });
 }
 
@@ -123,13 +130,13 @@ fn a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_b
     play(plan(), |world| {
         spoil_lane(world)?;
         world.wait_for("the lane's return", |world| !is_passed_over(world))?;
-        assert_eq!(first_answer(world, MENDED)?, LEFT_OUT);
+        assert!(!uses_its_lane(world)?);
         assert_confirms_promptly(world, WATCHER)
     });
 }
 
 #[test]
-fn one_firm_cannot_talk_a_node_into_turning_clients_away_however_often_it_says_so() {
+fn one_firm_cannot_talk_a_node_into_giving_up_its_lane_however_often_it_says_so() {
     play(plan(), |world| {
         for _ in 0..5 {
             // A watcher's word counts for nothing, even beside theirs.
@@ -137,29 +144,37 @@ fn one_firm_cannot_talk_a_node_into_turning_clients_away_however_often_it_says_s
                 world.forge(liar, &[MENDED], Message::LeavingOut);
             }
             world.run_for(50)?;
-            assert_confirms_promptly(world, MENDED)?;
+            world.close_ledgers(1)?;
+            assert!(uses_its_lane(world)?);
         }
         Ok(())
     });
 }
 
 #[test]
-fn a_blocking_sets_word_releases_the_clients_that_wait_and_lapses_unless_it_is_repeated() {
+fn a_blocking_sets_word_moves_the_payments_that_wait_and_lapses_unless_it_is_repeated() {
     play(plan(), |world| {
         // Turns come slowly until the pace has been measured.
         world.close_ledgers(WINDOW)?;
-        let waiting = pay(world, MENDED)?;
+        let loss = world.begin(Fault::Deaf {
+            machines: Vec::from_iter(1..world.machine_count()),
+            to: Topic::Batches,
+        });
+        let (before, waiting) = (batches_cut(world), pay(world, MENDED)?);
+        world.wait_for("its batch", |world| batches_cut(world) > before)?;
+        world.run_for(50)?;
+        world.end(loss);
         assert_eq!(world.last_answer(MENDED, &waiting), Some(Answer::Pending));
         for peer in ONE_FIRM.into_iter().chain([ANOTHER_FIRM]) {
             world.forge(peer, &[MENDED], Message::LeavingOut);
         }
         world.run_for(50)?;
-        assert_eq!(
-            (
-                world.last_answer(MENDED, &waiting),
-                first_answer(world, MENDED)?
-            ),
-            (LEFT_OUT, LEFT_OUT)
+        world.close_ledgers(1)?;
+        assert!(!uses_its_lane(world)?);
+        let answer = world.last_answer(MENDED, &waiting);
+        assert!(
+            matches!(answer, Some(Answer::Confirmed { .. })),
+            "{answer:?}"
         );
         world.close_ledgers(3 * WINDOW)?;
         // What the other firm said before must not add up with this.
@@ -167,6 +182,37 @@ fn a_blocking_sets_word_releases_the_clients_that_wait_and_lapses_unless_it_is_r
             .into_iter()
             .for_each(|liar| world.forge(liar, &[MENDED], Message::LeavingOut));
         world.run_for(50)?;
-        assert_confirms_promptly(world, MENDED)
+        world.close_ledgers(1)?;
+        assert!(uses_its_lane(world)?);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_watcher_whose_firm_has_no_validator_left_hands_its_payments_to_another_firm() {
+    play(plan(), |world| {
+        world.close_ledgers(WINDOW)?;
+        world.begin(crash(0..WATCHER, Aftermath::Synced));
+        world.close_ledgers(WINDOW)?;
+        assert_confirms_promptly(world, WATCHER)
+    });
+}
+
+#[test]
+fn another_firms_handoffs_are_held_to_its_rate_limit() {
+    let plan = Plan {
+        spare_outputs: 10_000,
+        ..plan()
+    };
+    play(plan, |world| {
+        world.close_ledgers(WINDOW)?;
+        for _ in 0..20 {
+            let payments = Vec::from_iter((0..300).map(|_| world.sound_payment()));
+            world.forge(ANOTHER_FIRM, &[MENDED], Message::Handoff(payments));
+        }
+        world.close_ledgers(3 * WINDOW)?;
+        let taken = world.replica(MENDED).unwrap().counters().payments_confirmed;
+        assert!((300..=3_300).contains(&taken), "{taken} of 6,000");
+        Ok(())
     });
 }

@@ -1,0 +1,23 @@
+# A node without a lane hands payments on
+
+## The problem
+
+In `peak-liars.toml`, four firms send bad signatures for one phase and are honest in the next. Their lanes stay left out for a while, as they must, or a liar could
+spoil every other batch. Meanwhile their nodes said `left_out` to every client. When the four included the two busiest firms, half of all first tries were refused, and a client
+that drew such a node several times running backed off each time. On eight machines at 6,000 payments a second (`b2a20b4`, phases of 18 s), that phase had a **p99 of 14.2 s**, and the slowest
+payment took 54 s and 15 tries. Some of that was a shortage of processors under the flood of the same phase, but 53,000 payments of 108,000 were refused first.
+
+## Options
+
+| | |
+| --- | --- |
+| Shorter penalties | On paper only. A liar then spoils a larger share of the time, and the refusals remain while a penalty runs |
+| Close the connections, so that clients shun the node | On paper only. It suits one kind of client, and tells the others less |
+| **Hand the payments to another validator** | Built. Unlike a node that is cut off, this one has working links |
+
+A watcher already did the third, but only within its firm. It had three rules for the case that its firm's validators failed it: make do with one that lags, try the last one three times, and
+go back to one whose lane reached a ledger. Now any node without a lane ranks all validators: those that have not lately lost a handoff, then its own firm's, then the nearest. The three rules and the
+answer `left_out` are gone.
+
+Another firm's handoff is treated as a client's request is. It counts against the packer's quota in an overload, and its signature checks come out of the sender's rate limit, which allows about
+1,000 a second to each packer. So a liar gains nothing that its own lane did not give it.
