@@ -94,6 +94,14 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `left_out_lanes_say_so`, now `left_out_lanes_hand_on` | Where it demanded the refusal `left_out`, it demands a confirmation within a window, by way of another lane. | To serve is more than to refuse at once. Whether the node uses its own lane is asserted wherever the refusal was. The node now acts on a blocking set's word at its next ledger. | not yet |
 | `rest_holds_nobody_up` (two on a watcher) | The payment that the watcher's validator loses must be confirmed, where it was refused. | The rest is the same. | not yet |
 
+## In the outside check
+
+| Test | How it was changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | not yet |
+| `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | not yet |
+| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last. | The flags are the same, and every doctoring is still noticed. | not yet |
+
 ## Not yet strict
 
 These keep an easier form, or other settings than the shipped ones, because the strict form fails or has not been written.

@@ -61,8 +61,8 @@ func (j *judge) cuts() {
 	}
 }
 
-// waitingDuring leaves out requests that may be asking again, since those are told "pending" and wait as long as they like.
-// A request by id counts if the node had answered a later one well before it sent anyone away.
+// waitingDuring leaves out requests by id that may be asking again, since those are told "pending" and wait as long as they like.
+// Such a request counts if the node had answered a later one well before it sent anyone away.
 func waitingDuring(f record.Fault, answers []*heard) (waiting []*heard) {
 	foundOut := f.Until
 	for _, h := range answers {
@@ -76,11 +76,8 @@ func waitingDuring(f record.Fault, answers []*heard) (waiting []*heard) {
 			unawareUntil = h.Began - 100*millisecond
 		}
 	}
-	sent := map[protocol.Hash]bool{}
 	for _, h := range answers {
-		first := h.Sent != nil && !sent[h.id]
-		sent[h.id] = sent[h.id] || h.wellSigned
-		if h.waits() && h.Began < f.Until && h.Ended > f.From && (first || h.Began < unawareUntil) {
+		if h.waits() && h.Began < f.Until && h.Ended > f.From && (h.Sent != nil || h.Began < unawareUntil) {
 			waiting = append(waiting, h)
 		}
 	}
@@ -131,7 +128,8 @@ func (j *judge) sentAway(f record.Fault, node string, watcher bool, waiting []*h
 	j.require(CutOff, told || !f.Attended, "%s told no waiting client `stalled` during the %s at %d µs", node, f.Kind, f.From)
 }
 
-// kept follows the payments that a node had called pending before it sent their clients away.
+// kept follows the payments that a node had called pending before it sent their clients away. By id they are still pending,
+// and whoever sends one again is sent away again.
 func (j *judge) kept(f record.Fault, waiting, answers []*heard, taken pendings) {
 	sentAway := map[protocol.Hash]record.Micros{}
 	for _, h := range waiting {
@@ -142,7 +140,8 @@ func (j *judge) kept(f record.Fault, waiting, answers []*heard, taken pendings) 
 	for _, h := range answers {
 		// A node that has fallen behind names no ledger, and shows nothing.
 		if at, ok := sentAway[h.id]; ok && at < h.Began && h.Ended < f.Until && h.reply.AsOf != nil && (h.Sent == nil || h.wellSigned) {
-			j.require(Kept, h.reply.Status == "pending" || h.reply.Final(), "it had taken the payment on before the %s: %v", f.Kind, h)
+			asPromised := h.Sent == nil && h.reply.Status == "pending" || h.Sent != nil && h.stalled()
+			j.require(Kept, asPromised || h.reply.Final(), "it had taken the payment on before the %s: %v", f.Kind, h)
 		}
 	}
 	if back := j.firstConfirmedAfter(f.Until, answers); back != nil && f.Attended {

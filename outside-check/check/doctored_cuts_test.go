@@ -109,8 +109,11 @@ var doctoringsOfCuts = []doctoring{
 		f := s.attended(record.Cut)
 		set(s.last("/v1/payments/"+s.sentAway(f), `"pending"`, askedAgain(f)), "status", "unknown")
 	}},
-	{Kept, "a payment is turned away when it is sent again", func(s specimen) {
+	{Kept, "a request by id is turned away when it asks again", func(s specimen) {
 		s.rewrite(askedAgain(s.attended(record.OneWayCut)), `"status":"pending"`, `"status":"try_later",`+stalled)
+	}},
+	{Kept, "a client who sends a payment again is told to wait", func(s specimen) {
+		s.rewrite(askedAgain(s.attended(record.OneWayCut)), `"status":"try_later",`+stalled, `"status":"pending"`)
 	}},
 	{Kept, "a payment that was kept reaches no ledger", func(s specimen) {
 		e := s.last("/v1/payments", s.sentAway(s.attended(record.Cut)), func(e *exchange) bool { return e.Sent != nil })

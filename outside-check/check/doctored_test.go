@@ -59,7 +59,12 @@ func firstPage(e *exchange) bool {
 	return !strings.Contains(e.Path, "from=") && !strings.Contains(e.Path, "cursor=")
 }
 
-func (s specimen) lastSubmission() *record.Submission { return &s.Submissions[len(s.Submissions)-1] }
+// longSubmission has several payments.
+func (s specimen) longSubmission() *record.Submission {
+	return &s.Submissions[slices.IndexFunc(s.Submissions, func(it record.Submission) bool {
+		return it.Payments > 1 && !(&judge{record: s.Record}).lied(it.Node, it.Ended, it.Ended)
+	})]
+}
 
 func (s specimen) retirement() *record.Fault {
 	return &s.Faults[slices.IndexFunc(s.Faults, func(f record.Fault) bool { return f.Kind == record.RetiredKey })]
@@ -220,8 +225,8 @@ var doctorings = []doctoring{
 	}},
 	{TryLater, "a reason of its own", change(submission, `"status":"try_later"`, "reason", "tired")},
 	{TryLater, "a node that is not in sync names a ledger", change(submission, `"reason":"not_in_sync"`, "as_of", 0)},
-	{Submissions, "a payment gets no line", func(s specimen) { s.lastSubmission().Lines = s.lastSubmission().Lines[1:] }},
-	{Submissions, "a payment gets another's line", func(s specimen) { s.lastSubmission().Lines[0] = s.lastSubmission().Lines[1] }},
+	{Submissions, "a payment gets no line", func(s specimen) { s.longSubmission().Lines = s.longSubmission().Lines[1:] }},
+	{Submissions, "a payment gets another's line", func(s specimen) { s.longSubmission().Lines[0] = s.longSubmission().Lines[1] }},
 	{Paging, "next skips an output", change("/outputs?", `"next":1`, "next", 1<<40)},
 	{Paging, "a later page of outputs is empty", change("/outputs?limit=3&from", "number", "outputs", []any{})},
 	{Paging, "a later page of history is empty", change("&cursor=", "movements", "entries", []any{})},
