@@ -93,6 +93,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | --- | --- | --- | --- |
 | `left_out_lanes_say_so`, now `left_out_lanes_hand_on` | Where it demanded the refusal `left_out`, it demands a confirmation within a window, by way of another lane. | To serve is more than to refuse at once. Whether the node uses its own lane is asserted wherever the refusal was. The node now acts on a blocking set's word at its next ledger. | not yet |
 | `rest_holds_nobody_up` (two on a watcher) | The payment that the watcher's validator loses must be confirmed, where it was refused. | The rest is the same. | not yet |
+| `a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_…` | The watcher first gets up to 10 ms to apply the ledger that confirmed the payment before. | Its own payment may spend an output of that ledger, and a node that lags by a moment rightly says "try later". That happened once the timing of slots changed. No assertion is looser, and the 10 ms are a new one. | not yet |
 
 ## In the outside check
 

@@ -31,7 +31,7 @@ runs ended with most firms ever further behind a firm that had made itself its o
 
 Now ledgers are a second apart while validators lag, are moving, and could not be satisfied by those who are level. The first
 version took every validator that was not seen to lag for level, and so missed those that wait for a node out of sight: 2 of the
-same 12,000 runs. They, with one firm that they wait for, must be of more firms than the safety margin, or one liar could slow a
+same 12,000 runs. They, with one firm that they wait for and that is still heard from, must be of more firms than the safety margin, or one liar could slow a
 fast network by lagging on purpose. A charter with ledgers a second or more apart never feels this.
 
 **What is left.** Validators of no more firms than the margin, who need each other and are further apart than a ledger takes, still

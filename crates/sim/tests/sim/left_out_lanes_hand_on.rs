@@ -131,6 +131,9 @@ fn a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_b
         spoil_lane(world)?;
         world.wait_for("the lane's return", |world| !is_passed_over(world))?;
         assert!(!uses_its_lane(world)?);
+        // The next payment may spend what that one made, and the watcher may be a moment behind.
+        let height = Some(world.height());
+        assert!(world.run_until(10, |world| world.tip_of(WATCHER) >= height)?);
         assert_confirms_promptly(world, WATCHER)
     });
 }
