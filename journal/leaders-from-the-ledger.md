@@ -78,3 +78,24 @@ The worst p99 over the seven top firms of `small.toml` (`--firms 7 --seconds 20`
 | freezes | 1.26 | 1.36 | |
 
 A lying leader's first wasted turns still cost those who wait behind them about twice the calm p99. The figures above begin twelve seconds after the first lie, and so leave most of those out.
+
+## The first wasted turns
+
+Advice takes about twenty ledgers to act, and it was given against one validator at a time. So a firm that began to lie wasted a turn for each of its validators, and often several. On real processes one
+lying leader of `small.toml` failed in seven of twenty slots, and in one of them it led both the first round and the second.
+
+We tried four changes in the simulator. Each figure is the mean, over seeds, of the other firms' p99 in the ten seconds after the fault begins: 14 seeds on `small.toml` with one top firm at fault, and 8 on
+the 42 validators of `make_network.py` with four.
+
+| p99 in ms | one freezes | one equivocates | one withholds | four freeze | four equivocate | four withhold |
+| --- | --- | --- | --- | --- | --- | --- |
+| As it was | 868 | 1,381 | 1,185 | 1,782 | 1,897 | 2,350 |
+| A round that nobody disputes gets four steps, not two | 903 | 1,390 | 1,175 | 1,627 | 1,983 | 2,401 |
+| That, and a validator that has just wasted a round is skipped | 903 | 1,229 | 1,085 | 1,627 | 1,936 | 2,197 |
+| Only this: advice names the whole firm | | 1,371 | 1,172 | | 1,930 | 2,260 |
+| **Advice names the whole firm, and its rounds are skipped meanwhile** | 868 | **1,125** | **1,038** | 1,782 | **1,825** | **1,777** |
+
+The last three rows also keep one firm from leading both of the first two rounds. We had expected most from the patient timer, since real runs showed honest rounds timing out just after a firm froze. It gained in one
+column of six, so it was left out. Skipping is the rule that already covers a leader that is down, and it lasts three windows. A node that is mistaken withholds its vote from one round, and at most half of the firms can be skipped.
+
+What remains is the first failure of each faulty firm, which nothing foretells. It costs one timeout and a change of round, about 0.6 s, and faulty firms can lead several rounds in a row.

@@ -18,7 +18,7 @@ pub struct Timing {
     /// When the slot should get its nomination. Until there is such a time no round is timed, and the first is not led.
     pub start_ms: Option<u64>,
     pub step_ms: u64,
-    /// The validators that seem to be down. If one leads one of the first rounds, that is given up at once.
+    /// The validators that seem to be down, or have just failed as leaders. If one leads one of the first rounds, that is given up at once.
     pub absent: NodeSet,
 }
 

@@ -41,6 +41,8 @@ pub(super) const SLOWED_LEDGER_MS: u64 = 1_000;
 
 /// The advice of this many ledgers counts for each firm that may be lying, and for one more.
 pub(super) const ADVISING_LEDGERS_PER_FIRM: u64 = 4;
+/// By then enough leaders have given new advice, and the slots that were already open are over.
+pub(super) const ADVICE_DELAY_WINDOWS: u64 = 3;
 /// For how many ledgers we advise against a leader that has failed.
 pub(super) const LEADER_PENALTY: Backoff = Backoff {
     first: 1_024,

@@ -1,19 +1,20 @@
-//! Our own opinion of who should not lead, which we state whenever we propose. It has no other effect, so it does no harm
-//! if ours is mistaken. See [`super::advice`] for how opinions add up.
+//! Our own opinion of who should not lead, which we state whenever we propose. See [`super::advice`] for how opinions add
+//! up. That takes a few windows, and until then we ask to skip the rounds of a firm that has just wasted one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::PublicKey;
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::limits::LEADER_PENALTY;
+use super::limits::{ADVICE_DELAY_WINDOWS, LEADER_PENALTY};
 use crate::backoff::Penalties;
 use crate::context::View;
 
 #[derive(Default)]
 pub(super) struct Reputation {
     penalties: Penalties,
-    offences: BTreeMap<PublicKey, Offence>,
+    /// The last of each, with our tip at the time.
+    offences: BTreeMap<PublicKey, (Offence, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -36,20 +37,34 @@ impl Offence {
 impl Reputation {
     pub fn penalized(&self, tip: u64) -> impl Iterator<Item = (&PublicKey, &'static str)> {
         let running = self.penalties.ends_after(tip);
-        running.filter_map(|(key, _)| Some((key, self.offences.get(key)?.description())))
+        running.filter_map(|(key, _)| Some((key, self.offences.get(key)?.0.description())))
     }
 
+    /// Those of `leaders` that we advise against for a wasted round, too lately for that advice to have taken effect.
+    pub fn lately_failed(&self, view: &View, leaders: NodeSet) -> NodeSet {
+        let has_failed = |node: &NodeId| {
+            matches!(self.offences.get(&view.key_of(*node)), Some((Offence::MissedTurn, at))
+                if view.tip() < at + view.windows(ADVICE_DELAY_WINDOWS))
+        };
+        match NodeSet::from_iter(leaders.iter().filter(has_failed)) {
+            failed if failed.is_empty() => failed,
+            failed => failed & self.avoided(view, NodeSet::EMPTY),
+        }
+    }
+
+    /// A firm's validators fail and lie together, so all of them answer for one.
     pub fn penalize(&mut self, view: &View, leader: NodeId, offence: Offence) {
-        self.offences
-            .retain(|key, _| view.roster().id(key).is_some());
-        self.offences.insert(view.key_of(leader), offence);
-        let ledgers = self
-            .penalties
-            .impose(LEADER_PENALTY, view.key_of(leader), view.tip());
+        let (roster, mut ledgers) = (view.roster(), 0);
+        self.offences.retain(|key, _| roster.id(key).is_some());
+        let firm = roster.nodes_of(roster.firm_index(leader)) & roster.validators();
+        for key in firm.iter().map(|node| view.key_of(node)) {
+            self.offences.insert(key, (offence, view.tip()));
+            ledgers = self.penalties.impose(LEADER_PENALTY, key, view.tip());
+        }
         tracing::info!(
             leader = view.roster().node(leader).name,
             ledgers,
-            "advising against a leader: {}",
+            "advising against a leader's firm: {}",
             offence.description()
         );
     }

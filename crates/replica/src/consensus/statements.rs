@@ -193,13 +193,12 @@ impl Consensus {
         let is_near = start_ms.is_some_and(|at_ms| at_ms <= view.now.steady_ms + step_ms);
         let is_awaited = is_near && open.scp.nominated().is_none();
         let first_leaders = (1..=QUICK_ROUNDS).filter(|_| is_awaited);
+        let first_leaders = NodeSet::from_iter(first_leaders.map(|it| open.scp.leader_of(it)));
+        let failing = self.reputation.lately_failed(view, first_leaders);
         Timing {
             start_ms,
             step_ms,
-            absent: self.absent(
-                view,
-                first_leaders.map(|it| open.scp.leader_of(it)).collect(),
-            ),
+            absent: self.absent(view, first_leaders) | failing,
         }
     }
 

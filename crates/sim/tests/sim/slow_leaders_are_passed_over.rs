@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Batch, Proposal, SlotId};
 use trellis_quorum::NodeId;
 use trellis_replica::{Envelope, Message, Outline};
@@ -10,7 +11,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, WINDOW, declare, far_apart, play, prepare, with_liars};
+use crate::stage::{Scene, WINDOW, declare, far_apart, overlapping, play, prepare, with_liars};
 
 const LIAR: usize = 3;
 const HONEST: [usize; 3] = [0, 1, 2];
@@ -283,4 +284,36 @@ fn a_padded_certificate_is_not_kept_or_passed_on() {
         assert!(bytes < 2_000, "its vote takes {bytes} bytes of its journal");
         Ok(())
     });
+}
+
+/// A round that is waited out shows as a gap between close times. One that is skipped ahead of its time does not.
+#[test]
+fn a_firm_that_has_wasted_a_round_holds_up_no_slot_that_begins_later() {
+    // Slots are about 50 ms apart, and a step is about 180.
+    const GAP_MS: u64 = 170;
+    let trusts = NamedQuorumSet::of_firms(4, (0..5).map(|firm| format!("f{firm}")));
+    for seed in 0..4 {
+        let graph = Graph::new("firms", vec![(3, trusts.clone()); 5]);
+        let mut plan = overlapping(Plan::calm(seed, graph));
+        // The draw of leaders goes by the genesis.
+        plan.charter.max_lifetime_ms += seed;
+        play(plan, |world| {
+            world.close_ledgers(2 * WINDOW)?;
+            let (machines, first) = (vec![0, 1, 2], world.height());
+            world.begin(Fault::Dawdle {
+                machines,
+                ms: 60_000,
+            });
+            world.close_ledgers(8 * WINDOW)?;
+            let time_of = |sequence| world.header(sequence).close_time_ms;
+            let is_held_up = |it: &u64| time_of(*it) > time_of(it - 1) + GAP_MS;
+            let held_up = Vec::from_iter((first + 1..=world.height()).filter(is_held_up));
+            assert!(!held_up.is_empty(), "the firm never led");
+            assert!(
+                held_up.iter().all(|it| *it < held_up[0] + WINDOW),
+                "{held_up:?}"
+            );
+            Ok(())
+        });
+    }
 }
