@@ -80,3 +80,17 @@ A reader who had not written the gateway attacked it, and brought a failing test
 
 The ledger cannot take the file's place: a customer's address cannot be recognised without its id, and a refusal never reaches the ledger.
 The file is no help when an image of the whole machine puts it back too. That case remains, and the guide says so.
+
+## What a second attack found
+
+Another reader attacked the gateway and `net`, again with a failing test for each finding.
+
+| Attack | Cause | Mend |
+| --- | --- | --- |
+| A backup made right after a `move` paid a key that had been refused since. | Books that had just moved were excused from every sign of a restore. | The excuse is gone. Instead, the file that they left takes no more ledgers. |
+| Books that had not caught up since a start told partners a payee and a rate. | Only an alarm stopped that, and an alarm may need the ledgers that they lack. | Partners are told these only while the gateway would pay. |
+| A partner had the desk sign and submit 240 outputs of its own in one trade. They count against the growth that the desk's firm is allowed. | The desk checked only its own outputs. | It allows nine to others. |
+| Strangers who never read `/openapi.json` took 726 MB, on 400 connections. | Each reply was made anew. | All share one copy. |
+| Strangers who asked `/ready` took remittances' p99 from 147 to 521 ms. | Each request queried the database, ahead of the firm's own reads. | Requests within 20 ms share a query. |
+| A partner took 425 MB, with 2,000 padded requests that waited their turn. | Its share counted requests, whatever their length. | It counts parts of 2 KB, and bounds those that wait. |
+| A client that had filled a port pushed out each newcomer before it could say who it was. | Strangers made way first. | A client with over half makes way first. |

@@ -1,4 +1,4 @@
-// Measures what a hostile partner or customer costs everyone else: the p99 of honest payments, and the gateways' memory.
+// Measures what a stranger, or a hostile partner or customer, costs everyone else: the p99 of honest payments, and the gateways' memory.
 //
 //   node gateway/abuse.js [--seconds 15] [--dust 20000] [--sqlite] [ATTACK...]
 //
@@ -8,6 +8,7 @@
 import { createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { connect as connectHttp2 } from "node:http2";
 import { loadavg } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -95,8 +96,25 @@ class Rival {
   }
 }
 
+/** Strangers at the back end's port, on 400 connections with 60 requests each. They ask again whenever a reply has ended. */
+async function strangersAsk(url, path, settings, goesOn) {
+  let replies = 0;
+  const ask = (session) => session.destroyed || session.closed || session.request({ ":path": path }).on("error", () => {}).on("end", () => (replies++, ask(session))).resume();
+  const connect = () => {
+    const session = connectHttp2(url, { settings }).on("error", () => {}).on("close", () => goesOn() && connect());
+    for (const _ of range(60)) ask(session);
+  };
+  for (const _ of range(400)) connect(), await sleep(5);
+  while (goesOn()) await sleep(100);
+  return { replies };
+}
+
 /** Each goes on while `goesOn()`, and returns what it achieved. */
 const ATTACKS = {
+  /** The largest reply that needs no token, which they never read. */
+  documents: (rival, goesOn) => strangersAsk(rival.backEndPort, "/openapi.json", { initialWindowSize: 0 }, goesOn),
+  /** The one route without a token that asks the database. */
+  probes: (rival, goesOn) => strangersAsk(rival.backEndPort, "/ready", {}, goesOn),
   /** Trades of one cent, which ask for the desk's change in 253 pieces, and failing that take it as offered. */
   async crumbs(rival, goesOn) {
     const done = { shredded: 0, fair: 0 };
@@ -142,6 +160,27 @@ const ATTACKS = {
     await Promise.all(range(5_000).map(flood));
     return { sent };
   },
+  /** The same on 2,000 connections, with the longest message that is read. */
+  async padding(rival, goesOn) {
+    const { settle } = rival.trade(2n ** 60n, await rival.ask({ lease: { quote: await rival.quote() } }));
+    const once = rival.seal({ settle: { ...settle, quote: Buffer.from(Buffer.from(settle.quote, "base64url").toString().padEnd(45_000)).toString("base64url") } });
+    let sent = 0;
+    const flood = async () => { for (; goesOn(); sent++) await rival.send(once).catch(() => {}); };
+    // A connection is read slowly until a short message has shown whose it is.
+    const short = rival.seal("key");
+    await Promise.all(range(2_000).map(() => rival.send(short)));
+    await Promise.all(range(2_000).map(flood));
+    return { sent };
+  },
+  /** Remittances that it announces with the longest details, and never pays. */
+  async announcements(rival, goesOn) {
+    const details = Object.fromEntries(range(32).map(() => [randomBytes(128).toString("hex"), randomBytes(128).toString("hex")]));
+    const terms = { payer: rival.address, payee: "pest", received: { asset: USD, units: 1 }, details, expires_ms: Date.now() + 10_000 };
+    let accepted = 0;
+    const announce = () => rival.ask({ announce: { ...terms, nonce: randomBytes(32).toString("hex") } });
+    await Promise.all(range(100).map(async () => { while (goesOn()) if (await announce()) accepted++; }));
+    return { accepted };
+  },
   async harvest(rival, goesOn) {
     const [names, tried] = [new Set(), { count: 0 }];
     const ask = async () => names.add((await rival.ask({ look_up: { payee: `c${tried.count++ % NAMES}` } }))?.name);
@@ -157,6 +196,14 @@ const ATTACKS = {
       for (let left = worth - 254; goesOn(); left -= 254, outputs += 254) [coin] = await Promise.all([rival.pay(coin, [[rival.key, USD, left], ...dust]), sleep(1_000)]);
     }));
     return { outputs };
+  },
+  /** 508,000 such outputs, as fast as the network takes them. */
+  async burst(rival) {
+    const [dust, rounds] = [Array(254).fill([keyOf(rival.victim), USD, 1]), 8];
+    await Promise.all((await rival.coins(250, 254 * rounds + 1)).map(async (coin) => {
+      for (let left = 254 * (rounds - 1) + 1; left > 0; left -= 254) coin = await rival.pay(coin, [[rival.key, USD, left], ...dust]);
+    }));
+    return { outputs: 250 * 254 * rounds };
   },
 };
 
@@ -191,7 +238,7 @@ async function setUp(site, options) {
   for (const _ of range(10)) await south.addCustomer("desk", {}, { KES: "10000000" });
   await south.call("PUT", "/v1/rates/USD/KES", { rate: "129.25" });
 
-  const setting = { seed: randomBytes(32).toString("hex"), network: network.hash, node: network.nodes.at(-1).api, desk: south.gateways[0].partnerUrl };
+  const setting = { seed: randomBytes(32).toString("hex"), network: network.hash, node: network.nodes.at(-1).api, desk: south.gateways[0].partnerUrl, backEndPort: south.gateways[0].url };
   const [rival, file] = [new Rival(setting), join(site.folder, "rival.json")];
   const whose = ["--network", network.hash, "--firm", "west", "--gateway-key", rival.key.toString("hex")];
   await trellis("gateway", "certify", ...whose, "--key", join(network.dir, "admin/west.key"), "--out", file);

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm } from "./firms.js";
 import { LIES, LyingNode } from "./lying_node.js";
-import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 
 /** More than a gateway keeps of strangers' connections on one port. */
 const FLOOD = 2_500;
@@ -68,6 +68,29 @@ test("requests that strangers never finish take little memory", async () => {
   const growth = peakMegabytes(gateway) - before;
   for (const session of sessions) session.destroy();
   assert.ok(growth < 50, `it grew by ${growth} MB`);
+});
+
+test("replies that strangers never read take little memory", async () => {
+  const [gateway] = north.gateways;
+  const before = peakMegabytes(gateway);
+  const sessions = Array.from({ length: 200 }, () => connectHttp2(gateway.url, { settings: { initialWindowSize: 0 } }));
+  await Promise.all(sessions.flatMap((session) => Array.from({ length: 25 }, () => once(session.request({ ":path": "/openapi.json" }), "response"))));
+  const growth = peakMegabytes(gateway) - before;
+  for (const session of sessions) session.destroy();
+  assert.ok(growth < 50, `it grew by ${growth} MB`);
+});
+
+test("strangers who ask whether it is ready do not each get a query of the database", async () => {
+  const database = await startPostgres(site, "south-postgres", ["log_statement=all"]);
+  const south = new Firm(site, network, "south", database);
+  await south.setUp([]);
+  const sessions = Array.from({ length: 40 }, () => connectHttp2(south.gateways[0].url));
+  const queries = () => readFileSync(database.server.log, "utf8").split("has_alarm").length;
+  const [before, began] = [queries(), Date.now()];
+  await Promise.all(sessions.flatMap((session) => Array.from({ length: 25 }, () => once(session.request({ ":path": "/ready" }), "response"))));
+  const [asked, most] = [queries() - before, 1 + (Date.now() - began) / 20];
+  for (const session of sessions) session.destroy();
+  assert.ok(asked > 0 && asked <= most, `1,000 requests made ${asked} queries`);
 });
 
 test("strangers' idle connections make way for partners and the back end, and are closed", async () => {

@@ -138,6 +138,27 @@ describe("out-of-date books", { concurrency: true }, () => {
     assert.deepEqual([exitCode, customers_checked], [0, 2_501]);
   });
 
+  test("a backup that was made right after a move does not pay a key that was refused since", async () => {
+    const [firm, target] = [new Firm(site, network, "north", sqliteFile(site, "moved"), { folder: "moved" }), await startPostgres(site, "moved-postgres")];
+    await firm.setUp([]);
+    const [gateway] = firm.gateways;
+    await Promise.all([firm.addCustomer("ann"), firm.addCustomer("bea")]);
+    await gateway.kill();
+    await trellis("gateway", "move", firm.config, target.location);
+    const restore = await target.dump();
+    await edit(firm.config, /^database = .*/m, `database = "${target.location}"`);
+    gateway.start();
+    await firm.ready();
+    const pay = async () => (await firm.send("POST", "/v1/payments", usd("ann", "bea", "4"), { key: "once" })).body;
+    assert.equal((await pay()).unpaid, true);
+    await firm.addCustomer("ann", {}, { USD: "10" });
+    await gateway.kill();
+    await restore();
+    gateway.start();
+    const { code, status } = await eventually("it has decided", () => pay().then((body) => body.code !== "try_later" && body));
+    assert.equal(code ?? status, "paused");
+  });
+
   test("a twin that has not seen an asset added gives the same answers as the gateway that has", async () => {
     const firm = new Firm(site, network, "south", sqliteFile(site, "south"), { gateways: 2 });
     await firm.setUp([]);

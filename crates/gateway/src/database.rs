@@ -56,6 +56,8 @@ pub enum DatabaseError {
     Unexpected(String),
     #[error("{0} is too large for the database")]
     TooLarge(u64),
+    #[error("the books have moved to PostgreSQL; set `database` to its URL")]
+    Moved,
 }
 
 impl From<MigrateError> for DatabaseError {

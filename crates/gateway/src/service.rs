@@ -11,7 +11,7 @@ use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
 use trellis_ledger::trust::Roster;
 
-use crate::api::Api;
+use crate::api::{Api, Probe};
 use crate::books::{Books, Owner, Trust};
 use crate::config::{Config, Remittances, read_file};
 use crate::database::Database;
@@ -115,6 +115,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
             default_desk,
         ),
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
+        probe: Probe::default(),
         metrics: metrics.clone(),
     };
     tasks.spawn(api.serve(Port::for_back_end(config.listen, config.tls.as_ref())?));

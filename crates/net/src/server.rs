@@ -166,10 +166,11 @@ impl Connections {
         }
     }
 
-    /// Closes the oldest eligible connection of a stranger, or else of a client that has over half of the eligible ones.
+    /// Closes the oldest eligible connection of a client that has over half of them, or else of a stranger. In the other
+    /// order, a client that had filled the port could push out each newcomer before it had said who it is.
     fn close_one(&mut self, is_eligible: impl Fn(&OpenConnection) -> bool) -> bool {
         let eligible = || (self.open.iter().enumerate()).filter(|(_, open)| is_eligible(open));
-        let of_a_stranger = eligible().find(|(_, open)| open.state.is_strangers());
+        let of_a_stranger = || eligible().find(|(_, open)| open.state.is_strangers());
         let of_a_majority = || {
             let mut counts = HashMap::<_, usize>::new();
             for client in eligible().filter_map(|(_, open)| open.state.client_id()) {
@@ -179,7 +180,7 @@ impl Connections {
             let (client, _) = counts.into_iter().find(|(_, count)| *count > half)?;
             eligible().find(|(_, open)| open.state.client_id() == Some(client))
         };
-        let chosen = of_a_stranger.or_else(of_a_majority).map(|(at, _)| at);
+        let chosen = of_a_majority().or_else(of_a_stranger).map(|(at, _)| at);
         self.close(chosen)
     }
 
@@ -286,4 +287,48 @@ fn acceptor(chain_file: &Path, key_file: &Path, limits: &Limits) -> Result<TlsAc
         .extend(limits.streams.map(|_| b"h2".into()));
     config.alpn_protocols.push(b"http/1.1".into());
     Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+    use crate::Sender;
+
+    #[tokio::test]
+    async fn a_client_that_fills_the_port_cannot_push_out_newcomers_before_they_say_who_they_are() {
+        let read_limit = Arc::new(ReadLimit::new(0));
+        let mut connections = Connections {
+            limits: Limits {
+                connections: 100,
+                connections_each: None,
+                streams: None,
+                first_bytes: 0,
+                next_request: IDLE,
+            },
+            tasks: JoinSet::new(),
+            open: VecDeque::new(),
+        };
+        let mut connect = || {
+            let from = Ipv4Addr::LOCALHOST.into();
+            assert!(connections.make_room(from));
+            let state = Arc::new(Connection::new(read_limit.clone()));
+            connections.open.push_back(OpenConnection {
+                task: connections.tasks.spawn(std::future::pending()),
+                from,
+                state: state.clone(),
+            });
+            state
+        };
+        for _ in 0..100 {
+            let (id, read_limit) = ([1; 32], read_limit.clone());
+            connect().set_sender(Sender::Client { id, read_limit });
+        }
+        let newcomer = Arc::downgrade(&connect());
+        for _ in 0..49 {
+            connect();
+        }
+        assert!(newcomer.upgrade().is_some(), "it has been closed");
+    }
 }

@@ -7,24 +7,34 @@ mod office;
 mod operations;
 mod pages;
 mod payments;
+mod probe;
 mod state;
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use axum::routing::get;
-use axum::{Json, Router};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::probe::Probe;
 pub use self::state::Api;
 use self::state::Shared;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::Port;
 use crate::model::Day;
+
+/// Anyone may ask for it and never read it, so all replies share one copy.
+static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
+    openapi()
+        .to_json()
+        .expect("the document has only strings for keys")
+});
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
@@ -70,7 +80,10 @@ impl Api {
             response
         };
         let router = Router::from(documented())
-            .route("/openapi.json", get(async || Json(openapi())))
+            .route(
+                "/openapi.json",
+                get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),
+            )
             .merge(pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")

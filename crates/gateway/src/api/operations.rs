@@ -83,7 +83,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
 #[utoipa::path(get, path = "/ready", tag = "operations", security(()),
     responses((status = 200, description = "The database answers, and the books are in sync", body = String)))]
 pub async fn get_ready(api: Shared) -> Result<&'static str, ApiError> {
-    api.books.standing(now_ms()).await?.readiness?;
+    api.probe.check_ready(&api.books).await?;
     Ok("ready\n")
 }
 

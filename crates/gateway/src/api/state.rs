@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 
+use super::probe::Probe;
 use crate::books::Books;
 use crate::config::Token;
 use crate::error::ApiError;
@@ -18,6 +19,7 @@ pub struct Api {
     pub books: Arc<Books>,
     pub payments: Payments,
     pub office: Office,
+    pub probe: Probe,
     pub metrics: Arc<Metrics>,
 }
 

@@ -18,8 +18,6 @@ use crate::error::{ApiError, ErrorCode};
 
 /// Well above the few seconds for which a network with nothing to do closes no ledger.
 const MAX_LAG_MS: u64 = 30_000;
-/// The `home` of books that `move` has written and no gateway has opened yet.
-pub const JUST_MOVED: &str = "just moved";
 const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
 const STANDING: &str =
     "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm FROM progress, owner";
@@ -67,12 +65,9 @@ impl Books {
     }
 
     /// Books that may be out of date may also have a phone number's former holder, or a former rate. So partners are
-    /// told neither.
-    pub async fn check_not_paused(&self, now_ms: u64) -> std::result::Result<(), ApiError> {
-        match self.standing(now_ms).await?.readiness {
-            Err(error) if error.code == ErrorCode::Paused => Err(error),
-            _ => Ok(()),
-        }
+    /// told neither until this passes.
+    pub async fn check_ready(&self, now_ms: u64) -> std::result::Result<(), ApiError> {
+        self.standing(now_ms).await?.readiness
     }
 
     /// Excludes other transactions that sign, until this one ends. Ledgers may be posted meanwhile, so whatever it reads
@@ -141,10 +136,6 @@ impl Books {
             signs.push(format!(
                 "The books are a copy, or a restored backup, as of ledger {ledger}. Only one copy may ever be in use."
             ));
-        }
-        // The file that they left has paid nothing since, however far it went on.
-        if home.as_deref() == Some(JUST_MOVED) {
-            signs.clear();
         }
         if home.as_ref() != Some(&here) {
             session

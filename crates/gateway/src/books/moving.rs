@@ -2,7 +2,7 @@
 
 use super::{Books, alarms, migrate, setup_transaction};
 use crate::SetupError;
-use crate::database::{Cell, Database, Result, Session};
+use crate::database::{Cell, Database, DatabaseError, Result, Session};
 
 const ROWS_AT_ONCE: u64 = 2_000;
 const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
@@ -30,16 +30,29 @@ impl Books {
         let mut source = self.database.transaction().await?;
         alarms::raise(&mut source, vec![MOVED.into()]).await?;
         source.commit().await?;
-        Ok(copy(
-            self.database.transaction().await?,
-            setup_transaction(target).await?,
-        )
-        .await?)
+        let mut session = setup_transaction(target).await?;
+        let home = target.identity(&mut session, "progress").await?;
+        Ok(copy(self.database.transaction().await?, session, &home).await?)
+    }
+
+    /// A file that the books have left takes no more ledgers. Otherwise a gateway that was left running would see them
+    /// further on than their copy, which would then look like a backup.
+    pub(super) async fn check_not_moved(&self, session: &mut Session) -> Result<()> {
+        let sql = "SELECT 1 FROM alarms WHERE what = $1";
+        if !self.database.is_postgres()
+            && session
+                .first::<()>(sql, vec![MOVED.into()])
+                .await?
+                .is_some()
+        {
+            return Err(DatabaseError::Moved);
+        }
+        Ok(())
     }
 }
 
 /// `source` excludes all writers meanwhile.
-async fn copy(mut source: Session, mut target: Session) -> Result<()> {
+async fn copy(mut source: Session, mut target: Session, home: &str) -> Result<()> {
     // Otherwise the server would keep a check for every row in memory until the commit.
     target
         .execute("SET CONSTRAINTS ALL IMMEDIATE", vec![])
@@ -69,10 +82,7 @@ async fn copy(mut source: Session, mut target: Session) -> Result<()> {
         .execute("DELETE FROM alarms WHERE what = $1", vec![MOVED.into()])
         .await?;
     target
-        .execute(
-            "UPDATE progress SET home = $1",
-            vec![alarms::JUST_MOVED.into()],
-        )
+        .execute("UPDATE progress SET home = $1", vec![home.into()])
         .await?;
     target.commit().await
 }

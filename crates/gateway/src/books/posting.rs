@@ -94,6 +94,7 @@ impl Books {
     pub async fn post(&self, run: &[AppliedLedger], trust: Option<&Trust>) -> Result<Progress> {
         let mut session = self.database.transaction().await?;
         let before = lock_for_posting(&mut session).await?;
+        self.check_not_moved(&mut session).await?;
         let run = &run[run.partition_point(|ledger| ledger.header.sequence <= before.ledger)..];
         let (Some(first), Some(last)) = (run.first(), run.last()) else {
             session.commit().await?;

@@ -49,7 +49,7 @@ impl Desk {
         price: Money,
         payee_asset: AssetId,
     ) -> Result<DeskQuote, ApiError> {
-        self.books.check_not_paused(now_ms()).await?;
+        self.books.check_ready(now_ms()).await?;
         let assets = self.books.assets();
         let rate = self
             .books

@@ -53,7 +53,7 @@ impl PartnerServer {
             Ok(Request::Lease { .. }) => Lane::Leases,
             _ => Lane::Others,
         };
-        let _turn = allowance.turn(lane).await?;
+        let _turn = allowance.turn(lane, message.len()).await?;
         match request.map_err(|error| ErrorCode::BadRequest.because(error))? {
             Request::Private(text) => {
                 let unreadable = |error: Unreadable| ErrorCode::BadRequest.because(error);

@@ -93,7 +93,7 @@ impl Payees {
     }
 
     async fn find(&self, firm: &str, payee: &str) -> Result<CustomerRow, ApiError> {
-        self.books.check_not_paused(now_ms()).await?;
+        self.books.check_ready(now_ms()).await?;
         let (customer, now_ms) = (self.books.customer(payee).await?, now_ms());
         let (id, most) = (
             customer.as_ref().map(|row| row.id.as_str()),

@@ -233,3 +233,15 @@ async fn the_change_of_a_missed_output_is_no_deposit_and_stops_payments() {
     assert_eq!(fixture.history("late").await, ["UnknownSpend 6"]);
     assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
 }
+
+#[tokio::test]
+async fn partners_are_told_nothing_while_a_restore_could_still_be_unnoticed() {
+    let mut fixture = Fixture::new().await;
+    fixture.reopen("books", 100).await;
+    assert!(fixture.books.check_ready(100).await.is_err());
+    fixture.post(100, &[]).await;
+    fixture.post(101, &[]).await;
+    assert!(fixture.books.check_ready(101).await.is_ok());
+    fixture.execute("UPDATE progress SET ledger = 1").await;
+    assert!(fixture.books.check_ready(101).await.is_err());
+}

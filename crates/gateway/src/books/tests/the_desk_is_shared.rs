@@ -38,6 +38,21 @@ async fn a_partner_cannot_cut_a_desks_money_into_crumbs() {
     assert!(fixture.signed.is_some());
 }
 
+/// The desk submits the trade, so its outputs count against the growth that the junk rules allow the desk's firm.
+#[tokio::test]
+async fn a_partner_cannot_have_the_desk_submit_its_dust() {
+    let mut fixture = desk().await;
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    // A sender's gateway cuts its change into eight at most.
+    for (pieces, is_signed) in [(240, false), (9, false), (8, true)] {
+        let mut draft = trade(&leg);
+        let dust = output(stranger().public(), USD, 1);
+        draft.outputs.extend(vec![dust; pieces]);
+        fixture.countersign("desk", "quote", &draft).await;
+        assert_eq!(fixture.signed.is_some(), is_signed, "{pieces} pieces");
+    }
+}
+
 #[tokio::test]
 async fn a_desk_stops_cutting_its_change_once_it_has_plenty_of_outputs() {
     for (outputs, amount, pieces) in [(126, 1_000, 8), (127, 1_000, 1), (127, 99, 8)] {

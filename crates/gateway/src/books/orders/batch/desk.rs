@@ -9,7 +9,7 @@ use trellis_client::api::Amount;
 use trellis_ledger::{JOINT_FORMAT, Output, Payment};
 
 use super::{Batch, Stop};
-use crate::books::coins::Account;
+use crate::books::coins::{Account, MAX_CHANGE_OUTPUTS};
 use crate::books::orders::leases::{LeaseRow, must_be_free};
 use crate::books::orders::order::{Countersign, Decision, DeskLeg, Lease};
 use crate::books::rows::{FOR_EVER, PaymentRow};
@@ -133,7 +133,8 @@ impl Batch<'_> {
 }
 
 /// That the desk's signature is for the leased inputs and nothing else, and that it gets the price and its change.
-/// The payment must have no extension, whose meaning a later protocol may define.
+/// The payment must have no extension, whose meaning a later protocol may define. Nor may it have more outputs than
+/// the payee and the sender's change need, since the desk submits it, and its own firm answers for their growth.
 fn check_leg(order: &Countersign, leg: &DeskLeg) -> Result<(), ApiError> {
     let (payment, desk) = (order.payment.view(), leg.address.0);
     let price = Output {
@@ -142,7 +143,9 @@ fn check_leg(order: &Countersign, leg: &DeskLeg) -> Result<(), ApiError> {
         amount: order.gets.units,
     };
     let to_desk = payment.outputs().filter(|output| output.owner == desk);
+    let to_others = payment.outputs().filter(|output| output.owner != desk);
     let is_as_leased = payment.supply_changes().len() == 0
+        && to_others.count() as u64 <= 1 + MAX_CHANGE_OUTPUTS
         && payment.format() < JOINT_FORMAT
         && payment.signers().skip(1).eq([desk])
         && payment.inputs_of(desk).eq(leg.inputs.iter().copied())
