@@ -1,7 +1,7 @@
 //! The payments that we have taken on, until a ledger settles them.
 //!
-//! A validator packs them into its *lane*, the series of signed batches that it cuts. A watcher hands them to a
-//! validator of its firm.
+//! A validator packs them into its *lane*, the series of signed batches that it cuts. A node that has no use of a
+//! lane hands them to one that does.
 
 mod handoff;
 mod limits;
@@ -11,6 +11,7 @@ mod settling;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod window;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ use self::handoff::Packers;
 use self::limits::LOST_MS;
 use self::own_lane::Lane;
 use self::pending::{Location, Pending};
+use self::window::Window;
 use crate::context::{Context, View};
 use crate::{Answer, Halt, TryLater};
 
@@ -29,6 +31,7 @@ pub(crate) use own_lane::Cut;
 pub(crate) struct Mempool {
     pending: Pending,
     lane: Lane,
+    window: Window,
     packers: Packers,
     /// Since when no pending payment has had an answer.
     last_settled_ms: u64,
@@ -86,6 +89,7 @@ impl Mempool {
         if self.pending.len() == 0 {
             self.last_settled_ms = view.now.steady_ms;
         }
+        self.window.on_payment(view.now);
         self.lane.push(view.now, id, &payment);
         self.pending.insert(view.now.steady_ms, id, payment);
     }
@@ -98,13 +102,17 @@ impl Mempool {
         self.pending.bytes()
     }
 
-    /// Whether we have a use for more ledgers: to show that a payment was lost, or to let a watcher's last packer back in.
-    pub fn wants_ledgers(&self, cx: &mut Context) -> bool {
-        self.has_given_up_on_packers(cx)
-            || self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
+    /// The most bytes that should be pending, if payments have been coming faster than they get into ledgers.
+    pub fn most_pending(&self) -> Option<u64> {
+        self.window.most_pending()
     }
 
-    /// Takes note of the lanes that leaders leave out, so that a watcher hands them nothing.
+    /// Whether we have a use for more ledgers, to show that a payment was lost.
+    pub fn wants_ledgers(&self, cx: &mut Context) -> bool {
+        self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
+    }
+
+    /// Takes note of the lanes that leaders leave out, so that no payment goes into one.
     pub fn avoid_lanes(&mut self, lanes: BTreeSet<PublicKey>) {
         self.packers.passed_over = lanes;
     }

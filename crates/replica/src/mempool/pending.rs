@@ -17,7 +17,7 @@ pub(super) enum Location {
     /// In our batch of this number.
     Batch(u64),
     HandedTo(PublicKey),
-    /// At a watcher that has nobody to hand it to for now.
+    /// At a node that has no lane, and nobody to hand it to for now.
     Aside,
 }
 
@@ -41,9 +41,17 @@ pub(super) struct Entry {
     /// When we took it on, and when it first left in a batch or a handoff.
     pub taken_ms: u64,
     pub first_left_ms: Option<u64>,
-    lost_handoffs: u8,
     /// We were cut off and sent its clients elsewhere, but told them that it is still pending here.
     is_kept: bool,
+}
+
+impl Entry {
+    fn in_flight_bytes(&self) -> u64 {
+        match self.location {
+            Location::Batch(_) => self.payment.bytes().len() as u64,
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -53,6 +61,8 @@ pub(super) struct Pending {
     /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
     inputs: HashMap<u64, Hash>,
     bytes: u64,
+    /// Of those that are in our batches.
+    in_flight_bytes: u64,
     /// The payments that we lately rejected or found expired, and their order from the oldest.
     refusals: BTreeMap<Hash, Answer>,
     refusal_order: VecDeque<Hash>,
@@ -65,6 +75,10 @@ impl Pending {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub fn in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Hash, &Entry)> {
@@ -106,7 +120,6 @@ impl Pending {
             moved_ms: 0,
             taken_ms: now_ms,
             first_left_ms: None,
-            lost_handoffs: 0,
             is_kept: false,
         };
         self.entries.insert(id, entry);
@@ -168,21 +181,15 @@ impl Pending {
 
     pub fn move_to(&mut self, view: &View, id: &Hash, location: Location) {
         if let Some(entry) = self.entries.get_mut(id) {
+            self.in_flight_bytes -= entry.in_flight_bytes();
             entry.location = location;
+            self.in_flight_bytes += entry.in_flight_bytes();
             entry.moved_at = view.tip();
             entry.moved_ms = view.now.steady_ms;
             if let Location::Batch(_) | Location::HandedTo(_) = location {
                 entry.first_left_ms.get_or_insert(view.now.steady_ms);
             }
         }
-    }
-
-    /// Returns how many of its handoffs have come to nothing, with this one.
-    pub fn count_lost_handoff(&mut self, id: &Hash) -> u8 {
-        self.entries.get_mut(id).map_or(0, |entry| {
-            entry.lost_handoffs = entry.lost_handoffs.saturating_add(1);
-            entry.lost_handoffs
-        })
     }
 
     /// Drops the payment if it is pending, and remembers an answer that refuses it for good.
@@ -192,6 +199,7 @@ impl Pending {
                 self.inputs.remove(&input);
             }
             self.bytes -= entry.payment.bytes().len() as u64;
+            self.in_flight_bytes -= entry.in_flight_bytes();
         }
         if matches!(answer, Answer::Rejected(_) | Answer::Expired)
             && self.refusals.insert(*id, answer).is_none()
