@@ -65,7 +65,18 @@ that nothing is badly wrong: the quiet p99 itself ranged from 120 to 2,111 ms. R
 The first flood of copies more than doubled the p99. Nothing was changed before the other three, so that is either the machine or a real
 tail. A signature must be checked before a request can be charged to a partner, and those checks share the processor with local payments.
 
-**Dust in a burst is not solved.** 508,000 outputs in one second delayed another customer by 7.3 s on PostgreSQL, and 1.4 s on SQLite. Peak memory
-was 217 and 286 MB while a posting transaction was bounded by its payments, and is 115 and 136 MB now that it is bounded by its outputs.
-Packing a payment's small outputs into one row would help with one victim. It was not built: coin selection, rescans and the search for unknown spends would all have to
-look inside such rows, and dust spread over many customers would get round it. The ledger's junk rules bound the cause for every reader at once.
+## Dust in a burst
+
+508,000 outputs for one customer delayed another by 7.3 s on PostgreSQL, and 1.4 s on SQLite, and made remittances through that firm's desk fail.
+The cause was the rows: under the same burst, a firm that got none of the dust went from 114 to only 176 ms.
+
+| Option | Against it |
+| --- | --- |
+| Leave it to the junk rules | They are off by default. And a payment with 254 inputs and 254 outputs adds nothing, so dust that was made slowly can be moved at once |
+| Answer `confirmed` before posting | The payer's change and balance would still be late |
+| Pack a payment's outputs into one row | Coin selection and every sum must look inside such rows, and dust that is spread over many customers gets round it |
+| **Set the whole payment aside, and credit it afterwards** | Chosen. Such a deposit reaches the history out of order, and a rescan or a reconciliation must first credit what waits |
+
+With `abuse.js burst` on four cores of a machine at a load of 75, other customers' p99 went from 120 to 5,501 ms before, and from 124 to 363 ms after.
+That is still more than double, and needs a quiet machine to say how much of it is the gateway's. Payments of one output each are not set aside,
+since that would cost a row as well.

@@ -163,7 +163,7 @@ const ATTACKS = {
   /** The same on 2,000 connections, with the longest message that is read. */
   async padding(rival, goesOn) {
     const { settle } = rival.trade(2n ** 60n, await rival.ask({ lease: { quote: await rival.quote() } }));
-    const once = rival.seal({ settle: { ...settle, quote: Buffer.from(Buffer.from(settle.quote, "base64url").toString().padEnd(45_000)).toString("base64url") } });
+    const once = rival.seal({ settle: { ...settle, quote: Buffer.from(Buffer.from(settle.quote, "base64url").toString().padEnd(22_500)).toString("base64url") } });
     let sent = 0;
     const flood = async () => { for (; goesOn(); sent++) await rival.send(once).catch(() => {}); };
     // A connection is read slowly until a short message has shown whose it is.
@@ -174,7 +174,7 @@ const ATTACKS = {
   },
   /** Remittances that it announces with the longest details, and never pays. */
   async announcements(rival, goesOn) {
-    const details = Object.fromEntries(range(32).map(() => [randomBytes(128).toString("hex"), randomBytes(128).toString("hex")]));
+    const details = Object.fromEntries(range(16).map(() => [randomBytes(128).toString("hex"), randomBytes(128).toString("hex")]));
     const terms = { payer: rival.address, payee: "pest", received: { asset: USD, units: 1 }, details, expires_ms: Date.now() + 10_000 };
     let accepted = 0;
     const announce = () => rival.ask({ announce: { ...terms, nonce: randomBytes(32).toString("hex") } });

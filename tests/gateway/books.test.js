@@ -1,10 +1,15 @@
-// What the database refuses by itself, and amounts at the ledger's limits, on both kinds of database.
+// What the database refuses by itself, bulk deposits, and amounts at the ledger's limits, on both kinds of database.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { after, before, describe, test } from "node:test";
 
-import { Firm } from "./firms.js";
-import { Site, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { bech32m } from "@scure/base";
+
+import { DirectPayer } from "./direct_payer.js";
+import { Firm, http } from "./firms.js";
+import { Process, Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 
 const COLUMNS = {
   SQLite: `SELECT m.name || '.' || c.name AS name FROM sqlite_schema AS m, pragma_table_info(m.name) AS c`,
@@ -57,6 +62,30 @@ for (const kind of Object.keys(COLUMNS)) {
       for (const sql of WRONG_BOOKS) await assert.rejects(firm.database.execute(strictly + sql), ({ stderr }) => /constraint/.test(stderr), sql);
     });
 
+    test("bulk deposits that wait are each credited once, while payments go on and the gateway is killed", async () => {
+      const [firm, count] = [firms[kind], 100];
+      const [gateway] = firm.gateways;
+      const owner = bech32m.decodeToBytes(await firm.addCustomer("eve")).bytes;
+      await firm.addCustomer("fay", {}, { USD: "1" });
+      const payer = new DirectPayer(network.nodes[0].api, network.hash, randomBytes(32).toString("hex"));
+      await network.issue(payer.address, String(2.5 * count), "USD");
+      const funds = await eventually("it is indexed", async () => (await http(`${payer.node}/v1/addresses/${payer.address}/outputs`)).body.outputs[0]);
+      const coins = await payer.share(funds.number, Array(count).fill(payer.owner), 250n);
+      // So that the next gateway meets them all at once.
+      await gateway.kill();
+      await Promise.all(coins.map((coin) => payer.pay(coin, Array(250).fill([owner, 1]))));
+      gateway.start();
+      await eventually("some wait", async () => (await firm.call("GET", "/v1/status")).pending_deposits > 0);
+      await gateway.kill();
+      gateway.start();
+      assert.equal((await firm.settle("/v1/payments", { from: "fay", to: "eve", amount: "1", asset: "USD" })).status, "confirmed");
+      await eventually("all are credited", async () => (await firm.call("GET", "/v1/status")).pending_deposits === 0);
+      assert.deepEqual(await firm.balances("eve"), { USD: "251.00" });
+      const credits = () => [...firm.receiver.events.values()].filter(({ type, data }) => type === "deposit.received" && data.customer === "eve");
+      await eventually("each is reported", () => credits().length === count + 1);
+      assert.equal((await firm.reconcile()).exitCode, 0);
+    });
+
     test("an asset with 18 decimals is exact up to the largest supply, and so are totals beyond it", async () => {
       const [firm, asset, all] = [firms[kind], kind.toUpperCase(), "18.446744073709551615"];
       const [cal] = [await firm.addCustomer("cal"), await firm.addCustomer("dee")];
@@ -72,3 +101,16 @@ for (const kind of Object.keys(COLUMNS)) {
     });
   });
 }
+
+test("a gateway that starts while another process has locked its file waits for it", async () => {
+  const [firm, [gateway]] = [firms.SQLite, firms.SQLite.gateways];
+  await gateway.kill();
+  const holder = new Process(site, "holder", "sqlite3", ["-cmd", "BEGIN IMMEDIATE", "-cmd", ".shell echo held", firm.database.location]);
+  holder.start();
+  await eventually("it is held", () => readFileSync(holder.log, "utf8").includes("held"));
+  const before = readFileSync(gateway.log).length;
+  gateway.start();
+  await eventually("it has met the lock", () => readFileSync(gateway.log).includes("database is locked", before));
+  await holder.kill();
+  await eventually("it is ready", () => firm.call("GET", "/ready"), 30_000);
+});

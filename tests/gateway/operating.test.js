@@ -56,6 +56,7 @@ test("the API and the partners' port speak TLS, and a partner's certificate is c
   const lookUpAfterRestart = async () => {
     await gateway.kill();
     gateway.start();
+    await eventually("it is ready", () => run("curl", ["-fsS", "--cacert", certificate, `https://127.0.0.1:${gateway.port}/ready`]));
     const words = ["-sS", "--cacert", certificate, "-H", `Authorization: Bearer ${firm.token}`, `https://127.0.0.1:${gateway.port}/v1/firms/east/payees/ida`];
     return JSON.parse(await eventually("it answers", () => run("curl", words)));
   };

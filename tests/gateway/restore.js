@@ -25,6 +25,8 @@ export async function restore(firm, random, { remittances, send, down }) {
   const [after, startedBefore, open] = [(await tip()).sequence, remittances.length, unsettled()];
   const putBack = await database.dump();
   for (const gateway of gateways) await claim(gateway);
+  // One that has just been started again may not be listening yet.
+  await eventually(`${name} answers`, () => firm.call("GET", "/v1/status"));
   const newcomer = `after-${after}`;
   await firm.addCustomer(newcomer, {}, { KES: "1000" });
   await sleep(1_000 + 2_000 * random());

@@ -80,12 +80,13 @@ impl DatabaseError {
         matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.is_unique_violation())
     }
 
-    /// Whether it comes of a server that is down, starting or stopping (SQLSTATE class 57).
+    /// Whether it comes of a server that is down, starting or stopping (SQLSTATE class 57), or of a file that another
+    /// process has locked (SQLITE_BUSY).
     pub fn may_pass(&self) -> bool {
         match self {
-            Self::Driver(sqlx::Error::Database(error)) => {
-                error.code().is_some_and(|code| code.starts_with("57"))
-            }
+            Self::Driver(sqlx::Error::Database(error)) => error
+                .code()
+                .is_some_and(|code| code.starts_with("57") || code == "5"),
             Self::Driver(sqlx::Error::Io(_) | sqlx::Error::PoolTimedOut) | Self::Silent => true,
             _ => false,
         }
@@ -129,8 +130,8 @@ impl Database {
             let server = PgConnectOptions::from_str(location)?;
             let open = |size, settings| Either::Postgres(pool(server.clone(), size, settings));
             return Ok(Database {
-                // One each for the intake and the follower.
-                writers: open(2, POSTGRES_SETTINGS),
+                // One each for the intake, the follower and deferred deposits.
+                writers: open(3, POSTGRES_SETTINGS),
                 general: open(GENERAL_CONNECTIONS, POSTGRES_SETTINGS),
                 reports: open(REPORT_CONNECTIONS, POSTGRES_REPORT_SETTINGS),
             });

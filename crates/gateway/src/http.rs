@@ -22,7 +22,9 @@ use crate::error::{ApiError, ErrorCode, SetupError};
 const IDLE_TIME: Duration = Duration::from_secs(75);
 /// For a partner's or a webhook's reply.
 pub const REPLY_TIME: Duration = Duration::from_secs(10);
-pub const MAX_BODY_BYTES: usize = 64 << 10;
+const MAX_BODY_BYTES: usize = 64 << 10;
+/// Room for the longest details, escaped and encrypted. Every connection of the partners' port may hold this much.
+pub const MAX_PARTNER_BODY_BYTES: usize = 32 << 10;
 /// How fast all of one partner's connections are read. It is enough for about 4,000 remittances a second.
 const PARTNER_BYTES_PER_S: usize = 16 << 20;
 

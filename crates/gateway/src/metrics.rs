@@ -22,6 +22,7 @@ pub struct Metrics {
     pub ledger: Gauge,
     pub ledger_age_seconds: Gauge,
     pub pending_payments: Gauge,
+    pub pending_deposits: Gauge,
     pub pending_webhooks: Gauge,
 }
 
@@ -111,6 +112,12 @@ impl Metrics {
                 all,
                 "pending_payments",
                 "Signed and not settled",
+                Gauge::default(),
+            ),
+            pending_deposits: add(
+                all,
+                "pending_deposits",
+                "Bulk deposits not yet credited",
                 Gauge::default(),
             ),
             pending_webhooks: add(

@@ -15,7 +15,7 @@ use crate::error::{ApiError, ErrorCode};
 
 const MAX_ID_BYTES: usize = 64;
 const MAX_TEXT_BYTES: usize = 256;
-const MAX_DETAILS: usize = 32;
+const MAX_DETAILS: usize = 16;
 
 /// Facts about a sender and a payee, such as `sender_name`. They go to the payee's firm, and never on the ledger.
 pub type Details = BTreeMap<String, String>;
@@ -246,6 +246,8 @@ pub struct Status {
     /// Signs that the books are out of date. `trellis gateway resume` shows them.
     pub alarms: u64,
     pub pending_payments: u64,
+    /// Bulk deposits in those ledgers that are yet to be credited.
+    pub pending_deposits: u64,
     pub pending_webhooks: u64,
 }
 

@@ -89,6 +89,7 @@ impl Office {
         day: Day,
         coverage: Coverage<'_>,
     ) -> Result<Reconciliation, ApiError> {
+        self.credited_ledger().await?;
         let totals = self.books.day_totals(day).await?;
         let (mut differences, mut checked, mut after) = (totals.differences, 0, String::new());
         let active_on = (coverage == Coverage::Active).then_some(day);
@@ -187,12 +188,19 @@ impl Office {
         Ok(())
     }
 
+    /// The books' last ledger, once none of the deposits up to it is waiting.
+    async fn credited_ledger(&self) -> Result<u64, ApiError> {
+        let ledger = self.books.progress().await?.ledger;
+        self.books.credit_deferred(ledger).await?;
+        Ok(ledger)
+    }
+
     async fn compare_all(
         &self,
         holders: Vec<Holder>,
         differences: &mut Vec<Difference>,
     ) -> Result<(), ApiError> {
-        let ledger = self.books.progress().await?.ledger;
+        let ledger = self.credited_ledger().await?;
         let checks = stream::iter(holders).map(|holder| self.compare(holder, ledger));
         differences.extend(checks.buffered(CHECKS_AT_ONCE).try_concat().await?);
         differences.truncate(MAX_DIFFERENCES);

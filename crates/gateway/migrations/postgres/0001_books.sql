@@ -93,6 +93,18 @@ CREATE TABLE outputs (
 );
 CREATE INDEX outputs_by_account ON outputs (customer, asset, amount);
 
+-- Bulk deposits in ledgers that have been posted, which are yet to be credited.
+CREATE TABLE deferred (
+    first_output BIGINT PRIMARY KEY CHECK (first_output >= 0),
+    end_output BIGINT NOT NULL CHECK (end_output > first_output),
+    ledger BIGINT NOT NULL CHECK (ledger > 0),
+    place BIGINT NOT NULL CHECK (place >= 0),
+    close_time_ms BIGINT NOT NULL CHECK (close_time_ms >= 0),
+    id TEXT NOT NULL,
+    payment TEXT NOT NULL,
+    customers TEXT NOT NULL
+);
+
 -- The desk's part in each trade that it has offered, under the id that its payment would have. It signs no other. Until
 -- until_ms, the inputs' amount counts against the firm's share of the desk.
 CREATE TABLE leases (

@@ -83,6 +83,17 @@ CREATE TABLE outputs (
 ) STRICT;
 CREATE INDEX outputs_by_account ON outputs (customer, asset, length(amount), amount);
 
+CREATE TABLE deferred (
+    first_output INTEGER PRIMARY KEY CHECK (first_output >= 0),
+    end_output INTEGER NOT NULL CHECK (end_output > first_output),
+    ledger INTEGER NOT NULL CHECK (ledger > 0),
+    place INTEGER NOT NULL CHECK (place >= 0),
+    close_time_ms INTEGER NOT NULL CHECK (close_time_ms >= 0),
+    id TEXT NOT NULL,
+    payment TEXT NOT NULL,
+    customers TEXT NOT NULL
+) STRICT;
+
 CREATE TABLE leases (
     id TEXT PRIMARY KEY,
     firm TEXT NOT NULL,

@@ -73,6 +73,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
         in_sync: readiness.is_ok(),
         alarms: backlog.alarms,
         pending_payments: backlog.payments,
+        pending_deposits: backlog.deposits,
         pending_webhooks: backlog.webhooks,
     })
 }
@@ -102,6 +103,7 @@ pub async fn get_metrics(api: Shared, caller: Caller) -> Result<impl IntoRespons
             .ledger_age_seconds
             .set((now_ms().saturating_sub(status.close_time_ms) / 1_000) as i64);
         metrics.pending_payments.set(status.pending_payments as i64);
+        metrics.pending_deposits.set(status.pending_deposits as i64);
         metrics.pending_webhooks.set(status.pending_webhooks as i64);
     }
     Ok((

@@ -1,8 +1,10 @@
 //! The transaction that applies ledgers to the books.
 //!
 //! Outputs, entries, payments' outcomes, webhook events and the follower's cursor all change together. So a ledger is
-//! posted exactly once, whichever gateway gets to it first and whenever that one dies.
+//! posted exactly once, whichever gateway gets to it first and whenever that one dies. Bulk deposits may be
+//! [`deferred`] by that transaction, and are then credited by another, which also removes them from their queue.
 
+mod deferred;
 mod remittances;
 mod rescan;
 
@@ -29,10 +31,14 @@ pub struct AppliedLedger {
 
 impl AppliedLedger {
     pub fn of(ledger: Ledger, network: &Hash) -> AppliedLedger {
-        let payments = ledger.applied().map(|(payment, first_output)| Applied {
+        let placed = (0..).zip(ledger.applied());
+        let payments = placed.map(|(place, (payment, first_output))| Applied {
             id: payment.id(network),
             payment: payment.to_payment(),
             first_output,
+            ledger: ledger.header.sequence,
+            place,
+            close_time_ms: ledger.header.close_time_ms,
         });
         AppliedLedger {
             payments: payments.collect(),
@@ -41,11 +47,21 @@ impl AppliedLedger {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, sqlx::FromRow)]
 pub struct Applied {
+    #[sqlx(try_from = "Cell")]
     pub id: Hash,
+    #[sqlx(try_from = "Cell")]
     pub payment: Payment,
+    #[sqlx(try_from = "Cell")]
     pub first_output: u64,
+    #[sqlx(try_from = "Cell")]
+    pub ledger: u64,
+    /// Among the payments that its ledger applied.
+    #[sqlx(try_from = "Cell")]
+    pub place: u64,
+    #[sqlx(try_from = "Cell")]
+    pub close_time_ms: u64,
 }
 
 impl Applied {
@@ -109,11 +125,13 @@ impl Books {
                 "ledger {next} does not follow its ledger {last}"
             )));
         }
-        let mut posting = Posting::move_outputs(self, &mut session, run).await?;
-        for ledger in run {
-            for (place, applied) in (0..).zip(&ledger.payments) {
-                posting.enter(&ledger.header, place, applied, Vec::new());
-            }
+        let mut payments = Vec::from_iter(run.iter().flat_map(|ledger| &ledger.payments));
+        let mut created = customers_outputs(&mut session, &payments).await?;
+        self.defer(&mut session, &mut payments, &mut created)
+            .await?;
+        let mut posting = Posting::move_outputs(self, &mut session, &payments, created).await?;
+        for applied in payments {
+            posting.enter(applied, Vec::new());
         }
         posting.write(&mut session, &last.header).await?;
         if let Some(trust) = trust {
@@ -127,15 +145,13 @@ impl Books {
 }
 
 impl<'a> Posting<'a> {
-    fn new(
-        books: &'a Books,
-        created: HashMap<u64, OutputRow>,
-        spent: HashMap<u64, OutputRow>,
-    ) -> Posting<'a> {
+    fn new(books: &'a Books, created: Vec<OutputRow>, spent: Vec<OutputRow>) -> Posting<'a> {
+        let by_number =
+            |rows: Vec<OutputRow>| rows.into_iter().map(|row| (row.number, row)).collect();
         Posting {
             books,
-            created,
-            spent,
+            created: by_number(created),
+            spent: by_number(spent),
             pending: HashMap::new(),
             announcements: HashMap::new(),
             entries: Vec::new(),
@@ -146,14 +162,13 @@ impl<'a> Posting<'a> {
         }
     }
 
-    /// Adds the outputs that the run gives to customers, removes those that it spends, and loads what they refer to.
+    /// Adds the outputs that `payments` give to customers, removes those that they spend, and loads what they refer to.
     async fn move_outputs(
         books: &'a Books,
         session: &mut Session,
-        run: &[AppliedLedger],
+        payments: &[&Applied],
+        created: Vec<OutputRow>,
     ) -> Result<Posting<'a>> {
-        let payments = Vec::from_iter(run.iter().flat_map(|ledger| &ledger.payments));
-        let created = customers_outputs(session, &payments).await?;
         session.insert("outputs", &created).await?;
         let inputs = Vec::from_iter(
             payments
@@ -175,39 +190,37 @@ impl<'a> Posting<'a> {
         let announcements: Vec<AnnouncementRow> =
             session.select(ANNOUNCEMENT_REFERENCE, references).await?;
         let unpaid = announcements.into_iter().filter(|row| row.ledger.is_none());
-        let by_number =
-            |rows: Vec<OutputRow>| rows.into_iter().map(|row| (row.number, row)).collect();
         Ok(Posting {
             pending: pending
                 .into_iter()
                 .map(|row| (row.id.clone(), row))
                 .collect(),
             announcements: unpaid.map(|row| (row.reference.clone(), row)).collect(),
-            ..Posting::new(books, by_number(created), by_number(spent))
+            ..Posting::new(books, created, spent)
         })
     }
 
     /// `partial` is what the books had entered of the payment before. Only a rescan finds any.
-    fn enter(&mut self, header: &Header, place: u64, applied: &Applied, partial: Vec<Movement>) {
-        let (own, signers) = (self.confirm_own(header, applied), self.signers(applied));
+    fn enter(&mut self, applied: &Applied, partial: Vec<Movement>) {
+        let (own, signers) = (self.confirm_own(applied), self.signers(applied));
         let payment = applied.payment.view();
         for Movement {
             customer,
             asset,
             amount,
-        } in self.movements(header, applied, &partial)
+        } in self.movements(applied, &partial)
         {
             let own = own.iter().find(|row| row.customer == customer);
             let kind = entry_kind(own, signers.contains(&customer));
             let mut entry = EntryRow {
                 customer,
-                ledger: header.sequence,
-                place,
+                ledger: applied.ledger,
+                place: applied.place,
                 asset,
                 amount,
                 kind,
-                day: Day::of(header.close_time_ms),
-                close_time_ms: header.close_time_ms,
+                day: Day::of(applied.close_time_ms),
+                close_time_ms: applied.close_time_ms,
                 ledger_payment: applied.id,
                 payment: own.map(|row| row.id.clone()),
                 counterparty: match own {
@@ -239,7 +252,7 @@ impl<'a> Posting<'a> {
     }
 
     /// Settles the pending payments that this is. There are two if this firm is both the sender's and the desk.
-    fn confirm_own(&mut self, header: &Header, applied: &Applied) -> Vec<PaymentRow> {
+    fn confirm_own(&mut self, applied: &Applied) -> Vec<PaymentRow> {
         let inputs = applied.payment.view().inputs();
         let holders =
             Vec::from_iter(inputs.filter_map(|number| self.spent.get(&number)?.held_by.clone()));
@@ -255,18 +268,13 @@ impl<'a> Posting<'a> {
             }
         }
         for row in &mut own {
-            (row.status, row.ledger) = (PaymentStatus::Confirmed, Some(header.sequence));
-            self.settle(row.clone(), "payment.confirmed", header.close_time_ms);
+            (row.status, row.ledger) = (PaymentStatus::Confirmed, Some(applied.ledger));
+            self.settle(row.clone(), "payment.confirmed", applied.close_time_ms);
         }
         own
     }
 
-    fn movements(
-        &mut self,
-        header: &Header,
-        applied: &Applied,
-        partial: &[Movement],
-    ) -> Vec<Movement> {
+    fn movements(&mut self, applied: &Applied, partial: &[Movement]) -> Vec<Movement> {
         let payment = applied.payment.view();
         let created = applied
             .outputs()
@@ -287,7 +295,7 @@ impl<'a> Posting<'a> {
             *nets.entry((&row.customer, row.asset)).or_default() += amount;
             *self
                 .days
-                .entry((Day::of(header.close_time_ms), row.asset))
+                .entry((Day::of(applied.close_time_ms), row.asset))
                 .or_default() += amount;
         }
         let changed = nets.into_iter().filter(|(_, amount)| *amount != 0);
@@ -361,9 +369,15 @@ impl<'a> Posting<'a> {
 
         self.end_leases(session, last).await?;
         self.end_announcements(session, last).await?;
+        self.write_entries(session).await
+    }
 
+    /// With their events, alarms and totals. A rescan may make an event again that is still waiting.
+    async fn write_entries(self, session: &mut Session) -> Result<()> {
         session.insert("entries", &self.entries).await?;
-        session.insert("events", &self.events).await?;
+        session
+            .upsert("events", &self.events, "ON CONFLICT DO NOTHING")
+            .await?;
         alarms::raise(session, self.alarms).await?;
         add_to_days(session, self.days).await
     }
@@ -423,27 +437,26 @@ async fn customers_outputs(session: &mut Session, payments: &[&Applied]) -> Resu
         .iter()
         .flat_map(|applied| (applied.first_output..).zip(applied.payment.view().outputs()));
     let outputs = Vec::from_iter(outputs);
-    let owners = BTreeSet::from_iter(outputs.iter().map(|(_, output)| output.owner));
-    let addresses = Vec::from_iter(owners.into_iter().map(Address));
+    let owners = outputs.iter().map(|(_, output)| output.owner);
+    let holders = holders_of(session, owners.collect()).await?;
+    let to_row = |(number, output): (u64, Output)| {
+        let customer = holders.get(&output.owner)?.clone();
+        Some(OutputRow::free(number, customer, output))
+    };
+    Ok(outputs.into_iter().filter_map(to_row).collect())
+}
+
+/// The customers among `keys`.
+async fn holders_of(
+    session: &mut Session,
+    keys: BTreeSet<PublicKey>,
+) -> Result<HashMap<PublicKey, String>> {
+    let addresses = Vec::from_iter(keys.into_iter().map(Address));
     let holders: Vec<Holder> = session
         .query_by("SELECT id, address", CUSTOMER_ADDRESS, addresses, "")
         .await?;
-    let holders: HashMap<PublicKey, String> = holders
-        .into_iter()
-        .map(|row| (row.address.0, row.id))
-        .collect();
-
-    let to_row = |(number, output): (u64, Output)| {
-        Some(OutputRow {
-            number,
-            customer: holders.get(&output.owner)?.clone(),
-            asset: output.asset,
-            amount: output.amount,
-            held_by: None,
-            held_until_ms: 0,
-        })
-    };
-    Ok(outputs.into_iter().filter_map(to_row).collect())
+    let by_key = |row: Holder| (row.address.0, row.id);
+    Ok(holders.into_iter().map(by_key).collect())
 }
 
 async fn add_to_days(

@@ -9,6 +9,8 @@ pub struct Backlog {
     #[sqlx(try_from = "Cell")]
     pub payments: u64,
     #[sqlx(try_from = "Cell")]
+    pub deposits: u64,
+    #[sqlx(try_from = "Cell")]
     pub webhooks: u64,
     #[sqlx(try_from = "Cell")]
     pub alarms: u64,
@@ -68,7 +70,7 @@ impl Books {
 
     pub async fn backlog(&self) -> Result<Backlog> {
         let sql = "SELECT (SELECT COUNT(*) FROM outbox) AS payments, (SELECT COUNT(*) FROM events) AS webhooks,
-            (SELECT COUNT(*) FROM alarms) AS alarms";
+            (SELECT COUNT(*) FROM deferred) AS deposits, (SELECT COUNT(*) FROM alarms) AS alarms";
         self.database.read().await?.one(sql, vec![]).await
     }
 }

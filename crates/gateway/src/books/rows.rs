@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use trellis_client::api::Address;
-use trellis_ledger::{AssetId, Hash, Header};
+use trellis_ledger::{AssetId, Hash, Header, Output};
 
 use crate::database::{self, Cell, Key, Session, read_as};
 use crate::error::ErrorCode;
@@ -131,6 +131,19 @@ pub struct OutputRow {
     pub held_by: Option<String>,
     #[sqlx(try_from = "Cell")]
     pub held_until_ms: u64,
+}
+
+impl OutputRow {
+    pub fn free(number: u64, customer: String, output: Output) -> OutputRow {
+        OutputRow {
+            number,
+            customer,
+            asset: output.asset,
+            amount: output.amount,
+            held_by: None,
+            held_until_ms: 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, sqlx::FromRow)]

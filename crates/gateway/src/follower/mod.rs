@@ -116,7 +116,21 @@ impl Follower {
     pub async fn run(self, nodes: Vec<Client>) -> Infallible {
         let readers = nodes.iter().enumerate();
         let readers = readers.map(|(place, node)| Box::pin(self.read(place, node)));
-        select_all(readers).await.0
+        tokio::select! {
+            (never, ..) = select_all(readers) => never,
+            never = self.credit_deferred() => never,
+        }
+    }
+
+    /// After each posting, which may have set bulk deposits aside.
+    async fn credit_deferred(&self) -> Infallible {
+        loop {
+            let mut postings = self.feed.subscribe();
+            if let Err(error) = self.books.credit_deferred(u64::MAX).await {
+                tracing::warn!(%error, "cannot credit the deposits that wait");
+            }
+            let _ = timeout(QUIET_TIME, postings.recv()).await;
+        }
     }
 
     async fn read(&self, place: usize, node: &Client) -> Infallible {

@@ -71,7 +71,7 @@ mod tests {
     use futures_util::future::{join_all, try_join_all};
 
     use super::*;
-    use crate::http::MAX_BODY_BYTES;
+    use crate::http::MAX_PARTNER_BODY_BYTES;
 
     #[tokio::test(start_paused = true)]
     async fn a_partner_gets_its_rate_and_no_more() {
@@ -85,10 +85,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn long_requests_use_up_the_rate_sooner_and_few_of_them_wait() {
         let (allowance, began) = (Allowance::new(1_000.try_into().unwrap()), Instant::now());
-        let ask = async |_| allowance.turn(Lane::Others, MAX_BODY_BYTES).await.is_ok();
+        let ask = async |_| {
+            allowance
+                .turn(Lane::Others, MAX_PARTNER_BODY_BYTES)
+                .await
+                .is_ok()
+        };
         let answers = join_all((0..2_000).map(ask)).await;
         let served = answers.into_iter().filter(|is_ok| *is_ok).count();
-        assert!((100..150).contains(&served), "{served} were served");
+        assert!((250..300).contains(&served), "{served} were served");
         assert!(began.elapsed() > Duration::from_secs(4));
     }
 

@@ -7,7 +7,7 @@ mod payee;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
@@ -20,7 +20,7 @@ pub use self::payee::Payees;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
-use crate::http::InBody;
+use crate::http::{InBody, MAX_PARTNER_BODY_BYTES};
 use crate::partners::{
     Context, Conversation, DecryptionKey, Envelope, Identity, PATH, Request, Unreadable,
 };
@@ -39,6 +39,7 @@ impl PartnerServer {
     pub fn router(self) -> Router {
         Router::new()
             .route(PATH, post(receive))
+            .layer(DefaultBodyLimit::max(MAX_PARTNER_BODY_BYTES))
             .with_state(Arc::new(self))
     }
 

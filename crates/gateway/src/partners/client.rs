@@ -17,7 +17,7 @@ use crate::books::DeskLeg;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
-use crate::http::MAX_BODY_BYTES;
+use crate::http::MAX_PARTNER_BODY_BYTES;
 use crate::model::Payee;
 use crate::money::Money;
 
@@ -226,7 +226,7 @@ impl Partners {
         );
         while let Some(chunk) = response.chunk().await? {
             body.extend(chunk);
-            if body.len() > MAX_BODY_BYTES {
+            if body.len() > MAX_PARTNER_BODY_BYTES {
                 return Err(NoReply::TooLong);
             }
         }

@@ -9,11 +9,11 @@
 use std::collections::{HashMap, HashSet};
 
 use serde::Serialize;
-use trellis_ledger::{Hash, Header, PublicKey};
+use trellis_ledger::{Hash, PublicKey};
 
-use super::{Applied, AppliedLedger, Movement, Posting, add_to_days, customers_outputs};
+use super::{Applied, AppliedLedger, Movement, Posting, customers_outputs};
 use crate::books::rows::{EntryRow, OutputRow};
-use crate::books::{Books, alarms, lock_for_posting};
+use crate::books::{Books, lock_for_posting};
 use crate::database::{DatabaseError, Result, Session};
 use crate::model::Entry;
 
@@ -25,8 +25,8 @@ pub struct Rescan {
     /// Customers' outputs that the books never had, and those of them that have been spent.
     missed: HashMap<u64, OutputRow>,
     spent: HashMap<u64, OutputRow>,
-    /// The payments that created or spent one, each with its place in its ledger.
-    payments: Vec<(Header, u64, Applied)>,
+    /// The payments that created or spent one.
+    payments: Vec<Applied>,
 }
 
 /// Stands for the entries that one payment made for one customer.
@@ -55,7 +55,7 @@ impl Rescan {
     /// `outputs` are the customers' outputs in the payment's ledger, and `entered` says whom the books have entries for.
     fn examine(
         &mut self,
-        (header, place, applied): (&Header, u64, Applied),
+        applied: Applied,
         outputs: &HashMap<u64, OutputRow>,
         entered: &HashSet<EntryKey>,
     ) {
@@ -74,7 +74,7 @@ impl Rescan {
             // A payment from a customer to itself leaves no entry, though the books saw it.
             let is_own =
                 is_signer(output.owner) && spent.iter().all(|input| input.customer != row.customer);
-            if !is_own && !entered.contains(&EntryKey::of(row, header, place)) {
+            if !is_own && !entered.contains(&EntryKey::of(row, &applied)) {
                 self.missed.insert(number, row.clone());
                 is_of_interest = true;
             }
@@ -82,17 +82,17 @@ impl Rescan {
         self.spent
             .extend(spent.into_iter().map(|row| (row.number, row)));
         if is_of_interest {
-            self.payments.push((header.clone(), place, applied));
+            self.payments.push(applied);
         }
     }
 }
 
 impl EntryKey {
-    fn of(row: &OutputRow, header: &Header, place: u64) -> EntryKey {
+    fn of(row: &OutputRow, applied: &Applied) -> EntryKey {
         EntryKey {
             customer: row.customer.clone(),
-            ledger: header.sequence,
-            place,
+            ledger: applied.ledger,
+            place: applied.place,
         }
     }
 }
@@ -107,12 +107,14 @@ impl Books {
             return Err(not_the_same(header.sequence));
         }
         (rescan.ledger, rescan.hash) = (header.sequence, Some(header.hash()));
+        // A deposit that waits has no entry yet, and would seem to have been missed.
+        self.credit_deferred(header.sequence).await?;
         let mut session = self.database.read().await?;
         let outputs = customers_outputs(&mut session, &Vec::from_iter(&payments)).await?;
         let outputs = HashMap::from_iter(outputs.into_iter().map(|row| (row.number, row)));
-        let keys = (0..).zip(&payments).flat_map(|(place, applied)| {
+        let keys = payments.iter().flat_map(|applied| {
             let rows = applied.outputs().filter_map(|number| outputs.get(&number));
-            Vec::from_iter(rows.map(|row| EntryKey::of(row, &header, place)))
+            Vec::from_iter(rows.map(|row| EntryKey::of(row, applied)))
         });
         let keys = Vec::from_iter(keys);
         let entered = entries_at(&mut session, &keys, "SELECT * FROM entries", "").await?;
@@ -129,8 +131,8 @@ impl Books {
             },
         );
         let entered = HashSet::from_iter(entered);
-        for (place, applied) in (0..).zip(payments) {
-            rescan.examine((&header, place, applied), &outputs, &entered);
+        for applied in payments {
+            rescan.examine(applied, &outputs, &entered);
         }
         Ok(())
     }
@@ -145,15 +147,16 @@ impl Books {
             return Err(not_the_same(rescan.ledger));
         }
         self.reload_assets(&mut session).await?;
-        let mut posting = Posting::new(self, rescan.missed.clone(), rescan.spent.clone());
-        for (header, place, applied) in &rescan.payments {
+        let rows = |found: &HashMap<u64, OutputRow>| found.values().cloned().collect();
+        let mut posting = Posting::new(self, rows(&rescan.missed), rows(&rescan.spent));
+        for applied in &rescan.payments {
             // If the books knew the customer by then, they entered the change of a missed output without the output.
             let inputs = applied
                 .payment
                 .view()
                 .inputs()
                 .filter_map(|number| rescan.spent.get(&number));
-            let keys = Vec::from_iter(inputs.map(|row| EntryKey::of(row, header, *place)));
+            let keys = Vec::from_iter(inputs.map(|row| EntryKey::of(row, applied)));
             let partial =
                 entries_at(&mut session, &keys, "DELETE FROM entries", "RETURNING *").await?;
             let partial = partial.into_iter().map(
@@ -168,26 +171,18 @@ impl Books {
                     amount,
                 },
             );
-            posting.enter(header, *place, applied, partial.collect());
+            posting.enter(applied, partial.collect());
         }
         let unspent = rescan
             .missed
             .values()
             .filter(|row| !rescan.spent.contains_key(&row.number));
         session.insert("outputs", &Vec::from_iter(unspent)).await?;
-        session.insert("entries", &posting.entries).await?;
-        session
-            .upsert("events", &posting.events, "ON CONFLICT DO NOTHING")
-            .await?;
-        alarms::raise(&mut session, posting.alarms).await?;
-        add_to_days(&mut session, posting.days).await?;
+        let entries = posting.entries.iter();
+        let shown = Vec::from_iter(entries.map(|row| row.show(&self.assets, None)));
+        posting.write_entries(&mut session).await?;
         session.commit().await?;
-        Ok(Some(Vec::from_iter(
-            posting
-                .entries
-                .iter()
-                .map(|row| row.show(&self.assets, None)),
-        )))
+        Ok(Some(shown))
     }
 }
 

@@ -2,6 +2,7 @@
 //! kinds of database.
 
 mod amounts_are_exact;
+mod bulk_deposits_wait;
 mod ledgers_are_posted_once;
 mod partners_cannot_cheat;
 mod people_are_protected;
@@ -201,17 +202,20 @@ impl Fixture {
     fn close(&mut self, close_time_ms: u64, payments: &[Payment]) -> AppliedLedger {
         (self.tip.parent, self.tip.close_time_ms) = (self.tip.hash(), close_time_ms);
         self.tip.sequence += 1;
-        let apply = |payment: &Payment| {
+        let apply = |(place, payment): (u64, &Payment)| {
             let first_output = self.tip.output_count;
             self.tip.output_count += payment.view().outputs().len() as u64;
             Applied {
                 id: payment.view().id(&self.books.network),
                 payment: payment.clone(),
                 first_output,
+                ledger: self.tip.sequence,
+                place,
+                close_time_ms,
             }
         };
         AppliedLedger {
-            payments: payments.iter().map(apply).collect(),
+            payments: (0..).zip(payments).map(apply).collect(),
             header: self.tip.clone(),
         }
     }
