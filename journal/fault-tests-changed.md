@@ -101,7 +101,11 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | --- | --- | --- | --- |
 | `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | not yet |
 | `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | not yet |
-| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last. | The flags are the same, and every doctoring is still noticed. | not yet |
+| Histories, under `reads` and `paging` | They must also list a payment that the address only signed, with no movements. `docs/api.md` was silent on that, and no client had made such a payment with a key whose history is read. | Pages are still compared entry by entry. | not yet |
+| `trust-edits` | A change of the map is a ledger whose `trust_map` differs from its parent's. | The replay had counted an amendment as one, which no run had made. | not yet |
+| The load and the faults | Four errands in a hundred, which were plain payments, now try spans and joint addresses. Before the rushes, a watcher's validators are killed and three motions are sent. The terms leave `ledger_ms` to its default, and nodes offer only version 1. | Nothing was taken away, and no bound changed. | not yet |
+| The cut at rest | It never strikes the node whose key was replaced, and the node must say `stalled`. | That node runs as the shipped program and ignored the cut, so the check passed without one. | not yet |
+| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last, and the one with a false reason takes a payment of one signer. | The flags are the same, and every doctoring is still noticed. | not yet |
 
 ## Not yet strict
 

@@ -52,7 +52,8 @@ func (s *storm) run() error {
 		return err
 	}
 	repeated := slices.Repeat([]func() error{s.rounds, s.loseQuorum, s.losePower}, s.repeat)
-	for _, act := range slices.Concat([]func() error{s.cutOff, s.editTrust}, repeated, []func() error{s.rush, s.rushSilently, s.changeMembers, s.rest}) {
+	for _, act := range slices.Concat([]func() error{s.cutOff, s.editTrust}, repeated,
+		[]func() error{s.leaveWatcherAlone, s.passMotions, s.rush, s.rushSilently, s.changeMembers, s.rest}) {
 		if err := act(); err != nil {
 			return err
 		}
@@ -237,6 +238,26 @@ func (s *storm) auditDisks() error {
 		}
 		return err
 	})
+}
+
+// leaveWatcherAlone kills the validators of a watcher's firm, and keeps them down until the watcher has confirmed a payment.
+func (s *storm) leaveWatcherAlone() error {
+	isWatcher := func(n *testnet.Node) bool { return n.Watcher }
+	i := slices.IndexFunc(s.network.Nodes, isWatcher)
+	if i < 0 {
+		return nil
+	}
+	watcher := s.network.Nodes[i]
+	validators := slices.DeleteFunc(slices.Clone(s.network.Nodes), func(n *testnet.Node) bool { return n.Watcher || n.Firm != watcher.Firm })
+	began := record.Now()
+	if err := testnet.Each(validators, (*testnet.Node).Kill); err != nil {
+		return err
+	}
+	killed, alone := fault{record.Kill, validators}.note(began), fault{record.Alone, []*testnet.Node{watcher}}.note(began)
+	s.clients.PayThrough(watcher, 1, patience)
+	s.ended(alone)
+	s.ended(killed)
+	return errors.Join(testnet.Each(validators, (*testnet.Node).Start), s.awaitAll(record.Alone))
 }
 
 // rush sends one firm more than its share of two ledgers holds, if there are outputs enough, and kills one of its nodes in the middle of that.

@@ -106,14 +106,17 @@ func run(o options, dir string, writer *record.Writer) (err error) {
 	file.Charter["max_lifetime_ms"] = 20_000
 	// The least allowed, so that a rush which one machine can make overloads a firm.
 	file.Charter["max_firm_bytes"] = 1 << 20
-	file.Charter["ledger_ms"] = o.ledgerMs
+	// Without the flag the terms do not name it, and the network must set its own pace.
+	if delete(file.Charter, "ledger_ms"); o.ledgerMs > 0 {
+		file.Charter["ledger_ms"] = o.ledgerMs
+	}
 	file.SnapshotEvery = o.snapshotEvery
 	wallets := clients.NewWallets(max(o.outputs/10, 10))
 	network, err := testnet.Found(file, o.bin, dir, wallets.Terms(o.outputs), o.firstPort)
 	if err != nil {
 		return err
 	}
-	setup := &record.Setup{Network: network.Hash, CutOffWithin: o.cutOffWithin}
+	setup := &record.Setup{Network: network.Hash, CutOffWithin: o.cutOffWithin, LedgerMs: uint64(o.ledgerMs)}
 	for _, node := range network.Nodes {
 		if node.Indexed {
 			setup.Indexed = append(setup.Indexed, node.Name)

@@ -53,6 +53,9 @@ func (s *storm) payAfterRest(node *testnet.Node) error {
 
 // cutAtRest has a client wait at a node that has had no ledger to miss, and so no cause to notice its cut.
 func (s *storm) cutAtRest(node *testnet.Node) error {
+	if !node.TakesConditions() {
+		node = s.network.Nodes[0]
+	}
 	f, began := fault{record.Cut, []*testnet.Node{node}}, record.Now()
 	cut, heal := s.actions(f)
 	err := cut(node)

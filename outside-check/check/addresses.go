@@ -42,6 +42,9 @@ func (j *judge) books() *books {
 		b.enter(0, protocol.Hash{}, number, false)
 	}
 	for _, p := range slices.Concat(j.chain.Payments...) {
+		for _, signer := range p.Signers {
+			b.open(protocol.Address(signer), p.Ledger, p.ID)
+		}
 		for _, input := range p.Inputs {
 			b.enter(p.Ledger, p.ID, input, true)
 		}
@@ -53,18 +56,22 @@ func (j *judge) books() *books {
 	return b
 }
 
+// open gives the address' entry for the payment that is being entered.
+func (b *books) open(address string, ledger uint64, id protocol.Hash) *entry {
+	if entries := b.entries[address]; len(entries) == 0 || entries[len(entries)-1].Payment != id {
+		b.entries[address] = append(entries, entry{Ledger: ledger, Payment: id})
+	}
+	return &b.entries[address][len(b.entries[address])-1]
+}
+
 func (b *books) enter(ledger uint64, id protocol.Hash, number uint64, spent bool) {
 	output := b.outputInfo(number)
-	entries := b.entries[output.Owner]
-	if len(entries) == 0 || entries[len(entries)-1].Payment != id {
-		entries = append(entries, entry{Ledger: ledger, Payment: id})
-	}
-	moves := &entries[len(entries)-1].Movements
+	moves := &b.open(output.Owner, ledger, id).Movements
 	i, found := slices.BinarySearchFunc(*moves, output.Asset, func(m movement, asset uint16) int { return int(m.Asset) - int(asset) })
 	if !found {
 		*moves = slices.Insert(*moves, i, movement{Asset: output.Asset})
 	}
-	if b.entries[output.Owner] = entries; spent {
+	if spent {
 		(*moves)[i].Spent += output.Amount
 	} else {
 		(*moves)[i].Received += output.Amount

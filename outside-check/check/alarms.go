@@ -49,7 +49,7 @@ type excuse struct {
 func (j *judge) excuses() map[string][]excuse {
 	excuses := map[string][]excuse{}
 	for _, f := range j.record.Faults {
-		if f.Kind == record.Rush || f.Kind == record.SilentRush || f.Kind == record.Rest {
+		if f.Kind == record.Rush || f.Kind == record.SilentRush || f.Kind == record.Rest || f.Kind == record.Alone {
 			continue
 		}
 		m, e := j.mapAt(f.Began), excuse{f.Began, j.firstProposedAfter(f.Until + graceMicros)}

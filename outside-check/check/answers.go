@@ -57,6 +57,9 @@ func (j *judge) refusal(h *heard) {
 		j.require(BadBytes, deserved, "the bytes %x do not deserve it: %v", h.Sent, h)
 		return
 	}
+	if h.route == "trust/edits" {
+		return // See motions.
+	}
 	// The clients ask only about what exists, or about payments that have had their final answer.
 	j.require(Reads, code == "not_found" && h.id != protocol.Hash{} && j.chain.Applied[h.id] == nil, "it refuses for good what exists: %v", h)
 }

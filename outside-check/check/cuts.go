@@ -182,3 +182,16 @@ func (j *judge) servesAgain(f record.Fault, node string, answers []*heard) {
 		j.longest("from the end of a cut to a new confirmation", back.Ended-f.Until)
 	}
 }
+
+// handOn requires a watcher to confirm a payment that only it was given, while all the validators of its firm are down.
+func (j *judge) handOn() {
+	answers := j.aboutPayments()
+	for _, f := range j.record.Faults {
+		if f.Kind == record.Alone {
+			served := j.firstConfirmedAfter(f.From, answers[f.Nodes[0]])
+			if j.require(HandOn, served != nil && served.Ended < f.Until, "%s confirmed no payment of its own without its validators", f.Nodes[0]) {
+				j.longest("from the death of a watcher's validators to a new confirmation", served.Ended-f.From)
+			}
+		}
+	}
+}

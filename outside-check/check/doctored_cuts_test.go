@@ -140,6 +140,9 @@ var doctoringsOfCuts = []doctoring{
 		e := s.last(submission, stalled, during(*f))
 		e.Ended, f.Until = e.Began+5000*millisecond, e.Began+5001*millisecond
 	}},
+	{CutOff, "an idle node is never cut off", func(s specimen) {
+		s.rewrite(during(s.Faults[len(s.Faults)-1]), stalled, `"reason":"overloaded"`)
+	}},
 	{Retries, "unmarked retries are put off for good", func(s specimen) { s.rewrite(isSilent, confirmed, `"status":"pending"`) }},
 	{Retries, "an unmarked retry is refused", func(s specimen) {
 		for i := range s.Exchanges {

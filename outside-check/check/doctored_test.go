@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -136,6 +137,21 @@ func applyAnyway(reason string) func(specimen) {
 	})
 }
 
+func inEvidence(spoil func(a, b *protocol.Envelope)) func(specimen) {
+	return func(s specimen) {
+		e := s.last("/evidence", `"kind":"statements"`)
+		var body struct{ Evidence []accusation }
+		var proof protocol.Evidence
+		json.Unmarshal(e.JSON, &body)
+		raw, _ := hex.DecodeString(body.Evidence[0].Proof)
+		protocol.Decode(raw, &proof)
+		spoil(&proof.Statements.A, &proof.Statements.B)
+		set(e, "evidence.proof", hex.EncodeToString(protocol.Encode(proof)))
+	}
+}
+
+func isJoint(e *exchange) bool { return len(e.Sent) > 0 && e.Sent[0] == 2 }
+
 const confirmed, submission = `"status":"confirmed"`, "/v1/payments?"
 
 var zeros protocol.Hash
@@ -203,7 +219,10 @@ var doctorings = []doctoring{
 	{Headers, "a wrong trust map", inHeader(func(h *protocol.Header) { h.TrustMap[0]++ })},
 	{FinalAnswers, "an applied payment is called rejected", change(submission, confirmed, "status", "rejected")},
 	{FinalAnswers, "an applied payment is called expired", change(submission, confirmed, "status", "expired")},
-	{Reasons, "a false reason", change(submission, `"reason":"spent_input"`, "rejection.reason", "wrong_owner")},
+	{Reasons, "a false reason", func(s specimen) {
+		// Of a payment with several signers, both reasons may be true.
+		set(s.last(submission, `"reason":"spent_input"`, func(e *exchange) bool { return e.Sent[4] == 1 }), "rejection.reason", "wrong_owner")
+	}},
 	{Reasons, "expired too soon", change(submission, `"status":"expired"`, "as_of", 0)},
 	{Reasons, "a reason that need not last", func(s specimen) {
 		e := s.last(submission, "output 1099511627776 does not exist")
@@ -274,6 +293,23 @@ var doctorings = []doctoring{
 	{Evidence, "an honest node is accused", func(s specimen) {
 		s.Faults = slices.DeleteFunc(s.Faults, func(f record.Fault) bool { return strings.HasPrefix(f.Kind, record.Lie) })
 		set(s.last("/evidence", "evidence"), "evidence", []any{map[string]any{"liar": zeros}})
+	}},
+	{Evidence, "a proof has a forged signature", inEvidence(func(a, b *protocol.Envelope) { b.Signature[0]++ })},
+	{Evidence, "a proof has one statement twice", inEvidence(func(a, b *protocol.Envelope) { *b = *a })},
+	{Spans, "a payment outside its spans is confirmed", func(s specimen) {
+		set(s.last(submission, `"wrong_owner"`, isJoint), "status", "confirmed")
+	}},
+	{Spans, "no joint address is spent", func(s specimen) { s.drop(func(e exchange) bool { return isJoint(&e) }) }},
+	{Motions, "a node takes the motion that was kept back", func(s specimen) {
+		e := s.last("/trust/edits", "bad_edit")
+		e.Status, e.JSON = 200, []byte("{}")
+	}},
+	{Motions, "another rulebook is shown", change("/rulebook", "seals", "sealed.rulebook.charter.protocol", 2)},
+	{Motions, "the rulebook is not proved", change("/rulebook", "seals", "sealed.seals", []any{})},
+	{Motions, "the pace is not the one that was asked for", func(s specimen) { s.Setup.LedgerMs = 500 }},
+	{HandOn, "a watcher without validators refuses", func(s specimen) {
+		f := s.Faults[slices.IndexFunc(s.Faults, func(f record.Fault) bool { return f.Kind == record.Alone })]
+		s.rewrite(during(f), confirmed, `"status":"try_later","reason":"no_validator"`)
 	}},
 	{Replies, "an answer about another id", change(submission, confirmed, "id", zeros)},
 	{Replies, "a read that names no ledger", change("/balances", "amount", "as_of", nil)},

@@ -57,7 +57,7 @@ func Judge(r *record.Record) *Report {
 	if j.replay() {
 		j.leaveOutTheUncollected()
 		for _, check := range []func(){j.ledgersOfEveryNode, j.disks, j.order, j.stalls, j.answers, j.submissions, j.reads, j.streams,
-			j.proofs, j.edits, j.members, j.cuts, j.falseAlarms, j.retries, j.seeds, j.rests} {
+			j.proofs, j.evidence, j.edits, j.members, j.cuts, j.falseAlarms, j.retries, j.seeds, j.rests, j.spans, j.motions, j.handOn} {
 			check()
 		}
 	}

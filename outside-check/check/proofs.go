@@ -1,6 +1,7 @@
 package check
 
 import (
+	"encoding/hex"
 	"math"
 	"slices"
 
@@ -27,14 +28,35 @@ func (j *judge) proofs() {
 			j.require(Receipts, proved[uint64(sequence)], "no node gave a receipt for ledger %d", sequence)
 		}
 	}
+}
+
+type accusation struct {
+	Liar  protocol.Key
+	Slot  uint64
+	Proof string
+}
+
+func (j *judge) evidence() {
+	validators := j.chain.Maps[0].Validators()
 	for _, h := range j.on("evidence") {
-		accused := parse[struct{ Evidence []struct{ Liar protocol.Key } }](j, h).Evidence
+		accused := parse[struct{ Evidence []accusation }](j, h).Evidence
 		j.Counts["pieces of evidence"] += len(accused)
-		validators := j.chain.Maps[0].Validators()
-		j.require(Evidence, !slices.ContainsFunc(accused, func(e struct{ Liar protocol.Key }) bool {
-			return !j.lied(validators[e.Liar].Name, 0, math.MaxInt64)
+		j.require(Evidence, !slices.ContainsFunc(accused, func(a accusation) bool {
+			return !j.lied(validators[a.Liar].Name, 0, math.MaxInt64)
 		}), "an honest node is accused: %v", h)
+		for _, a := range accused {
+			j.require(Evidence, a.holds(j.chain.Network), "the proof against %s in slot %d does not hold: %v", a.Liar, a.Slot, h)
+		}
 	}
+}
+
+func (a accusation) holds(network protocol.Hash) bool {
+	var proof protocol.Evidence
+	if bytes, err := hex.DecodeString(a.Proof); err != nil || protocol.Decode(bytes, &proof) != nil {
+		return false
+	}
+	liar, slot, holds := proof.Convicts(network)
+	return holds && liar == a.Liar && slot == a.Slot
 }
 
 type mapChange struct {
@@ -54,7 +76,7 @@ func (j *judge) edits() {
 	j.require(TrustEdits, asked, "no ledger took the unsafe edit as pending, so nothing is known of its refusal")
 	var changed []uint64
 	for sequence, m := range j.chain.Maps {
-		if sequence == 0 || m == j.chain.Maps[sequence-1] {
+		if sequence == 0 || j.chain.Headers[sequence].TrustMap == j.chain.Headers[sequence-1].TrustMap {
 			continue
 		}
 		changed = append(changed, uint64(sequence))

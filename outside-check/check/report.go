@@ -39,6 +39,9 @@ const (
 	Streams      Promise = "streams"
 	Receipts     Promise = "receipts"
 	TrustEdits   Promise = "trust-edits"
+	Spans        Promise = "spans"
+	Motions      Promise = "motions"
+	HandOn       Promise = "hand-on"
 	Evidence     Promise = "evidence"
 	Replies      Promise = "replies"
 	Progress     Promise = "progress"
@@ -46,7 +49,7 @@ const (
 
 var Promises = []Promise{Agreement, Durability, OnDisk, SingleSpend, Order, Stall, Ledgers, Rules, Headers, FinalAnswers, Reasons,
 	BadBytes, TryLater, CutOff, Kept, NotCutOff, Rest, Retries, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Members, Seeds,
-	Evidence, Replies, Progress}
+	Spans, Motions, HandOn, Evidence, Replies, Progress}
 
 const examplesShown = 5
 

@@ -20,6 +20,7 @@ func (j *judge) rests() {
 			j.require(Rest, slices.ContainsFunc(during, func(h *heard) bool { return h.Node == node.Name && h.route == "/ready" && h.ok() }),
 				"%s was not ready while the network was idle", node.Name)
 		}
+		j.cutAtRest(f)
 		i := slices.IndexFunc(during, func(h *heard) bool { return h.wellSigned && j.tries[h.id][0] == h })
 		if !j.require(Rest, i >= 0, "%s did not answer the first payment after the rest", f.Nodes[0]) {
 			continue
@@ -28,5 +29,15 @@ func (j *judge) rests() {
 		j.longest("for the first payment after a rest", first.Ended-first.Began)
 		j.require(Rest, first.reply.Status == "confirmed" && first.Ended-first.Began <= longestWaking+2*spacing,
 			"the first payment after the rest did not wake the network: %v", first)
+	}
+}
+
+// cutAtRest requires the node that is cut off after a rest to say so. How soon is judged with the other cuts.
+func (j *judge) cutAtRest(rest record.Fault) {
+	for _, f := range j.record.Faults {
+		if f.Kind == record.Cut && f.Began > rest.Until {
+			j.require(CutOff, slices.ContainsFunc(waitingDuring(f, j.aboutPayments()[f.Nodes[0]]), (*heard).stalled),
+				"%s told no waiting client `stalled` when it was cut off at rest", f.Nodes[0])
+		}
 	}
 }

@@ -135,8 +135,25 @@ func (c *Clients) exchangeWithin(ctx context.Context, node *testnet.Node, path s
 	if payment != nil {
 		body, _ = json.Marshal(map[string][]byte{"payment": payment})
 	}
+	e := c.roundTrip(ctx, node, path, body)
+	e.Sent = payment
+	return e
+}
+
+// SendEdit sends a signed edit until the node takes it on or refuses it for good.
+func (c *Clients) SendEdit(node *testnet.Node, edit []byte, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		if e := c.roundTrip(ctx, node, "/v1/trust/edits", edit); !c.keep(e).Retry && e.Status != 0 {
+			return
+		}
+	}
+}
+
+func (c *Clients) roundTrip(ctx context.Context, node *testnet.Node, path string, body []byte) record.Exchange {
 	e, response := c.open(ctx, node, path, "application/json", body)
-	if e.Sent = payment; response != nil {
+	if response != nil {
 		defer response.Body.Close()
 		switch reply, err := io.ReadAll(response.Body); {
 		case err != nil:

@@ -59,6 +59,7 @@ func (c *Clients) Collect(ctx context.Context) {
 			c.keep(c.fetch(ctx, node, "/v1/ledgers/0"))
 			c.keep(c.fetch(ctx, node, "/v1/trust/changes?after=0"))
 			c.keep(c.fetch(ctx, node, "/v1/evidence"))
+			c.keep(c.fetch(ctx, node, "/v1/rulebook?firm="+pick(c.network.Firms).Name))
 		})
 	}
 	asked := map[uint64]bool{0: true}

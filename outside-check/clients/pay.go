@@ -109,6 +109,13 @@ func (c *Clients) errand(ctx context.Context) {
 		p.Signers = append(p.Signers, protocol.Key{})
 	case roll < 38:
 		c.breakARule(p)
+	case roll < 40:
+		c.payTogether(ctx, append(coins, c.wallets.take(1)...))
+		return
+	case roll < 42:
+		c.wallets.give(coins[1:]...)
+		c.payThroughJoint(ctx, coins[0])
+		return
 	}
 	c.settle(ctx, p, coins)
 }
@@ -170,17 +177,18 @@ func (c *Clients) settle(ctx context.Context, p *protocol.Payment, coins []coin)
 	c.persist(ctx, p, coins, waitQuery)
 }
 
-// persist makes every try with this query.
-func (c *Clients) persist(ctx context.Context, p *protocol.Payment, coins []coin, query string) {
+// persist makes every try with this query, and gives the last reply.
+func (c *Clients) persist(ctx context.Context, p *protocol.Payment, coins []coin, query string) record.Reply {
 	payment, reply := c.sign(p), record.Reply{}
 	for pause := 100 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 3*time.Second) {
 		node := c.anyNode(reply.Status == "unknown")
 		if reply = c.keep(c.exchange(node, "/v1/payments"+query, payment)); reply.Final() {
 			c.actOn(node, reply, p, coins)
-			return
+			break
 		}
 		time.Sleep(pause/2 + rand.N(pause))
 	}
+	return reply
 }
 
 func (c *Clients) actOn(node *testnet.Node, reply record.Reply, p *protocol.Payment, coins []coin) {

@@ -60,7 +60,9 @@ func (w *Wallets) give(coins ...coin) {
 
 func (w *Wallets) receive(outputs []protocol.Output, first uint64) {
 	for i, output := range outputs {
-		w.give(coin{output, first + uint64(i)})
+		if w.secrets[output.Owner] != nil { // A joint address is spent by the errand that paid it.
+			w.give(coin{output, first + uint64(i)})
+		}
 	}
 }
 

@@ -11,11 +11,14 @@ type Genesis struct {
 }
 
 type Charter struct {
-	LedgerMs                                  uint64
-	SafetyMargin, LivenessMargin              uint32
-	MaxLifetime, MaxLedgerBytes, MaxFirmBytes uint64
-	MaxOpenSlots                              uint32
-	Protocol                                  uint16
+	LedgerMs       uint64 `json:"ledger_ms"`
+	SafetyMargin   uint32 `json:"safety_margin"`
+	LivenessMargin uint32 `json:"liveness_margin"`
+	MaxLifetime    uint64 `json:"max_lifetime_ms"`
+	MaxLedgerBytes uint64 `json:"max_ledger_bytes"`
+	MaxFirmBytes   uint64 `json:"max_firm_bytes"`
+	MaxOpenSlots   uint32 `json:"max_open_slots"`
+	Protocol       uint16
 }
 
 // Window is W of section 4: how many ledgers validators may agree on at once.

@@ -50,7 +50,9 @@ type Motions map[string]*Motion
 
 // Edits is the part of the state that section 9 moves.
 type Edits struct {
-	Motions      Motions
+	Motions Motions
+	// Every edit that has ever been pending. It is no part of the state.
+	Taken        []Edit
 	lastDecision *Hash
 	scheduled    *scheduled
 }
@@ -150,6 +152,7 @@ func (e *Edits) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
 			}
 			lookedAt[batch.Lane]++
 			if signers := m.authorizers(notice.Edit); signers != nil && lookedAt[batch.Lane] <= 2 && len(Encode(edit)) <= 49152 {
+				e.Taken = append(e.Taken, edit)
 				motions[edit.Firm] = &Motion{H("trust-edit", edit), edit, at.sequence, min(edit.Expiry, now+600_000),
 					Stage{Pending: &struct{}{}}, signers, nil, bucketFull}
 			}

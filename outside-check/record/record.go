@@ -61,6 +61,8 @@ const (
 	RetiredKey = "retired_key"
 	// No fault: one payment is sent to this node of a network that has been idle.
 	Rest = "rest"
+	// No fault of its own: every validator of this watcher's firm is down.
+	Alone = "alone"
 	// Followed by the way of lying.
 	Lie = "lie_"
 )
@@ -96,6 +98,8 @@ type Setup struct {
 	Indexed []string
 	// How long a request may wait at a node that is cut off.
 	CutOffWithin time.Duration
+	// What the founding asked for, or 0 if it left that to the default.
+	LedgerMs uint64
 }
 
 type Record struct {

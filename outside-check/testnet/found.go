@@ -2,6 +2,7 @@ package testnet
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -126,7 +127,8 @@ func (n *Network) initNodes() error {
 		if _, err := n.Run("trellis", arguments...); err != nil {
 			return err
 		}
-		return node.scheduleSnapshots()
+		// The lab's nodes would otherwise offer a version that the shipped program cannot run.
+		return errors.Join(node.reconfigure("# newest_protocol = 1", "newest_protocol = 1"), node.scheduleSnapshots())
 	})
 }
 

@@ -47,12 +47,14 @@ func (n *Node) Successor(seed *Node) (*Node, error) {
 	return next, errors.Join(next.scheduleSnapshots(), next.reconfigure(seed.address, seed.address+`", "`+n.address))
 }
 
-func (n *Node) reconfigure(old, new string) error {
-	config, err := os.ReadFile(n.path("node.toml"))
-	if err != nil || !bytes.Contains(config, []byte(old)) {
-		return errors.Join(err, fmt.Errorf("%s lacks %s", n.path("node.toml"), old))
+func (n *Node) reconfigure(old, new string) error { return replaceIn(n.path("node.toml"), old, new) }
+
+func replaceIn(path, old, new string) error {
+	text, err := os.ReadFile(path)
+	if err != nil || !bytes.Contains(text, []byte(old)) {
+		return errors.Join(err, fmt.Errorf("%s lacks %s", path, old))
 	}
-	return os.WriteFile(n.path("node.toml"), bytes.Replace(config, []byte(old), []byte(new), 1), 0o644)
+	return os.WriteFile(path, bytes.Replace(text, []byte(old), []byte(new), 1), 0o644)
 }
 
 // GiveWayTo ends the node for good, and restarts its successor where its clients are.

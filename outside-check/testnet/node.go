@@ -94,7 +94,15 @@ func (n *Node) Resume() error { return n.process.Process.Signal(syscall.SIGCONT)
 // Conditions replace those given before; docs/lab.md lists them.
 type Conditions map[string]any
 
-func (n *Node) Set(conditions Conditions) error { return json.NewEncoder(n.input).Encode(conditions) }
+// TakesConditions is false for a node whose key has been replaced.
+func (n *Node) TakesConditions() bool { return !n.shipped }
+
+func (n *Node) Set(conditions Conditions) error {
+	if !n.TakesConditions() {
+		return errors.New("it runs as the shipped program, which cannot be cut off or made to lie")
+	}
+	return json.NewEncoder(n.input).Encode(conditions)
+}
 
 // CutOff leaves a node only the others of its side.
 func CutOff(side []*Node, oneWay bool) Conditions {
