@@ -78,3 +78,8 @@ The worst p99 over the seven top firms of `small.toml` (`--firms 7 --seconds 20`
 | freezes | 1.26 | 1.36 | |
 
 A lying leader's first wasted turns still cost those who wait behind them about twice the calm p99. The figures above begin twelve seconds after the first lie, and so leave most of those out.
+
+With four top firms adapting their lies, the slowest slot still takes **4.8 s** (seeds 0 to 3: 3.3, 3.1, 4.8 and 2.0 s), so that aim is missed. In seed 2 the first 0.4 s pass while most nodes have yet to
+begin the slot. Each lying round then takes two steps and 0.1 s, and the last round 0.7 s. The step grows from 340 to 450 ms meanwhile, since the other slots must do without the liars' votes. Two
+shortcuts were left untried, because they would beat this adversary and not a better one. Ending a round on proof that its leader named two values fails against one that names a value to some nodes and nothing to
+the rest. Fixing a slot's step when it begins fails against liars who withhold their votes beforehand.
