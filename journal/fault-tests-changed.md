@@ -86,6 +86,8 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | A reader who did not write it: the bounds are those of the earlier forms. |
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
+| The gateway's `restore.js` | It waits until a gateway answers before it creates the customer that the backup lacks. | The assertions are the same. A gateway that had just been started again might not be listening yet, and the staging failed. | not yet |
+| The gateway's `the API and the partners' port speak TLS…` | After each restart it waits for `/ready`. | The assertions are the same. A gateway now names no payee until it is ready, which would also have passed for the refused certificate. | not yet |
 
 ## With handing on
 
@@ -101,7 +103,11 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | --- | --- | --- | --- |
 | `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | not yet |
 | `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | not yet |
-| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last. | The flags are the same, and every doctoring is still noticed. | not yet |
+| Histories, under `reads` and `paging` | They must also list a payment that the address only signed, with no movements. `docs/api.md` was silent on that, and no client had made such a payment with a key whose history is read. | Pages are still compared entry by entry. | not yet |
+| `trust-edits` | A change of the map is a ledger whose `trust_map` differs from its parent's. | The replay had counted an amendment as one, which no run had made. | not yet |
+| The load and the faults | Four errands in a hundred, which were plain payments, now try spans and joint addresses. Before the rushes, a watcher's validators are killed and three motions are sent. The terms leave `ledger_ms` to its default, and nodes offer only version 1. | Nothing was taken away, and no bound changed. | not yet |
+| The cut at rest | It never strikes the node whose key was replaced, and the node must say `stalled`. | That node runs as the shipped program and ignored the cut, so the check passed without one. | not yet |
+| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last, and the one with a false reason takes a payment of one signer. | The flags are the same, and every doctoring is still noticed. | not yet |
 
 ## Not yet strict
 
