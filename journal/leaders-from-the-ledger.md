@@ -99,3 +99,8 @@ The last three rows also keep one firm from leading both of the first two rounds
 column of six, so it was left out. Skipping is the rule that already covers a leader that is down, and it lasts three windows. A node that is mistaken withholds its vote from one round, and at most half of the firms can be skipped.
 
 What remains is the first failure of each faulty firm, which nothing foretells. It costs one timeout and a change of round, about 0.6 s, and faulty firms can lead several rounds in a row.
+
+With four top firms adapting their lies, the slowest slot still takes **4.8 s** (seeds 0 to 3: 3.3, 3.1, 4.8 and 2.0 s), so that aim is missed. In seed 2 the first 0.4 s pass while most nodes have yet to
+begin the slot. Each lying round then takes two steps and 0.1 s, and the last round 0.7 s. The step grows from 340 to 450 ms meanwhile, since the other slots must do without the liars' votes. Two
+shortcuts were left untried, because they would beat this adversary and not a better one. Ending a round on proof that its leader named two values fails against one that names a value to some nodes and nothing to
+the rest. Fixing a slot's step when it begins fails against liars who withhold their votes beforehand.
