@@ -1,9 +1,8 @@
 //! Taking in the batches of other lanes, and serving them to peers that lack them.
 
-use trellis_ledger::{Batch, Hash, PublicKey, check_authors};
+use trellis_ledger::{Batch, Hash, MAX_BATCH_BYTES, PublicKey, check_authors};
 
 use super::Availability;
-use super::bodies::Body;
 use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
 use crate::context::{Cause, Context, Cost, View};
@@ -95,7 +94,10 @@ impl Availability {
         route: Route,
         asked_for: bool,
     ) -> Result<(), Halt> {
-        let asked_for = asked_for && !self.is_listed_in_vain(cx, &batch);
+        if asked_for {
+            self.give_up_on_large_bodies(cx, &batch);
+        }
+        let asked_for = asked_for && self.is_missing(&batch);
         // One that a relay brings before it is needed is as good as one from its author.
         let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
         if let Some(held) = self.pool.held_mut(&batch.hash()) {
@@ -134,20 +136,23 @@ impl Availability {
         Ok(())
     }
 
-    /// Whether the batch is missing only from bodies that what we hold of them already shows to be too large. Many batches
-    /// can arrive in one turn, so we cannot leave that to the next look at the body.
-    fn is_listed_in_vain(&self, view: &View, batch: &Batch) -> bool {
-        let is_too_large = |body: &Body| {
-            let listed = self.pool.look_up(view.state, &body.proposal.manifest);
-            view.state.check_ceilings(&listed.held).is_err()
-        };
-        let lists_it =
-            |body: &&Body| (body.proposal.manifest.iter()).any(|it| it.hash == batch.hash());
-        let bodies = self.slots.values().flat_map(|open| open.bodies.values());
-        let mut listing = bodies.filter(lists_it).peekable();
-        self.pool.bytes() > view.charter().max_firm_bytes
-            && listing.peek().is_some()
-            && listing.all(is_too_large)
+    /// Stops wanting the rest of any body that is already too large. Many batches can arrive in one turn, so that cannot
+    /// wait for the next look at the body. It reads whole manifests, so it is done once for each full batch's worth of bytes.
+    fn give_up_on_large_bodies(&mut self, view: &View, batch: &Batch) {
+        let full = MAX_BATCH_BYTES as u64;
+        if self.pool.bytes() % full + (batch.size() as u64) < full {
+            return;
+        }
+        for open in self.slots.values_mut().filter(|it| !it.missing.is_empty()) {
+            for manifest in open.bodies.values().map(|body| &body.proposal.manifest) {
+                let listed = self.pool.look_up(view.state, manifest);
+                if view.state.check_ceilings(&listed.held).is_err() {
+                    manifest
+                        .iter()
+                        .for_each(|it| _ = open.missing.remove(&it.hash));
+                }
+            }
+        }
     }
 
     /// Each firm is sure of an equal part of the pool, and may go beyond it, up to its budget, while there is room.
