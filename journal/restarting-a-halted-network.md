@@ -24,4 +24,13 @@ values, and those votes outlive any plan. It could also have them close a ledger
 them, and a claim to have prepared at the highest counter aborts the one value that a survivor may be bound to. So nodes now
 [doubt blocking sets](../docs/safety.md#restarting-a-halted-network) while a restart is under way. The model check does not cover that mode. No fork can come of it, since it only withholds acceptances.
 
+**A third wrong guess** was that a plan which no ledger would take is harmless. Its file stays installed, and it was judged against the state of the
+moment. In the simulator a plan for a margin of 0 was void, the four missing firms came back, all voted to lower the margin to 0, and the plan then expelled the four.
+Requiring equal margins would not have helped, and an expiry cannot work, since close times leap after a halt. Motions had had the same flaw, so a restart now
+names the firms' last decision as they do, in a field that it already had. The price is one more plan if an amendment was agreed just before the halt.
+Staging that found a crash: the voters grew back from the survivors under one map, and round trips were kept by their place among the voters. They are now kept by node.
+
+**Left as it is.** A node that lacks a restart [may apply the ledgers before it](../docs/safety.md#restarting-a-halted-network) on the survivors' seals. Their values were proposed before the
+restart was planned, so they cannot be marked, and demanding a whole quorum's seals from every reader was [turned down](proving-history.md) for other reasons.
+
 **Not done.** `trellis-lab sim` draws no restarts. A test of their own draws them, on graphs with one flat core and with at most one liar.

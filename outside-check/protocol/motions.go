@@ -132,7 +132,7 @@ func (e *Edits) advance(network Hash, m inForce, batches []Batch, at moment) inF
 }
 
 func (e *Edits) isSuperseded(edit Edit) bool {
-	return edit.Change.needsMembers() && edit.Change.Restart == nil && !bytes.Equal(Encode(edit.Follows), Encode(e.lastDecision))
+	return edit.Change.needsMembers() && !bytes.Equal(Encode(edit.Follows), Encode(e.lastDecision))
 }
 
 func (e *Edits) takeEdits(network Hash, m inForce, batches []Batch, at moment) {

@@ -139,8 +139,11 @@ impl Proposal {
             .clone();
         let edit = &file.signed.edit;
         ensure!(
-            *edit == restart.clone().into_edit(edit.network, edit.serial),
-            "the restart has a sponsor, an expiry or a decision to follow, which no restart may; plan it again"
+            *edit
+                == restart
+                    .clone()
+                    .into_edit(edit.network, edit.serial, edit.follows),
+            "the restart has a sponsor or an expiry, which no restart may; plan it again"
         );
         file.halted_map
             .check()
@@ -186,10 +189,14 @@ impl Proposal {
             println!("Refused, for its new trust map: {refusal}.");
             return Ok(verdict);
         }
+        let follows = match self.file.signed.edit.follows {
+            Some(decision) => format!("the firms' decision {decision}"),
+            None => "no decision of the firms".into(),
+        };
         println!(
             "Restart {} of the network {}, which halted under the trust map {map}.\n\
-             Its serial is {}, and it is judged for a safety margin of {safety_margin}. Nodes ignore it if the charter's \
-             margin is higher, or if its serial is used or far ahead.",
+             Its serial is {}, it follows {follows}, and it is judged for a safety margin of {safety_margin}. Nodes ignore it \
+             if its serial is used or far ahead, if their last decision is another, or if the charter's margin is higher.",
             self.id(),
             self.file.signed.edit.network,
             self.file.signed.edit.serial

@@ -90,7 +90,7 @@ pub async fn run(args: &Args) -> Result<bool> {
     }
 
     let signed = restart
-        .into_edit(info.network, info.last_restart + 1)
+        .into_edit(info.network, info.last_restart + 1, info.last_decision)
         .unsigned();
     let proposal = Proposal::new(RestartFile {
         signed,

@@ -21,6 +21,8 @@ pub struct RecoveryInfo {
     pub safety_margin: u32,
     /// The serial of the last restart that a ledger has taken, or 0.
     pub last_restart: u64,
+    /// The id of the firms' last decision, which a restart must follow.
+    pub last_decision: Option<Hash>,
 }
 
 /// Consecutive changes of the trust map, oldest first. An empty page means that there are no more up to `as_of`.

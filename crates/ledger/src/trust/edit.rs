@@ -26,8 +26,8 @@ pub struct Edit {
     pub serial: u64,
     /// It cannot take effect in a ledger that closes later than this.
     pub expiry_ms: u64,
-    /// For a change that [needs the members](Change::needs_the_members): the id of the last decision that the firms
-    /// had made together when it was drafted. Their next decision voids it, so a copy that was kept back undoes no vote.
+    /// For a restart, or a change that [needs the members](Change::needs_the_members): the id of the last decision that the
+    /// firms had made together when it was drafted. Their next decision voids it, so a copy that was kept back undoes no vote.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<Hash>,
     pub change: Change,
@@ -108,8 +108,13 @@ impl Edit {
         }
     }
 
+    /// Whether several firms sign it together, so that it is a link in the chain of their decisions.
+    pub(super) fn is_joint(&self) -> bool {
+        self.change.needs_the_members() || self.restart().is_some()
+    }
+
     pub(super) fn is_superseded_by(&self, last_decision: Option<Hash>) -> bool {
-        self.change.needs_the_members() && self.follows != last_decision
+        self.is_joint() && self.follows != last_decision
     }
 
     /// Whether `signers` are all the keys that this edit needs, under the map and the rulebook that it was made for.
@@ -177,9 +182,11 @@ impl Edit {
     }
 
     fn gives_a_say_to(&self, roster: &Roster, key: PublicKey) -> bool {
-        let mut with_a_say = roster.map().firms.iter().filter(|firm| {
-            firm.name == self.firm || self.change.needs_the_members() || self.restart().is_some()
-        });
+        let mut with_a_say = roster
+            .map()
+            .firms
+            .iter()
+            .filter(|firm| firm.name == self.firm || self.is_joint());
         self.change.incoming_keys().contains(&key)
             || with_a_say.any(|firm| firm.admin == key)
             || (self.change.outgoing_issuer()).is_some_and(|(_, issuer)| issuer.keys.contains(&key))

@@ -210,7 +210,6 @@ impl Governance {
             .motions
             .get(&edit.firm)
             .map_or(0, |motion| motion.edit.serial);
-        let is_joint = edit.change.needs_the_members() || edit.restart().is_some();
         if edit.network != *network {
             Err(EditError::Network)
         } else if edit.serial <= latest {
@@ -218,7 +217,7 @@ impl Governance {
                 firm: edit.firm.clone(),
                 latest,
             })
-        } else if is_joint && edit.serial - latest > MAX_SERIAL_STEP {
+        } else if edit.is_joint() && edit.serial - latest > MAX_SERIAL_STEP {
             Err(EditError::SerialTooHigh {
                 firm: edit.firm.clone(),
                 latest,
@@ -237,6 +236,12 @@ impl Governance {
         let taken = self.motions.get(RESTART_SPONSOR);
         let is_pending = taken.is_some_and(|taken| taken.stage == Stage::Pending);
         (is_pending || self.check_fresh(network, u64::MAX, &signed.edit).is_ok())
+            && self.has_authority(signed)
+    }
+
+    /// Whether the right keys signed it, for the map, the rulebook and the last decision as they stand.
+    pub(super) fn has_authority(&self, signed: &SignedEdit) -> bool {
+        !signed.edit.is_superseded_by(self.last_decision)
             && signed.verify(&self.roster, &self.rulebook).is_ok()
     }
 

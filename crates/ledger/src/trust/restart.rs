@@ -124,14 +124,15 @@ impl Restart {
         restart
     }
 
-    /// `serial` is one more than that of the last restart that a ledger has taken.
-    pub fn into_edit(self, network: Hash, serial: u64) -> Edit {
+    /// `serial` is one more than that of the last restart that a ledger has taken, and `follows` is the firms' last
+    /// decision. Nodes keep a plan installed after it has failed, and without `follows` a later vote could revive it.
+    pub fn into_edit(self, network: Hash, serial: u64, follows: Option<Hash>) -> Edit {
         Edit {
             network,
             firm: RESTART_SPONSOR.into(),
             serial,
             expiry_ms: u64::MAX,
-            follows: None,
+            follows,
             change: Change::Restart(self),
         }
     }
@@ -287,7 +288,7 @@ impl Restarts {
     /// failed, so a liar can get those into any ledger. They change nothing there, and must not stop its readers.
     pub fn lacking_for<'a>(&self, state: &State, batches: &'a [Batch]) -> Option<&'a Edit> {
         let mut lacking = batches.iter().flat_map(|batch| self.lacking_in(batch));
-        let valid = lacking.find(|it| it.verify(state.roster(), state.rulebook()).is_ok());
+        let valid = lacking.find(|it| state.governance().has_authority(it));
         valid.map(|signed| &signed.edit)
     }
 

@@ -17,7 +17,7 @@ pub fn restart() -> (SignedEdit, Ledger, MapChange) {
         &|| true,
     );
     let signed = restart
-        .into_edit(world.network, 1)
+        .into_edit(world.network, 1, None)
         .unsigned()
         .signed_by(&key("north"))
         .signed_by(&key("east"));

@@ -111,7 +111,7 @@ impl Chain {
     ) -> Result<Arc<Ledger>, StorageError> {
         disk.append_ledger(&ledger, &applied, &self.state)?;
         self.tip_roster = self.membership.roster.clone();
-        // The charter's margin decides whether an installed restart counts.
+        // An amendment can change the margin, and decides whether an installed restart counts.
         let is_amended = self.rulebook != ledger.header.rulebook;
         self.rulebook = ledger.header.rulebook;
         if is_amended || self.state.roster().hash() != self.tip_roster.hash() {

@@ -17,9 +17,10 @@ const TOLERANCE_MS: u64 = 10;
 /// Stands for a voter that the sender has not measured.
 const UNKNOWN: u16 = u16::MAX;
 
-/// For each firm, the newest round trips that one of its voters has reported, in the order of the voters' numbers.
+/// For each firm, the newest round trips that one of its voters has reported. They are kept by node and not by place
+/// in the report, since the voters change under one map when an amendment voids a restart.
 #[derive(Default)]
-pub(super) struct Placement(BTreeMap<usize, Vec<u16>>);
+pub(super) struct Placement(BTreeMap<usize, BTreeMap<NodeId, u16>>);
 
 impl Placement {
     pub fn report(&mut self, cx: &mut Context) {
@@ -38,7 +39,11 @@ impl Placement {
         if let Some(node) = roster.id(from).filter(|it| voters.contains(*it))
             && round_trips.len() == voters.len()
         {
-            self.0.insert(roster.firm_index(node), round_trips);
+            let measured = voters
+                .iter()
+                .zip(round_trips)
+                .filter(|(_, ms)| *ms != UNKNOWN);
+            self.0.insert(roster.firm_index(node), measured.collect());
         }
     }
 
@@ -46,10 +51,8 @@ impl Placement {
     /// twice as many as may be lying, so that most turns still go to honest firms.
     pub fn remote(&self, view: &View, candidates: NodeSet) -> NodeSet {
         let (roster, margin) = (view.roster(), view.charter().safety_margin as usize);
-        let voters = view.membership.federation.voters().iter().enumerate();
-        let voters = voters.filter(|(_, node)| candidates.contains(*node));
-        let distance_of = |(index, node)| Some((self.distance_ms(view, index, node)?, node));
-        let mut by_distance = Vec::from_iter(voters.filter_map(distance_of));
+        let distance_of = |node| Some((self.distance_ms(view, node)?, node));
+        let mut by_distance = Vec::from_iter(candidates.iter().filter_map(distance_of));
         by_distance.sort_unstable();
         let tuning = view.config.tuning;
         let firms = roster.parties().among(&candidates).len();
@@ -71,15 +74,14 @@ impl Placement {
             .collect()
     }
 
-    /// The trimmed mean of what the other firms say of `node`, which is at `index` among the voters.
-    fn distance_ms(&self, view: &View, index: usize, node: NodeId) -> Option<u64> {
+    /// The trimmed mean of what the other firms say of `node`.
+    fn distance_ms(&self, view: &View, node: NodeId) -> Option<u64> {
         let (firm, margin) = (
             view.roster().firm_index(node),
             view.charter().safety_margin as usize,
         );
         let others = self.0.iter().filter(|(reporter, _)| **reporter != firm);
-        let mut reports =
-            Vec::from_iter(others.map(|(_, it)| it[index]).filter(|ms| *ms != UNKNOWN));
+        let mut reports = Vec::from_iter(others.filter_map(|(_, it)| it.get(&node).copied()));
         reports.sort_unstable();
         let kept = reports.get(margin..reports.len().checked_sub(margin)?)?;
         (kept.iter().map(|ms| u64::from(*ms)).sum::<u64>()).checked_div(kept.len() as u64)

@@ -14,7 +14,7 @@ fn without_the_last(halted: &Roster, margin: u32, lost: usize) -> Restart {
 }
 
 fn signed_restart(small: &Small, signers: &[&str]) -> SignedEdit {
-    let edit = without_the_last(small.roster(), 1, 2).into_edit(NETWORK, 1);
+    let edit = without_the_last(small.roster(), 1, 2).into_edit(NETWORK, 1, None);
     signers
         .iter()
         .fold(edit.unsigned(), |signed, firm| signed.signed_by(&key(firm)))
@@ -106,6 +106,7 @@ fn a_node_acts_only_on_a_restart_that_a_ledger_would_take() {
         altered(&sound, |edit| edit.firm = "m01".into()),
         altered(&sound, |edit| edit.serial = u64::MAX),
         altered(&sound, |edit| edit.expiry_ms -= 1),
+        altered(&sound, |edit| edit.follows = Some(NETWORK)),
     ] {
         assert!(!can_restart(&unsound), "{:?}", unsound.edit);
     }
