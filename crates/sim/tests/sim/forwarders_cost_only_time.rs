@@ -65,6 +65,8 @@ fn a_forwarder_that_passes_nothing_on_gets_no_honest_lane_passed_over() {
             assert!(world.height() < 1_000, "the liar never forwarded");
             lanes.extend(passed_over(world, 40)?);
         }
+        // Blame comes some ledgers after the deed.
+        lanes.extend(passed_over(world, 40)?);
         assert!(lanes.iter().all(|lane| lane == "f0-1"), "{lanes:?}");
         world.heal()
     });

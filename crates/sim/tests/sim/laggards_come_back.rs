@@ -2,7 +2,7 @@
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Output, PaymentBuilder};
-use trellis_replica::{Answer, HistoryRequest, Message};
+use trellis_replica::{Answer, Message};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
@@ -422,23 +422,15 @@ fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_coul
         world.close_ledgers(10 * WINDOW)?;
         world.begin(apart(2, [0, 1], true));
         world.end(away);
-        // A node asks for a run of bodies only once it has proved their headers.
-        let has_proof = |message: &Message| {
-            matches!(
-                message,
-                Message::HistoryRequest(HistoryRequest::Ledgers { count: 2.., .. })
-            )
-        };
-        let limit_ms = world.now_ms() + 120_000;
-        while !world.overhear().iter().any(has_proof) {
-            assert!(world.now_ms() < limit_ms, "no headers were proved");
-            world.run_for(1)?;
-        }
+        let catch_up = |world: &World| world.status(2)?.catch_up;
+        world.wait_for("a proof", |world| catch_up(world).is_some())?;
         // Of its two peers only firm 4 is ahead, and it sends no more history.
         world.begin(Fault::Deaf {
             machines: vec![2],
             to: Topic::History,
         });
+        world.run_for(500)?;
+        assert!(catch_up(world).is_some(), "it had the bodies already");
         world.demand_progress(nodes(0..4)).map(drop)
     });
 }

@@ -175,13 +175,16 @@ fn what_a_node_passes_on_for_liars_never_costs_it_its_own_batches() {
 
 #[test]
 fn a_leader_cannot_make_nodes_store_more_than_its_firms_share_by_listing_it() {
-    [5, 0].into_iter().for_each(list_too_much);
+    for payment_gap_ms in [None, plan().payment_gap_ms] {
+        list_too_much(5, payment_gap_ms);
+        list_too_much(0, payment_gap_ms);
+    }
 }
 
-/// There are no payments, so that every batch that is fetched is one of those listed. They arrive `gap_ms` apart.
-fn list_too_much(gap_ms: u64) {
+/// The listed batches arrive `gap_ms` apart.
+fn list_too_much(gap_ms: u64, payment_gap_ms: Option<u64>) {
     let plan = Plan {
-        payment_gap_ms: None,
+        payment_gap_ms,
         ..plan()
     };
     play(plan, |world| {
@@ -193,12 +196,21 @@ fn list_too_much(gap_ms: u64) {
         propose(world, leader, &batches);
         world.run_for(50)?;
         let before = batches_fetched(world, 0);
-        for batch in batches {
-            world.forge(leader, &[0], Message::Batch(batch));
+        world.overhear();
+        for batch in &batches {
+            world.forge(leader, &[0], Message::Batch(batch.clone()));
             world.run_for(gap_ms)?;
         }
         world.run_for(50)?;
-        let stored = batches_fetched(world, 0) - before;
+        // The counter also has the clients' batches that the node asked for meanwhile.
+        let mut others = std::collections::BTreeSet::new();
+        for message in world.overhear() {
+            if let Message::WantBatches(hashes) = message {
+                others.extend(hashes);
+            }
+        }
+        others.retain(|hash| batches.iter().all(|batch| batch.hash() != *hash));
+        let stored = (batches_fetched(world, 0) - before).saturating_sub(others.len() as u64);
         assert!(
             (1..=6).contains(&stored),
             "it took {stored} batches of 214 KB because the manifest listed them"

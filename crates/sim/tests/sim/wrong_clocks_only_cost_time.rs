@@ -81,6 +81,18 @@ fn a_ballot_that_wrong_clocks_left_half_done_is_finished_after_they_are_mended()
 /// Node 0 alone sees a quorum stand on the first ballot, and nobody hears it. Later every quorum needs it.
 #[test]
 fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
+    [0, 20].into_iter().for_each(leave_a_lone_early_vote);
+}
+
+/// The network rests until the vote is cast. From then on, `payments` come at each step, so later slots open too.
+fn leave_a_lone_early_vote(payments: usize) {
+    let pay = |world: &mut World| {
+        (0..payments).try_for_each(|_| {
+            let payment = world.sound_payment();
+            world.submit(1, payment);
+            world.run_for(20)
+        })
+    };
     let plan = Plan {
         payment_gap_ms: None,
         ..plan(0)
@@ -99,6 +111,8 @@ fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
         world.wait_for("the early vote", |world| {
             world.said(0, slot, Kind::Commit).is_some()
         })?;
+        pay(world)?;
+        assert!((1..4).all(|machine| world.said(machine, slot, Kind::Commit).is_none()));
 
         // With right clocks, node 3 helps the others into a later round. It gets no value to vote for there.
         let outage = world.begin(crash([0], Aftermath::Synced));
@@ -111,8 +125,10 @@ fn a_lone_early_vote_that_wrong_clocks_left_behind_does_not_hold_up_its_slot() {
         world.wait_for("their later ballots", |world| {
             (1..3).all(|machine| world.status(machine).is_some_and(|it| it.slot.round > 1))
         })?;
+        pay(world)?;
         world.begin(crash([3], Aftermath::Synced));
         world.end(outage);
+        pay(world)?;
         world.close_ledgers(3)
     });
 }
