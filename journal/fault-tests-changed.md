@@ -94,6 +94,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_node_that_has_proved_headers_…` (`58589b4`, `8f1ca52`) | The node went deaf when a proof was on its way, and later when anybody asked for a run of bodies. It again goes deaf when its own status shows the proof. | It is the earlier form, and also asserts that the node still lacks the bodies 500 ms later. | A reader who did not write it: it was looser: at that request the node's status showed no proof. The reader put the earlier form back. |
 | `a_leader_cannot_make_nodes_store_more_…` (`8f1ca52`) | The listed batches also come in one burst. Clients' batches that the node fetches meanwhile are not counted. | The bound is the same, with and without payments. The earlier form counted 7, of which 2 were clients' batches. | A reader who did not write it: the burst is stricter, but it had lost its load. The reader put that back. |
 | `an_id_that_differs_from_a_confirmed_one_…` (`b80f391`) | It flips every pair of bits, and not only every bit. | A pair of equal bits is one flip, so all the earlier cases remain. | A reader who did not write it: stricter. |
+| `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | not yet |
 
 ## With handing on
 

@@ -15,9 +15,9 @@ the margin. So the rule now asks for both.
 | Option | |
 | --- | --- |
 | Have the gate refuse any slice within the margin | Not built. It bans maps that are safe in a slot, and mends nothing that was too strict. |
-| Always demand a whole quorum of seals | Not built. It needs seals from nodes that the reader does not trust directly, for every old run. |
+| Always demand a whole quorum of seals | Turned down at first: it needs seals from nodes that the reader does not trust directly, for every old run. Chosen later, together with the node's own set; see the end. |
 | Believe any quorum's seals | The shortest, and it ends every stall here. But a firm that chose a stricter set would lose what it chose it for. |
-| **An honest sealer, and the node's own set** | Chosen. |
+| **An honest sealer, and the node's own set** | Chosen at first. |
 
 Each stall then needs its own source of authority, and each has one:
 
@@ -55,3 +55,8 @@ the nodes that remember the value can block any other.
   So the acceptance counts in the slot, and the node applies the value itself.
 - *A lock rested on votes that overridden nodes had forgotten* (seed 2012923). The locked node blocked nobody, so nobody learned of its lock. An overridden node that has no lock
   now takes one peer's word for such a ballot. It counts as a liar in those slots already.
+
+**An honest sealer was not enough after all.** The survivors of a [restart](restarting-a-halted-network.md) are honest, and close ledgers that no quorum has closed. A node now
+goes by seals, in a slot or in a replay, only if they contain a quorum, and it asks all the voters for theirs. An operator's override still makes do with an honest sealer: three
+scenarios of lost disks stall without that. The price is in old maps whose keys are retired, where the peers' logs must hold a quorum's seals on a run's last header, and not just a slice's.
+A node that finds none needs a snapshot or an archive.

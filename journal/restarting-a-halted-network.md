@@ -30,7 +30,9 @@ Requiring equal margins would not have helped, and an expiry cannot work, since 
 names the firms' last decision as they do, in a field that it already had. The price is one more plan if an amendment was agreed just before the halt.
 Staging that found a crash: the voters grew back from the survivors under one map, and round trips were kept by their place among the voters. They are now kept by node.
 
-**Left as it is.** A node that lacks a restart [may apply the ledgers before it](../docs/safety.md#restarting-a-halted-network) on the survivors' seals. Their values were proposed before the
-restart was planned, so they cannot be marked, and demanding a whole quorum's seals from every reader was [turned down](proving-history.md) for other reasons.
+**A fourth wrong guess** was that a node which lacks a restart need only stop at the ledger that carries it. The survivors first close the slots that were open. An outer firm that
+needed three of five firms applied those ledgers on three survivors' seals, while the seven others, a quorum, could have closed different ones. The values cannot be marked, since they
+were proposed before the plan. Marking the seals would take a second kind of seal in every reader, and a record of which old ledgers were closed under a restart.
+So nodes now [demand a quorum's seals](proving-history.md), as wallets always did.
 
 **Not done.** `trellis-lab sim` draws no restarts. A test of their own draws them, on graphs with one flat core and with at most one liar.

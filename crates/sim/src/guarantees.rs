@@ -59,9 +59,9 @@ impl MapInForce {
         }
     }
 
-    /// As [`intertwined`], less those who could be given false history. A node takes that from any of its slices that has
-    /// more firms than the safety margin. From a whole quorum it takes it without its own firm, and if it is outside the
-    /// map, without anyone else.
+    /// As [`intertwined`], less those who could be given false history. Nothing is promised to a node with a slice of
+    /// liars from more firms than the safety margin. From a whole quorum it takes history without its own firm, and if it
+    /// is outside the map, without anyone else.
     pub fn intertwined(&self, liars: NodeSet) -> NodeSet {
         let exceed_margin = self.firms.among(&(liars & self.members)).len() > self.safety_margin;
         let deceived = if exceed_margin {

@@ -144,7 +144,7 @@ impl Shared {
 
     /// Applies a ledger that seals have proved. [`Shared::append`] must follow.
     pub fn apply_fetched(&mut self, ledger: &Ledger, summary: Summary) -> Result<Applied, Halt> {
-        // A restart's survivors may satisfy our quorum set without being a quorum, so their seals are not enough.
+        // Even if a whole quorum has installed a restart, that is for our own operator to decide.
         let restarts = &self.config.restarts;
         if let Some(restart) = restarts.lacking_for(self.chain.state(), &ledger.batches) {
             return Err(Halt::RestartNotInstalled(restart.id()));

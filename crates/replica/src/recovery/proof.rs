@@ -5,8 +5,8 @@
 //! slot such a node is safe because it accepts only one value and checks that value itself. A replay does neither, so seals
 //! must show two things:
 //!
-//! 1. An honest validator is among the sealers: they contain a quorum, or are of more firms than may lie. Its ledger is
-//!    then every honest node's.
+//! 1. The sealers contain a quorum. An honest sealer is not enough, since it may have closed the ledger under a restart
+//!    that we were never given.
 //! 2. They satisfy our own quorum set. This is what protects us when more firms lie than the margin allows.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -43,15 +43,13 @@ pub(super) fn convinces(
     sealers: &NodeSet,
 ) -> bool {
     let roster = &*membership.roster;
-    let is_quorum = roster.holds_a_quorum(sealers);
+    if !roster.holds_a_quorum(sealers) {
+        return false;
+    }
     // Under a map that we are not in we have no quorum set.
     let Some(me) = membership.me else {
-        return is_quorum;
+        return true;
     };
-    if !is_quorum {
-        return roster.fbas().satisfies(me, sealers)
-            && include_an_honest_node(view, roster, sealers);
-    }
     // Our slices may need ourselves, and the others may have gone on without us. After a loss of memory our
     // colleagues may be stuck too, waiting for us.
     let own = if journal.is_complete_for(view.tip() + 1) {
@@ -110,8 +108,8 @@ impl Recovery {
             || is_vouched_for && include_an_honest_node(view, view.roster(), &sealers)
     }
 
-    /// Whether a validator that does not vote in the open slot may close it on `value`. Such a node is not held to one
-    /// value by its own statements, so it waits for seals as a replay does.
+    /// Whether a validator that does not vote in the open slot may close it on `value`, which it has seen a quorum
+    /// accept. Such a node is not held to one value by its own statements, so it also waits for an honest node's seal.
     pub fn is_value_proved(&self, view: &View, records: Records, value: Hash) -> bool {
         let slot = view.tip() + 1;
         let later = self

@@ -311,9 +311,9 @@ impl Replica {
             let cx = &mut self.shared.context();
             if let Some(earlier) = self.recovery.earlier_to_prove(cx, last.sequence) {
                 self.seals.collect_proof_of(vec![last.sequence, earlier]);
-                self.seals.request(cx, earlier);
+                self.seals.request_for_proof(cx, earlier);
             }
-            self.seals.request(cx, last.sequence);
+            self.seals.request_for_proof(cx, last.sequence);
         }
         Ok(())
     }

@@ -107,7 +107,7 @@ impl Replica {
                 .recovery
                 .step_headers(cx, records, slot, is_left_behind);
             if let Some(SealsWanted(sequence)) = wanted {
-                self.seals.request(cx, sequence);
+                self.seals.request_for_proof(cx, sequence);
             }
         }
         Ok(())

@@ -181,8 +181,15 @@ impl Seals {
         }
     }
 
+    /// A proof takes a quorum. Every quorum has one among the voters, whom we need not trust directly.
+    pub fn request_for_proof(&mut self, cx: &mut Context, sequence: u64) {
+        self.request(cx, sequence);
+        let others = cx.membership.federation.voters() - cx.membership.trusted();
+        cx.send_to(others, Message::WantSeal(sequence));
+    }
+
     /// Asks those whom we trust for their seals on a ledger.
-    pub fn request(&mut self, cx: &mut Context, sequence: u64) {
+    fn request(&mut self, cx: &mut Context, sequence: u64) {
         self.book.want(sequence);
         // One more peer, drawn afresh, in case those are out of reach or we have no quorum set yet.
         let others: Vec<PublicKey> = cx.peers.keys_at_least(sequence).collect();

@@ -161,14 +161,14 @@ impl Slot {
         true
     }
 
-    /// Rule 4. Whoever has sealed the value needs no slice of its own. But a liar can say that it has, so we go by seals
-    /// only once they are enough to convince the nodes that we leave behind.
+    /// Rule 4. Whoever has sealed the value needs no slice of its own. But it may be lying, or go by a restart that we
+    /// were never given, so we go by seals only once they hold a quorum.
     fn externalize(&mut self) -> bool {
         let Some(value) = self.accepted else {
             return false;
         };
         let (federation, sealers) = (&self.config.federation, self.sealers(value));
-        let settled = match federation.includes_an_honest_node(&sealers) {
+        let settled = match federation.holds_a_quorum(&sealers) {
             true => sealers,
             false => NodeSet::EMPTY,
         };

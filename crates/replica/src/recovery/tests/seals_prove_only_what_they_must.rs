@@ -101,9 +101,10 @@ impl Judge {
 }
 
 #[test]
-fn a_slice_proves_a_ledger_only_if_it_has_more_firms_than_may_lie() {
+fn a_slice_proves_a_ledger_only_together_with_a_quorum() {
     let (one_liar, two_liars) = (Judge::with_a_small_slice(1), Judge::with_a_small_slice(2));
-    assert!(one_liar.may_replay(&["b-1", "c-1"]) && one_liar.may_close(&["b-1", "c-1"]));
+    assert!(one_liar.may_replay(&PEERS));
+    assert!(!one_liar.may_replay(&["b-1", "c-1"]) && one_liar.may_close(&["b-1", "c-1"]));
     assert!(!one_liar.may_replay(&["b-1", "d-1", "e-1"]) && !one_liar.may_close(&["b-1"]));
     assert!(!two_liars.may_replay(&["b-1", "c-1"]) && !two_liars.may_close(&["b-1", "c-1"]));
     assert!(Judge::with_a_small_slice(4).may_close(&PEERS), "a quorum");
