@@ -104,3 +104,17 @@ With four top firms adapting their lies, the slowest slot still takes **4.8 s** 
 begin the slot. Each lying round then takes two steps and 0.1 s, and the last round 0.7 s. The step grows from 340 to 450 ms meanwhile, since the other slots must do without the liars' votes. Two
 shortcuts were left untried, because they would beat this adversary and not a better one. Ending a round on proof that its leader named two values fails against one that names a value to some nodes and nothing to
 the rest. Fixing a slot's step when it begins fails against liars who withhold their votes beforehand.
+
+## Near to the furthest, not to the average
+
+Leaders were the firms with the shortest *mean* round trip to the voters. But the 99th percentile belongs to the clients furthest away, in South America, and a leader in Asia or East Africa is 150 ms from them. A
+voter's distance is now the longest round trip that firms report of it, once as many reports are dropped as firms may lie. In the simulator (`congestion networks/meridian.toml --rate 1000`, one seed each):
+
+| | p50 s | p99 s | p99.9 s | cores |
+| --- | --- | --- | --- | --- |
+| The mean | 0.63 | 0.80 | 0.84 | 0.114 |
+| The mean of the further half | 0.64 | 0.79 | 0.84 | 0.108 |
+| **The longest** | 0.63 | **0.78** | **0.80** | 0.112 |
+| The mean, with twice the turns | 0.62 | 0.80 | 0.89 | 0.124 |
+| The mean, with lanes cutting 10 ms later | 0.62 | 0.85 | 0.93 | 0.114 |
+| The mean, with a third more slots | 0.61 | 0.77 | 0.82 | 0.138 |

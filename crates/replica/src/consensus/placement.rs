@@ -1,8 +1,8 @@
 //! Our opinion of which voters are too remote to lead.
 //!
 //! A payment travels to the leader, and the proposal from there to everyone, so a remote leader delays it twice. Voters
-//! tell each other how far away they find each of the others. What a firm says of itself counts for nothing, and the
-//! highest and lowest reports about it are dropped, so no liar can bring itself nearer or push a rival away.
+//! tell each other how far away they find each of the others. What a firm says of itself counts for nothing, and as
+//! many of the highest reports about it are dropped as firms may lie, so no liar can bring itself nearer or push a rival away.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use crate::Message;
 use crate::context::{Context, View};
 
-/// A mean round trip that is this much longer than another is as good.
+/// A round trip that is this much longer than another is as good.
 const TOLERANCE_MS: u64 = 10;
 /// Stands for a voter that the sender has not measured.
 const UNKNOWN: u16 = u16::MAX;
@@ -74,7 +74,7 @@ impl Placement {
             .collect()
     }
 
-    /// The trimmed mean of what the other firms say of `node`.
+    /// How far `node` is from the furthest firm, whose clients wait longest and so set the 99th percentile.
     fn distance_ms(&self, view: &View, node: NodeId) -> Option<u64> {
         let (firm, margin) = (
             view.roster().firm_index(node),
@@ -84,6 +84,6 @@ impl Placement {
         let mut reports = Vec::from_iter(others.filter_map(|(_, it)| it.get(&node).copied()));
         reports.sort_unstable();
         let kept = reports.get(margin..reports.len().checked_sub(margin)?)?;
-        (kept.iter().map(|ms| u64::from(*ms)).sum::<u64>()).checked_div(kept.len() as u64)
+        kept.last().map(|ms| u64::from(*ms))
     }
 }
