@@ -77,6 +77,7 @@ The cause was the rows: under the same burst, a firm that got none of the dust w
 | Pack a payment's outputs into one row | Coin selection and every sum must look inside such rows, and dust that is spread over many customers gets round it |
 | **Set the whole payment aside, and credit it afterwards** | Chosen. Such a deposit reaches the history out of order, and a rescan or a reconciliation must first credit what waits |
 
-With `abuse.js burst` on four cores of a machine at a load of 75, other customers' p99 went from 120 to 5,501 ms before, and from 124 to 363 ms after.
-That is still more than double, and needs a quiet machine to say how much of it is the gateway's. Payments of one output each are not set aside,
+With `abuse.js burst` on four cores of a machine at loads of 75 to 200, other customers' p99 on PostgreSQL went from about 120 ms to 5,501 and 6,400 before.
+After, it was 252 to 381 ms in eight runs, and **5,246 in a ninth**, whose logs were not kept and which is unexplained. One run on SQLite gave 246 ms.
+Most of those are still a little more than double, and need a quiet machine to say how much is the gateway's. Payments of one output each are not set aside,
 since that would cost a row as well.

@@ -92,6 +92,6 @@ Another reader attacked the gateway and `net`, again with a failing test for eac
 | A partner had the desk sign and submit 240 outputs of its own in one trade. They count against the growth that the desk's firm is allowed. | The desk checked only its own outputs. | It allows nine to others. |
 | Strangers who never read `/openapi.json` took 726 MB, on 400 connections. | Each reply was made anew. | All share one copy. |
 | Strangers who asked `/ready` took remittances' p99 from 147 to 521 ms. | Each request queried the database, ahead of the firm's own reads. | Requests within 20 ms share a query. |
-| A partner took 425 MB, with 2,000 padded requests that waited their turn. | Its share counted requests, whatever their length. | It counts parts of 2 KB, and bounds those that wait. That left 233 MB in bodies being read, so a partner's longest body is now 32 KB. |
+| A partner took 425 MB, with 2,000 padded requests that waited their turn. | Its share counted requests, whatever their length. | It counts parts of 2 KB, and bounds those that wait. That left 233 MB in bodies being read, so a partner's longest body is now 32 KB (220 MB), and a connection's buffer 16 KB (167 MB). |
 | A gateway that started while a frozen twin held the SQLite file gave up and exited. | Only PostgreSQL's passing errors were waited out. | A locked file is too. |
 | A client that had filled a port pushed out each newcomer before it could say who it was. | Strangers made way first. | A client with over half makes way first. |

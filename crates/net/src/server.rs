@@ -252,7 +252,7 @@ fn http(limits: &Limits) -> Builder<TokioExecutor> {
     http.http1()
         .timer(TokioTimer::new())
         .header_read_timeout(limits.next_request)
-        .max_buf_size(4 * MAX_HEADER_BYTES);
+        .max_buf_size(MAX_HEADER_BYTES);
     let Some(streams) = limits.streams else {
         return http.http1_only();
     };
