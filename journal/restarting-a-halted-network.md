@@ -24,4 +24,15 @@ values, and those votes outlive any plan. It could also have them close a ledger
 them, and a claim to have prepared at the highest counter aborts the one value that a survivor may be bound to. So nodes now
 [doubt blocking sets](../docs/safety.md#restarting-a-halted-network) while a restart is under way. The model check does not cover that mode. No fork can come of it, since it only withholds acceptances.
 
+**A third wrong guess** was that a plan which no ledger would take is harmless. Its file stays installed, and it was judged against the state of the
+moment. In the simulator a plan for a margin of 0 was void, the four missing firms came back, all voted to lower the margin to 0, and the plan then expelled the four.
+Requiring equal margins would not have helped, and an expiry cannot work, since close times leap after a halt. Motions had had the same flaw, so a restart now
+names the firms' last decision as they do, in a field that it already had. The price is one more plan if an amendment was agreed just before the halt.
+Staging that found a crash: the voters grew back from the survivors under one map, and round trips were kept by their place among the voters. They are now kept by node.
+
+**A fourth wrong guess** was that a node which lacks a restart need only stop at the ledger that carries it. The survivors first close the slots that were open. An outer firm that
+needed three of five firms applied those ledgers on three survivors' seals, while the seven others, a quorum, could have closed different ones. The values cannot be marked, since they
+were proposed before the plan. Marking the seals would take a second kind of seal in every reader, and a record of which old ledgers were closed under a restart.
+So nodes now [demand a quorum's seals](proving-history.md), as wallets always did.
+
 **Not done.** `trellis-lab sim` draws no restarts. A test of their own draws them, on graphs with one flat core and with at most one liar.
