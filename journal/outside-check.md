@@ -7,6 +7,36 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 
 ## The latest runs
 
+With the certified ballots, and 33 promises: `spans`, `motions` and `hand-on` are new, and `evidence` now verifies each proof. Each run was made once, with a fresh seed, on 32 cores
+that other work kept busy too. Whoever ran them wrote none of the nodes' code, and read only the encoding of evidence and the causes of the breaks below.
+
+| network and flags | nodes of | seed | load | payments sent | applied | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `small -repeat 2 -hold 2s` | `e02e714` | 4241546187 | 82 to 129 | 135,360 | 114,966 | 1,213 | 216 | all held |
+| `small -repeat 2 -hold 4s -snapshot-every 16` | `e80e37f` | 2929006749 | 104 to 144 | 150,551 | 126,486 | 1,309 | 211 | all held |
+| `meridian -at-once 4 -hold 6s -outputs 30000 -rate 100 -reads 300` | `e80e37f` | 1921343071 | 111 to 345 | 70,522 | 57,808 | 621 | 766 | all held |
+| `small` | `35d5276` | 3180827827 | 67 to 108 | 125,384 | 108,090 | 1,041 | 133 | all held |
+| `small -repeat 3 -hold 2s -rate 600` | `35d5276` | 4086169809 | 66 to 108 | 247,594 | 191,135 | 1,362 | 298 | all held |
+
+No request waited over 1.6 s at a firm or node that was cut off. A watcher confirmed a payment within 1.7 s of the death of its validators. All 312 pieces of evidence
+held. `meridian` had half its usual rate of payments. It was back within 21 s of each fault, but once took 13.7 s after a cut to confirm a new payment at that node; on `small` the most was 5.9 s.
+
+Three earlier runs on `quick` showed the following. None was a wrong final answer or a loss.
+
+| Seed | What showed | Cause | Now |
+| --- | --- | --- | --- |
+| 2826863383 | `kept` broke 77 times: a node that was cut off said `stalled` to a payment that was sent again | `61f803a` changed that on purpose, with `docs/api.md`, but not the check | The check demands the new answer, and bounds the wait of such requests too |
+| 987644027 | `paging` broke twice: a history listed a payment that the address had only signed | The index files a payment under each signer, and no document said so | `docs/api.md` does, and the check demands it |
+| the same | `motions` broke: version 2 of the protocol was enacted. The one node that ran the shipped program then stopped, as it should, and the run with it | The lab's nodes offer the next version, which no document said | `docs/lab.md` does, and the check's nodes offer only version 1 |
+| 3934734429 | All held, but an idle node that was "cut off" confirmed a payment in 42 ms | The cut struck the node with the new key, which runs the shipped program and ignores it. Earlier runs that drew that node tested nothing there | Such a cut is an error, and the idle node must say `stalled` |
+
+The documents also said that anyone can check evidence, and gave no bytes for it. Section 11 of `docs/protocol.md` has them now. It was written from the code, by the author of the
+Go that reads it, so it has had no second reader. No run has produced a pair of seals as evidence.
+
+Still not tried from outside: full disks, rotten files, wrong clocks, archives, restarts, a lane that is known to be left out, and the gateway.
+
+## The runs with 30 promises
+
 At `dfdba71`, with version 3 of the protocol and `ledger_ms = 0`. Each was run once, with a fresh seed, one after the other on 32 cores that other work kept busy too: the load was 50 to 150.
 Whoever ran them had read the nodes' code, and changed no rule of the checker. `small` had `-repeat 2 -hold 2s`, and `meridian` the flags of the check's README.
 
@@ -29,8 +59,6 @@ Other faults took up to 20 s. 137 nodes on one busy machine may explain that, bu
 
 **An earlier run broke `cut-off`:** `quick` at `f0a292a`, seed 1514219398. A validator that was unheard twice in a row took 4.5 s to find out the second time, because
 [an answered poll ran on](bugs-found.md#a-second-reading-by-someone-who-wrote-none-of-it). With that mended, the same seed held all 30.
-
-Still not tried from outside: full disks, rotten files, wrong clocks, motions, restarts and the gateway.
 
 ## The third runs with 29 promises
 
