@@ -127,3 +127,16 @@ seemed absent, so their rounds were skipped, and the next slot ended early too. 
 We also tried a plainer timer, with two flat steps for any round that has a nomination. Two lying leaders in a row then held a slot for 3.0 s, against 2.0 s.
 
 The eight-minute standstill in [`aging.md`](aging.md) is explained there, and has not been mended.
+
+## How hard the brake is
+
+The interval was at least 200 times the lateness of a node's ticks. Machines that were half idle still reached 1.5 ms, so slots came 300 ms apart and every timeout grew by as much. These are p99s in seconds for
+`meridian.toml`, one run each. The starved rows are two machines each, at 120 payments a second.
+
+| factor | 200 | **100** | 50 |
+| --- | --- | --- | --- |
+| Four cores among all | 3.98, 3.77 | 3.86, 3.20 | 5.69, 7.62 |
+| Seven cores among all | 2.55, 2.07 | 2.76, 2.05 | 3.27, 2.30 |
+| 56 cores among all, at 6,000 a second | 1.07 | not run | 0.97 |
+
+So 100 is the mildest brake that costs nothing when processors are short.

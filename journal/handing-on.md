@@ -21,3 +21,9 @@ answer `left_out` are gone.
 
 Another firm's handoff is treated as a client's request is. It counts against the packer's quota in an overload, and its signature checks come out of the sender's rate limit, which allows about
 1,000 a second to each packer. So a liar gains nothing that its own lane did not give it.
+
+## Handoffs that are lost
+
+In `peak-tails.toml` four firms lose a fifth of their messages. Six runs of seven on `small.toml` missed that phase's bound of 2 s, at 2.0 to 2.3 s. The traces showed the busiest firm's watcher: a lost handoff was
+noticed only after two windows, and its clients gave up first. A node now repeats a handoff once, to the same packer, when its payments should have been confirmed. An acknowledgement would be 0.4 s quicker, but needs a
+message for every handoff and a timer.

@@ -52,7 +52,7 @@ impl Default for Tuning {
             cut_margin_ms: 20,
             spread_from_nodes: 24,
             slot_interval_percent: 30,
-            lateness_factor: 200,
+            lateness_factor: 100,
             rest_ms: 8_000,
             ticks_per_slot: 24,
             central_firms_percent: 20,

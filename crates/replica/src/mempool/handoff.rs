@@ -3,18 +3,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::{Hash, Payment, PaymentView, PublicKey, check_payments};
+use trellis_ledger::{Hash, MAX_BATCH_BYTES, Payment, PaymentView, PublicKey, check_payments};
 
 use super::Mempool;
 use super::limits::{BYTES_PER_PACKER, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS};
 use super::pending::Location;
 use crate::context::{Cause, Context, Cost, View};
+use crate::progress::Pace;
 use crate::{Answer, Message, TryLater};
 
 #[derive(Default)]
 pub(super) struct Packers {
     /// All that we have handed off.
     handed_bytes: usize,
+    /// What was handed off before this time has been sent again, if it was still pending.
+    repeated_up_to_ms: u64,
     /// Validators that lost what we handed them, each with the tip until which they are a last resort.
     backoff: BTreeMap<PublicKey, u64>,
     /// Lanes that leaders leave out, which may include ours.
@@ -79,6 +82,29 @@ impl Mempool {
                 self.pending.move_to(cx, id, Location::HandedTo(packer));
             }
             let payments = group.into_iter().map(|(_, payment)| payment).collect();
+            cx.send(packer, Message::Handoff(payments));
+        }
+    }
+
+    /// Sends each packer once more what should have been confirmed by now. A packer that has the payments ignores them.
+    pub(super) fn repeat_handoffs(&mut self, cx: &mut Context, pace: Pace) {
+        let due_ms = (cx.now.steady_ms).saturating_sub(pace.latency_ms + 2 * pace.interval_ms);
+        let since_ms = self.packers.repeated_up_to_ms;
+        self.packers.repeated_up_to_ms = due_ms.max(since_ms);
+        if self.has_lane(cx) {
+            return;
+        }
+        let (mut late, mut bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for (_, entry) in self.pending.iter() {
+            if let Location::HandedTo(packer) = entry.location
+                && (since_ms..due_ms).contains(&entry.moved_ms)
+            {
+                bytes += entry.payment.bytes().len();
+                late.entry(packer).or_default().push(entry.payment.clone());
+            }
+        }
+        // When much is late, the cause is a slow slot or an overload, and copies would only add to it.
+        for (packer, payments) in late.into_iter().filter(|_| bytes <= MAX_BATCH_BYTES) {
             cx.send(packer, Message::Handoff(payments));
         }
     }

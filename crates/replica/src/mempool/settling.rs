@@ -61,6 +61,7 @@ impl Mempool {
             self.packers.back_off(failed_packers, cx);
         }
         self.give_answers(cx, settlement.answers);
+        self.repeat_handoffs(cx, pace);
         Ok(settlement.wants_relays)
     }
 

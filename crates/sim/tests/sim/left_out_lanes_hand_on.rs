@@ -8,7 +8,7 @@ use trellis_replica::{Answer, Message};
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, WINDOW, crash, never_resting, play};
+use crate::stage::{Scene, WINDOW, apart, crash, far_apart, never_resting, play};
 
 /// The validator that the watcher hands its first payments to.
 const MENDED: usize = 0;
@@ -216,6 +216,24 @@ fn another_firms_handoffs_are_held_to_its_rate_limit() {
         world.close_ledgers(3 * WINDOW)?;
         let taken = world.replica(MENDED).unwrap().counters().payments_confirmed;
         assert!((300..=3_300).contains(&taken), "{taken} of 6,000");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_handoff_that_is_lost_costs_about_one_slots_time() {
+    play(far_apart(plan()), |world| {
+        world.close_ledgers(2 * WINDOW)?;
+        let loss = world.begin(apart(WATCHER, 0..WATCHER, false));
+        let payment = pay(world, WATCHER)?;
+        world.run_for(60)?;
+        world.end(loss);
+        world.run_for(900)?;
+        let answer = world.last_answer(WATCHER, &payment);
+        assert!(
+            matches!(answer, Some(Answer::Confirmed { .. })),
+            "{answer:?}"
+        );
         Ok(())
     });
 }
