@@ -57,6 +57,8 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | The gateway's `check.js`, `restore.js` and `the_largest_amount_…` (`b5da3d0`) | The first reader made the changes of the rows above. | Each narrows an excuse, or adds a check. | A second reader: stricter. The new check of credits is seen to fail on a doctored record, but the narrower excuses are not. |
 | `a_moved_archive_loses_nothing` (new) | It has `ledger_ms = 20`, and one payment at a time. | Its window is the shipped one, and it finds every confirmed payment again. | A reader who did not write it: sound, but the load is slight, and no node restarts while the archive is away. Only the store's own tests do that. |
 | `starved_and_throttled_nodes_…`, `peak-starved.toml`, `peak-throttled.toml` (new) | Neither fault counts as an outage. | No earlier bound changed. | A reader who did not write it: sound. The test excuses its stall, and bounds neither messages nor the return of the p99. The workloads do, but `scripts/test` does not run them. |
+| `p99_back_s` in the lab's workloads, and `collapses_are_seen` | Calm is the median of the first phase's p99s over each 5 s, and not its p99 as a whole. In the unit test, the fault now also catches the last calm second. | It is stricter. The old figure included payments that the fault had caught, so nearly any wait counted as back. | not yet |
+| Every run of the lab whose load shares cores with nodes | The load's threads are at most half of the cores. | It sends the same payments and retries, and a load that falls behind is still reported. With 24 cores or more, or with `--cores`, nothing changes. | not yet |
 
 ## With the certified ballots
 

@@ -63,6 +63,8 @@ pub struct Load {
     pub mint: Mint,
     pub seed: u64,
     pub habits: Habits,
+    /// Whether nodes run on the cores that it does.
+    pub shares_cores: bool,
 }
 
 /// What clients do beyond the retry rules of `workloads/README.md`.
@@ -137,11 +139,10 @@ impl Load {
             phase.highest_rate() * self.carried.of_firms(number, &self.firms)
         });
         let wanted = 1 + (rates.fold(0.0, f64::max) / RATE_PER_THREAD).ceil() as usize;
-        let threads = wanted.min(
-            std::thread::available_parallelism()?
-                .get()
-                .min(MOST_THREADS),
-        );
+        // After a stall, retries would fill every core. The load outranks the nodes, so the stall would then never end.
+        let cores = std::thread::available_parallelism()?.get();
+        let own_cores = if self.shares_cores { cores / 2 } else { cores };
+        let threads = wanted.min(own_cores.clamp(1, MOST_THREADS));
         tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads)
             .thread_name("load")

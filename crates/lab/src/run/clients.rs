@@ -39,6 +39,8 @@ pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
         spender,
         mint: Mint::new(setting.wallets.clone(), &site.genesis),
         seed: seed(1),
+        shares_cores: setting.plan.options.cores.is_none()
+            && !setting.plan.hosts[host].nodes.is_empty(),
         habits: Habits {
             marks_retries: !setting.plan.options.unmarked_retries,
             avoids_stalled: setting.plan.options.avoid_stalled,

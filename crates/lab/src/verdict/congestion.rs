@@ -89,6 +89,17 @@ impl<'a> Observations<'a> {
     }
 }
 
+/// The median over a phase's stretches. The p99 of the whole phase would not do for calm: a fault that follows it catches
+/// the payments of its last second, and they are more than one in a hundred.
+pub fn usual_p99_s(p99_s_by_time: &BTreeMap<u64, f64>) -> f64 {
+    let mut p99s_s = Vec::from_iter(p99_s_by_time.values().copied());
+    p99s_s.sort_by(f64::total_cmp);
+    p99s_s
+        .get(p99s_s.len().saturating_sub(1) / 2)
+        .copied()
+        .unwrap_or(0.0)
+}
+
 /// Of the windows that begin at a whole second of the span, and end within it.
 fn worst_rate(counts: &[Count], span_s: Range<f64>) -> f64 {
     let last = (span_s.end - span_s.start - WINDOW_S).max(0.0) as u32;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::congestion::{Congestion, Observations};
+use super::congestion::{Congestion, Observations, usual_p99_s};
 use super::fairness;
 use crate::check::Findings;
 use crate::clock::{SECOND, seconds};
@@ -80,7 +80,9 @@ pub fn figures(
         let mut figures =
             PhaseFigures::new(&setting.network, phase, &setting.shares.0[number], tally);
         let span_s = start_s..start_s + phase.duration_s;
-        let calm = calm.get_or_insert((span_s.clone(), figures.p99_s)).clone();
+        let calm = calm
+            .get_or_insert_with(|| (span_s.clone(), usual_p99_s(&figures.p99_s_by_time)))
+            .clone();
         figures.congestion = observations.of_phase(span_s, &figures.p99_s_by_time, calm);
         check_expectations(phase, tally, &figures, findings);
         check_congestion(phase, &figures.congestion, findings);

@@ -22,7 +22,14 @@ fn report(trouble_s: u64, growth: u64) -> Report<Fields> {
         due: second * SECOND,
         timed_from: second * SECOND,
         sent: None,
-        ended: (second + if is_trouble(second) { 3 } else { 1 }) * SECOND,
+        // A fault also catches the payments of the last second before it.
+        ended: (second
+            + if is_trouble(second) || second == 19 {
+                3
+            } else {
+                1
+            })
+            * SECOND,
         ledger: Some(0),
         loser_rejected: None,
     };
