@@ -10,7 +10,7 @@ Start with [`starting-point.md`](starting-point.md), which has the probes that t
 | Subject | Entries |
 | --- | --- |
 | Agreement | [certified-ballots](certified-ballots.md), [proof](proof.md), [leaders-from-the-ledger](leaders-from-the-ledger.md), [congestion-collapse](congestion-collapse.md), [overlapping-slots](overlapping-slots.md), [what-the-window-broke](what-the-window-broke.md), [cheap-slots](cheap-slots.md), [ledger-time](ledger-time.md), [relaying-for-liars](relaying-for-liars.md), [a-forged-vote-muted-its-node](a-forged-vote-muted-its-node.md), [cut-off](cut-off.md) |
-| Batches and overload | [one-owner-for-batches](one-owner-for-batches.md), [forwarders](forwarders.md), [cutting-batches](cutting-batches.md), [handing-on](handing-on.md), [one-rule-for-overload](one-rule-for-overload.md), [lane-window](lane-window.md) |
+| Batches and overload | [one-owner-for-batches](one-owner-for-batches.md), [forwarders](forwarders.md), [cutting-batches](cutting-batches.md), [handing-on](handing-on.md), [one-rule-for-overload](one-rule-for-overload.md), [lane-window](lane-window.md), [late-batches](late-batches.md) |
 | Payments and wallets | [spans](spans.md), [receipts-and-old-keys](receipts-and-old-keys.md), [dust](dust.md), [busy-wallet](busy-wallet.md), [hedging](hedging.md) |
 | Trust and governance | [trust-edits](trust-edits.md), [quorum-analysis](quorum-analysis.md), [binding-motions](binding-motions.md), [changing-the-rules](changing-the-rules.md), [one-protocol](one-protocol.md), [membership-under-faults](membership-under-faults.md), [restarting-a-halted-network](restarting-a-halted-network.md), [changes-under-load](changes-under-load.md) |
 | Storage and recovery | [storage](storage.md), [indexes](indexes.md), [catching-up](catching-up.md), [proving-history](proving-history.md), [lockstep](lockstep.md), [snapshots](snapshots.md), [archive](archive.md), [pruning-without-loss](pruning-without-loss.md), [aging](aging.md) |

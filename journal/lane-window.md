@@ -23,7 +23,7 @@ backlog stands while ledgers close.
 | `--throttle 3` | 9, 0, 9, 3 | 21, 19, 18, 12 |
 | `--starve 0.015` | 8, 3, 0, 1 | 11, 8, 5, 4 |
 
-In both, the old p99 was back 10 to 15 s after the fault. The onset is still rough. A scenario that asks for 300 payments in every 4 s of the fault got 247, 1,844, 1,560, 836 and 839. It will join the suite when it passes.
+In both, the old p99 was back 10 to 15 s after the fault. The onset is still rough. A scenario that asks for 300 payments in every 4 s of the fault got 247, 1,844, 1,560, 836 and 839. It passes since [`late-batches.md`](late-batches.md).
 
 ## A wrong guess: that batches were the whole cause
 
@@ -33,7 +33,7 @@ On `meridian.toml` at 1 Mbit/s the window changed nothing, and no ledger closed 
 - A node that held an outline and lacked a batch asked for the whole proposal too. That had a leader send 10 Mbit/s.
 - Every reminder was answered with whole proposals. With both, it was 32 Mbit/s. Now they are outlines.
 
-**The case is still open.** With those mended, no ledger closes at 1 Mbit/s, and at 3 Mbit/s and 1,000 payments a second the first took 12 to 20 s. Switching off reminders, relays and polls did not help before the last
+**That was not enough**, and [`late-batches.md`](late-batches.md) goes on from here. With those mended, no ledger closes at 1 Mbit/s, and at 3 Mbit/s and 1,000 payments a second the first took 12 to 20 s. Switching off reminders, relays and polls did not help before the last
 two were mended, and was not tried after. One statement to 136 peers takes about a quarter of a second at 1 Mbit/s, and eight slots are in flight when the links fail. `small.toml` at 0.5 Mbit/s stalls too.
 
 ## Nodes that are cut off

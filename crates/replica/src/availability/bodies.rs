@@ -22,6 +22,24 @@ pub(super) struct Body {
     pub arrived_ms: u64,
     /// `None` until we hold all of it. A failure holds only until the next ledger, which may make the batch at fault stale.
     pub valid: Option<bool>,
+    /// The pool's version when we last found it worth fetching, and the batches that it lacked then.
+    lacked: Option<((u64, u64), Vec<Hash>)>,
+}
+
+impl Body {
+    /// The batches that it lacks, if there are any and it may yet turn out valid.
+    fn worth_fetching(&mut self, view: &View, pool: &Pool) -> Option<Vec<Hash>> {
+        let version = pool.version(view.state);
+        if self.lacked.as_ref().is_none_or(|(it, _)| *it != version) {
+            let Lookup { held, missing } = pool.look_up(view.state, &self.proposal.manifest);
+            // A rule that some of the batches break, all of them break. Fetching on would let a leader fill our memory.
+            let is_worth_it = !missing.is_empty()
+                && view.state.check_proposal(&self.proposal).is_ok()
+                && view.state.check_ceilings(&held).is_ok();
+            self.lacked = is_worth_it.then_some((version, missing));
+        }
+        self.lacked.as_ref().map(|(_, missing)| missing.clone())
+    }
 }
 
 /// What we hold and lack for one open slot.
@@ -101,6 +119,7 @@ impl Availability {
                 proposal,
                 arrived_ms,
                 valid,
+                lacked: None,
             },
         );
     }
@@ -161,22 +180,17 @@ impl Availability {
         for want in wants {
             self.verify_forwarded(cx)?;
             self.retry_outline(cx, want.slot, &want.value);
-            let Some(body) = self.body(want.slot, &want.value) else {
+            let open = self.slots.get_mut(&want.slot);
+            let Some(body) = open.and_then(|it| it.bodies.get_mut(&want.value)) else {
                 self.fetch(cx, want, Vec::new(), in_lockstep);
                 continue;
             };
             if body.valid.is_some() {
                 continue;
             }
-            let Lookup { held, missing } = self.pool.look_up(cx.state, &body.proposal.manifest);
-            // A rule that some of the batches break, all of them break. Fetching on would let a leader fill our memory.
-            if !missing.is_empty()
-                && cx.state.check_proposal(&body.proposal).is_ok()
-                && cx.state.check_ceilings(&held).is_ok()
-            {
-                self.fetch(cx, want, missing, in_lockstep);
-            } else {
-                self.validate(cx, want.slot, want.value)?;
+            match body.worth_fetching(cx, &self.pool) {
+                Some(missing) => self.fetch(cx, want, missing, in_lockstep),
+                None => self.validate(cx, want.slot, want.value)?,
             }
         }
         Ok(())

@@ -12,7 +12,6 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::Availability;
 use super::limits::{
     BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS, MAX_FETCH_WAIT_MS,
-    OUTLINED_ATTEMPTS,
 };
 use super::pool::Pool;
 use crate::backoff::Backoff;
@@ -92,12 +91,12 @@ impl Fetch {
     }
 
     /// Whether it is time to ask holders.
-    fn is_due(&mut self, cx: &mut Context, lacking: usize) -> bool {
+    fn is_due(&mut self, cx: &mut Context, lacking: usize, queue_ms: u64) -> bool {
         if lacking < std::mem::replace(&mut self.lacking, lacking) {
             // Answers are coming in, and asking again would only have them sent twice.
             self.next_ms = self.next_ms.max(cx.now.steady_ms + self.wait_ms);
         }
-        cx.is_due(self.next_ms)
+        cx.is_due(self.next_ms + queue_ms)
     }
 
     /// Chooses whom to ask now: the first of `holders` who have not failed us yet. Once all have, they may be withholding
@@ -251,7 +250,8 @@ impl Availability {
         let now_ms = cx.now.steady_ms;
         let fetch =
             (open.fetches.entry(value)).or_insert_with(|| Fetch::new(cx, !is_past || in_lockstep));
-        let is_late = !is_past && now_ms >= fetch.began_ms + LATE_MS;
+        let queue_ms = self.transit.extra_wait_ms(cx) * u64::from(!is_past);
+        let is_late = !is_past && now_ms >= fetch.began_ms + LATE_MS + queue_ms;
         let outlined = self
             .outlines
             .lacking(slot, &value, is_late)
@@ -262,9 +262,15 @@ impl Availability {
         // A proposal counts as one batch.
         let size = (outlined.as_ref()).map_or(missing.len().max(1), |ids| ids.count());
         let (copies, is_oldest) = (self.budget.copies(size), slot == cx.tip() + 1);
-        // A proposal is many times the size of its outline, and would hold up its sender's votes just when links are full.
-        let needs_proposal =
-            missing.is_empty() && (outlined.is_none() || fetch.attempts >= OUTLINED_ATTEMPTS);
+        // A proposal is many times the size of its outline. When links are full everyone lacks batches, and would ask the
+        // leader for it at once. So with an outline in hand we first wait, unless enough others hold it to share that work.
+        let needs_proposal = missing.is_empty()
+            && (self.outlines.proposer_of(&value).is_none()
+                || outlined.is_none() && (is_past || cx.membership.is_blocking(&want.holders))
+                || cx.is_due(fetch.began_ms + MAX_FETCH_WAIT_MS + queue_ms));
+        if missing.is_empty() && outlined.is_none() && !needs_proposal {
+            return;
+        }
         let requests = || {
             let chunks = missing.chunks(MAX_WANTED_BATCHES);
             let batches = chunks.map(|it| Message::WantBatches(it.to_vec()));
@@ -276,7 +282,7 @@ impl Availability {
             )
         };
         // No ledger can close before the oldest slot's, so that one never waits for the budget.
-        if fetch.is_due(cx, size) && (copies > 0 || is_oldest) {
+        if fetch.is_due(cx, size, queue_ms) && (copies > 0 || is_oldest) {
             let proposer = open.bodies.get(&value).map(|it| it.proposal.value.proposer);
             let holders = holders(
                 cx,
@@ -295,7 +301,10 @@ impl Availability {
             if is_past || is_oldest {
                 ask_history(cx, slot, fetch.attempts);
             }
-        } else if !is_past && !fetch.has_asked_neighbours && cx.is_due(fetch.began_ms + GRACE_MS) {
+        } else if !is_past
+            && !fetch.has_asked_neighbours
+            && cx.is_due(fetch.began_ms + GRACE_MS + queue_ms)
+        {
             fetch.has_asked_neighbours = true;
             if copies > 1 {
                 self.budget.spend(copies * size);

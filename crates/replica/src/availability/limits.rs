@@ -23,8 +23,12 @@ pub(super) const MAX_FETCH_WAIT_MS: u64 = 2_000;
 pub(super) const FETCH_BUDGET: u64 = 256;
 /// It takes this many batches that come unasked to pay for one that was asked for in vain.
 pub(super) const BATCHES_PER_WASTED_REQUEST: u64 = 8;
-/// So many requests ask only for the batches that an outline lacks. Later ones ask for the whole proposal too.
-pub(super) const OUTLINED_ATTEMPTS: u32 = 4;
+/// While batches queue, we wait this many times their delay longer. That delay is old news, and some lanes have more.
+pub(super) const QUEUE_WAIT_FACTOR: u64 = 4;
+/// No batch counts as having queued for longer than this.
+pub(super) const LONGEST_QUEUE_MS: u64 = 2 * MAX_FETCH_WAIT_MS;
+/// A queue is taken to have drained once no late batch has come for this long.
+pub(super) const DRAINED_MS: u64 = 500;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
 /// A batch that we have held this long before a proposal came should have reached its leader too.

@@ -20,6 +20,7 @@ mod region;
 mod spreading;
 #[cfg(test)]
 mod tests;
+mod transit;
 
 use std::collections::BTreeMap;
 
@@ -35,6 +36,7 @@ use self::outlines::Outlines;
 use self::pool::{Held, Pool};
 use self::region::Survey;
 use self::spreading::Spreading;
+use self::transit::Transit;
 use crate::bodies::BodyEvent;
 use crate::context::{Context, View};
 use crate::{Effect, Halt, HistoryReply, Message};
@@ -59,6 +61,7 @@ pub(crate) struct Availability {
     forwarding: Forwarding,
     survey: Survey,
     exclusion: Exclusion,
+    transit: Transit,
 }
 
 impl Availability {
@@ -189,6 +192,11 @@ impl Availability {
             self.verify_forwarded(cx)?;
         }
         Ok(())
+    }
+
+    /// How much longer than usual a body may take, because batches are queueing on their way to us.
+    pub fn extra_wait_ms(&mut self, cx: &mut Context) -> u64 {
+        self.transit.extra_wait_ms(cx)
     }
 
     /// An announcement of our region may have been lost, and no change may ever bring another.

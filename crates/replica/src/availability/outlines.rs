@@ -25,6 +25,8 @@ struct Unfilled {
     /// The tip and the trust map when it was last tried.
     tried_at: u64,
     tried_under: Hash,
+    /// The pool's version then, and what it lacked.
+    lacked: Option<((u64, u64), ShortIds)>,
     /// The batches that it lacks, if SCP is waiting for it. They get past every budget, so there may be only a few.
     /// For more, we ask for the proposal, which says whose they are.
     missing: Option<ShortIds>,
@@ -98,6 +100,7 @@ impl Unfilled {
             draft: Draft::new(outline),
             tried_at: 0,
             tried_under: view.roster().hash(),
+            lacked: None,
             missing: None,
             late: None,
         }
@@ -106,6 +109,10 @@ impl Unfilled {
     /// A leader may list batches that an earlier slot has taken since, so each of the last ledgers is searched once, as
     /// well as the pool.
     fn fill_in(&mut self, view: &View, pool: &Pool) -> Result<Proposal, ShortIds> {
+        let version = pool.version(view.state);
+        if let Some((_, ids)) = self.lacked.as_ref().filter(|(it, _)| *it == version) {
+            return Err(ids.clone());
+        }
         // Entries name lanes by their numbers in the map.
         if std::mem::replace(&mut self.tried_under, view.roster().hash()) != view.roster().hash() {
             (self.draft, self.tried_at) = (Draft::new(self.draft.outline.clone()), 0);
@@ -123,8 +130,8 @@ impl Unfilled {
             .map(|batch| (batch.hash(), batch));
         let refer = |batch| move || -> Option<BatchRef> { view.state.refer_to(batch) };
         let known = pool.by_hash().chain(taken);
-        self.draft
-            .fill_in(known.map(|(hash, batch)| (hash, refer(batch))))
+        let filled = (self.draft).fill_in(known.map(|(hash, batch)| (hash, refer(batch))));
+        filled.inspect_err(|ids| self.lacked = Some((version, ids.clone())))
     }
 }
 

@@ -100,8 +100,13 @@ impl Availability {
         let asked_for = asked_for && self.is_missing(&batch);
         // One that a relay brings before it is needed is as good as one from its author.
         let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
+        let arrived_ms = match route {
+            Route::Forwarded => self.unverified_since_ms,
+            _ => cx.now.steady_ms,
+        };
         if let Some(held) = self.pool.held_mut(&batch.hash()) {
             if held.delivered_ms.is_none() && route != Route::Indirect {
+                self.transit.on_arrival(cx, &batch, arrived_ms);
                 // It was on its way after all, so our request for it was a waste.
                 self.budget.spend(1);
                 held.delivered_ms = delivered_ms;
@@ -119,6 +124,7 @@ impl Availability {
         cx.counters.batches_fetched += u64::from(delivered_ms.is_none());
         self.budget.on_arrival(delivered_ms.is_none());
         if route != Route::Indirect {
+            self.transit.on_arrival(cx, &batch, arrived_ms);
             cx.relay(&lane, &lane, batch.size(), || Message::Batch(batch.clone()));
         }
         self.survey.count(cx, &batch);

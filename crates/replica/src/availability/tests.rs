@@ -2,7 +2,7 @@ use trellis_ledger::{Batch, Hash, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
-use super::limits::LATE_MS;
+use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
 use crate::bodies::{BodyEvent, Want};
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
 use crate::{Message, Outline};
@@ -104,6 +104,46 @@ fn requests_that_go_unanswered_back_off_and_soon_only_the_oldest_slot_makes_any(
         requests = requests_in_ten_seconds();
     }
     assert_eq!(requests, vec![Message::WantProposal(value_in(1)); 5]);
+}
+
+#[test]
+fn late_batches_lengthen_our_waits_only_if_a_blocking_set_sends_them_and_only_while_they_come() {
+    let mut it = Holder::new();
+    let (network, cut_ms) = (it.node.network(), it.node.view().now.wall_ms);
+    it.node.wait(3_000);
+    let is_waiting = |it: &mut Holder| it.availability.extra_wait_ms(&mut it.node.cx()) > 0;
+    for (lane, expected) in [(PEERS[0], false), (PEERS[1], true)] {
+        let batch = Batch::sign(&network, &secret(lane), cut_ms, Vec::new(), Vec::new());
+        it.hear(lane, Message::Batch(batch.unwrap()));
+        assert_eq!(is_waiting(&mut it), expected);
+    }
+    it.node.wait(DRAINED_MS);
+    assert!(!is_waiting(&mut it));
+}
+
+#[test]
+fn a_leader_is_not_asked_at_once_for_a_proposal_whose_batches_nobody_else_holds() {
+    let mut it = Holder::new();
+    let (network, view) = (it.node.network(), it.node.view());
+    let batch = |number| Batch::sign(&network, &secret(PEERS[1]), number, Vec::new(), Vec::new());
+    let entries = (1..100).filter_map(|number| view.state.refer_to(&batch(number).unwrap()));
+    let (slot, now_ms) = (view.state.slot(1), view.now.wall_ms);
+    let proposal = Proposal::sign(&secret(PEERS[0]), slot, now_ms, entries.collect());
+    it.hear(PEERS[0], Message::Outline(Outline::of(&proposal)));
+    let value = proposal.value.hash();
+    let asks = [0, MAX_FETCH_WAIT_MS - 1, 1].map(|ms| {
+        it.node.wait(ms);
+        let cx = &mut it.node.cx();
+        let want = Want {
+            slot: 1,
+            value,
+            holders: NodeSet::from_iter(cx.roster().id(&key(PEERS[0]))),
+            is_past: false,
+        };
+        it.availability.gather(cx, &[want], false).unwrap();
+        (it.node.sent().iter()).any(|sent| sent.message == Message::WantProposal(value))
+    });
+    assert_eq!(asks, [false, false, true]);
 }
 
 /// The batches that an outline lacks get past every budget.

@@ -6,7 +6,7 @@
 //! | Pacing | Slots begin an *interval* apart, which is a fixed share of the latency |
 //! | The retransmission timeout | The *step* by which rounds are timed: half the latency, and a margin for its spread |
 //! | The congestion window | No slot begins while too many rounds are undecided, so each timeout leaves room for one slot fewer |
-//! | Explicit congestion notification | A node that is short of processors sees that in how late its ticks are |
+//! | Explicit congestion notification | A node that is short of processors sees that in how late its ticks are, and full links in how late batches come |
 //!
 //! So whatever slows slots down makes them fewer and their timeouts longer. Where TCP takes means, this takes medians,
 //! since some of the samples come from slots that liars led.
@@ -32,6 +32,8 @@ pub(super) struct Congestion {
     round_trip_ms: u64,
     /// A running mean of how late our ticks are.
     lateness_us: u64,
+    /// How much longer than usual a body may take, because batches are queueing on their way to us.
+    queue_ms: u64,
 }
 
 fn median(values: impl Iterator<Item = u64>) -> u64 {
@@ -49,6 +51,7 @@ impl Congestion {
             spread_ms: 0,
             round_trip_ms: 0,
             lateness_us: 0,
+            queue_ms: 0,
         }
     }
 
@@ -80,6 +83,10 @@ impl Congestion {
 
     pub fn latency_ms(&self) -> u64 {
         self.latency_ms
+    }
+
+    pub fn on_queueing(&mut self, extra_wait_ms: u64) {
+        self.queue_ms = extra_wait_ms;
     }
 
     pub fn on_tick(&mut self, late: Duration) {
@@ -117,7 +124,7 @@ impl Congestion {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 4);
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         let two_delays_ms = (self.latency_ms / 2).max(self.round_trip_ms);
-        (two_delays_ms + margin_ms.max(self.load_ms(view))).min(MAX_STEP_MS)
+        (two_delays_ms + margin_ms.max(self.load_ms(view)) + self.queue_ms).min(MAX_STEP_MS)
     }
 
     /// Whether a slot took clearly longer than most, though no round of it need have timed out. The first few after a start

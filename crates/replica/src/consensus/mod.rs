@@ -165,6 +165,10 @@ impl Consensus {
         self.pacer.want(view, slot);
     }
 
+    pub fn on_queueing(&mut self, extra_wait_ms: u64) {
+        self.congestion.on_queueing(extra_wait_ms);
+    }
+
     pub fn on_tick(&mut self, late: Duration) {
         self.congestion.on_tick(late);
     }

@@ -266,7 +266,6 @@ impl Replica {
         }
         self.consensus.on_activity(cx, slot);
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
-        self.availability.repeat_proposals(cx, from, slots.clone());
         self.consensus.repeat_to(cx, from, slots.clone());
         if self
             .consensus

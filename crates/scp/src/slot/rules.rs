@@ -103,8 +103,9 @@ impl Slot {
         else {
             return false;
         };
-        let justification = self.certificates.iter().cloned();
-        (self.outputs).extend(justification.map(|it| Output::Certificate(Audience::Everyone, it)));
+        // Certificates are large, and only those who vote have to check the choice.
+        let (justification, voters) = (self.certificates.iter().cloned(), self.voters());
+        (self.outputs).extend(justification.map(|it| Output::Certificate(voters, it)));
         if !is_free {
             self.paths.insert(Path::ValueCarriedOver);
         }

@@ -61,3 +61,35 @@ fn every_payment_is_confirmed_after_a_shortage_and_a_seed_plays_the_same_twice()
         assert_eq!(world.digest(), play(&fault).2.digest());
     }
 }
+
+/// Each machine's uplink carries a third of what its lane's batches need. Left alone, they would queue for ever longer.
+#[test]
+fn ledgers_keep_taking_payments_over_links_that_are_too_thin_and_the_old_waits_come_back() {
+    let mut world = World::new(Plan {
+        hardware: Some(Hardware::default()),
+        payment_gap_ms: None,
+        spare_outputs: 55_000,
+        large_files: true,
+        ..far_apart(Plan::calm(0, Graph::flat(5, MACHINES)))
+    });
+    let mut load = Load::new(0, 0, [1; MACHINES]);
+    load.run(&mut world, PHASE_MS).unwrap();
+    load.rate = 1_500;
+    let mut run = |world: &mut World| {
+        let since_ms = world.now_ms();
+        load.run(world, PHASE_MS).unwrap();
+        let waits_ms = load.take_outcome().waits_ms;
+        let of_new = waits_ms.iter().filter(|(at_ms, _)| *at_ms >= since_ms);
+        (waits_ms.len(), of_new.map(|(_, ms)| *ms).max())
+    };
+    let calm_ms = run(&mut world).1.unwrap();
+    let shortage = world.begin(Fault::Throttle {
+        machines: (0..MACHINES).collect(),
+        kbit_s: 1_500,
+    });
+    let confirmed = [(); 5].map(|()| run(&mut world).0);
+    assert!(confirmed.iter().all(|it| *it >= 300), "{confirmed:?}");
+    world.end(shortage);
+    let [.., (_, longest_ms)] = [(); 3].map(|()| run(&mut world));
+    assert!(longest_ms.unwrap() <= calm_ms * 6 / 5, "{longest_ms:?}");
+}

@@ -116,6 +116,8 @@ pub(super) struct Pool {
     /// The bytes that were checked of each lane since they were last asked for.
     checked_bytes: BTreeMap<PublicKey, u64>,
     reputation: LaneReputation,
+    /// How many batches it has ever taken in.
+    arrivals: u64,
 }
 
 impl Pool {
@@ -205,6 +207,12 @@ impl Pool {
         unchecked.map(|held| held.batch.size() as u64).sum()
     }
 
+    /// While this stays the same, a search of the pool finds nothing new. In a stall the pool is large and turns are
+    /// many, so searching in each would take the processors that the network needs to recover.
+    pub fn version(&self, state: &State) -> (u64, u64) {
+        (state.tip().sequence, self.arrivals)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
@@ -217,6 +225,7 @@ impl Pool {
         if self.held.insert(held.batch.hash(), held).is_none() {
             *self.lane_bytes.entry(lane).or_default() += size;
             self.bytes += size;
+            self.arrivals += 1;
         }
     }
 
