@@ -95,3 +95,15 @@ Another reader attacked the gateway and `net`, again with a failing test for eac
 | A partner took 425 MB, with 2,000 padded requests that waited their turn. | Its share counted requests, whatever their length. | It counts parts of 2 KB, and bounds those that wait. That left 233 MB in bodies being read, so a partner's longest body is now 32 KB (220 MB), and a connection's buffer 16 KB (167 MB). |
 | A gateway that started while a frozen twin held the SQLite file gave up and exited. | Only PostgreSQL's passing errors were waited out. | A locked file is too. |
 | A client that had filled a port pushed out each newcomer before it could say who it was. | Strangers made way first. | A client with over half makes way first. |
+
+## What a third attack found
+
+A third reader began with the deposits that wait. It found no way for a stranger, a partner or a node to take money, and these three faults.
+
+| Attack | Cause | Mend |
+| --- | --- | --- |
+| After two restores in a row, the second from a newer backup, the books paid with no alarm, though they had forgotten refusals. | The first restore lowered `last_ledger_file`, and its alarm was lost with the books. | The file never goes back. |
+| A file that the books had left still created customers, whose deposits the moved books would miss, and took new phone numbers and rates. | Only signing and posting asked whether the books had moved. | Those changes ask too. |
+| Reconciliation could call a day over while its totals lacked deposits that had been set aside since the report began. | It went by the last ledger posted. | It goes by the oldest deposit that waits, in the same snapshot as the totals. |
+
+A copy of an SQLite file still takes new customers while it is paused. It cannot be told from a restored backup, which must take them.

@@ -102,6 +102,9 @@ impl ErrorCode {
 
 impl From<DatabaseError> for ApiError {
     fn from(error: DatabaseError) -> ApiError {
+        if matches!(error, DatabaseError::Moved) {
+            return ErrorCode::Paused.because(error);
+        }
         tracing::warn!(%error, "a request failed in the database");
         ErrorCode::TryLater.because("the database is unavailable; send the same request again")
     }

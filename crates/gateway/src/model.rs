@@ -317,7 +317,7 @@ pub struct Reconciliation {
     pub day: Day,
     /// The last ledger in the books when the report was made.
     pub ledger: u64,
-    /// Whether the books have passed the end of the day.
+    /// Whether the books have passed the end of the day, and none of its deposits still waits.
     pub day_is_over: bool,
     /// Whether nothing was found wrong.
     pub balanced: bool,

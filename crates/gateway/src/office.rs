@@ -122,7 +122,7 @@ impl Office {
         Ok(Reconciliation {
             day,
             ledger: totals.progress.ledger,
-            day_is_over: Day::of(totals.progress.close_time_ms) > day,
+            day_is_over: totals.is_over,
             balanced: differences.is_empty() && alarms.is_empty(),
             assets: totals.assets,
             customers_checked: checked,

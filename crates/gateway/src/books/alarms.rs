@@ -123,9 +123,12 @@ impl Books {
         let here = self.database.identity(session, "progress").await?;
         let mut signs = Vec::new();
         if ledger < seen {
-            signs.push(format!(
-                "The books went back from ledger {seen} or later to ledger {ledger}."
-            ));
+            // Books that are catching up come here again, from later ledgers.
+            let went_back = format!("The books went back from ledger {seen} or later");
+            let Alarms(raised) = read(session).await?;
+            if !raised.iter().any(|what| what.starts_with(&went_back)) {
+                signs.push(format!("{went_back} to ledger {ledger}."));
+            }
         }
         if home.as_ref().is_some_and(|home| *home != here) {
             signs.push(format!(

@@ -81,7 +81,7 @@ impl Books {
                 accepts_remittances: details.accepts_remittances.unwrap_or(true).into(),
             });
         }
-        let mut session = self.database.write().await?;
+        let mut session = self.begin_change().await?;
         // A block on remittances ends only when someone says so.
         for (stated, source) in [(true, "excluded"), (false, "customers")] {
             let part = rows.iter().zip(&is_stated).filter(|(_, is)| **is == stated);
@@ -101,6 +101,7 @@ impl Books {
             }
             written?;
         }
+        session.commit().await?;
         Ok(rows)
     }
 
@@ -238,11 +239,9 @@ impl Books {
 
     pub async fn set_rate(&self, rate: RateRow) -> Result<()> {
         let replace = "ON CONFLICT (buys, sells) DO UPDATE SET rate = excluded.rate";
-        self.database
-            .write()
-            .await?
-            .upsert("rates", &[rate], replace)
-            .await
+        let mut session = self.begin_change().await?;
+        session.upsert("rates", &[rate], replace).await?;
+        session.commit().await
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Books cannot tell by themselves that they have been put back to an earlier state, or replaced by empty ones. So the
 //! mark is kept outside them, in a small file that outlasts the process. It is not synced: a mark that is too low only
-//! notices less.
+//! notices less. Nor does it ever go back, since the alarm about one restore is lost with the books in the next.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read};
@@ -13,8 +13,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub struct Mark {
     file: File,
     ledger: AtomicU64,
-    /// Whether a gateway had opened books before this one started.
-    pub has_seen_books: bool,
 }
 
 impl Mark {
@@ -26,7 +24,6 @@ impl Mark {
         Ok(Mark {
             file,
             ledger: AtomicU64::new(text.trim().parse().unwrap_or(0)),
-            has_seen_books: !text.is_empty(),
         })
     }
 
@@ -39,12 +36,6 @@ impl Mark {
         if self.ledger.fetch_max(ledger, Ordering::AcqRel) < ledger {
             self.save(ledger);
         }
-    }
-
-    /// It may go back, once an alarm about that has been committed.
-    pub fn set(&self, ledger: u64) {
-        self.ledger.store(ledger, Ordering::Release);
-        self.save(ledger);
     }
 
     fn save(&self, ledger: u64) {

@@ -170,7 +170,7 @@ impl Books {
         self.check_for_restore(&mut session).await?;
         self.reload_assets(&mut session).await?;
         session.commit().await?;
-        self.mark.set(progress.ledger);
+        self.note_progress(&progress);
         Ok((
             progress,
             Trust {
@@ -241,7 +241,7 @@ async fn found(
         )
         .await?;
     save_trust(&mut session, &opening.trust).await?;
-    if mark.has_seen_books {
+    if mark.ledger() > 0 {
         let what = "The books are new, but this gateway has had others. Check `database`.";
         rows::raise(&mut session, vec![what.into()]).await?;
     }

@@ -5,7 +5,7 @@ use crate::SetupError;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 
 const ROWS_AT_ONCE: u64 = 2_000;
-const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
+pub(super) const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
 
 #[derive(sqlx::FromRow)]
 struct Page {
@@ -33,6 +33,16 @@ impl Books {
         let mut session = setup_transaction(target).await?;
         let home = target.identity(&mut session, "progress").await?;
         Ok(copy(self.database.transaction().await?, session, &home).await?)
+    }
+
+    /// For changing customers or rates, which the caller then commits. A file that the books have left would lose the change.
+    pub(super) async fn begin_change(&self) -> Result<Session> {
+        if self.database.is_postgres() {
+            return self.database.write().await;
+        }
+        let mut session = self.database.transaction().await?;
+        self.check_not_moved(&mut session).await?;
+        Ok(session)
     }
 
     /// A file that the books have left takes no more ledgers. Otherwise a gateway that was left running would see them

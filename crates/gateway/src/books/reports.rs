@@ -10,6 +10,8 @@ use crate::model::{AssetTotals, Day, Difference, Position};
 /// What the books say of a day by themselves.
 pub struct DayTotals {
     pub progress: Progress,
+    /// Whether the books have passed the end of the day, and credited all that was deposited until then.
+    pub is_over: bool,
     pub assets: Vec<AssetTotals>,
     pub differences: Vec<Difference>,
 }
@@ -82,7 +84,7 @@ impl Books {
     pub async fn day_totals(&self, day: Day) -> Result<DayTotals> {
         let mut session = self.database.snapshot().await?;
         self.reload_assets(&mut session).await?;
-        let progress = session.one("SELECT * FROM progress", vec![]).await?;
+        let progress: Progress = session.one("SELECT * FROM progress", vec![]).await?;
         let (sum, turnover) = (session.sum("true"), turnover(&session));
         let sql = format!(
             "SELECT assets.asset, {turnover},
@@ -96,8 +98,12 @@ impl Books {
         let rows: Vec<TotalsRow> = session
             .query(&sql, vec![day.to_string().as_str().into()])
             .await?;
+        let sql = "SELECT close_time_ms FROM deferred ORDER BY first_output LIMIT 1";
+        let waiting: Option<(i64,)> = session.first(sql, vec![]).await?;
+        let credited_ms = waiting.map_or(progress.close_time_ms, |(ms,)| ms.unsigned_abs());
         let mut totals = DayTotals {
             progress,
+            is_over: Day::of(credited_ms) > day,
             assets: Vec::new(),
             differences: Vec::new(),
         };

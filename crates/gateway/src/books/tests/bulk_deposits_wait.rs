@@ -98,3 +98,19 @@ async fn a_rescan_credits_what_was_missed_and_not_what_only_waits() {
         assert_eq!(balance(&fixture, customer).await, "1250");
     }
 }
+
+/// A report first credits what waits, but the follower may set more aside meanwhile.
+#[tokio::test]
+async fn a_day_is_not_reported_as_over_while_its_deposits_wait() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut fixture = Fixture::new().await;
+    for time_ms in [DAY_MS - 1, DAY_MS] {
+        fixture.post(time_ms, &dust(&fixture, &["ann"])).await;
+    }
+    for (credited, closing, is_over) in [(0, "500", false), (1, "2500", true)] {
+        fixture.books.credit_deferred(credited).await.unwrap();
+        let totals = fixture.books.day_totals(Day::of(0)).await.unwrap();
+        assert_eq!(totals.assets[1].closing, closing);
+        assert_eq!(totals.is_over, is_over);
+    }
+}

@@ -245,3 +245,41 @@ async fn partners_are_told_nothing_while_a_restore_could_still_be_unnoticed() {
     fixture.execute("UPDATE progress SET ledger = 1").await;
     assert!(fixture.books.check_ready(101).await.is_err());
 }
+
+/// The books that go on would miss every deposit to such an address, and keep the former phone number or rate.
+#[tokio::test]
+async fn a_file_that_the_books_have_left_gives_no_address_and_takes_no_change() {
+    let fixture = Fixture::new().await;
+    let books = &fixture.books;
+    let mut session = books.database.write().await.unwrap();
+    let moved = vec![moving::MOVED.into()];
+    alarms::raise(&mut session, moved).await.unwrap();
+    drop(session);
+    for id in ["late", "ann"] {
+        let put = books.replace_customer(id.into(), CustomerDetails::default(), true);
+        assert_eq!(put.await.unwrap_err().code, ErrorCode::Paused);
+    }
+    assert!(books.customer("late").await.unwrap().is_none());
+    let (buys, sells, rate) = (USD, KES, 1);
+    assert!(books.set_rate(RateRow { buys, sells, rate }).await.is_err());
+}
+
+/// As when an operator restores, looks at the books, and then finds a newer backup. The alarm goes with the first.
+#[tokio::test]
+async fn a_second_restore_is_noticed_although_it_is_newer_than_the_first() {
+    let mut fixture = Fixture::new().await;
+    for _ in 0..4 {
+        fixture.deposit("ann", USD, &[10]).await;
+    }
+    for ledger in [1, 2] {
+        fixture.execute("DELETE FROM alarms").await;
+        let restore = format!("UPDATE progress SET ledger = {ledger}");
+        fixture.execute(&restore).await;
+        fixture.reopen("books", 0).await;
+        assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+    }
+    // Starting again on the way to catching up tells the operator nothing new.
+    fixture.execute("UPDATE progress SET ledger = 3").await;
+    fixture.reopen("books", 0).await;
+    assert_eq!(fixture.books.alarms().await.unwrap().0.len(), 1);
+}
