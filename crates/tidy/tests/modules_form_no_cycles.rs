@@ -7,7 +7,7 @@ use std::path::Path;
 use trellis_tidy::module_cycles;
 
 /// These still have cycles. Any other crate, and any new one, may have none.
-const TANGLED: [&str; 5] = ["cli", "ed25519", "lab", "ledger", "scp"];
+const TANGLED: [&str; 4] = ["cli", "ed25519", "lab", "ledger"];
 
 /// Each of the simulator's liars uses the trait in the module that lists them all. Each of the replica's components is one
 /// struct, whose methods are spread over the files of its folder.
