@@ -72,7 +72,7 @@ pub fn install(setting: &Setting, genesis: &Genesis, folder: &Path) -> anyhow::R
             store.keep_snapshot_chunk(index, &bytes)?;
         }
     }
-    manifest.pieces = piece_hashes(&state).0;
+    manifest.pieces = piece_hashes(&state);
     store.finish_snapshot(encode(&state), manifest)?;
     drop(store);
     Store::open(disk, options)?;

@@ -26,7 +26,7 @@ pub struct Schedule {
     pub ledgers: u64,
     /// ...and each that takes the number of outputs past a multiple of this.
     pub outputs: u64,
-    /// How many unspent outputs go into a chunk.
+    /// The most unspent outputs that go into a chunk.
     pub chunk_outputs: usize,
 }
 
@@ -120,13 +120,12 @@ impl Manifest {
     }
 }
 
-/// The hash of each piece of the encoded state, and the length of that encoding. It holds only one piece at a time.
-pub fn piece_hashes(state: &State) -> (Vec<Hash>, usize) {
+/// The hash of each piece of the encoded state. It holds only one piece at a time.
+pub fn piece_hashes(state: &State) -> Vec<Hash> {
     let mut pieces = Pieces::default();
     state.serialize(&mut pieces).expect("hashing cannot fail");
-    let length = pieces.hashes.len() * PIECE_BYTES + pieces.last.len();
     pieces.hashes.push(part_hash(&pieces.last));
-    (pieces.hashes, length)
+    pieces.hashes
 }
 
 #[derive(Default)]

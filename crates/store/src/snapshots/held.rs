@@ -1,10 +1,11 @@
 //! The snapshots that this node can serve.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use trellis_ledger::snapshot::{Manifest, PIECE_BYTES, Part, Snapshot, part_hash};
+use trellis_ledger::snapshot::{Chunk, Manifest, PIECE_BYTES, Part, Snapshot, part_hash};
 use trellis_ledger::{State, encode};
 use trellis_replica::StorageError;
 
@@ -14,13 +15,12 @@ use crate::outputs::{Layout, read_outputs};
 
 /// The one before the newest is kept, so that a peer has a whole interval in which to fetch it.
 const KEPT: usize = 2;
-/// Where the state begins in the file: after the format's version and its own length.
-const STATE_OFFSET: u64 = 1 + 4;
+/// Where the state begins in the file: after the format's version.
+const STATE_OFFSET: u64 = 1;
 
+/// The snapshot's pieces are cut from the encoded state, so each can be served from the file with one read.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotFile {
-    /// The length of the encoded state. The snapshot's pieces are cut from that, so each can be served with one read.
-    pub state_bytes: u32,
     pub state: State,
     pub manifest: Manifest,
 }
@@ -35,18 +35,30 @@ pub(crate) struct HeldSnapshot {
 impl HeldSnapshot {
     fn new(file: SnapshotFile) -> HeldSnapshot {
         HeldSnapshot {
+            state_bytes: borsh::object_length(&file.state).expect("counting cannot fail"),
             snapshot: Snapshot {
                 header: file.state.tip().clone(),
                 manifest: part_hash(&encode(&file.manifest)),
             },
             manifest: file.manifest,
             state: file.state,
-            state_bytes: file.state_bytes as usize,
         }
     }
 
     pub fn sequence(&self) -> u64 {
         self.snapshot.header.sequence
+    }
+
+    /// Its chunk with just those outputs of `range` that are unspent in a `later` state, if it has one.
+    pub fn unchanged_chunk(&self, later: &State, range: &Range<u64>) -> Option<Chunk> {
+        let chunks = &self.manifest.chunks;
+        let chunk = chunks.get(chunks.partition_point(|it| it.numbers.start < range.start))?;
+        // A spent output stays spent, so equal counts mean equal outputs.
+        let count = self.state.spent().count_unspent(chunk.numbers.clone());
+        let has_as_many =
+            |numbers: &Range<u64>| later.spent().count_unspent(numbers.clone()) == count;
+        (chunk.numbers.end <= range.end && has_as_many(&chunk.numbers) && has_as_many(range))
+            .then(|| chunk.clone())
     }
 
     /// `None` if there is no such part, or it is damaged here.

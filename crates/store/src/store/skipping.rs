@@ -3,6 +3,9 @@
 //! Once all of a snapshot is on the disk, one file says so. The next start then installs it, when no other thread
 //! is using the outputs. Every step of that can be done again after a crash.
 
+use std::io;
+
+use borsh::BorshSerialize;
 use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::{Ledger, State};
 use trellis_replica::{History, Storage, StorageError};
@@ -10,6 +13,15 @@ use trellis_replica::{History, Storage, StorageError};
 use crate::checkpoint::Checkpoint;
 use crate::snapshots::{SnapshotFile, Staging, discard_staged, move_staged_into_place};
 use crate::{Name, Store};
+
+/// Bytes that are written as they are. A slice would get a length before it, which could not say more than 4 GiB.
+struct Encoded<'a>(&'a [u8]);
+
+impl BorshSerialize for Encoded<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
 
 impl Store {
     pub(super) fn begin_staging(
@@ -49,9 +61,8 @@ impl Store {
         self.sync_log()?;
         self.shared.files.sync_names()?;
         // These are the bytes of a `SnapshotFile`.
-        self.shared
-            .files
-            .save(Name::FetchedSnapshot, &(contents, manifest))
+        let file = (Encoded(contents), manifest);
+        self.shared.files.save(Name::FetchedSnapshot, &file)
     }
 
     /// Only for a store that has just been opened. Returns whether it installed one, and must then be opened again.

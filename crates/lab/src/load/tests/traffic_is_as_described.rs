@@ -125,3 +125,25 @@ fn clients_enter_by_the_shares_and_avoid_a_node_that_broke_unless_no_other_is_le
     entrances.avoid(14);
     assert!(entering(&|node| node != 14) > 0);
 }
+
+/// With a thousandth of its wallets and of its payments.
+#[test]
+fn the_steady_workload_spends_as_many_outputs_as_it_makes_and_never_runs_short() {
+    let workload = include_str!("../../../../../workloads/steady.toml")
+        .replace("30_000_000", "30_000")
+        .replace("businesses = 2_000", "businesses = 200")
+        .replace("business_outputs = 500", "business_outputs = 5");
+    let setting = setting(&workload);
+    let (mut spender, mix) = spender(&setting, Slice::ALL);
+    let (mut made, mut spent) = (0, 0);
+    for _ in 0..200_000 {
+        let order = spender.order(&mix).unwrap();
+        spender.settle(&order, setting.wallets.output_count() + made);
+        made += order.payees.len() as u64;
+        spent += order.inputs.len() as u64;
+    }
+    // A chained payment is 1x2.
+    let chained = mix.traffic.chain_confirmed + mix.traffic.chain_pending;
+    let growth = (made as f64 - spent as f64) / 200_000.0 * (1.0 - chained) + chained;
+    assert!(growth.abs() < 0.02, "each payment adds {growth} outputs");
+}
